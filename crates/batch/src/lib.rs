@@ -1,0 +1,1 @@
+//! The journal's encoding of packets, sorted by shard.

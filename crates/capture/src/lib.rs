@@ -1,0 +1,1 @@
+//! Reads taps and capture files, and decodes their frames.

@@ -1,0 +1,1 @@
+//! Flows and rules together: one shard, and the single-machine reference.

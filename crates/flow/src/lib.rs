@@ -1,0 +1,1 @@
+//! Tracks flows and turns packets into events.

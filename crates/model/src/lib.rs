@@ -1,0 +1,15 @@
+//! The packets, events and merge order that every part of Seine shares.
+
+mod addr;
+mod alert;
+mod event;
+mod needs;
+mod order;
+mod packet;
+
+pub use addr::Addr;
+pub use alert::Alert;
+pub use event::{Endpoints, Event, EventKind, Service};
+pub use needs::{Direction, Needs, Pattern};
+pub use order::{Moment, Order, SECOND, Stamp, Time};
+pub use packet::{Fragment, Packet, proto, tcp};

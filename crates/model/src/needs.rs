@@ -1,0 +1,38 @@
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::EventKind;
+
+/// What a rule set can read. Flows compute no more, and ingress ships no more.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    pub events: BTreeSet<EventKind>,
+    /// Whether some rule reads the length of a packet.
+    pub lengths: bool,
+    pub patterns: Vec<Pattern>,
+}
+
+impl Needs {
+    /// What ingress ships while one rule set gives way to another.
+    pub fn extend(&mut self, other: &Self) {
+        self.events.extend(&other.events);
+        self.lengths |= other.lengths;
+        self.patterns.extend_from_slice(&other.patterns);
+    }
+}
+
+/// A regular expression over the bytes of reassembled TCP streams.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pattern {
+    pub regex: String,
+    pub server_ports: Vec<u16>,
+    pub direction: Direction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    FromClient,
+    FromServer,
+    Either,
+}

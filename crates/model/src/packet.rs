@@ -1,0 +1,50 @@
+use crate::{Addr, Stamp};
+
+/// IP protocol numbers.
+pub mod proto {
+    pub const ICMP: u8 = 1;
+    pub const TCP: u8 = 6;
+    pub const UDP: u8 = 17;
+    pub const ICMPV6: u8 = 58;
+}
+
+/// TCP flag bits.
+pub mod tcp {
+    pub const FIN: u8 = 0x01;
+    pub const SYN: u8 = 0x02;
+    pub const RST: u8 = 0x04;
+    pub const PSH: u8 = 0x08;
+    pub const ACK: u8 = 0x10;
+    pub const URG: u8 = 0x20;
+}
+
+/// The innermost IP packet of a frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Packet<'a> {
+    pub stamp: Stamp,
+    pub src: Addr,
+    pub dst: Addr,
+    /// The VLAN or tunnel id where that is part of the flow key, and otherwise 0.
+    pub zone: u32,
+    pub proto: u8,
+    /// Both ports are 0 in a fragment and in a protocol without ports.
+    pub src_port: u16,
+    pub dst_port: u16,
+    /// TCP's flags, or ICMP's type.
+    pub flags: u8,
+    pub seq: u32,
+    /// Whether this direction of the flow has shown its source an SSH banner, on any port.
+    pub ssh: bool,
+    /// The payload's length on the wire, which a snap length can make more than `payload.len()`.
+    pub len: u32,
+    /// What follows the transport header. In a fragment: what follows the IP headers.
+    pub payload: &'a [u8],
+    pub fragment: Option<Fragment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fragment {
+    pub id: u32,
+    pub offset_bytes: u16,
+    pub more: bool,
+}

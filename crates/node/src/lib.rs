@@ -1,0 +1,1 @@
+//! Runs the cluster's logic on threads, sockets and disks.

@@ -1,0 +1,1 @@
+//! Reads logins, names and patterns from reassembled streams.

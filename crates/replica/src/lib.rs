@@ -1,0 +1,1 @@
+//! One replica of a Raft group, with its log on disk.

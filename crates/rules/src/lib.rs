@@ -1,0 +1,1 @@
+//! The rule language: compiler, scope analysis and evaluator.

@@ -1,0 +1,1 @@
+//! Seeded carrier-like traffic with planted attacks.
