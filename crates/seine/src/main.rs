@@ -1,1 +1,37 @@
-fn main() {}
+//! The `seine` command. Results go to standard output, and messages to standard error.
+
+mod commands;
+mod exit;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXAMPLES: &str = "\
+Examples:
+  seine demo                            See a cluster rescale, crash and stay exact
+  seine detect -r capture.pcap          Print the alerts in a capture
+  seine up --dir cluster --workers 8    Start a cluster on this machine
+  seine ingest --dir cluster -r capture.pcap --wait
+  seine alerts --dir cluster --follow
+
+Exit codes:
+  0  done
+  1  failed
+  2  wrong usage or rules
+  3  done, but some frames were refused or a file ended in the middle of a frame";
+
+/// An elastic intrusion detector that alerts exactly as one big box would
+#[derive(Parser)]
+#[command(name = "seine", version, after_help = EXAMPLES, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    Cli::parse().command.run().unwrap_or_else(|error| exit::report(&error))
+}

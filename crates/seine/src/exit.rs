@@ -1,0 +1,36 @@
+//! How a command's outcome becomes an exit code.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+const WRONG_USAGE: u8 = 2;
+
+/// Wrong usage or rules. An error with this anywhere in its chain exits with 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Usage(String);
+
+#[allow(dead_code)]
+pub fn usage(message: impl Display) -> anyhow::Error {
+    Usage(message.to_string()).into()
+}
+
+/// Done, but some frames were refused or a file ended in the middle of a frame.
+#[allow(dead_code)]
+pub fn incomplete() -> ExitCode {
+    ExitCode::from(3)
+}
+
+/// Prints the error and picks the exit code. A reader that has gone, as `head` does, is no error.
+pub fn report(error: &anyhow::Error) -> ExitCode {
+    let mut io_errors = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    if io_errors.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let message = format!("{error:#}");
+    // Errors in rules come rendered, with their own heading.
+    let heading = if message.starts_with("error") { "" } else { "error: " };
+    let _ = writeln!(io::stderr(), "{heading}{}", message.trim_end());
+    if error.is::<Usage>() { ExitCode::from(WRONG_USAGE) } else { ExitCode::FAILURE }
+}
