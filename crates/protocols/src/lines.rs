@@ -1,0 +1,83 @@
+//! Splits a stream into lines, and holds only the useful start of an unfinished one.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+/// No reader looks further into a line than this.
+const MAX_LINE_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Lines {
+    held: Box<[u8]>,
+    /// Whether the rest of the unfinished line is being dropped.
+    cut: bool,
+}
+
+impl Lines {
+    /// Takes the next line off `bytes` and returns it without its line end, or takes all that is
+    /// left and returns `None`.
+    ///
+    /// `useful` says how many bytes of a line that starts so are worth having, which keeps
+    /// passwords out of the state. Once it has cut a start, it must cut every longer one alike.
+    pub fn next<'a>(
+        &mut self,
+        bytes: &mut &'a [u8],
+        useful: impl Fn(&[u8]) -> usize,
+    ) -> Option<Cow<'a, [u8]>> {
+        if bytes.is_empty() {
+            return None;
+        }
+        let end = memchr::memchr(b'\n', bytes);
+        let piece = &bytes[..end.unwrap_or(bytes.len())];
+        *bytes = &bytes[end.map_or(bytes.len(), |end| end + 1)..];
+
+        let piece = if self.cut { &[] } else { &piece[..piece.len().min(MAX_LINE_BYTES + 1)] };
+        let mut line = Cow::Borrowed(piece);
+        if !self.held.is_empty() {
+            line = Cow::Owned([&std::mem::take(&mut self.held), piece].concat());
+        }
+        let useful_bytes = useful(&line).min(MAX_LINE_BYTES);
+        self.cut |= line.len() > useful_bytes;
+        truncate(&mut line, useful_bytes);
+        if end.is_none() {
+            self.held = line.into();
+            return None;
+        }
+        if !std::mem::take(&mut self.cut) && line.ends_with(b"\r") {
+            let text_bytes = line.len() - 1;
+            truncate(&mut line, text_bytes);
+        }
+        Some(line)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.held.len()
+    }
+}
+
+fn truncate(line: &mut Cow<[u8]>, len: usize) {
+    match line {
+        Cow::Borrowed(bytes) => *bytes = &bytes[..bytes.len().min(len)],
+        Cow::Owned(bytes) => bytes.truncate(len),
+    }
+}
+
+/// What follows `prefix` in `text`, in either case.
+pub(crate) fn after<'a>(text: &'a [u8], prefix: &str) -> Option<&'a [u8]> {
+    let (start, rest) = text.split_at_checked(prefix.len())?;
+    start.eq_ignore_ascii_case(prefix.as_bytes()).then_some(rest)
+}
+
+/// The text before the first space, and the text after it.
+pub(crate) fn split_word(text: &[u8]) -> (&[u8], &[u8]) {
+    match text.iter().position(|&byte| byte == b' ') {
+        Some(space) => (&text[..space], &text[space + 1..]),
+        None => (text, &[]),
+    }
+}
+
+/// Whether `word` is, in either case, one of the space-separated `words`.
+pub(crate) fn is_one_of(word: &[u8], words: &str) -> bool {
+    words.as_bytes().split(|&byte| byte == b' ').any(|known| word.eq_ignore_ascii_case(known))
+}

@@ -1,0 +1,54 @@
+//! Commands that wait for their replies, in order.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+/// A notable command beyond this many waits as a plain one.
+const MAX_NOTABLE: usize = 4096;
+
+/// Plain commands are only counted, so a flow without logins holds no memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Waiting<T> {
+    /// Each with the number of plain commands just before it.
+    notable: VecDeque<(u32, T)>,
+    plain_after: u32,
+}
+
+impl<T> Default for Waiting<T> {
+    fn default() -> Self {
+        Self { notable: VecDeque::new(), plain_after: 0 }
+    }
+}
+
+impl<T> Waiting<T> {
+    pub fn push(&mut self, command: Option<T>) {
+        match command {
+            Some(command) if self.notable.len() < MAX_NOTABLE => {
+                self.notable.push_back((std::mem::take(&mut self.plain_after), command));
+            }
+            _ => self.plain_after = self.plain_after.saturating_add(1),
+        }
+    }
+
+    /// Answers the oldest command, if any waits, and returns it if it is notable.
+    pub fn pop(&mut self) -> Option<T> {
+        match self.notable.front_mut() {
+            Some((0, _)) => {
+                let (_, command) = self.notable.pop_front()?;
+                if self.notable.is_empty() {
+                    self.notable = VecDeque::new();
+                }
+                return Some(command);
+            }
+            Some((plain_before, _)) => *plain_before -= 1,
+            None => self.plain_after = self.plain_after.saturating_sub(1),
+        }
+        None
+    }
+
+    pub fn memory_bytes(&self, heap_bytes: impl Fn(&T) -> usize) -> usize {
+        let held: usize = self.notable.iter().map(|(_, command)| heap_bytes(command)).sum();
+        held + self.notable.len() * size_of::<(u32, T)>()
+    }
+}
