@@ -1,1 +1,23 @@
+#![allow(dead_code)]
 //! Reads taps and capture files, and decodes their frames.
+//!
+//! [`open`] and [`open_live`] give [`Frames`]. A [`Source`] turns those into stamped packets.
+
+mod clock;
+mod counts;
+mod decode;
+mod defrag;
+mod error;
+mod frame;
+mod read;
+mod source;
+mod zones;
+
+pub use clock::Refusal;
+pub use counts::{Counts, Undecoded};
+pub use defrag::{Datagram, Defragmenter};
+pub use error::{Fault, ReadError, ResumeError};
+pub use frame::{Frame, Frames, Next, digest, link};
+pub use read::{open, open_live};
+pub use source::Source;
+pub use zones::{UnknownZones, Zones};

@@ -1,0 +1,71 @@
+use std::fmt;
+
+use seine_model::{SECOND, Stamp, Time};
+use serde::{Deserialize, Serialize};
+
+/// A frame at most this far behind its source's latest time takes that time.
+const MAX_STEP_BACK: Time = SECOND;
+/// A frame further ahead than this is believed only if the next frame bears it out.
+const MAX_JUMP: Time = 60 * SECOND;
+
+/// Why a frame was not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    OutOfOrder,
+    Future,
+    Late,
+    Overload,
+    NoMemory,
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::OutOfOrder => "out_of_order",
+            Self::Future => "future",
+            Self::Late => "late",
+            Self::Overload => "overload",
+            Self::NoMemory => "no_memory",
+        })
+    }
+}
+
+/// A source's latest time, which never goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    latest: Time,
+    /// How many frames were accepted at `latest`: 0 only before the first.
+    ties: u32,
+}
+
+impl Clock {
+    #[inline]
+    pub fn latest(&self) -> Option<Time> {
+        (self.ties > 0).then_some(self.latest)
+    }
+
+    /// Whether the verdict on a frame depends on the stamp of the next.
+    #[inline]
+    pub fn doubts(&self, time: Time) -> bool {
+        self.ties == 0 || time.saturating_sub(self.latest) > MAX_JUMP
+    }
+
+    #[inline]
+    pub fn admit(&self, time: Time, next_time: Option<Time>) -> Result<Time, Refusal> {
+        if self.latest.saturating_sub(time) > MAX_STEP_BACK {
+            return Err(Refusal::OutOfOrder);
+        }
+        if self.doubts(time) && next_time.is_some_and(|next| time.saturating_sub(next) > MAX_JUMP) {
+            return Err(Refusal::Future);
+        }
+        Ok(time.max(self.latest))
+    }
+
+    #[inline]
+    pub fn stamp(&mut self, time: Time) -> Stamp {
+        let tie = if time == self.latest { self.ties } else { 0 };
+        *self = Self { latest: time, ties: tie.saturating_add(1) };
+        Stamp { time, source: 0, tie }
+    }
+}

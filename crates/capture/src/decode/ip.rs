@@ -1,0 +1,93 @@
+//! IPv4, and IPv6 with its extension headers.
+
+use seine_model::{Addr, Fragment, Packet};
+
+use super::{Rest, be16, be32};
+use crate::Undecoded::{self, BadIpHeader};
+
+const HOP_BY_HOP: u8 = 0;
+const ROUTING: u8 = 43;
+const FRAGMENT: u8 = 44;
+const AUTHENTICATION: u8 = 51;
+const DESTINATION: u8 = 60;
+
+pub fn parse(rest: Rest) -> Result<Packet, Undecoded> {
+    let packet = match rest.peek::<1>()?[0] >> 4 {
+        4 => v4(rest)?,
+        6 => v6(rest)?,
+        _ => return Err(BadIpHeader),
+    };
+    skip_extensions(packet)
+}
+
+#[inline(always)]
+pub fn v4(mut rest: Rest) -> Result<Packet, Undecoded> {
+    let header = rest.peek::<20>()?;
+    // A card that will split a segment is handed it with length 0.
+    if let total @ 1.. = be16(header, 2) {
+        rest.set_len(total.into());
+    }
+    let header_len = u32::from(header[0] & 0xf) * 4;
+    if header_len < 20 || header_len > rest.len {
+        return Err(BadIpHeader);
+    }
+    rest.skip(header_len as usize)?;
+    let place = be16(header, 6);
+    Ok(Packet {
+        src: Addr::v4(be32(header, 12)),
+        dst: Addr::v4(be32(header, 16)),
+        fragment: fragment(be16(header, 4).into(), place << 3, place & 0x2000 != 0),
+        ..carrying(header[9], rest)
+    })
+}
+
+#[inline(always)]
+pub fn v6(mut rest: Rest) -> Result<Packet, Undecoded> {
+    let header = rest.take::<8>()?;
+    let src = Addr(u128::from_be_bytes(*rest.take()?));
+    let dst = Addr(u128::from_be_bytes(*rest.take()?));
+    // Length 0 is an offloaded segment or a jumbogram.
+    if let len @ 1.. = be16(header, 4) {
+        rest.set_len(len.into());
+    }
+    Ok(Packet { src, dst, ..carrying(header[6], rest) })
+}
+
+#[inline(always)]
+fn carrying(proto: u8, rest: Rest) -> Packet {
+    Packet { proto, zone: rest.zone, len: rest.len, payload: rest.captured, ..Packet::default() }
+}
+
+/// A fragment that is both first and last is a whole datagram.
+#[inline(always)]
+fn fragment(id: u32, offset_bytes: u16, more: bool) -> Option<Fragment> {
+    (offset_bytes != 0 || more).then_some(Fragment { id, offset_bytes, more })
+}
+
+pub fn is_extension(packet: &Packet) -> bool {
+    match packet.proto {
+        AUTHENTICATION => true,
+        HOP_BY_HOP | ROUTING | FRAGMENT | DESTINATION => !packet.src.is_v4(),
+        _ => false,
+    }
+}
+
+/// Skips to the transport header, or to the data of a fragment.
+pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
+    while packet.fragment.is_none() && is_extension(&packet) {
+        let mut rest = Rest::of(&packet);
+        let header = rest.peek::<8>()?;
+        let units = usize::from(header[1]);
+        rest.skip(match packet.proto {
+            FRAGMENT => {
+                packet.fragment =
+                    fragment(be32(header, 4), be16(header, 2) & !7, header[3] & 1 != 0);
+                8
+            }
+            AUTHENTICATION => (units + 2) * 4,
+            _ => (units + 1) * 8,
+        })?;
+        (packet.proto, packet.len, packet.payload) = (header[0], rest.len, rest.captured);
+    }
+    Ok(packet)
+}

@@ -1,0 +1,64 @@
+//! Finds the innermost IP packet of a frame.
+//!
+//! Between [`ip`] and [`transport`], a [`Packet`]'s payload is all that follows its IP headers.
+
+pub mod ip;
+pub mod link;
+pub mod transport;
+pub mod tunnel;
+
+use seine_model::Packet;
+
+use crate::Undecoded;
+
+/// The rest of a frame.
+#[derive(Clone, Copy)]
+pub struct Rest<'a> {
+    pub captured: &'a [u8],
+    /// Its length on the wire, which is never less than what was captured.
+    pub len: u32,
+    pub zone: u32,
+}
+
+impl<'a> Rest<'a> {
+    #[inline]
+    pub fn of(packet: &Packet<'a>) -> Self {
+        Self { captured: packet.payload, len: packet.len, zone: packet.zone }
+    }
+
+    #[inline]
+    pub fn peek<const N: usize>(&self) -> Result<&'a [u8; N], Undecoded> {
+        self.captured.first_chunk().ok_or(Undecoded::Truncated)
+    }
+
+    #[inline]
+    pub fn take<const N: usize>(&mut self) -> Result<&'a [u8; N], Undecoded> {
+        let header = self.peek()?;
+        self.skip(N)?;
+        Ok(header)
+    }
+
+    #[inline]
+    pub fn skip(&mut self, bytes: usize) -> Result<(), Undecoded> {
+        self.captured = self.captured.get(bytes..).ok_or(Undecoded::Truncated)?;
+        self.len = self.len.saturating_sub(bytes as u32);
+        Ok(())
+    }
+
+    /// Believes a header's length field, and drops any padding beyond it.
+    #[inline]
+    pub fn set_len(&mut self, len: u32) {
+        self.captured = &self.captured[..self.captured.len().min(len as usize)];
+        self.len = len;
+    }
+}
+
+#[inline]
+pub fn be16<const N: usize>(header: &[u8; N], at: usize) -> u16 {
+    u16::from_be_bytes([header[at], header[at + 1]])
+}
+
+#[inline]
+pub fn be32<const N: usize>(header: &[u8; N], at: usize) -> u32 {
+    u32::from_be_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]])
+}

@@ -1,0 +1,41 @@
+//! TCP, UDP and ICMP headers.
+
+use seine_model::{Packet, proto};
+
+use super::{Rest, be16, be32};
+use crate::Undecoded::{self, BadTransportHeader};
+
+/// Reads the header at the start of an IP payload. Other protocols keep their whole payload.
+#[inline(always)]
+pub fn parse(mut packet: Packet) -> Result<Packet, Undecoded> {
+    let mut rest = Rest::of(&packet);
+    let header_len = match packet.proto {
+        proto::TCP => {
+            // A snap length may cut off all that follows the flags.
+            let header = rest.peek::<14>()?;
+            (packet.src_port, packet.dst_port) = (be16(header, 0), be16(header, 2));
+            (packet.seq, packet.flags) = (be32(header, 4), header[13]);
+            match header[12] >> 4 {
+                ..5 => return Err(BadTransportHeader),
+                words => u32::from(words) * 4,
+            }
+        }
+        proto::UDP => {
+            let header = rest.peek::<6>()?;
+            (packet.src_port, packet.dst_port) = (be16(header, 0), be16(header, 2));
+            let len = u32::from(be16(header, 4));
+            if (8..rest.len).contains(&len) {
+                rest.set_len(len);
+            }
+            8
+        }
+        proto::ICMP | proto::ICMPV6 => {
+            packet.flags = rest.peek::<1>()?[0];
+            rest.len.min(8)
+        }
+        _ => 0,
+    };
+    packet.len = rest.len.checked_sub(header_len).ok_or(BadTransportHeader)?;
+    packet.payload = rest.captured.get(header_len as usize..).unwrap_or_default();
+    Ok(packet)
+}

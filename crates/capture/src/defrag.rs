@@ -1,0 +1,240 @@
+//! Puts IP fragments back together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seine_model::{Addr, Fragment, Packet, SECOND, Stamp, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::decode::{ip, tunnel};
+use crate::{Undecoded, Zones};
+
+/// How long fragments are kept, from the first to arrive.
+const LIFETIME: Time = 30 * SECOND;
+const MAX_DATAGRAM_BYTES: u32 = 65_535;
+/// Estimates of what the trees and the allocator take beyond the data.
+const DATAGRAM_OVERHEAD_BYTES: usize = 384;
+const PIECE_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Key {
+    id: u32,
+    src: Addr,
+    dst: Addr,
+    zone: u32,
+    /// 0 for IPv6, whose fragments need not agree on it.
+    proto: u8,
+}
+
+impl Key {
+    pub fn of(packet: &Packet, fragment: Fragment) -> Self {
+        let proto = if packet.src.is_v4() { packet.proto } else { 0 };
+        Self { id: fragment.id, src: packet.src, dst: packet.dst, zone: packet.zone, proto }
+    }
+}
+
+/// A run of a datagram's bytes, of which a snap length may have cut off the last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Piece {
+    len: u32,
+    captured: Vec<u8>,
+}
+
+/// A datagram, whole once [`Defragmenter::push`] has returned it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Datagram {
+    key: Key,
+    expires: Time,
+    /// That of the latest fragment.
+    stamp: Stamp,
+    /// As in the fragment at offset 0.
+    proto: u8,
+    ssh: bool,
+    /// As in the first fragment that claimed to be the last.
+    len: Option<u32>,
+    /// All bytes before the first hole.
+    head: Piece,
+    /// The others by offset, with no overlaps.
+    pieces: BTreeMap<u32, Piece>,
+    memory_bytes: usize,
+}
+
+impl Datagram {
+    /// The datagram as one packet, with the stamp of the fragment that completed it.
+    ///
+    /// A tunnel is [`Undecoded::SplitTunnel`]: had one tap seen all its fragments, that tap's
+    /// [`Source`](crate::Source) would have opened it.
+    pub fn packet(&self) -> Result<Packet<'_>, Undecoded> {
+        let mut depth = 0;
+        let packet = tunnel::innermost(self.ip_packet()?, Zones::None, &mut depth);
+        match packet {
+            _ if depth > 0 => Err(Undecoded::SplitTunnel),
+            Ok(Packet { fragment: Some(_), .. }) => Err(Undecoded::BadIpHeader),
+            _ => packet,
+        }
+    }
+
+    /// The bytes before the first hole, as a packet that a snap length has cut.
+    pub(crate) fn ip_packet(&self) -> Result<Packet<'_>, Undecoded> {
+        let len = self.len.unwrap_or(MAX_DATAGRAM_BYTES);
+        let captured = &self.head.captured;
+        let Key { src, dst, zone, .. } = self.key;
+        ip::skip_extensions(Packet {
+            stamp: self.stamp,
+            src,
+            dst,
+            zone,
+            proto: self.proto,
+            ssh: self.ssh,
+            len,
+            payload: &captured[..captured.len().min(len as usize)],
+            ..Packet::default()
+        })
+    }
+
+    /// Whether the bytes so far show a tunnel.
+    pub(crate) fn is_tunnel(&self) -> bool {
+        self.packet() == Err(Undecoded::SplitTunnel)
+    }
+
+    pub(crate) fn key(&self) -> Key {
+        self.key
+    }
+
+    fn add(&mut self, packet: &Packet, fragment: Fragment) {
+        let start = u32::from(fragment.offset_bytes);
+        let end = start + packet.len;
+        self.stamp = packet.stamp;
+        if start == 0 && self.head.len == 0 {
+            (self.proto, self.ssh) = (packet.proto, packet.ssh);
+        }
+        if !fragment.more {
+            self.len.get_or_insert(end);
+        }
+        // The first copy of a byte wins, so only holes are filled.
+        let mut at = start.max(self.head.len);
+        if let Some((&offset, before)) = self.pieces.range(..at).next_back() {
+            at = at.max(offset.saturating_add(before.len));
+        }
+        while at < end {
+            let next = self.pieces.range(at..end).next();
+            let (hole_end, resume) =
+                next.map_or((end, end), |(&offset, next)| (offset, offset + next.len.max(1)));
+            if at < hole_end {
+                let captured = packet.payload.get((at - start) as usize..).unwrap_or_default();
+                let len = hole_end - at;
+                self.fill(at, len, &captured[..captured.len().min(len as usize)]);
+            }
+            at = resume;
+        }
+        while let Some(piece) = self.pieces.remove(&self.head.len) {
+            self.head.append(piece.len, &piece.captured);
+        }
+    }
+
+    fn fill(&mut self, offset: u32, len: u32, captured: &[u8]) {
+        self.memory_bytes += captured.len() + PIECE_OVERHEAD_BYTES;
+        if offset == self.head.len {
+            self.head.append(len, captured);
+        } else {
+            self.pieces.insert(offset, Piece { len, captured: captured.to_vec() });
+        }
+    }
+}
+
+impl Piece {
+    fn append(&mut self, len: u32, captured: &[u8]) {
+        if self.captured.len() == self.len as usize {
+            self.captured.extend_from_slice(captured);
+        }
+        self.len = self.len.saturating_add(len);
+    }
+}
+
+/// Holds fragments until their datagram is whole or has expired. Empty, it owns no memory.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Defragmenter {
+    datagrams: BTreeMap<Key, Datagram>,
+    by_expiry: BTreeSet<(Time, Key)>,
+    memory_bytes: usize,
+    expired: u64,
+}
+
+impl Defragmenter {
+    /// Takes a fragment, and returns its datagram if that is now whole. Ignores a packet that is
+    /// no fragment or that ends beyond the largest datagram. First calls [`Self::expire`].
+    pub fn push(&mut self, packet: &Packet) -> Option<Datagram> {
+        let fragment = packet.fragment?;
+        self.expire(packet.stamp.time);
+        if packet.len > MAX_DATAGRAM_BYTES - u32::from(fragment.offset_bytes) {
+            return None;
+        }
+        let key = Key::of(packet, fragment);
+        let mut datagram = self.remove(&key).unwrap_or_else(|| Datagram {
+            key,
+            expires: packet.stamp.time.saturating_add(LIFETIME),
+            stamp: packet.stamp,
+            proto: packet.proto,
+            ssh: false,
+            len: None,
+            head: Piece::default(),
+            pieces: BTreeMap::new(),
+            memory_bytes: DATAGRAM_OVERHEAD_BYTES,
+        });
+        datagram.add(packet, fragment);
+        if datagram.len.is_some_and(|len| datagram.head.len >= len) {
+            return Some(datagram);
+        }
+        self.insert(datagram);
+        None
+    }
+
+    /// Gives up the datagrams that are due at or before `now`.
+    #[inline]
+    pub fn expire(&mut self, now: Time) {
+        while self.next_expiry().is_some_and(|due| due <= now) {
+            self.remove_oldest();
+            self.expired += 1;
+        }
+    }
+
+    #[inline]
+    pub fn next_expiry(&self) -> Option<Time> {
+        self.by_expiry.first().map(|&(due, _)| due)
+    }
+
+    /// How many datagrams have expired incomplete.
+    pub fn expired(&self) -> u64 {
+        self.expired
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.datagrams.is_empty()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub(crate) fn get(&self, key: &Key) -> Option<&Datagram> {
+        self.datagrams.get(key)
+    }
+
+    pub(crate) fn insert(&mut self, datagram: Datagram) {
+        self.memory_bytes = self.memory_bytes.saturating_add(datagram.memory_bytes);
+        self.by_expiry.insert((datagram.expires, datagram.key));
+        self.datagrams.insert(datagram.key, datagram);
+    }
+
+    pub(crate) fn remove_oldest(&mut self) -> Option<Datagram> {
+        let (_, key) = self.by_expiry.pop_first()?;
+        self.remove(&key)
+    }
+
+    fn remove(&mut self, key: &Key) -> Option<Datagram> {
+        let datagram = self.datagrams.remove(key)?;
+        self.by_expiry.remove(&(datagram.expires, *key));
+        self.memory_bytes = self.memory_bytes.saturating_sub(datagram.memory_bytes);
+        Some(datagram)
+    }
+}

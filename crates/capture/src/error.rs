@@ -1,0 +1,59 @@
+use std::io;
+
+/// Why a source could not be opened or read to its end.
+#[derive(Debug, thiserror::Error)]
+#[error("{name}: {fault}")]
+pub struct ReadError {
+    /// The file's path or the interface's name.
+    pub name: String,
+    pub fault: Fault,
+}
+
+impl ReadError {
+    /// Whether a file ended in the middle of a frame. All frames before that one were given.
+    pub fn is_cut(&self) -> bool {
+        matches!(self.fault, Fault::Cut { .. })
+    }
+}
+
+/// Offsets count bytes after any decompression.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("{0}")]
+    Io(io::Error),
+    #[error("not a capture: expected pcap or pcapng, plain or compressed with gzip or zstd")]
+    NotCapture,
+    #[error("the directory holds no files")]
+    EmptyDirectory,
+    #[error("cut off in the middle of the record at byte offset {offset}")]
+    Cut { offset: u64 },
+    #[error("damaged at byte offset {offset}: {what}")]
+    Damaged { offset: u64, what: &'static str },
+    #[error("the file shrank while it was being read")]
+    Shrank,
+    #[error("no such network interface; `ip link` lists them")]
+    NoInterface,
+    #[error("live capture needs CAP_NET_RAW: run as root, or `setcap cap_net_raw=ep` the binary")]
+    NotPermitted,
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+/// Why saved entries do not make a [`Source`](crate::Source).
+#[derive(Debug, thiserror::Error)]
+pub enum ResumeError {
+    #[error("a source's saved state has version {0}, which this build cannot read")]
+    Version(u8),
+    #[error("a source's saved state is damaged")]
+    Damaged,
+}
+
+impl From<postcard::Error> for ResumeError {
+    fn from(_: postcard::Error) -> Self {
+        Self::Damaged
+    }
+}
