@@ -1,1 +1,25 @@
 //! Mutually authenticated connections between nodes and clients.
+//!
+//! An [`Authority`] issues each party a [`Credential`] that names its [`Role`]. An [`Endpoint`]
+//! moves opaque frames over TLS 1.3 between holders of the same authority's credentials. Frames on
+//! one connection arrive whole and in order, or not at all; the caller retries what it needs.
+
+mod authority;
+mod connection;
+mod credential;
+mod dialer;
+mod endpoint;
+mod error;
+mod framing;
+mod gate;
+mod health;
+mod reactor;
+mod role;
+mod session;
+mod tls;
+
+pub use authority::Authority;
+pub use credential::Credential;
+pub use endpoint::{ConnectionId, Endpoint, Incoming};
+pub use error::Error;
+pub use role::Role;

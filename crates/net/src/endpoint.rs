@@ -1,0 +1,217 @@
+//! The handle through which a node or client sends and receives frames.
+
+use std::collections::HashMap;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, ThreadId};
+use std::{io, mem};
+
+use bytes::Bytes;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Poll, Registry, Token, Waker};
+use parking_lot::{Mutex, RwLock};
+use socket2::{Domain, Socket, Type};
+
+use crate::connection::Connection;
+use crate::reactor::{FLUSH_TIMEOUT, Reactor};
+use crate::tls::CredentialFile;
+use crate::{Error, Role};
+
+/// Never zero, and never reused by one endpoint.
+pub type ConnectionId = u64;
+
+pub const WAKER: Token = Token(0);
+pub const LISTENER: Token = Token(usize::MAX);
+const LISTEN_BACKLOG: i32 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Incoming {
+    Frame {
+        connection: ConnectionId,
+        role: Role,
+        frame: Bytes,
+    },
+    /// The connection was lost or could not be made, and frames sent on it may be lost too. A
+    /// dialed id stays usable; an accepted one is gone for good.
+    Closed {
+        connection: ConnectionId,
+    },
+}
+
+/// One party's connections, served by one thread. Dropping the last clone flushes them for up to
+/// half a second and closes them.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Owner>);
+
+struct Owner {
+    shared: Arc<Shared>,
+    local_address: Option<SocketAddr>,
+    dialed: Mutex<HashMap<String, ConnectionId>>,
+    thread: ThreadId,
+    /// Disconnects when the thread ends.
+    stopped: Mutex<mpsc::Receiver<()>>,
+}
+
+impl Endpoint {
+    /// `deliver` runs on the endpoint's thread and may call [`send`](Self::send). Nothing is read
+    /// while it runs, so it should be quick. If it owns a clone, the endpoint never stops.
+    pub fn start(
+        credential: &Path,
+        listen: Option<&str>,
+        deliver: impl Fn(Incoming) + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
+        let credential = CredentialFile::open(credential)?;
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::warn!("cannot raise the limit on open files: {error}");
+        }
+        let listener = listen
+            .map(|at| bind(at).map_err(|cause| Error::Listen { address: at.into(), cause }))
+            .transpose()?;
+        Self::spawn(credential, listener, Box::new(deliver)).map_err(Error::Start)
+    }
+
+    fn spawn(
+        credential: CredentialFile,
+        mut listener: Option<TcpListener>,
+        deliver: Box<dyn Fn(Incoming) + Send>,
+    ) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        if let Some(listener) = &mut listener {
+            poll.registry().register(listener, LISTENER, Interest::READABLE)?;
+        }
+        let local_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
+        let shared = Arc::new(Shared {
+            connections: RwLock::default(),
+            requests: Mutex::default(),
+            next_id: AtomicU64::new(1),
+            waker: Waker::new(poll.registry(), WAKER)?,
+            registry: poll.registry().try_clone()?,
+        });
+        let reactor = Reactor::new(shared.clone(), credential, listener, deliver);
+        let (running, stopped) = mpsc::channel();
+        let thread = thread::Builder::new().name("seine-net".into()).spawn(move || {
+            reactor.run(poll);
+            drop(running);
+        })?;
+        let (thread, stopped) = (thread.thread().id(), Mutex::new(stopped));
+        Ok(Self(Arc::new(Owner {
+            shared,
+            local_address,
+            dialed: Mutex::default(),
+            thread,
+            stopped,
+        })))
+    }
+
+    /// The lasting id of the connection to the keeper at `host:port`. It connects now, and again
+    /// whenever it is down and there is something to send.
+    pub fn dial(&self, address: &str) -> ConnectionId {
+        let mut dialed = self.0.dialed.lock();
+        if let Some(&id) = dialed.get(address) {
+            return id;
+        }
+        let shared = &self.0.shared;
+        let id = shared.new_id();
+        let connection = shared.add(id, Connection::default());
+        shared.ask(Request::Dial { id, address: address.into(), connection });
+        dialed.insert(address.into(), id);
+        id
+    }
+
+    /// Sends `parts`, end to end, as one frame. It never waits for the network: the frame is
+    /// dropped if the connection is gone or its queue is over [`Role::max_queue_bytes`].
+    pub fn send(&self, connection: ConnectionId, parts: Vec<Bytes>) {
+        let shared = &self.0.shared;
+        if shared.find(connection).is_some_and(|found| found.lock().send(parts)) {
+            shared.ask_for_service(connection);
+        }
+    }
+
+    pub fn local_address(&self) -> Option<SocketAddr> {
+        self.0.local_address
+    }
+
+    /// Why the connection last failed or dropped a frame. It may have recovered since.
+    pub fn last_error(&self, connection: ConnectionId) -> Option<String> {
+        self.0.shared.find(connection)?.lock().last_error()
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.shared.ask(Request::Stop);
+        if thread::current().id() != self.thread {
+            // Not a join: `deliver` may be waiting for the very thread that drops us.
+            let _ = self.stopped.get_mut().recv_timeout(FLUSH_TIMEOUT * 4);
+        }
+    }
+}
+
+fn bind(address: &str) -> io::Result<TcpListener> {
+    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+pub enum Request {
+    Dial { id: ConnectionId, address: String, connection: Arc<Mutex<Connection>> },
+    Serve(ConnectionId),
+    Stop,
+}
+
+/// What callers share with the network thread.
+pub struct Shared {
+    connections: RwLock<HashMap<ConnectionId, Arc<Mutex<Connection>>>>,
+    /// Short: a connection asks for service only when its queue stops being empty.
+    requests: Mutex<Vec<Request>>,
+    next_id: AtomicU64,
+    waker: Waker,
+    registry: Registry,
+}
+
+impl Shared {
+    pub fn new_id(&self) -> ConnectionId {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn add(&self, id: ConnectionId, connection: Connection) -> Arc<Mutex<Connection>> {
+        let connection = Arc::new(Mutex::new(connection));
+        self.connections.write().insert(id, connection.clone());
+        connection
+    }
+
+    fn find(&self, id: ConnectionId) -> Option<Arc<Mutex<Connection>>> {
+        self.connections.read().get(&id).cloned()
+    }
+
+    pub fn remove(&self, id: ConnectionId) {
+        self.connections.write().remove(&id);
+    }
+
+    /// Has the socket's events reported under `id`.
+    pub fn watch(&self, mut socket: TcpStream, id: ConnectionId) -> io::Result<TcpStream> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut socket, Token(id as usize), interest)?;
+        Ok(socket)
+    }
+
+    pub fn ask_for_service(&self, id: ConnectionId) {
+        self.ask(Request::Serve(id));
+    }
+
+    fn ask(&self, request: Request) {
+        self.requests.lock().push(request);
+        if let Err(error) = self.waker.wake() {
+            tracing::error!("cannot wake the network thread: {error}");
+        }
+    }
+
+    pub fn take_requests(&self) -> Vec<Request> {
+        mem::take(&mut self.requests.lock())
+    }
+}

@@ -1,0 +1,57 @@
+//! Decides which accepted connections may stay, so that a flood cannot crowd members out.
+
+use std::collections::{BTreeSet, HashMap};
+use std::net::IpAddr;
+
+use crate::{ConnectionId, Role};
+
+/// Connections that have not yet proved who they are.
+const MAX_STRANGERS: usize = 1024;
+const MAX_READERS: usize = 256;
+/// For each of the other roles.
+const MAX_PER_ROLE: usize = 8192;
+
+#[derive(Default)]
+pub struct Gate {
+    /// Ids rise, so each host's first is its oldest.
+    strangers: HashMap<IpAddr, BTreeSet<ConnectionId>>,
+    stranger_count: usize,
+    members: [usize; Role::ALL.len()],
+}
+
+impl Gate {
+    /// Returns the stranger to close to make room: the oldest from the host that has most.
+    pub fn arrive(&mut self, id: ConnectionId, host: IpAddr) -> Option<ConnectionId> {
+        self.strangers.entry(host).or_default().insert(id);
+        self.stranger_count += 1;
+        if self.stranger_count > MAX_STRANGERS { self.most_expendable() } else { None }
+    }
+
+    pub fn most_expendable(&self) -> Option<ConnectionId> {
+        let rank = |ids: &&BTreeSet<_>| (ids.len(), std::cmp::Reverse(ids.first().copied()));
+        self.strangers.values().max_by_key(rank)?.first().copied()
+    }
+
+    /// Turns a stranger into a member, unless its role has too many connections.
+    pub fn admit(&mut self, id: ConnectionId, host: IpAddr, role: Role) -> bool {
+        let limit = if role == Role::Reader { MAX_READERS } else { MAX_PER_ROLE };
+        if self.members[role as usize] >= limit {
+            return false;
+        }
+        self.members[role as usize] += 1;
+        self.leave(id, host, None);
+        true
+    }
+
+    /// `role` is the one it was admitted with, if it was.
+    pub fn leave(&mut self, id: ConnectionId, host: IpAddr, role: Option<Role>) {
+        if let Some(role) = role {
+            self.members[role as usize] -= 1;
+        } else if let Some(ids) = self.strangers.get_mut(&host) {
+            self.stranger_count -= usize::from(ids.remove(&id));
+            if ids.is_empty() {
+                self.strangers.remove(&host);
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! One TLS connection over one non-blocking socket.
+
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::net::TcpStream;
+use rustls::{ClientConnection, ServerConnection};
+use socket2::SockRef;
+
+use crate::Role;
+use crate::credential::Identity;
+use crate::framing::{Assembler, Outbox};
+use crate::health::{self, Health, TcpInfo};
+use crate::tls::{Configs, KEEPER_NAME};
+
+/// Encrypted and written at a time: enough to spread the system call, little enough to stay in the
+/// processor's cache.
+const WRITE_BYTES: usize = 256 << 10;
+const MAX_PIECES_PER_WRITE: usize = 1024;
+
+/// Whether a socket has more work to do without waiting for another event.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    Waiting,
+    More,
+}
+
+pub struct Session {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    /// Known once the handshake has proved it.
+    peer: Option<Role>,
+    assembler: Assembler,
+    health: Health,
+}
+
+impl Session {
+    pub fn client(socket: TcpStream, configs: &Configs) -> io::Result<Self> {
+        let name = KEEPER_NAME.try_into().map_err(io::Error::other)?;
+        let tls = ClientConnection::new(configs.client.clone(), name).map_err(io::Error::other)?;
+        Self::new(socket, tls.into())
+    }
+
+    pub fn server(socket: TcpStream, configs: &Configs) -> io::Result<Self> {
+        let tls = ServerConnection::new(configs.server.clone()).map_err(io::Error::other)?;
+        Self::new(socket, tls.into())
+    }
+
+    fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
+        health::configure(&socket)?;
+        tls.set_buffer_limit(Some(WRITE_BYTES));
+        let (assembler, health) = Default::default();
+        Ok(Self { socket, tls, peer: None, assembler, health })
+    }
+
+    pub fn peer(&self) -> Option<Role> {
+        self.peer
+    }
+
+    /// Reads once, and appends the frames that this completes, also when it then fails.
+    pub fn read(&mut self, buffer: &mut [u8], frames: &mut Vec<Bytes>) -> io::Result<Progress> {
+        let count = match self.socket.read(buffer) {
+            Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer")),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Progress::Waiting),
+            Err(error) => return Err(error),
+        };
+        let mut unread = &buffer[..count];
+        while !unread.is_empty() && self.tls.read_tls(&mut unread)? > 0 {
+            self.decrypt(frames)?;
+        }
+        // A short read has emptied the socket, which saves asking again.
+        Ok(if count < buffer.len() { Progress::Waiting } else { Progress::More })
+    }
+
+    fn decrypt(&mut self, frames: &mut Vec<Bytes>) -> io::Result<()> {
+        let state = self.tls.process_new_packets().map_err(|error| {
+            let _ = self.tls.write_tls(&mut self.socket); // the alert that tells the peer why
+            io::Error::other(error)
+        })?;
+        if self.peer.is_none() && !self.tls.is_handshaking() {
+            let certificate = self.tls.peer_certificates().and_then(|chain| chain.first());
+            let certificate = certificate.ok_or_else(|| io::Error::other("no certificate"))?;
+            self.peer = Some(Identity::of(certificate).map_err(io::Error::other)?.role);
+        }
+        let Some(peer) = self.peer else { return Ok(()) };
+        let mut left = state.plaintext_bytes_to_read();
+        let mut reader = self.tls.reader();
+        while left > 0 {
+            let plaintext = reader.fill_buf()?;
+            let count = plaintext.len();
+            self.assembler.feed(plaintext, peer.max_frame_bytes(), frames)?;
+            reader.consume(count);
+            left -= count;
+        }
+        Ok(())
+    }
+
+    /// Writes once. Frames stay in `outbox` until the peer is known and the socket has room.
+    pub fn write(&mut self, outbox: &mut Outbox) -> io::Result<Progress> {
+        if !self.tls.wants_write() && self.peer.is_some() && !outbox.is_empty() {
+            let pieces: Vec<_> =
+                outbox.pieces().take(MAX_PIECES_PER_WRITE).map(IoSlice::new).collect();
+            let count = self.tls.writer().write_vectored(&pieces)?;
+            outbox.advance(count);
+        }
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket) {
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return Ok(Progress::Waiting);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let more = self.peer.is_some() && !outbox.is_empty();
+        Ok(if more { Progress::More } else { Progress::Waiting })
+    }
+
+    /// Whether encrypted bytes are waiting for room in the socket.
+    pub fn is_blocked(&self) -> bool {
+        self.tls.wants_write()
+    }
+
+    pub fn check_health(&mut self) -> io::Result<()> {
+        if self.health.is_dead(TcpInfo::of(&self.socket)?) {
+            // Otherwise the kernel would go on trying, and deliver stale frames much later.
+            SockRef::from(&self.socket).set_linger(Some(Duration::ZERO))?;
+            return Err(io::Error::new(ErrorKind::TimedOut, "the peer stopped answering"));
+        }
+        Ok(())
+    }
+
+    /// Tells the peer that nothing more will come. Frames carry their length, so a cut one is
+    /// never mistaken for a whole one.
+    pub fn finish(&self) {
+        let _ = self.socket.shutdown(Shutdown::Write); // fails only if it is closed already
+    }
+}

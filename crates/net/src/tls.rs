@@ -1,0 +1,100 @@
+//! TLS settings, made from a credential file and made again when that file changes.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::{Credential, Error};
+
+/// Only keepers' certificates hold this name, and every dialer asks for it. So certificates do not
+/// depend on addresses, and no other role can pose as a keeper.
+pub const KEEPER_NAME: &str = "keeper.seine.invalid";
+/// Names the framing and its version in the handshake.
+const PROTOCOL: &[u8] = b"seine/1";
+
+pub struct Configs {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+}
+
+impl Configs {
+    fn load(path: &Path) -> Result<Self, Error> {
+        Self::new(&Credential::load(path)?).map_err(|reason| Error::credential(path, reason))
+    }
+
+    fn new(credential: &Credential) -> Result<Self, Box<dyn std::error::Error>> {
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange; docs/security.md says so"
+        )]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![
+                ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+                ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+            ],
+            ..ring::default_provider()
+        });
+        let mut roots = RootCertStore::empty();
+        for authority in credential.authorities() {
+            roots.add(authority.clone())?;
+        }
+        let roots = Arc::new(roots);
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(credential.chain(), credential.key())?;
+        client.alpn_protocols = vec![PROTOCOL.into()];
+        // Without resumption, every connection shows a certificate that is valid today.
+        client.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(credential.chain(), credential.key())?;
+        server.alpn_protocols = vec![PROTOCOL.into()];
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+}
+
+pub struct CredentialFile {
+    path: PathBuf,
+    version: Option<FileVersion>,
+    configs: Configs,
+}
+
+/// Inode, size and time of last change. Compared for equality only, since clocks jump.
+type FileVersion = (u64, u64, i64, i64);
+
+impl CredentialFile {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        Ok(Self { path: path.into(), version: version_of(path), configs: Configs::load(path)? })
+    }
+
+    /// The settings for a new connection. A file that has become unusable changes nothing.
+    pub fn configs(&mut self) -> &Configs {
+        let version = version_of(&self.path);
+        if version != self.version {
+            self.version = version;
+            match Configs::load(&self.path) {
+                Ok(configs) => self.configs = configs,
+                Err(error) => tracing::warn!("keeping the previous credential: {error}"),
+            }
+        }
+        &self.configs
+    }
+}
+
+fn version_of(path: &Path) -> Option<FileVersion> {
+    let file = fs::metadata(path).ok()?;
+    Some((file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
+}
