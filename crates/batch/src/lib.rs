@@ -1,1 +1,16 @@
-//! The journal's encoding of packets, sorted by shard.
+//! The journal's encoding of packets. Ingress sorts a source's frames into one slice for each
+//! shard and keeps only what can change an event; a worker reads its slices back.
+//!
+//! Every byte here is written to three disks and crosses the network four times, so the format
+//! (see `format.rs`) spends processor time to save bytes.
+
+mod body;
+mod cursor;
+mod encoder;
+mod format;
+mod sharder;
+
+pub use cursor::{Cursor, Record};
+pub use encoder::{Batch, Encoder};
+pub use format::{SliceError, checksum};
+pub use sharder::Sharder;

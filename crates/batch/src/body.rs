@@ -1,0 +1,97 @@
+//! The part of a record that only protocol readers and reassembly need.
+//!
+//! ```text
+//! body = [seq:u32 if TCP] varint len, varint (pieces << 1 | cut) [varint captured] piece*
+//! piece = varint skipped, varint length, bytes
+//! ```
+//!
+//! Captured bytes outside the pieces cannot change an event, and are read back as `FILLER`.
+
+use std::ops::Range;
+
+use seine_model::{Packet, proto};
+use seine_protocols::FILLER;
+
+use crate::format::{Fields, put_varint};
+
+/// More than any capture format's largest frame. It bounds what a malformed slice can allocate.
+const MAX_CAPTURED_BYTES: usize = 1 << 24;
+
+static ALL_FILLER: [u8; 1 << 11] = [FILLER; 1 << 11];
+
+/// `kept` is ascending, without overlaps.
+pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, kept: &[Range<u32>]) {
+    if packet.proto == proto::TCP {
+        out.extend_from_slice(&packet.seq.to_le_bytes());
+    }
+    let captured = packet.payload.len() as u32;
+    let cut = captured != packet.len;
+    put_varint(out, packet.len);
+    put_varint(out, (kept.len() as u32) << 1 | u32::from(cut));
+    if cut {
+        put_varint(out, captured);
+    }
+    let mut end = 0;
+    for piece in kept {
+        put_varint(out, piece.start - end);
+        put_varint(out, piece.end - piece.start);
+        out.extend_from_slice(&packet.payload[piece.start as usize..piece.end as usize]);
+        end = piece.end;
+    }
+}
+
+/// Where a checked payload is in its slice.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Payload {
+    captured: u32,
+    pieces: u32,
+    at: usize,
+}
+
+/// Fills in `seq` and `len`, and checks and passes over the payload.
+pub(crate) fn read(fields: &mut Fields, packet: &mut Packet) -> Option<Payload> {
+    if packet.proto == proto::TCP {
+        packet.seq = u32::from_le_bytes(fields.array()?);
+    }
+    packet.len = fields.varint()?;
+    let shape = fields.varint()?;
+    let captured = if shape & 1 == 1 { fields.varint()? } else { packet.len };
+    let payload = Payload { captured, pieces: shape >> 1, at: fields.at };
+    let mut end = 0;
+    for _ in 0..payload.pieces {
+        let (skipped, bytes) = piece(fields)?;
+        end += skipped + bytes.len();
+    }
+    (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some(payload)
+}
+
+fn piece<'a>(fields: &mut Fields<'a>) -> Option<(usize, &'a [u8])> {
+    let (skipped, len) = (fields.varint()?, fields.varint()?);
+    Some((skipped as usize, fields.bytes(len as usize)?))
+}
+
+impl Payload {
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.captured == 0
+    }
+
+    /// Copies only a payload that is partly kept.
+    pub fn bytes<'a>(self, slice: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        let captured = self.captured as usize;
+        if self.pieces == 0 && captured <= ALL_FILLER.len() {
+            return &ALL_FILLER[..captured];
+        }
+        let mut fields = Fields { data: slice, at: self.at };
+        scratch.clear();
+        for (skipped, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields)) {
+            if bytes.len() == captured {
+                return bytes;
+            }
+            scratch.resize(scratch.len() + skipped, FILLER);
+            scratch.extend_from_slice(bytes);
+        }
+        scratch.resize(captured, FILLER);
+        scratch
+    }
+}

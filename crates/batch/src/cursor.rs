@@ -1,0 +1,192 @@
+use std::hint::select_unpredictable;
+
+use bytes::Bytes;
+use seine_model::{Addr, Fragment, Packet, Stamp};
+
+use crate::body::{self, Payload};
+use crate::format::{self, CLASSES, Fields, SliceError, extra, kind};
+
+/// A place in one slice. It can stop at any frame and go on later.
+#[derive(Clone, Debug)]
+pub struct Cursor {
+    slice: Bytes,
+    /// Just past the stamp in `head`.
+    at: usize,
+    clock: Clock,
+    /// Whether there is a frame at `clock`.
+    head: Result<bool, SliceError>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Clock {
+    stamp: Stamp,
+    tick_ns: u64,
+}
+
+/// One frame. It borrows nothing, so a reader can decode ahead of what it applies.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Record {
+    /// Its payload is empty until [`Cursor::payload`] is asked for it. Its source is 0.
+    pub packet: Packet<'static>,
+    /// If not, only `packet.stamp` has a meaning.
+    pub has_packet: bool,
+    payload: Payload,
+}
+
+impl Record {
+    #[inline]
+    pub fn checksum(&self) -> u64 {
+        format::checksum(self.packet.stamp, self.has_packet.then_some(&self.packet))
+    }
+
+    #[inline]
+    pub fn has_payload(&self) -> bool {
+        !self.payload.is_empty()
+    }
+}
+
+impl Cursor {
+    /// A fault in the slice shows when reading gets to it.
+    pub fn new(slice: Bytes) -> Self {
+        let mut clock = Clock::default();
+        let mut fields = Fields { data: &slice, at: 0 };
+        let head = match fields.byte() {
+            None => Ok(false),
+            Some(format::VERSION) => clock.advance(&mut fields).ok_or(SliceError::Malformed),
+            Some(version) => Err(SliceError::Version(version)),
+        };
+        Self { at: fields.at, slice, clock, head }
+    }
+
+    /// Whether every frame has been read.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.head == Ok(false)
+    }
+
+    /// About how many bytes are still unread.
+    pub fn remaining_bytes(&self) -> usize {
+        self.slice.len() - self.at
+    }
+
+    /// The next frame's stamp, with source 0.
+    #[inline]
+    pub fn peek(&self) -> Result<Option<Stamp>, SliceError> {
+        Ok(self.head?.then_some(self.clock.stamp))
+    }
+
+    /// Reads the frame that [`peek`](Self::peek) shows into `record`.
+    #[inline]
+    pub fn read(&mut self, record: &mut Record) -> Result<(), SliceError> {
+        self.head?;
+        let mut fields = Fields { data: &self.slice, at: self.at };
+        let packet = Packet { stamp: self.clock.stamp, ..Packet::default() };
+        *record = Record { packet, ..Record::default() };
+        self.head = read_record(&mut fields, record)
+            .and_then(|()| self.clock.advance(&mut fields))
+            .ok_or(SliceError::Malformed);
+        self.at = fields.at;
+        self.head.map(drop)
+    }
+
+    /// The payload of a record that this cursor read.
+    #[inline]
+    pub fn payload<'a>(&'a self, record: &Record, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        record.payload.bytes(&self.slice, scratch)
+    }
+}
+
+impl Clock {
+    /// Moves to the next record's stamp, and says whether there is one.
+    #[inline(always)]
+    fn advance(&mut self, fields: &mut Fields) -> Option<bool> {
+        if fields.at == fields.data.len() {
+            return Some(false);
+        }
+        let word = fields.peek_u32();
+        let extra_bytes = word & 3;
+        if extra_bytes == u32::from(format::FULL_STAMP) {
+            fields.byte()?;
+            let time = u64::from_le_bytes(fields.array()?);
+            (time >= self.stamp.time).then_some(())?;
+            self.stamp = Stamp { time, source: 0, tie: fields.varint()? };
+            self.tick_ns = format::tick_ns(time);
+            return Some(true);
+        }
+        fields.bytes(2 + extra_bytes as usize)?;
+        let word = word & u32::MAX >> (16 - 8 * extra_bytes);
+        self.stamp.time = self.stamp.time.checked_add(u64::from(word >> 4) * self.tick_ns)?;
+        self.stamp.tie = match word >> 2 & 3 {
+            format::LONG_TIE => fields.varint()?,
+            tie => tie,
+        };
+        // A slice starts with a full stamp.
+        (self.tick_ns != 0).then_some(true)
+    }
+}
+
+#[inline(always)]
+fn read_record(fields: &mut Fields, record: &mut Record) -> Option<()> {
+    let kind = fields.byte()?;
+    if kind == kind::NO_PACKET {
+        return Some(());
+    }
+    record.has_packet = true;
+    let packet = &mut record.packet;
+    read_tuple(fields, kind, packet)?;
+    (packet.proto, packet.flags) = match kind & kind::CLASS {
+        kind::SPELLED_OUT => fields.array()?.into(),
+        class => *CLASSES.get(usize::from(class))?,
+    };
+    if kind & kind::EXTRAS != 0 {
+        read_extras(fields, packet)?;
+    }
+    if kind & kind::BODY != 0 {
+        record.payload = body::read(fields, packet)?;
+    }
+    Some(())
+}
+
+#[inline(always)]
+fn read_tuple(fields: &mut Fields, kind: u8, packet: &mut Packet) -> Option<()> {
+    let (wide, repeated) = (kind & kind::WIDE != 0, kind & kind::REPEATED != 0);
+    let tuple_bytes = if wide { format::WIDE_TUPLE_BYTES } else { format::NARROW_TUPLE_BYTES };
+    let distance = select_unpredictable(repeated, usize::from(fields.peek_u32() as u16), 0);
+    let tuple = fields.data.get(fields.at.checked_sub(distance)?..)?;
+    fields.bytes(select_unpredictable(repeated, 2, tuple_bytes))?;
+
+    // Indexing by direction avoids a branch that would be mispredicted half the time.
+    let sender = usize::from(kind & kind::REVERSED != 0);
+    let ports: &[u8; 4];
+    if wide {
+        let tuple: &[u8; format::WIDE_TUPLE_BYTES] = tuple.first_chunk()?;
+        let end = |side: usize| Addr(u128::from_le_bytes(tuple.as_chunks().0[side]));
+        (packet.src, packet.dst, ports) = (end(sender), end(1 - sender), tuple.last_chunk()?);
+    } else {
+        let tuple: &[u8; format::NARROW_TUPLE_BYTES] = tuple.first_chunk()?;
+        let end = |side: usize| Addr::v4(u32::from_le_bytes(tuple.as_chunks().0[side]));
+        (packet.src, packet.dst, ports) = (end(sender), end(1 - sender), tuple.last_chunk()?);
+    }
+    let port = |side: usize| u16::from_le_bytes(ports.as_chunks().0[side]);
+    (packet.src_port, packet.dst_port) = (port(sender), port(1 - sender));
+    Some(())
+}
+
+fn read_extras(fields: &mut Fields, packet: &mut Packet) -> Option<()> {
+    let extras = fields.byte()?;
+    packet.ssh = extras & extra::SSH != 0;
+    if extras & extra::ZONE != 0 {
+        packet.zone = fields.varint()?;
+    }
+    if extras & extra::FRAGMENT != 0 {
+        packet.fragment = Some(Fragment {
+            id: u32::from_le_bytes(fields.array()?),
+            offset_bytes: u16::from_le_bytes(fields.array()?),
+            more: extras & extra::MORE_FRAGMENTS != 0,
+        });
+    }
+    if extras & extra::LENGTH != 0 {
+        packet.len = fields.varint()?;
+    }
+    Some(())
+}

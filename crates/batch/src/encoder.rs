@@ -1,0 +1,306 @@
+use std::ops::Range;
+
+use seine_model::{Addr, EventKind, Needs, Packet, Stamp, Time, proto, tcp};
+use seine_protocols::{Error as NeedsError, Readers};
+
+use crate::format::{self, CLASSES, extra, kind, put_varint};
+use crate::sharder::{GOLDEN_RATIO, fold};
+use crate::{Sharder, body};
+
+/// A shard's buffer is kept for the next batch unless a burst made it larger than this.
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+
+/// The frames of one source over some span of time, sorted by shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    /// Each shard that has frames, ascending, with its slice's length.
+    pub slices: Vec<(u16, u32)>,
+    /// The slices, end to end.
+    pub data: Vec<u8>,
+    /// The wrapping sum of [`checksum`](crate::checksum) over the frames.
+    pub checksum: u64,
+}
+
+/// Builds one source's batches.
+pub struct Encoder {
+    sharder: Sharder,
+    readers: Readers,
+    ships_lengths: bool,
+    /// The TCP flags that are shipped when ACK is set and nothing reads the packet.
+    flags_with_ack: u8,
+    slices: Vec<Slice>,
+    /// By a tuple's hash, the low bits of where it was last written in its slice. Only a hint:
+    /// the bytes there are compared, so the table is never cleared.
+    written_at: Box<[u16; 1 << 16]>,
+    kept: Vec<Range<u32>>,
+    last_shard: u16,
+    bytes: usize,
+    frames: u64,
+    checksum: u64,
+}
+
+#[derive(Clone, Default)]
+struct Slice {
+    data: Vec<u8>,
+    time: Time,
+    /// 0 until the first record.
+    tick_ns: u64,
+}
+
+impl Encoder {
+    pub fn new(sharder: Sharder, needs: &Needs) -> Result<Self, NeedsError> {
+        Ok(Self {
+            sharder,
+            readers: Readers::new(needs)?,
+            ships_lengths: needs.lengths,
+            flags_with_ack: flags_with_ack(needs),
+            slices: vec![Slice::default(); sharder.shards().into()],
+            written_at: Box::new([0; 1 << 16]),
+            kept: Vec::new(),
+            last_shard: 0,
+            bytes: 0,
+            frames: 0,
+            checksum: 0,
+        })
+    }
+
+    /// Applies from the next frame on, also in the middle of a batch.
+    pub fn set_needs(&mut self, needs: &Needs) -> Result<(), NeedsError> {
+        self.readers = Readers::new(needs)?;
+        self.ships_lengths = needs.lengths;
+        self.flags_with_ack = flags_with_ack(needs);
+        Ok(())
+    }
+
+    /// Adds an accepted frame. Stamps must ascend.
+    #[inline]
+    pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
+        self.frames += 1;
+        self.checksum = self.checksum.wrapping_add(format::checksum(stamp, packet));
+        match packet {
+            Some(packet) => self.push_packet(stamp, packet),
+            None => self.push_empty(stamp),
+        }
+    }
+
+    /// Any shard can count a frame without a packet. The last one used has a slice open already.
+    #[cold]
+    fn push_empty(&mut self, stamp: Stamp) {
+        let slice = &mut self.slices[usize::from(self.last_shard)];
+        let start = slice.data.len();
+        slice.put_stamp(stamp);
+        slice.data.push(kind::NO_PACKET);
+        self.bytes += slice.data.len() - start;
+    }
+
+    #[inline]
+    fn push_packet(&mut self, stamp: Stamp, packet: &Packet) {
+        let (tuple, reversed) = Tuple::of(packet);
+        let pair_hash = self.sharder.hash(tuple.low, tuple.high);
+        self.last_shard = self.sharder.shard_of(pair_hash);
+        let slot = fold(pair_hash ^ u64::from(tuple.ports), GOLDEN_RATIO) as u16;
+        let written_at = &mut self.written_at[usize::from(slot)];
+        let slice = &mut self.slices[usize::from(self.last_shard)];
+        let start = slice.data.len();
+
+        let has_body = packet.fragment.is_some() || self.readers.reads(packet);
+        let thinned = !has_body && packet.proto == proto::TCP && packet.flags & tcp::ACK != 0;
+        let flags = packet.flags & if thinned { self.flags_with_ack } else { u8::MAX };
+        let class = class(packet.proto, flags);
+        let extras = extras(packet, self.ships_lengths && !has_body);
+        let kind = class
+            | bit(reversed, kind::REVERSED)
+            | bit(extras != 0, kind::EXTRAS)
+            | bit(has_body, kind::BODY);
+
+        slice.put_stamp(stamp);
+        if tuple.low.is_v4() && tuple.high.is_v4() {
+            slice.put_tuple(kind, tuple.narrow(), written_at);
+        } else {
+            slice.put_tuple(kind | kind::WIDE, tuple.wide(), written_at);
+        }
+        if class == kind::SPELLED_OUT {
+            slice.data.extend_from_slice(&[packet.proto, flags]);
+        }
+        if extras != 0 {
+            put_extras(&mut slice.data, extras, packet);
+        }
+        if has_body {
+            self.kept.clear();
+            match packet.fragment {
+                Some(_) => self.kept.push(0..packet.payload.len() as u32),
+                None => self.readers.kept(packet, &mut self.kept),
+            }
+            body::write(&mut slice.data, packet, &self.kept);
+        }
+        self.bytes += slice.data.len() - start;
+    }
+
+    /// The size of the batch so far.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The frames in the batch so far.
+    pub fn frames(&self) -> u64 {
+        self.frames
+    }
+
+    /// Ends the batch and starts the next.
+    pub fn finish(&mut self) -> Batch {
+        let data = Vec::with_capacity(self.bytes);
+        let mut batch = Batch { slices: Vec::new(), data, checksum: self.checksum };
+        for (shard, slice) in self.slices.iter_mut().enumerate() {
+            if !slice.data.is_empty() {
+                batch.slices.push((shard as u16, slice.data.len() as u32));
+                batch.data.extend_from_slice(&slice.data);
+                slice.data.clear();
+                slice.data.shrink_to(KEPT_BUFFER_BYTES);
+                slice.tick_ns = 0;
+            }
+        }
+        (self.bytes, self.frames, self.checksum) = (0, 0, 0);
+        batch
+    }
+}
+
+impl Slice {
+    #[inline(always)]
+    fn put_stamp(&mut self, stamp: Stamp) {
+        let elapsed = stamp.time.wrapping_sub(self.time);
+        self.time = stamp.time;
+        let ticks = if self.tick_ns == 1 { elapsed } else { elapsed / 1000 };
+        if self.tick_ns == 0 || ticks * self.tick_ns != elapsed || ticks > format::MAX_TICKS {
+            return self.put_full_stamp(stamp);
+        }
+        let extra_bytes = u32::from(ticks >= 1 << 12) + u32::from(ticks >= 1 << 20);
+        let word = (ticks as u32) << 4 | stamp.tie.min(format::LONG_TIE) << 2 | extra_bytes;
+        // A store of fixed size and a truncation cost less than a branch on the width.
+        let end = self.data.len() + 2 + extra_bytes as usize;
+        self.data.extend_from_slice(&word.to_le_bytes());
+        self.data.truncate(end);
+        if stamp.tie >= format::LONG_TIE {
+            put_varint(&mut self.data, stamp.tie);
+        }
+    }
+
+    #[cold]
+    fn put_full_stamp(&mut self, stamp: Stamp) {
+        if self.data.is_empty() {
+            self.data.push(format::VERSION);
+        }
+        self.data.push(format::FULL_STAMP);
+        self.data.extend_from_slice(&stamp.time.to_le_bytes());
+        put_varint(&mut self.data, stamp.tie);
+        self.tick_ns = format::tick_ns(stamp.time);
+    }
+
+    #[inline(always)]
+    fn put_tuple<const N: usize>(&mut self, kind: u8, tuple: [u8; N], written_at: &mut u16) {
+        let here = self.data.len() + 1;
+        let distance = (here as u16).wrapping_sub(*written_at);
+        let earlier = self.data.get(here.wrapping_sub(distance.into())..);
+        if earlier.and_then(<[u8]>::first_chunk) == Some(&tuple) {
+            let [low, high] = distance.to_le_bytes();
+            self.data.extend_from_slice(&[kind | kind::REPEATED, low, high]);
+        } else {
+            *written_at = here as u16;
+            self.data.push(kind);
+            self.data.extend_from_slice(&tuple);
+        }
+    }
+}
+
+/// A packet's two ends, in the same order for both directions.
+struct Tuple {
+    low: Addr,
+    high: Addr,
+    /// The low end's port is the low half.
+    ports: u32,
+}
+
+impl Tuple {
+    /// Also says whether the sender is the high end.
+    #[inline(always)]
+    fn of(packet: &Packet) -> (Self, bool) {
+        let reversed = packet.src > packet.dst;
+        // The direction is a coin toss, so a branch on it would be mispredicted half the time.
+        let (low, high) = (packet.src.min(packet.dst), packet.src.max(packet.dst));
+        let ports = u32::from(packet.src_port) | u32::from(packet.dst_port) << 16;
+        (Self { low, high, ports: ports.rotate_left(16 * u32::from(reversed)) }, reversed)
+    }
+
+    #[inline(always)]
+    fn narrow(&self) -> [u8; format::NARROW_TUPLE_BYTES] {
+        let addresses = u64::from(self.low.0 as u32) | (self.high.0 as u64) << 32;
+        let mut bytes = [0; format::NARROW_TUPLE_BYTES];
+        bytes[..8].copy_from_slice(&addresses.to_le_bytes());
+        bytes[8..].copy_from_slice(&self.ports.to_le_bytes());
+        bytes
+    }
+
+    #[inline(always)]
+    fn wide(&self) -> [u8; format::WIDE_TUPLE_BYTES] {
+        let mut bytes = [0; format::WIDE_TUPLE_BYTES];
+        bytes[..16].copy_from_slice(&self.low.0.to_le_bytes());
+        bytes[16..32].copy_from_slice(&self.high.0.to_le_bytes());
+        bytes[32..].copy_from_slice(&self.ports.to_le_bytes());
+        bytes
+    }
+}
+
+fn flags_with_ack(needs: &Needs) -> u8 {
+    let shown = [EventKind::Packet, EventKind::FlowStarted];
+    if shown.iter().any(|kind| needs.events.contains(kind)) {
+        u8::MAX
+    } else {
+        tcp::SYN | tcp::ACK | tcp::RST | tcp::FIN
+    }
+}
+
+#[inline(always)]
+fn class(protocol: u8, flags: u8) -> u8 {
+    /// By whether the protocol is UDP, and by flags.
+    static TABLE: [[u8; 256]; 2] = {
+        let mut table = [[kind::SPELLED_OUT; 256]; 2];
+        let mut class = 0;
+        while class < CLASSES.len() {
+            let (protocol, flags) = CLASSES[class];
+            table[(protocol == proto::UDP) as usize][flags as usize] = class as u8;
+            class += 1;
+        }
+        table
+    };
+    match protocol {
+        proto::TCP | proto::UDP => TABLE[usize::from(protocol == proto::UDP)][usize::from(flags)],
+        _ => kind::SPELLED_OUT,
+    }
+}
+
+#[inline(always)]
+fn bit(set: bool, mask: u8) -> u8 {
+    u8::from(set) * mask
+}
+
+#[inline(always)]
+fn extras(packet: &Packet, with_length: bool) -> u8 {
+    let fragment = packet.fragment.map(|f| extra::FRAGMENT | bit(f.more, extra::MORE_FRAGMENTS));
+    fragment.unwrap_or(0)
+        | bit(packet.zone != 0, extra::ZONE)
+        | bit(packet.ssh, extra::SSH)
+        | bit(with_length & (packet.len != 0), extra::LENGTH)
+}
+
+fn put_extras(out: &mut Vec<u8>, extras: u8, packet: &Packet) {
+    out.push(extras);
+    if extras & extra::ZONE != 0 {
+        put_varint(out, packet.zone);
+    }
+    if let Some(fragment) = packet.fragment {
+        out.extend_from_slice(&fragment.id.to_le_bytes());
+        out.extend_from_slice(&fragment.offset_bytes.to_le_bytes());
+    }
+    if extras & extra::LENGTH != 0 {
+        put_varint(out, packet.len);
+    }
+}

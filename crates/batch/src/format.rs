@@ -1,0 +1,144 @@
+//! The layout of a slice. Integers are little-endian, and `varint` is LEB128.
+//!
+//! ```text
+//! slice  = VERSION record*
+//! record = stamp kind [tuple | distance:u16] [proto flags] [extras] [body]
+//! stamp  = 2 to 4 bytes: ticks << 4 | tie << 2 | (width - 2), then [varint tie]
+//!        | FULL_STAMP time:u64 varint tie
+//! tuple  = low address, high address, their ports: 12 bytes, or 36 with WIDE
+//! extras = bits [varint zone] [id:u32 offset:u16] [varint len]
+//! ```
+//!
+//! Ticks count from the record before. They are microseconds if the last full stamp was a whole
+//! microsecond, and otherwise nanoseconds. A tuple that is already in the slice is replaced by
+//! its distance back from where it would have stood, so a reader needs no table.
+
+use seine_model::{Packet, Stamp, Time, proto, tcp};
+
+use crate::sharder::{GOLDEN_RATIO, fold};
+
+pub(crate) const VERSION: u8 = 1;
+
+pub(crate) const FULL_STAMP: u8 = 3;
+/// In a short stamp: the tie follows as a varint.
+pub(crate) const LONG_TIE: u32 = 3;
+pub(crate) const MAX_TICKS: u64 = (1 << 28) - 1;
+
+pub(crate) const NARROW_TUPLE_BYTES: usize = 12;
+pub(crate) const WIDE_TUPLE_BYTES: usize = 36;
+
+/// The bits of a record's kind.
+pub(crate) mod kind {
+    /// An index into [`CLASSES`](super::CLASSES), or one of the two values below.
+    pub const CLASS: u8 = 0b111;
+    pub const SPELLED_OUT: u8 = 6;
+    pub const NO_PACKET: u8 = 7;
+    /// The sender is the tuple's high end.
+    pub const REVERSED: u8 = 1 << 3;
+    pub const WIDE: u8 = 1 << 4;
+    pub const REPEATED: u8 = 1 << 5;
+    pub const EXTRAS: u8 = 1 << 6;
+    pub const BODY: u8 = 1 << 7;
+}
+
+/// The bits that say which rare fields a record has.
+pub(crate) mod extra {
+    pub const ZONE: u8 = 1;
+    pub const FRAGMENT: u8 = 1 << 1;
+    pub const MORE_FRAGMENTS: u8 = 1 << 2;
+    pub const SSH: u8 = 1 << 3;
+    /// The length of a packet without a body.
+    pub const LENGTH: u8 = 1 << 4;
+}
+
+/// The commonest protocols and flags.
+pub(crate) const CLASSES: [(u8, u8); kind::SPELLED_OUT as usize] = [
+    (proto::TCP, tcp::ACK),
+    (proto::TCP, tcp::SYN),
+    (proto::TCP, tcp::SYN | tcp::ACK),
+    (proto::TCP, tcp::FIN | tcp::ACK),
+    (proto::TCP, tcp::RST | tcp::ACK),
+    (proto::UDP, 0),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SliceError {
+    #[error("a slice of packets has version {0}, and this build reads version {VERSION}")]
+    Version(u8),
+    #[error("a slice of packets is malformed")]
+    Malformed,
+}
+
+/// The tick that follows a full stamp.
+#[inline]
+pub(crate) fn tick_ns(time: Time) -> u64 {
+    if time.is_multiple_of(1000) { 1000 } else { 1 }
+}
+
+/// What one frame adds to a checksum. It covers only what every rule set ships, and not the
+/// source's rank, which changes as sources come and go.
+#[inline]
+pub fn checksum(stamp: Stamp, packet: Option<&Packet>) -> u64 {
+    let ends = packet.map_or(0, |packet| {
+        let ports = u64::from(packet.src_port) << 16 | u64::from(packet.dst_port);
+        (packet.src.0 as u64).rotate_left(32) ^ packet.dst.0 as u64 ^ ports << 16
+    });
+    fold(stamp.time ^ GOLDEN_RATIO, ends.wrapping_add(u64::from(stamp.tie) << 1) ^ !GOLDEN_RATIO)
+}
+
+#[inline]
+pub(crate) fn put_varint(out: &mut Vec<u8>, mut value: u32) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Reads fields from a slice. `None` means that the slice is malformed.
+pub(crate) struct Fields<'a> {
+    pub data: &'a [u8],
+    pub at: usize,
+}
+
+impl<'a> Fields<'a> {
+    #[inline]
+    pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
+        let bytes = self.data.get(self.at..)?.get(..len)?;
+        self.at += len;
+        Some(bytes)
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.bytes(N)?.try_into().ok()
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> Option<u8> {
+        self.array().map(|[byte]| byte)
+    }
+
+    /// The next four bytes, with zeros beyond the end, without moving on.
+    #[inline]
+    pub fn peek_u32(&self) -> u32 {
+        let rest = self.data.get(self.at..).unwrap_or_default();
+        match rest.first_chunk() {
+            Some(&word) => u32::from_le_bytes(word),
+            None => rest.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte)),
+        }
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> Option<u32> {
+        let mut value = 0u64;
+        for shift in [0, 7, 14, 21, 28] {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return value.try_into().ok();
+            }
+        }
+        None
+    }
+}

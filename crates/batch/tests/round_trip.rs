@@ -1,0 +1,226 @@
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use seine_batch::{Batch, Cursor, Encoder, Record, Sharder, SliceError};
+use seine_model::{Addr, EventKind, Fragment, Needs, Packet, SECOND, Stamp, proto, tcp};
+use seine_protocols::{FILLER, Readers};
+
+/// A frame that owns its payload.
+#[derive(Clone, Debug, PartialEq)]
+struct Frame {
+    stamp: Stamp,
+    packet: Option<(Packet<'static>, Vec<u8>)>,
+}
+
+fn needs(whole_headers: bool) -> Needs {
+    let mut needs = Needs { lengths: whole_headers, ..Needs::default() };
+    needs.events.extend([EventKind::LoginFailed, EventKind::Nxdomain]);
+    needs.events.extend(whole_headers.then_some(EventKind::Packet));
+    needs
+}
+
+fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
+    for frame in frames {
+        let packet = frame.packet.as_ref().map(|(packet, payload)| Packet { payload, ..*packet });
+        encoder.push(frame.stamp, packet.as_ref());
+    }
+    let (bytes, count) = (encoder.bytes(), encoder.frames());
+    let batch = encoder.finish();
+    assert_eq!((bytes, count), (batch.data.len(), frames.len() as u64));
+    batch
+}
+
+fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
+    let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
+    let (mut frames, mut record, mut scratch) = (Vec::new(), Record::default(), Vec::new());
+    while let Some(stamp) = cursor.peek()? {
+        cursor.read(&mut record)?;
+        *checksum = checksum.wrapping_add(record.checksum());
+        let payload = cursor.payload(&record, &mut scratch).to_vec();
+        frames.push(Frame { stamp, packet: record.has_packet.then_some((record.packet, payload)) });
+    }
+    assert!(cursor.is_empty());
+    Ok(frames)
+}
+
+/// What a worker is promised.
+fn shipped(frame: &Frame, readers: &Readers, whole_headers: bool) -> Frame {
+    let mut frame = frame.clone();
+    if let Some((header, payload)) = &mut frame.packet
+        && header.fragment.is_none()
+    {
+        let packet = Packet { payload, ..*header };
+        if readers.reads(&packet) {
+            let mut kept = Vec::new();
+            readers.kept(&packet, &mut kept);
+            for (at, byte) in (0..).zip(payload) {
+                *byte = if kept.iter().any(|range| range.contains(&at)) { *byte } else { FILLER };
+            }
+        } else {
+            payload.clear();
+            header.seq = 0;
+            if !whole_headers {
+                header.len = 0;
+                if header.proto == proto::TCP && header.flags & tcp::ACK != 0 {
+                    header.flags &= tcp::SYN | tcp::ACK | tcp::RST | tcp::FIN;
+                }
+            }
+        }
+    }
+    frame
+}
+
+fn addresses() -> impl Strategy<Value = Addr> {
+    prop_oneof![
+        6 => (0..3u32).prop_map(Addr::v4),
+        1 => any::<u32>().prop_map(Addr::v4),
+        2 => (0..2u128).prop_map(|host| Addr(0x2001_0db8 << 96 | host)),
+        1 => any::<u128>().prop_map(Addr),
+    ]
+}
+
+fn payloads() -> impl Strategy<Value = Vec<u8>> {
+    let text = prop::sample::select(vec!["USER a\r\n", "HTTP/1.1 401 No\r\n\r\n", "SSH-2.0-x\r\n"]);
+    let noise = prop::collection::vec(any::<u8>(), 0..200);
+    let piece = prop_oneof![text.prop_map(|text| text.as_bytes().to_vec()), noise];
+    prop::collection::vec(piece, 0..4).prop_map(|pieces| pieces.concat())
+}
+
+prop_compose! {
+    fn packets()(
+        (src, dst) in (addresses(), addresses()),
+        [src_port, dst_port] in prop::array::uniform2(prop::sample::select(vec![21, 53, 80, 443, 50_000])),
+        proto in prop::sample::select(vec![proto::TCP, proto::TCP, proto::UDP, proto::ICMP]),
+        flags in prop_oneof![Just(0), Just(tcp::ACK | tcp::PSH), 0..32u8, any::<u8>()],
+        (seq, ssh) in (any::<u32>(), prop::bool::weighted(0.1)),
+        zone in prop_oneof![4 => Just(0), 1 => any::<u32>()],
+        (payload, missing) in (payloads(), prop_oneof![3 => Just(0), 1 => 0..70_000u32]),
+        fragment in prop::option::weighted(0.1, any::<(u32, u16, bool)>()),
+    ) -> (Packet<'static>, Vec<u8>) {
+        let packet = Packet {
+            src, dst, src_port, dst_port, proto, flags, zone, ssh,
+            seq: if proto == proto::TCP { seq } else { 0 },
+            len: payload.len() as u32 + missing,
+            fragment: fragment.map(|(id, offset_bytes, more)| Fragment { id, offset_bytes, more }),
+            ..Packet::default()
+        };
+        (packet, payload)
+    }
+}
+
+fn traces() -> impl Strategy<Value = Vec<Frame>> {
+    let ticks = prop_oneof![4 => Just(0), 4 => 0..5000u64, 2 => 0..1u64 << 21, 1 => 0..1u64 << 30];
+    let frame = (ticks, prop::bool::weighted(0.97), prop::option::weighted(0.9, packets()));
+    prop::collection::vec(frame, 0..80).prop_map(|frames| {
+        let mut stamp = Stamp { time: 1_800_000_000 * SECOND, source: 0, tie: 0 };
+        let stamped = frames.into_iter().map(|(ticks, microseconds, packet)| {
+            stamp.time += if microseconds { ticks * 1000 } else { ticks };
+            stamp.tie = if ticks == 0 { stamp.tie + 1 } else { 0 };
+            Frame { stamp, packet: packet.map(|(p, bytes)| (Packet { stamp, ..p }, bytes)) }
+        });
+        stamped.collect()
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn workers_read_what_they_are_promised(trace in traces(), shards in 1..5u16, whole: bool) {
+        let (sharder, needs) = (Sharder::new(7, shards), needs(whole));
+        let readers = Readers::new(&needs).unwrap();
+        let mut encoder = Encoder::new(sharder, &needs).unwrap();
+        for frames in trace.chunks(50) {
+            let batch = encode(&mut encoder, frames);
+            let (mut rest, mut checksum, mut read) = (&batch.data[..], 0, Vec::new());
+            for &(shard, len) in &batch.slices {
+                let slice = decode(rest.split_off(..len as usize).unwrap(), &mut checksum).unwrap();
+                for (packet, _) in slice.iter().filter_map(|frame| frame.packet.as_ref()) {
+                    prop_assert_eq!(sharder.shard(packet.dst, packet.src), shard);
+                }
+                read.extend(slice);
+            }
+            read.sort_by_key(|frame| frame.stamp);
+            let promised: Vec<_> = frames.iter().map(|f| shipped(f, &readers, whole)).collect();
+            prop_assert_eq!(read, promised);
+            prop_assert_eq!((checksum, rest.len()), (batch.checksum, 0));
+        }
+    }
+
+    #[test]
+    fn damage_never_panics_or_turns_time_back(
+        trace in traces(),
+        damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..30),
+    ) {
+        let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(true)).unwrap();
+        let data = encode(&mut encoder, &trace).data;
+        for (at, byte) in damage.into_iter().filter(|_| !data.is_empty()) {
+            let (mut damaged, at) = (data.clone(), at.index(data.len()));
+            damaged[at] = byte;
+            for slice in [&damaged[..], &damaged[..=at]] {
+                let frames = decode(slice, &mut 0).unwrap_or_default();
+                prop_assert!(frames.is_sorted_by_key(|frame| frame.stamp.time));
+            }
+        }
+    }
+}
+
+fn login() -> Vec<Frame> {
+    let (client, server) = ((Addr::v4(0x0a00_0001), 50_000), (Addr::v4(0x0a00_0002), 21));
+    let segments =
+        [(client, server, tcp::SYN, ""), (server, client, tcp::ACK | tcp::PSH, "220 hi\r\n")];
+    let frames = (0..).zip(segments).map(|(n, ((src, src_port), (dst, dst_port), flags, text))| {
+        let stamp = Stamp { time: SECOND + n * 250_000, source: 0, tie: 0 };
+        let ends = Packet { stamp, src, dst, src_port, dst_port, ..Packet::default() };
+        let packet = Packet { proto: proto::TCP, flags, seq: 9, len: text.len() as u32, ..ends };
+        Frame { stamp, packet: Some((packet, text.into())) }
+    });
+    frames.collect()
+}
+
+const VERSION_1: &[u8] =
+    b"\x01\x03\x00\xca\x9a\x3b\0\0\0\0\0\x81\x01\0\0\x0a\x02\0\0\x0a\x50\xc3\x15\0\
+    \x09\0\0\0\0\0\xa0\x0f\xae\x15\0\x06\x18\x09\0\0\0\x08\x02\0\x08220 hi\r\n";
+
+#[test]
+fn opens_a_saved_slice() {
+    assert_eq!(decode(VERSION_1, &mut 0), Ok(login()));
+}
+
+#[test]
+fn rejects_a_cut_slice_and_an_unknown_version() {
+    assert_eq!(decode(&VERSION_1[..VERSION_1.len() - 1], &mut 0), Err(SliceError::Malformed));
+    assert_eq!(decode(&[&[9], &VERSION_1[1..]].concat(), &mut 0), Err(SliceError::Version(9)));
+}
+
+#[test]
+fn the_checksum_tells_a_lost_frame_from_a_doubled_one() {
+    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false)).unwrap();
+    let frames = login();
+    let doubled = [frames[0].clone(), frames[0].clone()];
+    assert_ne!(encode(&mut encoder, &frames).checksum, encode(&mut encoder, &doubled).checksum);
+}
+
+#[test]
+fn shards_are_even_for_a_sweep_and_depend_on_the_secret() {
+    let (sharder, other) = (Sharder::new(1, 1024), Sharder::new(2, 1024));
+    let sweeps: [fn(u32) -> Addr; 3] =
+        [Addr::v4, |n| Addr(1 << 125 | u128::from(n)), |n| Addr(1 << 125 | u128::from(n) << 64)];
+    for target in sweeps {
+        let (mut loads, mut same) = ([0; 1024], 0);
+        let scanner = target(u32::MAX);
+        for n in 0..1024 * 200 {
+            let shard = sharder.shard(scanner, target(n));
+            loads[usize::from(shard)] += 1;
+            same += u32::from(shard == other.shard(scanner, target(n)));
+        }
+        assert!(loads.iter().all(|load| (130..280).contains(load)), "{loads:?}");
+        assert!(same < 300);
+    }
+}
+
+#[test]
+fn shards_never_change() {
+    let shard = |n| Sharder::new(42, 1024).shard(Addr::v4(n), Addr(u128::from(n) << 100));
+    assert_eq!([1, 2, 3, 4].map(shard), [515, 102, 286, 926]);
+}
