@@ -1,1 +1,26 @@
 //! Tracks flows and turns packets into events.
+//!
+//! [`Flows`] gives the same events whether it holds all traffic or one shard's address pairs, and
+//! wherever calls to `advance`, `save` and `load` fall. Each flow carries the exact time at which
+//! it is forgotten, and lookups honour that time; the sweep that frees memory changes no answer.
+
+mod config;
+mod counts;
+mod family;
+mod flow;
+mod flows;
+mod key;
+mod machine;
+mod output;
+mod saved;
+mod session;
+mod sessions;
+mod stream;
+mod table;
+mod timers;
+
+pub use config::Config;
+pub use counts::Counts;
+pub use flows::{Flows, Hint};
+pub use saved::LoadError;
+pub use seine_protocols::Error;

@@ -3,6 +3,7 @@
 mod addr;
 mod alert;
 mod event;
+mod limits;
 mod needs;
 mod order;
 mod packet;
@@ -10,6 +11,7 @@ mod packet;
 pub use addr::Addr;
 pub use alert::Alert;
 pub use event::{Endpoints, Event, EventKind, Service};
+pub use limits::{LimitError, Limits};
 pub use needs::{Direction, Needs, Pattern};
 pub use order::{Moment, Order, SECOND, Stamp, Time};
 pub use packet::{Fragment, Packet, proto, tcp};

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::EventKind;
+use crate::{EventKind, Limits};
 
 /// What a rule set can read. Flows compute no more, and ingress ships no more.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,6 +11,7 @@ pub struct Needs {
     /// Whether some rule reads the length of a packet.
     pub lengths: bool,
     pub patterns: Vec<Pattern>,
+    pub limits: Limits,
 }
 
 impl Needs {

@@ -1,0 +1,33 @@
+use seine_model::{EventKind, Limits, Needs};
+use seine_protocols::{Error, Readers};
+
+/// What one rule set asks of flows.
+#[derive(Debug)]
+pub struct Config {
+    /// One bit for each [`EventKind`].
+    events: u32,
+    readers: Readers,
+    pub(crate) lengths: bool,
+    pub(crate) limits: Limits,
+}
+
+impl Config {
+    pub fn new(needs: &Needs) -> Result<Self, Error> {
+        Ok(Self {
+            events: needs.events.iter().fold(0, |events, &kind| events | 1 << kind as u32),
+            readers: Readers::new(needs)?,
+            lengths: needs.lengths,
+            limits: needs.limits,
+        })
+    }
+
+    #[inline]
+    pub fn readers(&self) -> &Readers {
+        &self.readers
+    }
+
+    #[inline]
+    pub(crate) fn wants(&self, kind: EventKind) -> bool {
+        self.events & 1 << kind as u32 != 0
+    }
+}

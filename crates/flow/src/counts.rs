@@ -1,0 +1,36 @@
+use serde::{Deserialize, Serialize};
+
+/// Totals since the first packet. The shards' totals add up to those of one big table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub flows_started: u64,
+    /// Flows whose other side has sent nothing.
+    pub one_way_flows: u64,
+    /// Holes in streams that were never filled.
+    pub holes: u64,
+    /// The bytes of those holes.
+    pub hole_bytes: u64,
+    /// Stream bytes that a snap length cut off.
+    pub cut_bytes: u64,
+    /// Streams whose data did not follow their SYN, as after a forged one.
+    pub false_starts: u64,
+    /// Reassembled datagrams whose transport header could not be read.
+    pub bad_datagrams: u64,
+}
+
+impl Counts {
+    /// The share of flows seen in one direction only, from 0 to 1.
+    pub fn one_way_share(&self) -> f64 {
+        self.one_way_flows as f64 / self.flows_started.max(1) as f64
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.flows_started += other.flows_started;
+        self.one_way_flows += other.one_way_flows;
+        self.holes += other.holes;
+        self.hole_bytes += other.hole_bytes;
+        self.cut_bytes += other.cut_bytes;
+        self.false_starts += other.false_starts;
+        self.bad_datagrams += other.bad_datagrams;
+    }
+}

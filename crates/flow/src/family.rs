@@ -1,0 +1,307 @@
+//! The life of a flow: how it starts, how its attempt is decided, and how it ends.
+
+use seine_model::{Event, EventKind, Moment, Packet, Time, proto, tcp};
+
+use crate::flow::{Flow, Segment, bit, of};
+use crate::key::{Key, Seed, Side};
+use crate::output::Output;
+use crate::sessions::Sessions;
+use crate::table::{Reaper, Slot, Table};
+use crate::timers::{Purpose, Timer, Timers};
+use crate::{Config, Counts};
+
+const ECHO_REQUEST: u8 = 8;
+const ECHO_REQUEST_V6: u8 = 128;
+
+/// How many timers ahead of the one that fires a flow is prefetched.
+const TIMER_LOOKAHEAD: usize = 8;
+
+/// What the flows of both key sizes share.
+#[derive(Default)]
+pub struct Common {
+    pub seed: Seed,
+    /// No timer fires and nothing is swept before this time.
+    pub next_chore: Time,
+    pub last_serial: u32,
+    pub sessions: Sessions,
+    pub counts: Counts,
+}
+
+impl Common {
+    #[inline]
+    pub fn new_serial(&mut self) -> u32 {
+        self.last_serial = self.last_serial.wrapping_add(1);
+        self.last_serial
+    }
+
+    #[inline]
+    pub fn reaper(&mut self, now: Time) -> Reaper<'_, impl FnMut(&Flow)> {
+        Reaper { seed: &self.seed, now, release: |flow: &Flow| self.sessions.release(flow) }
+    }
+}
+
+/// The flows with one size of key, and their timers.
+#[derive(Default)]
+pub struct Family<K> {
+    pub table: Table<K>,
+    pub timers: Timers<K>,
+}
+
+impl<K: Key> Family<K> {
+    /// Starts loading a packet's flow, and gives its hash.
+    #[inline]
+    pub fn prefetch(&self, common: &Common, packet: &Packet) -> u64 {
+        let hash = K::of(packet).0.hash(&common.seed);
+        self.table.prefetch(hash);
+        hash
+    }
+
+    /// Takes a whole packet. Every timer due by its time has fired.
+    #[inline(always)]
+    pub fn packet(
+        &mut self,
+        common: &mut Common,
+        config: &Config,
+        packet: &Packet,
+        hash: u64,
+        emit: &mut impl FnMut(&Event),
+    ) {
+        let (key, sender) = K::of(packet);
+        debug_assert_eq!(hash, key.hash(&common.seed), "the hint is another packet's");
+        let now = packet.stamp.time;
+        let is_tcp = packet.proto == proto::TCP;
+        let Some(flow) = self.table.get(&key, hash) else {
+            return self.change(common, config, packet, hash, emit);
+        };
+
+        // Most packets only keep their flow alive.
+        let control = if is_tcp { tcp::SYN | tcp::RST | tcp::FIN } else { 0 };
+        let watched = bit::PENDING | bit::CLOSED | of(sender, bit::SENT);
+        if (flow.deadline <= now)
+            | (packet.flags & control != 0)
+            | (flow.state & watched != of(sender, bit::SENT))
+        {
+            return self.change(common, config, packet, hash, emit);
+        }
+        flow.deadline = idle_deadline(config, packet);
+        if config.wants(EventKind::Packet) | config.readers().reads(packet) {
+            let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
+            output.packet(flow, sender, packet.flags, packet.len);
+            read(flow, &mut self.timers, common, packet, sender, false, output);
+        }
+    }
+
+    /// Takes a packet that may start, decide or close a flow.
+    #[inline(never)]
+    fn change(
+        &mut self,
+        common: &mut Common,
+        config: &Config,
+        packet: &Packet,
+        hash: u64,
+        emit: &mut impl FnMut(&Event),
+    ) {
+        let ((key, sender), now) = (K::of(packet), packet.stamp.time);
+        let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
+        let segment = (packet.proto == proto::TCP).then(|| Segment::of(packet.flags));
+        let flow = match self.table.get(&key, hash) {
+            Some(flow) if flow.deadline > now && !restarts(flow, segment, sender) => flow,
+            _ if segment == Some(Segment::Reset) => return,
+            old => {
+                let flow = start(&mut self.timers, common, packet, segment, sender, output);
+                match old {
+                    Some(old) => {
+                        common.sessions.release(old);
+                        *old = flow;
+                        old
+                    }
+                    None => self.table.insert(Slot { key, flow }, hash, &mut common.reaper(now)),
+                }
+            }
+        };
+        if !flow.has(of(sender, bit::SENT)) {
+            flow.state |= of(sender, bit::SENT);
+            common.counts.one_way_flows = common.counts.one_way_flows.saturating_sub(1);
+            if segment.is_none() {
+                flow.state &= !bit::PENDING;
+            }
+        }
+        output.packet(flow, sender, packet.flags, packet.len);
+        let was_closed = flow.has(bit::CLOSED);
+        if !was_closed {
+            flow.deadline = idle_deadline(config, packet);
+        }
+
+        if let Some(segment) = segment {
+            if flow.has(bit::PENDING) {
+                match (sender == flow.client(), segment) {
+                    (true, Segment::Reset) => return,
+                    (true, Segment::Ack) => flow.state |= bit::CLIENT_ACKED,
+                    (true, _) => {}
+                    (false, Segment::Reset) => {
+                        output.plain(flow, EventKind::AttemptFailed, !sender, 0);
+                        common.sessions.release(flow);
+                        return self.table.remove(&key, hash, &common.seed);
+                    }
+                    (false, _) => {
+                        flow.state &= !bit::PENDING;
+                        output.plain(flow, EventKind::AttemptAnswered, !sender, 0);
+                    }
+                }
+            }
+            if packet.flags & tcp::FIN != 0 {
+                flow.state |= of(sender, bit::FINISHED);
+            }
+            let finished = [Side::Low, Side::High].map(|side| flow.has(of(side, bit::FINISHED)));
+            if !was_closed && (segment == Segment::Reset || finished == [true; 2]) {
+                flow.state |= bit::CLOSED;
+                flow.deadline = now.saturating_add(config.limits.linger);
+            }
+        }
+        // What a RST carries is a diagnostic, and no part of the stream.
+        if segment != Some(Segment::Reset) {
+            read(flow, &mut self.timers, common, packet, sender, was_closed, output);
+        }
+    }
+
+    /// Fires the first timer of a queue.
+    pub fn fire(
+        &mut self,
+        common: &mut Common,
+        config: &Config,
+        (moment, queue): (Moment, usize),
+        emit: &mut impl FnMut(&Event),
+    ) {
+        let queue = &mut self.timers.queues[queue].timers;
+        if let Some(later) = queue.get(TIMER_LOOKAHEAD) {
+            self.table.prefetch(later.key.hash(&common.seed));
+        }
+        let Some(Timer { key, sender, serial, purpose, .. }) = queue.pop_front() else { return };
+        let hash = key.hash(&common.seed);
+        // A flow that is forgotten at this very time is so by a timer set no earlier than this.
+        let is_meant = |flow: &&mut Flow| flow.serial == serial && flow.deadline >= moment.time;
+        let Some(flow) = self.table.get(&key, hash).filter(is_meant) else { return };
+        let output = &mut Output { config, key, moment, emit };
+        let kind = match purpose {
+            Purpose::Hole(seq) => {
+                return common.sessions.give_up(flow, seq, sender, &mut common.counts, output);
+            }
+            _ if !flow.has(bit::PENDING) => return,
+            Purpose::Probe => EventKind::ProbeUnanswered,
+            Purpose::Attempt if flow.has(bit::CLIENT_ACKED) => EventKind::AttemptUnconfirmed,
+            Purpose::Attempt => EventKind::AttemptFailed,
+        };
+        flow.state &= !bit::PENDING;
+        output.plain(flow, kind, sender, 0);
+        if kind == EventKind::AttemptFailed {
+            common.sessions.release(flow);
+            self.table.remove(&key, hash, &common.seed);
+        }
+    }
+
+    pub fn sweep(&mut self, common: &mut Common, now: Time, elapsed: Time) {
+        self.table.sweep(elapsed, &mut common.reaper(now));
+        self.timers.trim();
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.table.memory_bytes() + self.timers.memory_bytes()
+    }
+}
+
+#[inline]
+fn idle_deadline(config: &Config, packet: &Packet) -> Time {
+    let limits = &config.limits;
+    let idle = if packet.proto == proto::TCP { limits.tcp_idle } else { limits.other_idle };
+    packet.stamp.time.saturating_add(idle)
+}
+
+/// Whether a segment starts a new flow in the place of this one.
+#[inline]
+fn restarts(flow: &Flow, segment: Option<Segment>, sender: Side) -> bool {
+    match segment {
+        Some(Segment::Syn | Segment::SynAck) if flow.has(bit::CLOSED) => true,
+        Some(Segment::Syn) if flow.has(bit::BEGAN_WITH_SYN_ACK) => sender != flow.client(),
+        Some(Segment::Syn) => !flow.has(bit::BEGAN_WITH_SYN),
+        _ => false,
+    }
+}
+
+/// Makes the flow that a packet starts.
+#[inline]
+fn start<K: Key>(
+    timers: &mut Timers<K>,
+    common: &mut Common,
+    packet: &Packet,
+    segment: Option<Segment>,
+    sender: Side,
+    output: &mut Output<K, impl FnMut(&Event)>,
+) -> Flow {
+    let config = output.config;
+    let by_port = if packet.src_port < packet.dst_port { !sender } else { sender };
+    let is_probe = matches!(
+        (packet.proto, packet.flags),
+        (proto::UDP, _) | (proto::ICMP, ECHO_REQUEST) | (proto::ICMPV6, ECHO_REQUEST_V6)
+    );
+    let (client, state) = match segment {
+        Some(Segment::Syn) => (sender, bit::BEGAN_WITH_SYN | bit::PENDING),
+        Some(Segment::SynAck) => (!sender, bit::BEGAN_WITH_SYN_ACK),
+        None if is_probe && config.wants(EventKind::ProbeUnanswered) => (by_port, bit::PENDING),
+        _ => (by_port, 0),
+    };
+    let client_bit = if client == Side::High { bit::CLIENT_IS_HIGH } else { 0 };
+    let state = state | client_bit | of(sender, bit::SENT);
+    let mut flow = Flow { state, deadline: Time::MAX, serial: common.new_serial(), reading: 0 };
+    common.counts.flows_started += 1;
+    common.counts.one_way_flows += 1;
+
+    let flags = packet.flags.into();
+    output.plain(&mut flow, EventKind::FlowStarted, client, flags);
+    match segment {
+        Some(Segment::SynAck) => output.plain(&mut flow, EventKind::AttemptAnswered, client, 0),
+        Some(Segment::Stray) => output.plain(&mut flow, EventKind::StraySegment, sender, flags),
+        _ => {}
+    }
+    if flow.has(bit::PENDING) {
+        let purpose = if segment.is_some() { Purpose::Attempt } else { Purpose::Probe };
+        let (key, serial, cause) = (output.key, flow.serial, packet.stamp);
+        set(timers, common, config.limits.attempt, Timer { key, sender, serial, purpose, cause });
+    }
+    flow
+}
+
+/// Hands a packet to its readers, if it has any.
+#[inline]
+fn read<K: Key>(
+    flow: &mut Flow,
+    timers: &mut Timers<K>,
+    common: &mut Common,
+    packet: &Packet,
+    sender: Side,
+    was_closed: bool,
+    output: &mut Output<K, impl FnMut(&Event)>,
+) {
+    let config = output.config;
+    if !config.readers().reads(packet) {
+    } else if packet.proto == proto::UDP {
+        config.readers().datagram(packet, &mut |finding| {
+            output.finding(flow, if finding.from_client { sender } else { !sender }, finding);
+        });
+    } else if packet.proto == proto::TCP
+        && (packet.len > 0 || packet.flags & tcp::SYN != 0)
+        && !flow.has(bit::READ_OUT)
+        && let Some(seq) = common.sessions.segment(flow, packet, sender, &mut common.counts, output)
+        // If the flow ends at the same time, the timer that was set first wins.
+        && !(was_closed && flow.deadline <= packet.stamp.time.saturating_add(config.limits.hole))
+    {
+        let (key, serial, cause) = (output.key, flow.serial, packet.stamp);
+        let timer = Timer { key, sender, serial, purpose: Purpose::Hole(seq), cause };
+        set(timers, common, config.limits.hole, timer);
+    }
+}
+
+#[inline]
+fn set<K: Key>(timers: &mut Timers<K>, common: &mut Common, delay: Time, timer: Timer<K>) {
+    common.next_chore = common.next_chore.min(timer.cause.time.saturating_add(delay));
+    timers.set(delay, timer);
+}

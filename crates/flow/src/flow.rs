@@ -1,0 +1,89 @@
+//! What is remembered of every flow.
+
+use seine_model::Time;
+
+use crate::key::Side;
+
+/// The bits of [`Flow::state`].
+pub mod bit {
+    /// This side has sent a packet. One bit for each side.
+    pub const SENT: u16 = 1;
+    /// This side has sent a FIN. One bit for each side.
+    pub const FINISHED: u16 = 1 << 2;
+    pub const CLIENT_IS_HIGH: u16 = 1 << 4;
+    pub const BEGAN_WITH_SYN: u16 = 1 << 5;
+    pub const BEGAN_WITH_SYN_ACK: u16 = 1 << 6;
+    /// An attempt or a probe that is not decided yet.
+    pub const PENDING: u16 = 1 << 7;
+    /// The client of a pending attempt has sent an ACK.
+    pub const CLIENT_ACKED: u16 = 1 << 8;
+    pub const CLOSED: u16 = 1 << 9;
+    /// `reading` is the sequence number of the SYN or SYN-ACK that began the flow.
+    pub const HAS_SEQ: u16 = 1 << 10;
+    /// `reading` is the index of its session.
+    pub const HAS_SESSION: u16 = 1 << 11;
+    /// Its readers can find nothing more.
+    pub const READ_OUT: u16 = 1 << 12;
+    /// An event has carried its serial, so a rule may hold it.
+    pub const NAMED: u16 = 1 << 13;
+}
+
+/// A flow in 18 bytes. The default, with no state, is that of an empty slot.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(2))]
+pub struct Flow {
+    pub state: u16,
+    /// When it is forgotten. From then on it counts as absent, though its slot may linger.
+    pub deadline: Time,
+    pub serial: u32,
+    /// See [`bit::HAS_SEQ`] and [`bit::HAS_SESSION`].
+    pub reading: u32,
+}
+
+impl Flow {
+    #[inline]
+    pub fn has(&self, bits: u16) -> bool {
+        self.state & bits != 0
+    }
+
+    #[inline]
+    pub fn client(&self) -> Side {
+        Side::high_if(self.has(bit::CLIENT_IS_HIGH))
+    }
+
+    #[inline]
+    pub fn session(&self) -> Option<u32> {
+        self.has(bit::HAS_SESSION).then_some(self.reading)
+    }
+}
+
+/// One side's copy of a bit that each side has.
+#[inline]
+pub fn of(side: Side, bit: u16) -> u16 {
+    bit << side as u16
+}
+
+/// What a TCP segment means to a flow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Segment {
+    Syn,
+    SynAck,
+    Reset,
+    Ack,
+    /// None of SYN, ACK and RST.
+    Stray,
+}
+
+impl Segment {
+    #[inline]
+    pub fn of(flags: u8) -> Self {
+        use seine_model::tcp::{ACK, RST, SYN};
+        match (flags & RST != 0, flags & SYN != 0, flags & ACK != 0) {
+            (true, _, _) => Self::Reset,
+            (_, true, false) => Self::Syn,
+            (_, true, true) => Self::SynAck,
+            (_, false, true) => Self::Ack,
+            (_, false, false) => Self::Stray,
+        }
+    }
+}

@@ -1,0 +1,120 @@
+use seine_model::{Event, Packet, SECOND, Time};
+
+use crate::family::{Common, Family};
+use crate::key::{Narrow, Seed, Wide};
+use crate::{Config, Counts};
+
+/// How often, in packet time, a share of the table is swept.
+const SWEEP_INTERVAL: Time = SECOND / 4;
+
+/// A packet's hash, from [`Flows::prefetch`]. It holds for that packet in that table.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hint(u64);
+
+/// Every open flow of some address pairs. Packets must come in merge order.
+///
+/// The default has a random secret, and allocates nothing.
+#[derive(Default)]
+pub struct Flows {
+    pub(crate) common: Common,
+    pub(crate) narrow: Family<Narrow>,
+    pub(crate) wide: Family<Wide>,
+    /// Every timer due before this time has fired.
+    pub(crate) now: Time,
+    pub(crate) swept_at: Time,
+}
+
+impl Flows {
+    /// Flows whose memory use and saved bytes repeat from run to run, as their events always do.
+    pub fn new(secret: u64) -> Self {
+        Self { common: Common { seed: Seed::new(secret), ..Common::default() }, ..Self::default() }
+    }
+
+    /// Starts loading a packet's flow. Call it some packets ahead of [`Self::packet`].
+    #[inline]
+    pub fn prefetch(&self, packet: &Packet) -> Hint {
+        Hint(match Narrow::fits(packet) {
+            true => self.narrow.prefetch(&self.common, packet),
+            false => self.wide.prefetch(&self.common, packet),
+        })
+    }
+
+    /// Fires the timers due by a packet's time, and then takes the packet.
+    #[inline]
+    pub fn packet(
+        &mut self,
+        config: &Config,
+        packet: &Packet,
+        hint: Hint,
+        emit: &mut impl FnMut(&Event),
+    ) {
+        self.now = packet.stamp.time;
+        if self.now >= self.common.next_chore {
+            self.chores(config, self.now, emit);
+        }
+        if packet.fragment.is_some() {
+        } else if Narrow::fits(packet) {
+            self.narrow.packet(&mut self.common, config, packet, hint.0, emit);
+        } else {
+            self.wide.packet(&mut self.common, config, packet, hint.0, emit);
+        }
+    }
+
+    /// Fires the timers due before `until`. No later packet may be older than that.
+    #[inline]
+    pub fn advance(&mut self, config: &Config, until: Time, emit: &mut impl FnMut(&Event)) {
+        self.now = self.now.max(until);
+        if until > self.common.next_chore {
+            self.chores(config, until - 1, emit);
+        }
+    }
+
+    /// Fires the timers due up to and including `last`, and frees memory when that is due.
+    #[inline(never)]
+    fn chores(&mut self, config: &Config, last: Time, emit: &mut impl FnMut(&Event)) {
+        let next_timer = loop {
+            let (narrow, wide) = (self.narrow.timers.first(), self.wide.timers.first());
+            match narrow.into_iter().chain(wide).min() {
+                None => break Time::MAX,
+                Some((moment, _)) if moment.time > last => break moment.time,
+                Some(first) if narrow == Some(first) => {
+                    self.narrow.fire(&mut self.common, config, first, emit);
+                }
+                Some(first) => self.wide.fire(&mut self.common, config, first, emit),
+            }
+        };
+        let elapsed = last.saturating_sub(self.swept_at);
+        if elapsed >= SWEEP_INTERVAL {
+            self.swept_at = last;
+            self.sweep(elapsed);
+        }
+        self.common.next_chore = next_timer.min(self.swept_at.saturating_add(SWEEP_INTERVAL));
+    }
+
+    fn sweep(&mut self, elapsed: Time) {
+        self.narrow.sweep(&mut self.common, self.swept_at, elapsed);
+        self.wide.sweep(&mut self.common, self.swept_at, elapsed);
+        if self.common.sessions.is_sparse() {
+            let mut old = std::mem::take(&mut self.common.sessions);
+            if !old.is_empty() {
+                for flow in self.narrow.table.flows_mut().chain(self.wide.table.flows_mut()) {
+                    self.common.sessions.take_over(&mut old, flow);
+                }
+            }
+        }
+    }
+
+    /// The flows held. Those just forgotten count until they are swept: typically one in twenty.
+    pub fn open_flows(&self) -> u64 {
+        (self.narrow.table.len() + self.wide.table.len()) as u64
+    }
+
+    pub fn counts(&self) -> &Counts {
+        &self.common.counts
+    }
+
+    /// The memory that it holds beyond its own size.
+    pub fn memory_bytes(&self) -> usize {
+        self.narrow.memory_bytes() + self.wide.memory_bytes() + self.common.sessions.memory_bytes()
+    }
+}

@@ -1,0 +1,37 @@
+//! Hints to the processor and the kernel. They change speed only.
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Starts loading a cache line.
+#[inline]
+pub fn prefetch<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing and cannot fault, whatever the address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: as above.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, preserves_flags));
+    }
+    let _ = address;
+}
+
+/// Allocates a table on huge pages where it spans any, which spares a page walk for each lookup.
+pub fn table_of<T: Clone + Default>(len: usize) -> Box<[T]> {
+    let mut table = Vec::<T>::with_capacity(len);
+    let start = table.as_mut_ptr().cast::<u8>();
+    let skipped = start.align_offset(HUGE_PAGE_BYTES);
+    let pages = (len * size_of::<T>()).saturating_sub(skipped) / HUGE_PAGE_BYTES;
+    #[cfg(target_os = "linux")]
+    if pages > 0 {
+        // SAFETY: the range lies inside the allocation, and this advice leaves contents alone.
+        unsafe {
+            libc::madvise(start.add(skipped).cast(), pages * HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
+        }
+    }
+    table.resize(len, T::default());
+    table.into_boxed_slice()
+}

@@ -1,0 +1,192 @@
+//! The saved form of [`Flows`].
+//!
+//! A version byte and a header come first, then for each size of key its flows and its timers. A
+//! flow is its key, its state, the time that it has left, and only such other fields as its state
+//! says are in use. Flows are in table order, so saving and loading touch memory in sequence.
+
+use seine_model::{Stamp, Time};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::family::{Common, Family};
+use crate::flow::{Flow, bit};
+use crate::key::{Key, Seed, Side, number};
+use crate::session::Session;
+use crate::table::{Slot, Table};
+use crate::timers::{Purpose, Timer};
+use crate::{Counts, Flows};
+
+const VERSION: u8 = 1;
+
+/// The time that a flow has left takes five bytes. This value says that eight more follow.
+const LONG_TIME: Time = (1 << 40) - 1;
+const TIME_BYTES: usize = 5;
+
+/// The states in which a rule or a timer may hold a flow's serial. Other flows get new ones.
+const KEEPS_SERIAL: u16 = bit::NAMED | bit::PENDING | bit::HAS_SESSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("the saved flows have format version {0}, and this build reads version {VERSION}")]
+    Version(u8),
+    #[error("the saved flows are damaged")]
+    Damaged,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    seed: Seed,
+    now: Time,
+    last_serial: u32,
+    counts: Counts,
+}
+
+/// A timer after its key. Its age is how long before the header's time it was set.
+#[derive(Serialize, Deserialize)]
+struct SavedTimer {
+    sender: Side,
+    serial: u32,
+    purpose: Purpose,
+    age: Time,
+    source: u16,
+    tie: u32,
+}
+
+impl Flows {
+    /// Appends everything needed to go on from here.
+    pub fn save(&self, out: &mut Vec<u8>) {
+        let Common { seed, last_serial, counts, .. } = self.common;
+        out.push(VERSION);
+        put(out, &Header { seed, now: self.now, last_serial, counts });
+        self.narrow.save(&self.common, self.now, out);
+        self.wide.save(&self.common, self.now, out);
+    }
+
+    /// Takes exactly what [`Self::save`] appended.
+    pub fn load(bytes: &[u8]) -> Result<Self, LoadError> {
+        let mut input = Input(bytes);
+        match input.take(1)?[0] {
+            VERSION => {}
+            other => return Err(LoadError::Version(other)),
+        }
+        let Header { seed, now, last_serial, counts } = input.value()?;
+        let mut common = Common { seed, last_serial, counts, ..Common::default() };
+        let narrow = Family::load(&mut common, now, &mut input)?;
+        let wide = Family::load(&mut common, now, &mut input)?;
+        match input.0 {
+            [] => Ok(Self { common, narrow, wide, now, swept_at: now }),
+            _ => Err(LoadError::Damaged),
+        }
+    }
+}
+
+impl<K: Key> Family<K> {
+    fn save(&self, common: &Common, now: Time, out: &mut Vec<u8>) {
+        out.reserve(self.table.len() * (K::SAVED_BYTES + 2 + TIME_BYTES));
+        let count_at = out.len();
+        out.extend_from_slice(&[0; 4]);
+        let mut count = 0u32;
+        self.table.slots().filter(|slot| slot.flow.deadline >= now).for_each(|slot| {
+            slot.key.save(out);
+            save_flow(&slot.flow, common, now, out);
+            count += 1;
+        });
+        out[count_at..][..4].copy_from_slice(&count.to_le_bytes());
+
+        put(out, &self.timers.queues.len());
+        for queue in &self.timers.queues {
+            put(out, &(queue.delay, queue.timers.len()));
+            for &Timer { key, sender, serial, purpose, cause } in &queue.timers {
+                let (age, source, tie) = (now.wrapping_sub(cause.time), cause.source, cause.tie);
+                key.save(out);
+                put(out, &SavedTimer { sender, serial, purpose, age, source, tie });
+            }
+        }
+    }
+
+    fn load(common: &mut Common, now: Time, input: &mut Input) -> Result<Self, LoadError> {
+        let count = input.number(4)? as usize;
+        if count > input.0.len() / K::SAVED_BYTES {
+            return Err(LoadError::Damaged);
+        }
+        let mut family = Self { table: Table::with_room(count), ..Self::default() };
+        for _ in 0..count {
+            let key = K::load(input.take(K::SAVED_BYTES)?);
+            let flow = load_flow(common, now, input)?;
+            let hash = key.hash(&common.seed);
+            family.table.insert(Slot { key, flow }, hash, &mut common.reaper(now));
+        }
+
+        for _ in 0..input.value::<usize>()? {
+            let (delay, timers): (Time, usize) = input.value()?;
+            for _ in 0..timers {
+                let key = K::load(input.take(K::SAVED_BYTES)?);
+                let SavedTimer { sender, serial, purpose, age, source, tie } = input.value()?;
+                let cause = Stamp { time: now.wrapping_sub(age), source, tie };
+                family.timers.set(delay, Timer { key, sender, serial, purpose, cause });
+            }
+        }
+        Ok(family)
+    }
+}
+
+#[inline]
+fn save_flow(flow: &Flow, common: &Common, now: Time, out: &mut Vec<u8>) {
+    let left = flow.deadline - now;
+    out.extend_from_slice(&flow.state.to_le_bytes());
+    out.extend_from_slice(&left.min(LONG_TIME).to_le_bytes()[..TIME_BYTES]);
+    if left >= LONG_TIME {
+        out.extend_from_slice(&left.to_le_bytes());
+    }
+    if flow.has(KEEPS_SERIAL) {
+        out.extend_from_slice(&flow.serial.to_le_bytes());
+    }
+    if let Some(session) = common.sessions.get(flow) {
+        put(out, session);
+    } else if flow.has(bit::HAS_SEQ) {
+        out.extend_from_slice(&flow.reading.to_le_bytes());
+    }
+}
+
+#[inline]
+fn load_flow(common: &mut Common, now: Time, input: &mut Input) -> Result<Flow, LoadError> {
+    let mut flow = Flow { state: input.number(2)? as u16, ..Flow::default() };
+    let left = match input.number(TIME_BYTES)? {
+        LONG_TIME => input.number(8)?,
+        left => left,
+    };
+    flow.deadline = now.checked_add(left).filter(|_| flow.state != 0).ok_or(LoadError::Damaged)?;
+    flow.serial =
+        if flow.has(KEEPS_SERIAL) { input.number(4)? as u32 } else { common.new_serial() };
+    if flow.has(bit::HAS_SESSION) {
+        let session = Some(input.value()?).filter(Session::is_sound).ok_or(LoadError::Damaged)?;
+        common.sessions.attach(&mut flow, session);
+    } else if flow.has(bit::HAS_SEQ) {
+        flow.reading = input.number(4)? as u32;
+    }
+    Ok(flow)
+}
+
+fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, out).expect("writing plain data to memory cannot fail");
+}
+
+struct Input<'a>(&'a [u8]);
+
+impl<'a> Input<'a> {
+    #[inline]
+    fn take(&mut self, len: usize) -> Result<&'a [u8], LoadError> {
+        self.0.split_off(..len).ok_or(LoadError::Damaged)
+    }
+
+    #[inline]
+    fn number(&mut self, len: usize) -> Result<u64, LoadError> {
+        Ok(number(self.take(len)?) as u64)
+    }
+
+    fn value<T: DeserializeOwned>(&mut self) -> Result<T, LoadError> {
+        let (value, rest) = postcard::take_from_bytes(self.0).map_err(|_| LoadError::Damaged)?;
+        self.0 = rest;
+        Ok(value)
+    }
+}

@@ -1,0 +1,189 @@
+//! Reassembles one direction of a TCP flow.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// What a waiting piece costs beyond its bytes.
+const PIECE_OVERHEAD_BYTES: usize = 80;
+
+/// The next part of a stream.
+pub enum Read<'a> {
+    Data(&'a [u8]),
+    /// Bytes that a snap length cut off.
+    Cut(u32),
+    /// Bytes that never came.
+    Hole(u32),
+}
+
+/// A segment's payload: `len` bytes on the wire, of which the first were captured.
+#[derive(Clone, Copy)]
+pub struct Payload<'a> {
+    pub captured: &'a [u8],
+    pub len: u32,
+}
+
+impl<'a> Payload<'a> {
+    fn slice(self, start: u32, end: u32) -> Self {
+        let clamp = |at: u32| (at as usize).min(self.captured.len());
+        Self { captured: &self.captured[clamp(start)..clamp(end)], len: end - start }
+    }
+
+    fn read(self, reader: &mut impl FnMut(Read)) {
+        if !self.captured.is_empty() {
+            reader(Read::Data(self.captured));
+        }
+        if self.len as usize > self.captured.len() {
+            reader(Read::Cut(self.len - self.captured.len() as u32));
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Piece {
+    captured: Box<[u8]>,
+    len: u32,
+}
+
+/// The bytes behind holes. Pieces never overlap, and keep the bounds of their segments.
+#[derive(Default, Serialize, Deserialize)]
+struct Waiting {
+    /// By distance from where the stream stood when the first of them came.
+    pieces: BTreeMap<u64, Piece>,
+    /// How far the stream has come since then.
+    passed: u64,
+    bytes: u64,
+}
+
+impl Waiting {
+    /// Keeps the bytes that have no copy yet, and gives where the last of those starts.
+    fn keep(&mut self, start: u64, payload: Payload) -> Option<u64> {
+        let end = start + u64::from(payload.len);
+        let end_of = |(at, piece): (&u64, &Piece)| at + u64::from(piece.len);
+        let mut at = self.pieces.range(..start).next_back().map_or(0, end_of).max(start);
+        let mut last_new = None;
+        while at < end {
+            let next = self.pieces.range(at..end).next();
+            let (stop, resume) = next.map_or((end, end), |next| (*next.0, end_of(next)));
+            if at < stop {
+                let new = payload.slice((at - start) as u32, (stop - start) as u32);
+                self.pieces.insert(at, Piece { captured: new.captured.into(), len: new.len });
+                self.bytes += u64::from(new.len);
+                last_new = Some(at);
+            }
+            at = resume;
+        }
+        last_new
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Stream {
+    /// The sequence number of the next byte to read.
+    #[serde(with = "postcard::fixint::le")]
+    next_seq: u32,
+    waiting: Option<Box<Waiting>>,
+}
+
+impl Stream {
+    pub fn starting_at(seq: u32) -> Self {
+        Self { next_seq: seq, waiting: None }
+    }
+
+    /// How far `seq` lies after the next byte to read.
+    #[inline]
+    pub fn ahead(&self, seq: u32) -> i64 {
+        i64::from(seq.wrapping_sub(self.next_seq) as i32)
+    }
+
+    #[inline]
+    pub fn has_hole(&self) -> bool {
+        self.waiting.is_some()
+    }
+
+    /// Reads what a segment completes. If it leaves new bytes waiting, gives the sequence number
+    /// of their last run, for [`Self::give_up`].
+    #[inline]
+    pub fn segment(
+        &mut self,
+        seq: u32,
+        payload: Payload,
+        hole_bytes: u32,
+        reader: &mut impl FnMut(Read),
+    ) -> Option<u32> {
+        let ahead = self.ahead(seq);
+        if ahead + i64::from(payload.len) <= 0 {
+            return None;
+        }
+        let unread = payload.slice((-ahead).max(0) as u32, payload.len);
+        if ahead > 0 || self.has_hole() {
+            return self.wait(ahead.max(0) as u64, unread, hole_bytes, reader);
+        }
+        self.next_seq = self.next_seq.wrapping_add(unread.len);
+        unread.read(reader);
+        None
+    }
+
+    #[inline(never)]
+    fn wait(
+        &mut self,
+        ahead: u64,
+        payload: Payload,
+        hole_bytes: u32,
+        reader: &mut impl FnMut(Read),
+    ) -> Option<u32> {
+        let waiting = self.waiting.get_or_insert_default();
+        let last_new = waiting.keep(waiting.passed + ahead, payload)?;
+        let seq = self.next_seq.wrapping_add((last_new - waiting.passed) as u32);
+        self.read_while(|waiting| waiting.bytes >= hole_bytes.into(), reader);
+        self.waiting.as_ref().is_some_and(|waiting| last_new > waiting.passed).then_some(seq)
+    }
+
+    /// Turns the holes before `seq` into gaps, if bytes still wait there.
+    pub fn give_up(&mut self, seq: u32, reader: &mut impl FnMut(Read)) {
+        let Some(waiting) = &self.waiting else { return };
+        let at = waiting.passed + u64::from(seq.wrapping_sub(self.next_seq));
+        if waiting.pieces.contains_key(&at) {
+            self.read_while(|waiting| waiting.passed < at, reader);
+        }
+    }
+
+    /// Reads waiting pieces up to the first hole that `skips` does not allow.
+    fn read_while(&mut self, skips: impl Fn(&Waiting) -> bool, reader: &mut impl FnMut(Read)) {
+        let Some(waiting) = &mut self.waiting else { return };
+        while let Some((&at, piece)) = waiting.pieces.first_key_value() {
+            let hole = (at - waiting.passed) as u32;
+            if hole > 0 {
+                if !skips(waiting) {
+                    return;
+                }
+                reader(Read::Hole(hole));
+            }
+            Payload { captured: &piece.captured, len: piece.len }.read(reader);
+            self.next_seq = self.next_seq.wrapping_add(hole).wrapping_add(piece.len);
+            waiting.passed = at + u64::from(piece.len);
+            waiting.bytes -= u64::from(piece.len);
+            waiting.pieces.pop_first();
+        }
+        self.waiting = None;
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        let cost = |w: &Waiting| w.bytes as usize + w.pieces.len() * PIECE_OVERHEAD_BYTES;
+        self.waiting.as_deref().map_or(0, cost)
+    }
+
+    /// Whether a loaded stream is one that reassembly could have left.
+    pub fn is_sound(&self) -> bool {
+        let Some(waiting) = &self.waiting else { return true };
+        let (mut end, mut bytes) = (waiting.passed, 0);
+        waiting.pieces.iter().all(|(&at, piece)| {
+            let fits = (end..1 << 62).contains(&at) && piece.len > 0;
+            end = at.saturating_add(piece.len.into());
+            bytes += u64::from(piece.len);
+            fits
+        }) && bytes == waiting.bytes
+            && bytes > 0
+    }
+}

@@ -1,0 +1,285 @@
+//! The flow table: linear probing over slots that hold whole flows, so that a lookup costs one
+//! cache miss, at an address known in advance.
+
+use seine_model::{SECOND, Time};
+
+use crate::flow::Flow;
+use crate::key::{Key, Seed};
+use crate::machine;
+
+const MIN_SLOTS: usize = 8;
+/// Loads, in percent. A table is resized when a full sweep leaves it outside `SPARSE..=ROOMY`, and
+/// gets that sweep when it reaches `CROWDED`. At `SPARSE` a 32-byte slot costs 80 bytes a flow.
+const SPARSE: usize = 40;
+const GROWN: usize = 44;
+const SHRUNK: usize = 52;
+const ROOMY: usize = 62;
+const CROWDED: usize = 70;
+
+/// A sweep of the whole table takes this much packet time: as long as lets a tenth of it expire.
+const SHORTEST_LAP: Time = SECOND;
+const LONGEST_LAP: Time = 16 * SECOND;
+
+/// A table of this many flows splits into [`PARTS`], each of which resizes alone, so that neither
+/// the pause nor the spare copy is ever that of the whole.
+const SPLIT_FLOWS: usize = 1 << 20;
+const PARTS: usize = 16;
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(32))]
+pub struct Slot<K> {
+    pub key: K,
+    pub flow: Flow,
+}
+
+impl<K> Slot<K> {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.flow.state == 0
+    }
+}
+
+/// Frees the flows that were forgotten before `now`, and tells `release` of each.
+pub struct Reaper<'a, F> {
+    pub seed: &'a Seed,
+    pub now: Time,
+    pub release: F,
+}
+
+#[derive(Default)]
+pub struct Table<K> {
+    /// None, one or [`PARTS`], chosen by a hash's low bits.
+    parts: Vec<Part<K>>,
+}
+
+impl<K: Key> Table<K> {
+    /// A table with room for this many flows.
+    pub fn with_room(flows: usize) -> Self {
+        let parts = if flows >= SPLIT_FLOWS { PARTS } else { flows.min(1) };
+        Self { parts: (0..parts).map(|_| Part::new(slots_for(flows / parts, SHRUNK))).collect() }
+    }
+
+    #[inline]
+    fn part_index(&self, hash: u64) -> usize {
+        hash as usize & self.parts.len().wrapping_sub(1)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        if let Some(part) = self.parts.get(self.part_index(hash)) {
+            let home = part.slots.as_ptr().wrapping_add(part.home(hash));
+            machine::prefetch(home);
+            machine::prefetch(home.wrapping_byte_add(64));
+        }
+    }
+
+    /// The flow with this key, which may be a forgotten one.
+    #[inline]
+    pub fn get(&mut self, key: &K, hash: u64) -> Option<&mut Flow> {
+        let index = self.part_index(hash);
+        let part = self.parts.get_mut(index)?;
+        let at = part.probe(key, hash).ok()?;
+        Some(&mut part.slots[at].flow)
+    }
+
+    /// Adds a flow, or replaces the one with its key.
+    #[inline]
+    pub fn insert(
+        &mut self,
+        slot: Slot<K>,
+        hash: u64,
+        reaper: &mut Reaper<impl FnMut(&Flow)>,
+    ) -> &mut Flow {
+        if self.parts.get(self.part_index(hash)).is_none_or(Part::is_crowded) {
+            self.make_room(hash, reaper);
+        }
+        let index = self.part_index(hash);
+        self.parts[index].put(slot, hash)
+    }
+
+    #[cold]
+    fn make_room(&mut self, hash: u64, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+        if self.parts.is_empty() {
+            self.parts = vec![Part::new(MIN_SLOTS)];
+        } else if self.parts.len() == 1 && self.len() >= SPLIT_FLOWS {
+            self.parts[0].sweep_all(reaper);
+            let whole = std::mem::replace(self, Self::with_room(self.len().max(SPLIT_FLOWS)));
+            for slot in whole.slots() {
+                self.insert(*slot, slot.key.hash(reaper.seed), reaper);
+            }
+        }
+        let index = self.part_index(hash);
+        if self.parts[index].is_crowded() {
+            self.parts[index].fit(reaper);
+        }
+    }
+
+    pub fn remove(&mut self, key: &K, hash: u64, seed: &Seed) {
+        let index = self.part_index(hash);
+        if let Some(part) = self.parts.get_mut(index)
+            && let Ok(at) = part.probe(key, hash)
+        {
+            part.vacate(at, seed);
+        }
+    }
+
+    /// Does the sweeping that `elapsed` packet time calls for.
+    pub fn sweep(&mut self, elapsed: Time, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+        for part in &mut self.parts {
+            part.sweep(elapsed, reaper);
+        }
+        if self.len() == 0 {
+            *self = Self::default();
+        }
+    }
+
+    /// The slots in use, in an order that depends on the secret.
+    pub fn slots(&self) -> impl Iterator<Item = &Slot<K>> {
+        self.parts.iter().flat_map(|part| &part.slots).filter(|slot| !slot.is_empty())
+    }
+
+    pub fn flows_mut(&mut self) -> impl Iterator<Item = &mut Flow> {
+        let slots = self.parts.iter_mut().flat_map(|part| &mut part.slots);
+        slots.filter(|slot| !slot.is_empty()).map(|slot| &mut slot.flow)
+    }
+
+    pub fn len(&self) -> usize {
+        self.parts.iter().map(|part| part.len).sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.parts.iter().map(|part| size_of_val(part) + size_of_val(&*part.slots)).sum()
+    }
+}
+
+fn slots_for(flows: usize, load_percent: usize) -> usize {
+    (flows * 100 / load_percent).max(MIN_SLOTS)
+}
+
+struct Part<K> {
+    /// Never full, so that every probe ends.
+    slots: Box<[Slot<K>]>,
+    len: usize,
+    /// The next slot to sweep, and how many flows this lap has freed.
+    hand: usize,
+    reaped: usize,
+    lap: Time,
+}
+
+impl<K: Key> Part<K> {
+    fn new(slots: usize) -> Self {
+        Self { slots: machine::table_of(slots), len: 0, hand: 0, reaped: 0, lap: LONGEST_LAP / 2 }
+    }
+
+    /// Homes keep their order at every size, so resizing reads and writes memory in sequence.
+    #[inline]
+    fn home(&self, hash: u64) -> usize {
+        ((u128::from(hash) * self.slots.len() as u128) >> 64) as usize
+    }
+
+    #[inline]
+    fn after(&self, at: usize) -> usize {
+        if at + 1 == self.slots.len() { 0 } else { at + 1 }
+    }
+
+    /// Where the key is, or else where it would go.
+    #[inline]
+    fn probe(&self, key: &K, hash: u64) -> Result<usize, usize> {
+        let mut at = self.home(hash);
+        loop {
+            let slot = &self.slots[at];
+            if slot.key == *key {
+                return Ok(at);
+            } else if slot.is_empty() {
+                return Err(at);
+            }
+            at = self.after(at);
+        }
+    }
+
+    #[inline]
+    fn put(&mut self, slot: Slot<K>, hash: u64) -> &mut Flow {
+        let at = self.probe(&slot.key, hash).unwrap_or_else(|free| {
+            self.len += 1;
+            free
+        });
+        self.slots[at] = slot;
+        &mut self.slots[at].flow
+    }
+
+    /// Empties a slot, and moves back the flows that had been pushed past it.
+    fn vacate(&mut self, mut free: usize, seed: &Seed) {
+        let mut at = self.after(free);
+        while !self.slots[at].is_empty() {
+            let home = self.home(self.slots[at].key.hash(seed));
+            if at.wrapping_sub(home) >= at.wrapping_sub(free) {
+                self.slots[free] = self.slots[at];
+                free = at;
+            }
+            at = self.after(at);
+        }
+        self.slots[free] = Slot::default();
+        self.len -= 1;
+    }
+
+    /// What this lap has freed still counts: the slots ahead of the hand are as dense as before.
+    #[inline]
+    fn is_crowded(&self) -> bool {
+        (self.len + self.reaped) * 100 >= self.slots.len() * CROWDED
+    }
+
+    fn is_sparse(&self) -> bool {
+        self.len * 100 < self.slots.len() * SPARSE && self.slots.len() > MIN_SLOTS
+    }
+
+    fn sweep(&mut self, elapsed: Time, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+        if elapsed >= self.lap {
+            self.sweep_all(reaper);
+        } else {
+            let share = (self.slots.len() as u64).saturating_mul(elapsed).div_ceil(self.lap);
+            self.sweep_to((self.hand + share as usize).min(self.slots.len()), reaper);
+        }
+        if self.is_sparse() {
+            self.fit(reaper);
+        }
+    }
+
+    fn sweep_all(&mut self, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+        self.hand = 0;
+        self.sweep_to(self.slots.len(), reaper);
+    }
+
+    fn sweep_to(&mut self, end: usize, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+        // An empty slot's deadline of 0 wraps round, which spares a branch that cannot be foreseen.
+        let limit = reaper.now.saturating_sub(1);
+        let forgotten = |slot: &Slot<K>| slot.flow.deadline.wrapping_sub(1) < limit;
+        while let Some(skipped) = self.slots[self.hand..end].iter().position(forgotten) {
+            self.hand += skipped;
+            (reaper.release)(&self.slots[self.hand].flow);
+            self.vacate(self.hand, reaper.seed);
+            self.reaped += 1;
+        }
+        self.hand = end;
+        if end == self.slots.len() {
+            let lap = self.lap.saturating_mul(self.len as u64) / (10 * self.reaped as u64 + 1);
+            self.lap = lap.clamp(SHORTEST_LAP, LONGEST_LAP);
+            (self.hand, self.reaped) = (0, 0);
+        }
+    }
+
+    /// Resizes to suit the open flows. A half-swept table is lopsided, and would pile up in a
+    /// smaller one, so all of it is swept first.
+    #[cold]
+    fn fit(&mut self, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+        self.sweep_all(reaper);
+        let load = match self.len * 100 > self.slots.len() * ROOMY {
+            true => GROWN,
+            false if self.is_sparse() => SHRUNK,
+            false => return,
+        };
+        let resized = Self { lap: self.lap, ..Self::new(slots_for(self.len, load)) };
+        for slot in std::mem::replace(self, resized).slots.iter().filter(|slot| !slot.is_empty()) {
+            self.put(*slot, slot.key.hash(reaper.seed));
+        }
+    }
+}
