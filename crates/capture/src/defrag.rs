@@ -163,6 +163,11 @@ impl Defragmenter {
     /// Takes a fragment, and returns its datagram if that is now whole. Ignores a packet that is
     /// no fragment or that ends beyond the largest datagram. First calls [`Self::expire`].
     pub fn push(&mut self, packet: &Packet) -> Option<Datagram> {
+        self.push_keeping(packet, LIFETIME)
+    }
+
+    /// As [`Self::push`], but a new datagram is kept for `lifetime`.
+    pub fn push_keeping(&mut self, packet: &Packet, lifetime: Time) -> Option<Datagram> {
         let fragment = packet.fragment?;
         self.expire(packet.stamp.time);
         if packet.len > MAX_DATAGRAM_BYTES - u32::from(fragment.offset_bytes) {
@@ -171,7 +176,7 @@ impl Defragmenter {
         let key = Key::of(packet, fragment);
         let mut datagram = self.remove(&key).unwrap_or_else(|| Datagram {
             key,
-            expires: packet.stamp.time.saturating_add(LIFETIME),
+            expires: packet.stamp.time.saturating_add(lifetime),
             stamp: packet.stamp,
             proto: packet.proto,
             ssh: false,

@@ -14,6 +14,8 @@ pub struct Counts {
     pub cut_bytes: u64,
     /// Streams whose data did not follow their SYN, as after a forged one.
     pub false_starts: u64,
+    /// Fragmented datagrams that expired with a part missing.
+    pub incomplete_datagrams: u64,
     /// Reassembled datagrams whose transport header could not be read.
     pub bad_datagrams: u64,
 }
@@ -24,6 +26,18 @@ impl Counts {
         self.one_way_flows as f64 / self.flows_started.max(1) as f64
     }
 
+    /// What could not be read, by reason.
+    pub fn unread(&self) -> [(&'static str, u64); 6] {
+        [
+            ("stream_holes", self.holes),
+            ("stream_hole_bytes", self.hole_bytes),
+            ("stream_cut_bytes", self.cut_bytes),
+            ("stream_false_starts", self.false_starts),
+            ("incomplete_datagrams", self.incomplete_datagrams),
+            ("bad_datagrams", self.bad_datagrams),
+        ]
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.flows_started += other.flows_started;
         self.one_way_flows += other.one_way_flows;
@@ -31,6 +45,7 @@ impl Counts {
         self.hole_bytes += other.hole_bytes;
         self.cut_bytes += other.cut_bytes;
         self.false_starts += other.false_starts;
+        self.incomplete_datagrams += other.incomplete_datagrams;
         self.bad_datagrams += other.bad_datagrams;
     }
 }

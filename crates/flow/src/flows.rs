@@ -1,3 +1,4 @@
+use seine_capture::Defragmenter;
 use seine_model::{Event, Packet, SECOND, Time};
 
 use crate::family::{Common, Family};
@@ -19,6 +20,7 @@ pub struct Flows {
     pub(crate) common: Common,
     pub(crate) narrow: Family<Narrow>,
     pub(crate) wide: Family<Wide>,
+    pub(crate) fragments: Defragmenter,
     /// Every timer due before this time has fired.
     pub(crate) now: Time,
     pub(crate) swept_at: Time,
@@ -52,8 +54,34 @@ impl Flows {
         if self.now >= self.common.next_chore {
             self.chores(config, self.now, emit);
         }
-        if packet.fragment.is_some() {
-        } else if Narrow::fits(packet) {
+        match packet.fragment {
+            None => self.whole(config, packet, hint, emit),
+            Some(_) => self.fragment(config, packet, emit),
+        }
+    }
+
+    #[cold]
+    fn fragment(&mut self, config: &Config, packet: &Packet, emit: &mut impl FnMut(&Event)) {
+        let Some(datagram) = self.fragments.push_keeping(packet, config.limits.fragments) else {
+            let expiry = self.now.saturating_add(config.limits.fragments);
+            self.common.next_chore = self.common.next_chore.min(expiry);
+            return;
+        };
+        match datagram.packet() {
+            Ok(whole) => self.whole(config, &whole, self.prefetch(&whole), emit),
+            Err(_) => self.common.counts.bad_datagrams += 1,
+        }
+    }
+
+    #[inline(always)]
+    fn whole(
+        &mut self,
+        config: &Config,
+        packet: &Packet,
+        hint: Hint,
+        emit: &mut impl FnMut(&Event),
+    ) {
+        if Narrow::fits(packet) {
             self.narrow.packet(&mut self.common, config, packet, hint.0, emit);
         } else {
             self.wide.packet(&mut self.common, config, packet, hint.0, emit);
@@ -83,6 +111,10 @@ impl Flows {
                 Some(first) => self.wide.fire(&mut self.common, config, first, emit),
             }
         };
+        self.fragments.expire(last);
+        self.common.counts.incomplete_datagrams = self.fragments.expired();
+        let next_timer = next_timer.min(self.fragments.next_expiry().unwrap_or(Time::MAX));
+
         let elapsed = last.saturating_sub(self.swept_at);
         if elapsed >= SWEEP_INTERVAL {
             self.swept_at = last;
@@ -115,6 +147,9 @@ impl Flows {
 
     /// The memory that it holds beyond its own size.
     pub fn memory_bytes(&self) -> usize {
-        self.narrow.memory_bytes() + self.wide.memory_bytes() + self.common.sessions.memory_bytes()
+        self.narrow.memory_bytes()
+            + self.wide.memory_bytes()
+            + self.common.sessions.memory_bytes()
+            + self.fragments.memory_bytes()
     }
 }

@@ -1,7 +1,9 @@
 //! The saved form of [`Flows`].
 //!
-//! A version byte and a header come first, then for each size of key its flows and its timers. A
-//! flow is its key, its state, the time that it has left, and only such other fields as its state
+//! A version byte and a header come first, then for each size of key its flows and its timers, and
+//! last the fragments.
+//!
+//! A flow is its key, its state, the time that it has left, and only such other fields as its state
 //! says are in use. Flows are in table order, so saving and loading touch memory in sequence.
 
 use seine_model::{Stamp, Time};
@@ -60,6 +62,7 @@ impl Flows {
         put(out, &Header { seed, now: self.now, last_serial, counts });
         self.narrow.save(&self.common, self.now, out);
         self.wide.save(&self.common, self.now, out);
+        put(out, &self.fragments);
     }
 
     /// Takes exactly what [`Self::save`] appended.
@@ -73,8 +76,9 @@ impl Flows {
         let mut common = Common { seed, last_serial, counts, ..Common::default() };
         let narrow = Family::load(&mut common, now, &mut input)?;
         let wide = Family::load(&mut common, now, &mut input)?;
+        let fragments = input.value()?;
         match input.0 {
-            [] => Ok(Self { common, narrow, wide, now, swept_at: now }),
+            [] => Ok(Self { common, narrow, wide, fragments, now, swept_at: now }),
             _ => Err(LoadError::Damaged),
         }
     }
