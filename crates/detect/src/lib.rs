@@ -1,1 +1,16 @@
-//! Flows and rules together: one shard, and the single-machine reference.
+//! Flows and rules together, in two forms that must give the same alerts: the [`Reference`] runs
+//! the whole program on one stream of packets, and a [`Shard`] runs its share on a worker.
+
+mod community_id;
+mod detector;
+mod eve;
+mod merge;
+mod receipt;
+mod reference;
+mod shard;
+
+pub use detector::{CompileError, Detector};
+pub use eve::{eve_json, eve_timestamp};
+pub use receipt::{Pace, Receipt, RefusedRange, ScheduledRules, SourceReceipt};
+pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
+pub use shard::{Lane, Shard, ShardError, Tally};

@@ -11,13 +11,11 @@ const WRONG_USAGE: u8 = 2;
 #[error("{0}")]
 pub struct Usage(String);
 
-#[allow(dead_code)]
 pub fn usage(message: impl Display) -> anyhow::Error {
     Usage(message.to_string()).into()
 }
 
 /// Done, but some frames were refused or a file ended in the middle of a frame.
-#[allow(dead_code)]
 pub fn incomplete() -> ExitCode {
     ExitCode::from(3)
 }
@@ -30,7 +28,8 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     }
     let message = format!("{error:#}");
     // Errors in rules come rendered, with their own heading.
-    let heading = if message.starts_with("error") { "" } else { "error: " };
+    let heading =
+        if message.starts_with("error") || message.starts_with('\x1b') { "" } else { "error: " };
     let _ = writeln!(io::stderr(), "{heading}{}", message.trim_end());
     if error.is::<Usage>() { ExitCode::from(WRONG_USAGE) } else { ExitCode::FAILURE }
 }

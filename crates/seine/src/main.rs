@@ -1,7 +1,9 @@
 //! The `seine` command. Results go to standard output, and messages to standard error.
 
+mod args;
 mod commands;
 mod exit;
+mod progress;
 
 use std::process::ExitCode;
 

@@ -1,0 +1,45 @@
+//! Community ID, version 1 with seed 0: the flow hash by which Zeek's, Suricata's and other
+//! tools' logs are joined.
+
+use std::net::IpAddr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use seine_model::{Endpoints, proto};
+
+const SCTP: u8 = 132;
+
+/// `None` where the hash covers what flows are not keyed by: ICMP's type and SCTP's ports.
+pub(crate) fn community_id(flow: &Endpoints) -> Option<String> {
+    let mut ends = [(flow.client, flow.client_port), (flow.server, flow.server_port)];
+    ends.sort();
+    let mut hash = sha1_smol::Sha1::from(0u16.to_be_bytes());
+    for (addr, _) in ends {
+        match addr.into() {
+            IpAddr::V4(ip) => hash.update(&ip.octets()),
+            IpAddr::V6(ip) => hash.update(&ip.octets()),
+        }
+    }
+    hash.update(&[flow.proto, 0]);
+    match flow.proto {
+        proto::ICMP | proto::ICMPV6 | SCTP => return None,
+        proto::TCP | proto::UDP => ends.iter().for_each(|end| hash.update(&end.1.to_be_bytes())),
+        _ => {}
+    }
+    Some(format!("1:{}", BASE64_STANDARD.encode(hash.digest().bytes())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_the_specifications_example_in_both_directions() {
+        let addr = |text: &str| text.parse::<IpAddr>().unwrap().into();
+        let (a, b) = ((addr("128.232.110.120"), 34855), (addr("66.35.250.204"), 80));
+        for ((client, client_port), (server, server_port)) in [(a, b), (b, a)] {
+            let flow =
+                Endpoints { client, server, client_port, server_port, proto: proto::TCP, zone: 0 };
+            assert_eq!(community_id(&flow).unwrap(), "1:LQU9qZlK+B5F3KDmev6m5PMibrg=");
+        }
+    }
+}

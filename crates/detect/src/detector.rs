@@ -1,0 +1,42 @@
+use std::sync::Arc;
+
+use seine_model::Needs;
+use seine_rules::{Diagnostics, Program, RuleSet};
+
+/// A compiled rule set, and the flow tracking that it needs. All shards share one.
+pub struct Detector {
+    program: Arc<Program>,
+    pub(crate) config: seine_flow::Config,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CompileError {
+    #[error(transparent)]
+    Rules(#[from] Diagnostics),
+    #[error(transparent)]
+    Pattern(#[from] seine_flow::Error),
+}
+
+impl Detector {
+    pub fn compile(rules: &RuleSet) -> Result<Self, CompileError> {
+        Self::new(Arc::new(Program::compile(rules)?))
+    }
+
+    pub fn new(program: Arc<Program>) -> Result<Self, CompileError> {
+        Ok(Self { config: seine_flow::Config::new(program.needs())?, program })
+    }
+
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    pub fn needs(&self) -> &Needs {
+        self.program.needs()
+    }
+}
+
+impl std::fmt::Debug for Detector {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Detector").field("needs", self.needs()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,165 @@
+//! The single-machine reference: one flow table and the unsliced program, fed one packet at a
+//! time. It knows nothing of shards or batches.
+
+mod summary;
+mod tap;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use seine_capture::{Frames, Zones};
+use seine_flow::{Flows, Hint};
+use seine_model::{Alert, Event, Packet, SECOND, Time};
+use seine_rules::Whole;
+
+pub use self::summary::{Refused, SourceSummary, Summary};
+use self::tap::Tap;
+use crate::merge::Merge;
+use crate::{Detector, Receipt};
+
+/// How often, in packet time, rules free the state that has left their windows.
+const EXPIRY_INTERVAL: Time = SECOND / 100;
+
+const FRAMES_BETWEEN_REPORTS: u64 = 1 << 16;
+
+pub struct Options {
+    /// Each detector applies from its time on, and the first from the start. Not empty.
+    pub schedule: Vec<(Time, Arc<Detector>)>,
+    pub zones: Zones,
+    /// The frames that it lists as refused are skipped.
+    pub receipt: Option<Receipt>,
+    /// The names of the sources whose time follows the clock while they are idle.
+    pub live: Vec<String>,
+    /// Setting it ends every source.
+    pub stop: Arc<AtomicBool>,
+    pub on_progress: Box<dyn FnMut(Progress) + Send>,
+}
+
+impl Options {
+    pub fn new(detector: Arc<Detector>) -> Self {
+        Self {
+            schedule: vec![(0, detector)],
+            zones: Zones::default(),
+            receipt: None,
+            live: Vec::new(),
+            stop: Arc::default(),
+            on_progress: Box::new(drop),
+        }
+    }
+}
+
+/// What has been read so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub frames: u64,
+    pub captured_bytes: u64,
+}
+
+pub struct Reference<F> {
+    detector: Arc<Detector>,
+    /// The detectors still to come, latest first.
+    upcoming: Vec<(Time, Arc<Detector>)>,
+    flows: Flows,
+    rules: Whole,
+    /// When a change of rules or an expiry is next due.
+    next_chore: Time,
+    raised: Vec<Alert>,
+    alerts: u64,
+    on_alert: F,
+}
+
+impl<F: FnMut(Alert)> Reference<F> {
+    /// Reads the named sources to their ends. One that fails ends early, and the summary says why.
+    ///
+    /// # Panics
+    /// If the schedule is empty.
+    pub fn run(
+        mut inputs: Vec<(String, Box<dyn Frames>)>,
+        mut options: Options,
+        on_alert: F,
+    ) -> Summary {
+        inputs.sort_by(|a, b| a.0.cmp(&b.0));
+        let ranked = (0..).zip(inputs);
+        let mut taps: Vec<_> =
+            ranked.map(|(rank, input)| Tap::new(rank, input, &options)).collect();
+        let mut reference = Self::new(options.schedule.clone(), on_alert);
+        reference.merge(&mut taps, &mut options);
+
+        let last_frame = taps.iter().filter_map(Tap::latest).max();
+        let end = last_frame.map_or(0, |time| time.saturating_add(SECOND + 1));
+        reference.advance(taps.iter().map(Tap::promised).fold(end, Time::max));
+        let sources = taps.into_iter().map(Tap::summary).collect();
+        Summary::new(sources, reference.flows.counts(), reference.alerts, reference.rules.ignored())
+    }
+
+    fn new(mut upcoming: Vec<(Time, Arc<Detector>)>, on_alert: F) -> Self {
+        upcoming.sort_by_key(|&(from, _)| from);
+        upcoming.reverse();
+        let (_, detector) = upcoming.pop().expect("a schedule has a first detector");
+        let (flows, rules) = (Flows::default(), Whole::new(detector.program().clone()));
+        let raised = Vec::new();
+        Self { detector, upcoming, flows, rules, next_chore: 0, raised, alerts: 0, on_alert }
+    }
+
+    /// Always serves the tap that is furthest behind. If that one has no packet ready, nothing
+    /// later is safe to apply, so it is waited for.
+    fn merge(&mut self, taps: &mut [Tap], options: &mut Options) {
+        let mut merge = Merge::new(taps.len());
+        taps.iter().enumerate().for_each(|(index, tap)| merge.set(index, tap.next_stamp()));
+        let (mut progress, mut next_report) = (Progress::default(), 0);
+        while let Some(index) = merge.first() {
+            let tap = &mut taps[index];
+            if tap.has_packet() {
+                tap.take_packet(|packet, hint| self.packet(packet, hint));
+            } else if options.stop.load(Ordering::Relaxed) {
+                tap.end();
+            } else {
+                self.advance(tap.next_stamp().map_or(0, |stamp| stamp.time));
+                let idle = tap.read_ahead(&self.flows, &mut progress);
+                if idle || progress.frames >= next_report {
+                    (options.on_progress)(progress);
+                    next_report = progress.frames + FRAMES_BETWEEN_REPORTS;
+                }
+            }
+            merge.set(index, tap.next_stamp());
+        }
+    }
+
+    #[inline]
+    fn packet(&mut self, packet: &Packet, hint: Hint) {
+        if packet.stamp.time >= self.next_chore {
+            self.advance(packet.stamp.time);
+        }
+        let emit = &mut |event: &Event| self.rules.event(event, &mut self.raised);
+        self.flows.packet(&self.detector.config, packet, hint, emit);
+        if !self.raised.is_empty() {
+            self.hand_over();
+        }
+    }
+
+    /// Fires the timers due before `until`, each under the rules of its time.
+    fn advance(&mut self, until: Time) {
+        while let Some((from, detector)) = self.upcoming.pop_if(|(from, _)| *from <= until) {
+            self.fire_timers(from);
+            self.rules.set_program(detector.program().clone());
+            self.detector = detector;
+        }
+        self.fire_timers(until);
+        if until >= self.next_chore {
+            self.rules.expire(until);
+            let next_change = self.upcoming.last().map_or(Time::MAX, |&(from, _)| from);
+            self.next_chore = until.saturating_add(EXPIRY_INTERVAL).min(next_change);
+        }
+    }
+
+    fn fire_timers(&mut self, until: Time) {
+        let emit = &mut |event: &Event| self.rules.event(event, &mut self.raised);
+        self.flows.advance(&self.detector.config, until, emit);
+        self.hand_over();
+    }
+
+    fn hand_over(&mut self) {
+        self.alerts += self.raised.len() as u64;
+        self.raised.drain(..).for_each(&mut self.on_alert);
+    }
+}

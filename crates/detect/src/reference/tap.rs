@@ -1,0 +1,194 @@
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use seine_capture::{Frame, Frames, Next, Refusal, Source, Zones};
+use seine_flow::{Flows, Hint};
+use seine_model::{Packet, SECOND, Stamp, Time};
+
+use super::{Options, Progress, SourceSummary};
+use crate::{Detector, RefusedRange};
+
+/// How many frames are decoded, and their flows prefetched, before the first is applied.
+const LOOK_AHEAD: usize = 32;
+
+/// How far an idle live source's time stays behind the clock. The kernel stamps a frame some
+/// time before it hands it over, and such a frame must not be late.
+const LIVE_LAG: Time = SECOND / 4;
+
+/// One source of the reference, with the few packets that it has read ahead.
+pub(super) struct Tap {
+    rank: u16,
+    /// `None` once it has ended.
+    frames: Option<Box<dyn Frames>>,
+    source: Source,
+    zones: Zones,
+    live: bool,
+    /// Frames before this are late.
+    clock_time: Time,
+    /// From the receipt: how far ingress moved this source's time.
+    promised: Time,
+    /// From the receipt: the ranges not yet passed, latest first.
+    listed: Vec<RefusedRange>,
+    detectors: Vec<Arc<Detector>>,
+    ahead: Vec<Ahead>,
+    taken: usize,
+    payloads: Vec<u8>,
+    summary: SourceSummary,
+}
+
+/// A packet that has outlived its frame.
+struct Ahead {
+    header: Packet<'static>,
+    payload: Range<usize>,
+    hint: Hint,
+}
+
+impl Tap {
+    pub fn new(rank: u16, (name, frames): (String, Box<dyn Frames>), options: &Options) -> Self {
+        let mut receipts = options.receipt.iter().flat_map(|receipt| &receipt.sources);
+        let receipt = receipts.find(|source| source.name == name).cloned().unwrap_or_default();
+        let mut listed = receipt.refusals;
+        listed.sort_by_key(|range| Reverse(range.first));
+        Self {
+            rank,
+            frames: Some(frames),
+            source: Source::new(options.zones),
+            zones: options.zones,
+            live: options.live.contains(&name),
+            clock_time: 0,
+            promised: receipt.promised_ns,
+            listed,
+            detectors: options.schedule.iter().map(|(_, detector)| detector.clone()).collect(),
+            ahead: Vec::with_capacity(LOOK_AHEAD),
+            taken: 0,
+            payloads: Vec::new(),
+            summary: SourceSummary { name, ..SourceSummary::default() },
+        }
+    }
+
+    /// The time of the last accepted frame.
+    pub fn latest(&self) -> Option<Time> {
+        self.source.latest()
+    }
+
+    pub fn promised(&self) -> Time {
+        self.promised
+    }
+
+    #[inline]
+    pub fn has_packet(&self) -> bool {
+        self.taken < self.ahead.len()
+    }
+
+    /// The next packet's stamp, or else the least that it can be. `None` after the last.
+    #[inline]
+    pub fn next_stamp(&self) -> Option<Stamp> {
+        if let Some(ahead) = self.ahead.get(self.taken) {
+            return Some(ahead.header.stamp);
+        }
+        let time = self.latest().unwrap_or(0).max(self.clock_time);
+        self.frames.is_some().then_some(Stamp { time, source: self.rank, tie: 0 })
+    }
+
+    #[inline]
+    pub fn take_packet(&mut self, apply: impl FnOnce(&Packet, Hint)) {
+        let Ahead { header, payload, hint } = &self.ahead[self.taken];
+        self.taken += 1;
+        let with_payload;
+        let mut packet = header;
+        if !payload.is_empty() {
+            with_payload = Packet { payload: &self.payloads[payload.clone()], ..*header };
+            packet = &with_payload;
+        }
+        apply(packet, *hint);
+    }
+
+    /// Replaces the packets taken with the next few. Says whether the source went idle.
+    pub fn read_ahead(&mut self, flows: &Flows, progress: &mut Progress) -> bool {
+        self.ahead.clear();
+        self.payloads.clear();
+        self.taken = 0;
+        let Some(mut frames) = self.frames.take() else { return false };
+        let (mut idle, mut ended) = (false, false);
+        for _ in 0..LOOK_AHEAD {
+            // Read before waiting: a pause after the wait says nothing about the tap.
+            let asked_at = self.live.then(wall_clock);
+            match frames.next() {
+                Ok(Next::Frame(frame)) => {
+                    progress.frames += 1;
+                    progress.captured_bytes += frame.data.len() as u64;
+                    self.offer(&frame, flows);
+                    continue;
+                }
+                Ok(Next::Idle) => {
+                    let passed = asked_at.unwrap_or(0).saturating_sub(LIVE_LAG);
+                    (self.clock_time, idle) = (self.clock_time.max(passed), true);
+                }
+                Ok(Next::End) => ended = true,
+                Err(error) => (self.summary.error, ended) = (Some(error), true),
+            }
+            break;
+        }
+        self.frames = Some(frames);
+        if ended {
+            self.end();
+        }
+        idle
+    }
+
+    #[inline]
+    fn offer(&mut self, frame: &Frame, flows: &Flows) {
+        self.summary.frames += 1;
+        if let Some(reason) = self.listed_refusal() {
+            return self.refuse(frame, reason, true);
+        }
+        let time = match self.source.admit(frame, self.clock_time) {
+            Ok(time) => time,
+            Err(reason) => return self.refuse(frame, reason, false),
+        };
+        let (stamp, Some(packet)) = self.source.accept(frame, time) else { return };
+        let hint = flows.prefetch(&packet);
+        // Copying a payload that no reader looks at would double the cost of a packet.
+        let start = self.payloads.len();
+        let is_read = |detector: &Arc<Detector>| detector.config.readers().reads(&packet);
+        if packet.fragment.is_some() || self.detectors.iter().any(is_read) {
+            self.payloads.extend_from_slice(packet.payload);
+        }
+        let header = Packet { stamp: Stamp { source: self.rank, ..stamp }, payload: &[], ..packet };
+        self.ahead.push(Ahead { header, payload: start..self.payloads.len(), hint });
+    }
+
+    #[inline]
+    fn listed_refusal(&mut self) -> Option<Refusal> {
+        let number = self.summary.frames;
+        while self.listed.pop_if(|range| range.last < number).is_some() {}
+        self.listed.last().filter(|range| range.first <= number).map(|range| range.reason)
+    }
+
+    #[cold]
+    fn refuse(&mut self, frame: &Frame, reason: Refusal, listed: bool) {
+        // A refused frame affects nothing, so a source of its own looks for its IP header.
+        let mut apart = Source::new(self.zones);
+        apart.accept(frame, frame.time);
+        self.summary.ip_frames += apart.counts().ip_frames;
+        self.summary.count_refusal(reason, listed);
+    }
+
+    pub fn end(&mut self) {
+        if let Some(mut frames) = self.frames.take() {
+            self.summary.kernel_drops = frames.kernel_drops();
+        }
+    }
+
+    pub fn summary(mut self) -> SourceSummary {
+        self.summary.ip_frames += self.source.counts().ip_frames;
+        self.summary.undecoded = self.source.counts().undecoded().collect();
+        self.summary
+    }
+}
+
+fn wall_clock() -> Time {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as Time)
+}

@@ -1,0 +1,42 @@
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use seine_detect::{CompileError, Detector};
+use seine_rules::RuleSet;
+
+use crate::exit::usage;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct RuleArgs {
+    /// A rule file, or a directory of *.seine files [default: the built-in rules]
+    #[arg(long, value_name = "PATH", global = true)]
+    pub rules: Option<PathBuf>,
+
+    /// Change a setting, such as address_scan.threshold=50; `seine rules show` lists them
+    #[arg(long = "set", value_name = "RULE.NAME=VALUE", global = true)]
+    pub sets: Vec<String>,
+}
+
+impl RuleArgs {
+    /// Whether either flag was given.
+    pub fn given(&self) -> bool {
+        self.rules.is_some() || !self.sets.is_empty()
+    }
+
+    /// Loads and compiles the rules. Every failure is a usage error.
+    pub fn compile(&self) -> anyhow::Result<(RuleSet, Arc<Detector>)> {
+        let rules = RuleSet::load(self.rules.as_deref(), &self.sets).map_err(usage)?;
+        let detector = compile(&rules)?;
+        Ok((rules, detector))
+    }
+}
+
+pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
+    let colored = io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
+    Detector::compile(rules).map(Arc::new).map_err(|error| match error {
+        CompileError::Rules(diagnostics) if colored => usage(diagnostics.colored()),
+        error => usage(error),
+    })
+}

@@ -1,0 +1,190 @@
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::Context;
+use indicatif::HumanCount;
+use seine_capture::{Refusal, Zones};
+use seine_detect::{Options, Receipt, Reference, Refused, Summary, eve_json};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::args::{self, Input, InputArgs, RuleArgs};
+use crate::exit::{self, usage};
+use crate::progress::{self, Progress};
+
+const EXAMPLES: &str = "\
+Examples:
+  seine detect -r capture.pcap
+  seine detect -r east.pcap -r west.pcap.zst --summary summary.json
+  seine detect -r capture.pcap --set address_scan.threshold=100
+  tcpdump -U -w - | seine detect -r -
+  seine detect -i eth1";
+
+/// Print the alerts in captures or live traffic, on this machine alone
+///
+/// This is the reference: a cluster that accepts the same frames raises the same alerts.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    inputs: InputArgs,
+
+    #[command(flatten)]
+    rules: RuleArgs,
+
+    /// Skip the frames that this receipt from `seine ingest` lists as refused, and use its rules
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+
+    /// Write the counts of frames, flows, alerts and what could not be read, as JSON
+    #[arg(long, value_name = "FILE")]
+    summary: Option<PathBuf>,
+
+    /// Keep flows apart by these ids, where addresses are reused: none, vlan, tunnel or both
+    #[arg(long)]
+    zones: Option<Zones>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let started = Instant::now();
+    let inputs = args.inputs.inputs()?;
+    let mut options = options(&args, &inputs)?;
+    let sources = inputs.iter().map(Input::open_named).collect::<anyhow::Result<_>>()?;
+    // Made before the run, so that a wrong path costs no waiting.
+    let create = |path| File::create(path).with_context(|| cannot("write the summary", path));
+    let summary_file = args.summary.as_deref().map(create).transpose()?;
+    if !options.live.is_empty() {
+        stop_on_signal(&options.stop)?;
+        eprintln!("Listening on {}. Ctrl-C stops.", options.live.join(", "));
+    }
+
+    let (progress, stop) = (Progress::new(&inputs), options.stop.clone());
+    let shown = progress.clone();
+    options.on_progress = Box::new(move |read| shown.update(read.frames, read.captured_bytes));
+    let mut printed = Ok(());
+    let summary = Reference::run(sources, options, |alert| {
+        if printed.is_ok() {
+            let line = eve_json(&alert, None) + "\n";
+            printed = progress.suspend(|| io::stdout().write_all(line.as_bytes()));
+            stop.fetch_or(printed.is_err(), Ordering::Relaxed);
+        }
+    });
+    progress.finish();
+    printed.context("cannot print an alert")?;
+
+    if let Some(mut file) = summary_file {
+        let json = serde_json::to_string_pretty(&summary)?;
+        writeln!(file, "{json}").context("cannot write the summary")?;
+    }
+    report(&summary, started.elapsed().as_secs_f64())?;
+    Ok(exit_code(&summary))
+}
+
+fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
+    let mut options = Options::new(args.rules.compile()?.1);
+    options.live = inputs.iter().filter(|i| i.live).map(|input| input.name.clone()).collect();
+    options.zones = args.zones.unwrap_or_default();
+    let Some(path) = &args.receipt else { return Ok(options) };
+
+    let text = fs::read(path).with_context(|| cannot("read the receipt", path))?;
+    let receipt: Receipt = serde_json::from_slice(&text)
+        .map_err(|error| usage(format!("{} is not a receipt: {error}", path.display())))?;
+    for name in receipt.sources.iter().map(|source| &source.name) {
+        if inputs.iter().all(|input| input.name != *name) {
+            eprintln!("warning: the receipt's source `{name}` is not read; add -r {name}=FILE");
+        }
+    }
+    // Rules on the command line take the place of the receipt's first.
+    for (index, scheduled) in receipt.rules.iter().enumerate() {
+        match index {
+            0 if args.rules.given() => {}
+            0 => options.schedule[0].1 = args::compile(&scheduled.rules)?,
+            _ => options.schedule.push((scheduled.from_ns, args::compile(&scheduled.rules)?)),
+        }
+    }
+    options.zones = args.zones.unwrap_or(receipt.zones);
+    options.receipt = Some(receipt);
+    Ok(options)
+}
+
+fn cannot(action: &str, path: &Path) -> String {
+    format!("cannot {action} {}", path.display())
+}
+
+/// The first signal ends the sources, so that the last timers fire. A second exits at once.
+fn stop_on_signal(stop: &Arc<AtomicBool>) -> io::Result<()> {
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, stop.clone())?;
+        signal_hook::flag::register(signal, stop.clone())?;
+    }
+    Ok(())
+}
+
+fn report(summary: &Summary, seconds: f64) -> io::Result<()> {
+    let mut out = io::stderr().lock();
+    for source in &summary.sources {
+        let name = &source.name;
+        for refused in &source.refusals {
+            writeln!(out, "warning: {name}: {}", explain(refused))?;
+        }
+        if source.kernel_drops > 0 {
+            let drops = count(source.kernel_drops, "frame");
+            writeln!(out, "warning: {name}: the kernel dropped {drops} before they were read")?;
+        }
+        if let Some(error) = &source.error {
+            let level = if error.is_cut() { "warning" } else { "error" };
+            writeln!(out, "{level}: {error}; read {} before it", count(source.frames, "frame"))?;
+        }
+    }
+    let Summary { frames, flows, alerts, one_way_flows, .. } = *summary;
+    writeln!(
+        out,
+        "{} from {} and {} ({:.0}% seen in one direction only) in {seconds:.2} s, {}",
+        count(alerts, "alert"),
+        count(frames, "frame"),
+        count(flows, "flow"),
+        100.0 * one_way_flows as f64 / flows.max(1) as f64,
+        progress::rate(frames, seconds),
+    )?;
+    for (title, counts) in [("Not decoded", &summary.undecoded), ("Not read", &summary.unread)] {
+        let listed: Vec<_> =
+            counts.iter().map(|(why, &n)| format!("{why} {}", HumanCount(n))).collect();
+        if !listed.is_empty() {
+            writeln!(out, "{title}: {}", listed.join(", "))?;
+        }
+    }
+    Ok(())
+}
+
+fn explain(refused: &Refused) -> String {
+    let why = match refused.reason {
+        _ if refused.by_receipt => "the receipt lists them",
+        Refusal::OutOfOrder => {
+            "it is stamped over 1 s before an earlier frame. \
+             Sort the file with `reordercap IN OUT`, or give each tap its own -r"
+        }
+        Refusal::Future => "it is stamped over 60 s after the frames around it",
+        _ => "it came after its source's time had moved on",
+    };
+    let Refused { reason, frames, first_frame, .. } = *refused;
+    format!("refused {} as {reason}, first frame {first_frame}: {why}", count(frames, "frame"))
+}
+
+fn count(number: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+fn exit_code(summary: &Summary) -> ExitCode {
+    let errors = || summary.sources.iter().filter_map(|source| source.error.as_ref());
+    if errors().any(|error| !error.is_cut()) {
+        ExitCode::FAILURE
+    } else if summary.refused > 0 || errors().next().is_some() {
+        exit::incomplete()
+    } else {
+        ExitCode::SUCCESS
+    }
+}
