@@ -1,3 +1,4 @@
+use std::fmt::Display;
 use std::io;
 
 /// Why a source could not be opened or read to its end.
@@ -23,18 +24,22 @@ pub enum Fault {
     Io(io::Error),
     #[error("not a capture: expected pcap or pcapng, plain or compressed with gzip or zstd")]
     NotCapture,
-    #[error("the directory holds no files")]
+    #[error("the directory holds no captures")]
     EmptyDirectory,
     #[error("cut off in the middle of the record at byte offset {offset}")]
     Cut { offset: u64 },
     #[error("damaged at byte offset {offset}: {what}")]
     Damaged { offset: u64, what: &'static str },
-    #[error("the file shrank while it was being read")]
-    Shrank,
     #[error("no such network interface; `ip link` lists them")]
     NoInterface,
     #[error("live capture needs CAP_NET_RAW: run as root, or `setcap cap_net_raw=ep` the binary")]
     NotPermitted,
+}
+
+impl Fault {
+    pub(crate) fn of(self, name: impl Display) -> ReadError {
+        ReadError { name: name.to_string(), fault: self }
+    }
 }
 
 impl From<io::Error> for Fault {

@@ -1,4 +1,3 @@
-#![allow(dead_code)]
 //! Reads taps and capture files, and decodes their frames.
 //!
 //! [`open`] and [`open_live`] give [`Frames`]. A [`Source`] turns those into stamped packets.
@@ -9,8 +8,10 @@ mod decode;
 mod defrag;
 mod error;
 mod frame;
+mod live;
 mod read;
 mod source;
+mod wait;
 mod zones;
 
 pub use clock::Refusal;
@@ -18,6 +19,7 @@ pub use counts::{Counts, Undecoded};
 pub use defrag::{Datagram, Defragmenter};
 pub use error::{Fault, ReadError, ResumeError};
 pub use frame::{Frame, Frames, Next, digest, link};
-pub use read::{open, open_live};
+pub use live::open_live;
+pub use read::open;
 pub use source::Source;
 pub use zones::{UnknownZones, Zones};

@@ -27,8 +27,7 @@ pub mod ether {
 
 /// The part of a frame from its outermost IP header on.
 pub fn find_ip<'a>(frame: &Frame<'a>, zones: Zones) -> Result<Rest<'a>, Undecoded> {
-    let len = frame.wire_len.max(frame.data.len() as u32);
-    let mut rest = Rest { captured: frame.data, len, zone: 0 };
+    let mut rest = Rest::whole(frame);
     let kind = match frame.link {
         link::ETHERNET => ether::ETHERNET,
         link::RAW | link::RAW_LEGACY | link::RAW_OPENBSD | link::IPV4 | link::IPV6 => {
@@ -58,12 +57,8 @@ pub fn find_ip<'a>(frame: &Frame<'a>, zones: Zones) -> Result<Rest<'a>, Undecode
 pub fn skip_links(mut kind: u16, rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     loop {
         kind = match kind {
-            ether::ETHERNET => be16(rest.take::<14>()?, 12),
-            ether::VLAN | ether::SERVICE_VLAN | ether::LEGACY_QINQ => {
-                let tag = rest.take::<4>()?;
-                rest.zone = zones.within_vlan(rest.zone, be16(tag, 0));
-                be16(tag, 2)
-            }
+            ether::ETHERNET => ethernet(rest)?,
+            ether::VLAN | ether::SERVICE_VLAN | ether::LEGACY_QINQ => vlan(rest, zones)?,
             ether::MPLS | ether::MPLS_MULTICAST => mpls(rest)?,
             ether::PPPOE => rest.skip(6).map(|()| ether::PPP)?,
             ether::PPP => ppp(rest)?,
@@ -77,6 +72,18 @@ pub fn skip_links(mut kind: u16, rest: &mut Rest, zones: Zones) -> Result<u16, U
             _ => return Ok(kind),
         }
     }
+}
+
+#[inline(always)]
+pub fn ethernet(rest: &mut Rest) -> Result<u16, Undecoded> {
+    Ok(be16(rest.take::<14>()?, 12))
+}
+
+#[inline(always)]
+pub fn vlan(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
+    let tag = rest.take::<4>()?;
+    rest.zone = zones.within_vlan(rest.zone, be16(tag, 0));
+    Ok(be16(tag, 2))
 }
 
 pub fn ip_version(rest: &Rest) -> Result<u16, Undecoded> {

@@ -7,9 +7,34 @@ pub mod link;
 pub mod transport;
 pub mod tunnel;
 
-use seine_model::Packet;
+use seine_model::{Packet, proto};
 
-use crate::Undecoded;
+use crate::{Frame, Undecoded, Zones};
+use link::ether;
+
+/// A short cut for nearly every frame: unfragmented TCP or UDP on Ethernet, with at most one VLAN
+/// tag and no tunnel. It is inlined whole, so that the packet stays in registers.
+#[inline(always)]
+pub fn plain<'a>(frame: &Frame<'a>, zones: Zones) -> Option<Packet<'a>> {
+    if frame.link != crate::link::ETHERNET {
+        return None;
+    }
+    let mut rest = Rest::whole(frame);
+    let mut kind = link::ethernet(&mut rest).ok()?;
+    if kind == ether::VLAN {
+        kind = link::vlan(&mut rest, zones).ok()?;
+    }
+    let packet = match (kind, rest.peek::<1>().ok()?[0] >> 4) {
+        (ether::IPV4, 4) => ip::v4(rest).ok()?,
+        (ether::IPV6, 6) => ip::v6(rest).ok()?,
+        _ => return None,
+    };
+    match (packet.fragment, packet.proto) {
+        (None, proto::TCP) => transport::parse(packet).ok(),
+        (None, proto::UDP) => transport::parse(packet).ok().filter(|udp| !tunnel::has_port(udp)),
+        _ => None,
+    }
+}
 
 /// The rest of a frame.
 #[derive(Clone, Copy)]
@@ -21,6 +46,11 @@ pub struct Rest<'a> {
 }
 
 impl<'a> Rest<'a> {
+    #[inline]
+    pub fn whole(frame: &Frame<'a>) -> Self {
+        Self { captured: frame.data, len: frame.wire_len.max(frame.data.len() as u32), zone: 0 }
+    }
+
     #[inline]
     pub fn of(packet: &Packet<'a>) -> Self {
         Self { captured: packet.payload, len: packet.len, zone: packet.zone }

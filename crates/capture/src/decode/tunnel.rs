@@ -38,7 +38,7 @@ pub fn is_possible(fragment: &Packet) -> bool {
 }
 
 #[inline]
-pub fn has_tunnel_port(udp: &Packet) -> bool {
+pub fn has_port(udp: &Packet) -> bool {
     udp.src_port == GTP_U_PORT
         || matches!(
             udp.dst_port,

@@ -1,38 +1,122 @@
-use std::path::Path;
+//! Frames from files, directories and pipes.
 
-use crate::{Fault, Frame, Frames, Next, ReadError};
+mod directory;
+mod file;
+mod input;
+mod pcap;
+mod pcapng;
+mod record;
+mod tap;
 
-struct Whole(Vec<u8>, usize);
+use std::path::{Path, PathBuf};
 
-impl Frames for Whole {
+use crate::clock::Clock;
+use crate::{Frame, Frames, Next, ReadError};
+use file::{CaptureFile, Step};
+use record::Record;
+
+/// Opens a capture file, a pipe, a directory of rotated files, or standard input for `-`.
+///
+/// It never waits, so what is wrong with a pipe's content shows only when that is read.
+pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
+    let mut later_files = Vec::new();
+    if path != Path::new("-") && path.is_dir() {
+        later_files = directory::captures(path)?;
+        later_files.reverse();
+    }
+    let file = CaptureFile::open(later_files.pop().as_deref().unwrap_or(path))?;
+    Ok(Box::new(Reader {
+        file: Some(file),
+        later_files,
+        ahead: None,
+        held: None,
+        held_data: Vec::new(),
+        clock: Clock::default(),
+        error: None,
+    }))
+}
+
+/// Reads one record ahead, to give each frame the stamp of the next.
+struct Reader {
+    /// `None` once all input has ended.
+    file: Option<CaptureFile>,
+    /// The next is last.
+    later_files: Vec<PathBuf>,
+    /// The next frame to give, while it is in the file's buffer.
+    ahead: Option<Record>,
+    /// The next frame to give, once it was copied to `held_data` so that the buffer could refill.
+    held: Option<Record>,
+    held_data: Vec<u8>,
+    /// Follows the source's clock, to know which frames of a pipe must wait for the next.
+    clock: Clock,
+    /// Given after the last frame.
+    error: Option<ReadError>,
+}
+
+impl Frames for Reader {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
-        let word = |at: usize| Some(u32::from_le_bytes(*self.0.get(at..)?.first_chunk()?));
-        let unit = if word(0) == Some(0xa1b2_3c4d) { 1 } else { 1000 };
-        let time =
-            |at| Some(u64::from(word(at)?) * 1_000_000_000 + u64::from(word(at + 4)?) * unit);
-        let at = self.1;
-        let frame = word(at + 8).and_then(|len| {
-            let end = at + 16 + len as usize;
-            let (link, data) = (word(20)? as u16, self.0.get(at + 16..end)?);
-            Some(Frame {
-                time: time(at)?,
-                link,
-                data,
-                wire_len: word(at + 12)?,
-                next_time: time(end),
-            })
-        });
-        self.1 += frame.map_or(0, |frame| 16 + frame.data.len());
-        Ok(frame.map_or(Next::End, Next::Frame))
+        if let (Some(record), Some(file)) = (self.ahead, &mut self.file)
+            && let Some(following) = file.buffered_record()
+        {
+            self.ahead = Some(following);
+            let data = self.file.as_ref().map_or(&[][..], |file| file.data(&record));
+            return Ok(give(&mut self.clock, record, data, Some(following)));
+        }
+        self.next_after_refill()
     }
 }
 
-pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
-    let name = path.display().to_string();
-    let bytes = std::fs::read(path).map_err(|error| ReadError { name, fault: error.into() })?;
-    Ok(Box::new(Whole(bytes, 24)))
+impl Reader {
+    #[cold]
+    fn next_after_refill(&mut self) -> Result<Next<'_>, ReadError> {
+        loop {
+            if let (Some(record), Some(file)) = (self.ahead.take(), &self.file) {
+                file.data(&record).clone_into(&mut self.held_data);
+                self.held = Some(record);
+            }
+            match (self.step(), self.held) {
+                (Step::Record(following), _) => self.ahead = Some(following),
+                (Step::Idle, Some(held)) if !self.clock.doubts(held.time) => {}
+                (Step::Idle, _) => return Ok(Next::Idle),
+                (Step::End, Some(_)) => {}
+                (Step::End, None) => return self.error.take().map_or(Ok(Next::End), Err),
+            }
+            if let Some(record) = self.held.take() {
+                return Ok(give(&mut self.clock, record, &self.held_data, self.ahead));
+            }
+        }
+    }
+
+    /// Goes on past a cut file: a capture that was killed and restarted leaves one behind.
+    fn step(&mut self) -> Step {
+        while let Some(file) = &mut self.file {
+            match file.step() {
+                Ok(Step::End) => {}
+                Ok(step) => return step,
+                Err(error) => self.note(error),
+            }
+            let next = self.later_files.pop().map(|path| CaptureFile::open(&path));
+            self.file = next.and_then(|opened| opened.map_err(|error| self.note(error)).ok());
+        }
+        Step::End
+    }
+
+    fn note(&mut self, error: ReadError) {
+        if error.is_cut() {
+            self.error.get_or_insert(error);
+        } else {
+            self.later_files.clear();
+            self.error = Some(error);
+        }
+    }
 }
 
-pub fn open_live(interface: &str) -> Result<Box<dyn Frames>, ReadError> {
-    Err(ReadError { name: interface.into(), fault: Fault::NoInterface })
+#[inline(always)]
+fn give<'a>(clock: &mut Clock, record: Record, data: &'a [u8], next: Option<Record>) -> Next<'a> {
+    let Record { time, link, wire_len, .. } = record;
+    let next_time = next.map(|next| next.time);
+    if let Ok(time) = clock.admit(time, next_time) {
+        clock.stamp(time);
+    }
+    Next::Frame(Frame { time, link, data, wire_len, next_time })
 }

@@ -1,0 +1,78 @@
+//! Puts a directory of rotated files in order.
+
+use std::fs;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use seine_model::Time;
+
+use super::file::{CaptureFile, Step};
+use crate::{Fault, ReadError};
+
+/// The directory's captures by the time at which they start, since a ring of files reuses its
+/// names. Files that start together are in the order of their names.
+pub fn captures(directory: &Path) -> Result<Vec<PathBuf>, ReadError> {
+    let blame = |fault: Fault| fault.of(directory.display());
+    let mut captures = Vec::new();
+    for path in visible_files(directory).map_err(|error| blame(error.into()))? {
+        match CaptureFile::open(&path) {
+            Ok(file) => captures.push((start_time(file), path)),
+            Err(ReadError { fault: Fault::NotCapture, .. }) if !is_named_as_capture(&path) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    if captures.is_empty() {
+        return Err(blame(Fault::EmptyDirectory));
+    }
+    captures.sort_by_key(|&(start, _)| start);
+    Ok(captures.into_iter().map(|(_, path)| path).collect())
+}
+
+/// Leaves out empty files: a capture program creates its next file before it writes to it.
+fn visible_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if !entry.file_name().as_bytes().starts_with(b".") {
+            let metadata = fs::metadata(entry.path())?;
+            paths.extend((metadata.is_file() && metadata.len() > 0).then(|| entry.path()));
+        }
+    }
+    paths.sort_by_cached_key(|path| (natural_key(path), path.clone()));
+    Ok(paths)
+}
+
+/// Compares runs of digits by their length first, so that `x.pcap2` is before `x.pcap10`, and
+/// ignores a compression suffix.
+fn natural_key(path: &Path) -> Vec<(usize, Vec<u8>)> {
+    let name = path.as_os_str().as_bytes();
+    let name = name.strip_suffix(b".gz").or(name.strip_suffix(b".zst")).unwrap_or(name);
+    name.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit())
+        .map(|run| (if run[0].is_ascii_digit() { run.len() } else { 0 }, run.to_vec()))
+        .collect()
+}
+
+/// The median of the first three stamps, which one bad stamp cannot move far. A file with none
+/// goes last. What is wrong with a file is reported when its turn comes.
+fn start_time(mut file: CaptureFile) -> Time {
+    let next_time = || match file.step() {
+        Ok(Step::Record(record)) => Some(record.time),
+        _ => None,
+    };
+    let mut times: Vec<Time> = std::iter::from_fn(next_time).take(3).collect();
+    times.sort_unstable();
+    times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or(Time::MAX)
+}
+
+/// Notes and checksums may lie beside the captures, but a damaged capture is never passed over.
+fn is_named_as_capture(path: &Path) -> bool {
+    let extension = path.extension().and_then(|extension| extension.to_str()).unwrap_or("");
+    match extension.trim_end_matches(|letter: char| letter.is_ascii_digit()) {
+        "pcap" | "pcapng" | "cap" => true,
+        "gz" | "zst" | "xz" | "bz" | "lz" | "" if !extension.is_empty() => {
+            is_named_as_capture(&path.with_extension(""))
+        }
+        _ => false,
+    }
+}

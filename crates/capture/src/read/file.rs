@@ -1,0 +1,148 @@
+//! The records of one capture, whatever its format.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use super::input::Input;
+use super::pcap::{self, Pcap};
+use super::pcapng::Pcapng;
+use super::record::{Parsed, Record};
+use super::tap::Tap;
+use crate::{Fault, ReadError};
+
+const MAGIC_BYTES: usize = 4;
+
+pub struct CaptureFile {
+    path: PathBuf,
+    input: Input,
+    format: Format,
+    is_cut: bool,
+}
+
+enum Format {
+    Unknown,
+    Pcap(Pcap),
+    Pcapng(Pcapng),
+}
+
+pub enum Step {
+    Record(Record),
+    Idle,
+    End,
+}
+
+impl CaptureFile {
+    pub fn open(path: &Path) -> Result<Self, ReadError> {
+        let tap = Tap::open(path).map_err(|error| Fault::Io(error).of(path.display()))?;
+        let is_pipe = tap.is_pipe();
+        let mut file = Self {
+            path: path.into(),
+            input: Input::new(tap),
+            format: Format::Unknown,
+            is_cut: false,
+        };
+        while !is_pipe && matches!(file.format, Format::Unknown) {
+            match file.refill() {
+                // A cut is no reason to refuse other sources, so the first step reports it.
+                Err(Fault::Cut { .. }) => {
+                    file.is_cut = true;
+                    break;
+                }
+                outcome => outcome.map_err(|fault| file.blame(fault))?,
+            };
+        }
+        Ok(file)
+    }
+
+    /// A record's bytes, until the next call to [`Self::step`].
+    #[inline(always)]
+    pub fn data(&self, record: &Record) -> &[u8] {
+        self.input.taken(record.data_at, record.data_len as usize)
+    }
+
+    /// The next record, if that takes no reading and all is well.
+    #[inline(always)]
+    pub fn buffered_record(&mut self) -> Option<Record> {
+        self.parse().ok()?
+    }
+
+    pub fn step(&mut self) -> Result<Step, ReadError> {
+        loop {
+            let step = match self.parse() {
+                Ok(None) => self.refill(),
+                Ok(Some(record)) => Ok(Some(Step::Record(record))),
+                Err(what) => Err(Fault::Damaged { offset: self.input.offset(), what }),
+            };
+            if let Some(step) = step.map_err(|fault| self.blame(fault))? {
+                return Ok(step);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn parse(&mut self) -> Result<Option<Record>, &'static str> {
+        loop {
+            let parsed = match &mut self.format {
+                Format::Pcap(pcap) => pcap.parse(self.input.unread()),
+                Format::Pcapng(pcapng) => pcapng.parse(self.input.unread()),
+                Format::Unknown => Parsed::Incomplete,
+            };
+            match parsed {
+                Parsed::Frame { record, bytes } => {
+                    let data_at = self.input.take(bytes) + record.data_at;
+                    return Ok(Some(Record { data_at, ..record }));
+                }
+                Parsed::Other { bytes } => self.input.take(bytes),
+                Parsed::Incomplete => return Ok(None),
+                Parsed::Damaged(what) => return Err(what),
+            };
+        }
+    }
+
+    /// Returns `None` if there is more to parse.
+    fn refill(&mut self) -> Result<Option<Step>, Fault> {
+        let cut = Fault::Cut { offset: self.input.offset() };
+        let is_unknown = matches!(self.format, Format::Unknown);
+        match self.input.refill() {
+            _ if self.is_cut => Err(cut),
+            Ok(true) if is_unknown => self.recognise().map(|()| None),
+            Ok(true) => Ok(None),
+            Ok(false) if is_unknown && self.input.unread().len() < MAGIC_BYTES => {
+                Err(Fault::NotCapture)
+            }
+            Ok(false) if self.input.unread().is_empty() => Ok(Some(Step::End)),
+            Ok(false) => Err(cut),
+            Err(error) => match error.kind() {
+                ErrorKind::WouldBlock => Ok(Some(Step::Idle)),
+                ErrorKind::Interrupted => Ok(None),
+                ErrorKind::UnexpectedEof => Err(cut),
+                _ => Err(error.into()),
+            },
+        }
+    }
+
+    /// Settles the format, once enough of the stream has come.
+    fn recognise(&mut self) -> Result<(), Fault> {
+        if self.input.unread().len() < MAGIC_BYTES || self.input.decompress()? {
+            return Ok(());
+        }
+        let start = self.input.unread();
+        if let Some(pcapng) = Pcapng::recognise(start) {
+            self.format = Format::Pcapng(pcapng);
+            return Ok(());
+        }
+        let pcap = Pcap::recognise(start).ok_or(Fault::NotCapture)?;
+        if start.len() >= pcap::FILE_HEADER_BYTES {
+            self.input.take(pcap::FILE_HEADER_BYTES);
+            self.format = Format::Pcap(pcap);
+        }
+        Ok(())
+    }
+
+    fn blame(&self, fault: Fault) -> ReadError {
+        match self.path.to_str() {
+            Some("-") => fault.of("standard input"),
+            _ => fault.of(self.path.display()),
+        }
+    }
+}

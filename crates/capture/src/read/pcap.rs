@@ -1,0 +1,52 @@
+//! The classic pcap format.
+
+use seine_model::SECOND;
+
+use super::record::{ByteOrder, MAX_RECORD_BYTES, Parsed, Record};
+
+pub const FILE_HEADER_BYTES: usize = 24;
+
+/// The magic number, nanoseconds to a tick, and a record header's length. The last variant is
+/// from a patched libpcap that some routers still use.
+const VARIANTS: [(u32, u64, usize); 3] =
+    [(0xa1b2_c3d4, 1000, 16), (0xa1b2_3c4d, 1, 16), (0xa1b2_cd34, 1000, 24)];
+
+#[derive(Clone, Copy)]
+pub struct Pcap {
+    order: ByteOrder,
+    tick_ns: u64,
+    header_bytes: usize,
+    link: u16,
+}
+
+impl Pcap {
+    /// Knows the format by four bytes, but the link type only by the whole file header.
+    pub fn recognise(header: &[u8]) -> Option<Self> {
+        VARIANTS.into_iter().find_map(|(magic, tick_ns, header_bytes)| {
+            let order = ByteOrder::of(header, 0, magic)?;
+            // The upper half describes frame check sequences.
+            let link = order.u32(header, 20).unwrap_or(0) as u16;
+            Some(Self { order, tick_ns, header_bytes, link })
+        })
+    }
+
+    #[inline(always)]
+    pub fn parse(&self, unread: &[u8]) -> Parsed {
+        let Some(header) = unread.first_chunk::<16>() else { return Parsed::Incomplete };
+        let word = |at| self.order.u32(header, at).unwrap_or(0);
+        let data_len = word(8);
+        if data_len > MAX_RECORD_BYTES {
+            return Parsed::Damaged("a frame claims to be longer than 16 MiB");
+        }
+        let bytes = self.header_bytes + data_len as usize;
+        if bytes > unread.len() {
+            return Parsed::Incomplete;
+        }
+        let time = u64::from(word(0)) * SECOND + u64::from(word(4)) * self.tick_ns;
+        let (link, data_at) = (self.link, self.header_bytes);
+        Parsed::Frame {
+            record: Record { time, link, wire_len: word(12), data_at, data_len },
+            bytes,
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What the parsers of both file formats share.
+
+use seine_model::Time;
+
+/// A longer record is taken for damage. This also bounds the read buffer.
+pub const MAX_RECORD_BYTES: u32 = 16 << 20;
+
+/// A frame's header, and where its bytes are.
+#[derive(Clone, Copy)]
+pub struct Record {
+    pub time: Time,
+    pub link: u16,
+    pub wire_len: u32,
+    pub data_at: usize,
+    pub data_len: u32,
+}
+
+/// What the unread bytes begin with.
+pub enum Parsed {
+    Frame { record: Record, bytes: usize },
+    Other { bytes: usize },
+    Incomplete,
+    Damaged(&'static str),
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ByteOrder {
+    is_big: bool,
+}
+
+impl ByteOrder {
+    /// The order in which the word at `at` reads as `magic`, if any.
+    pub fn of(bytes: &[u8], at: usize, magic: u32) -> Option<Self> {
+        let both = [Self { is_big: false }, Self { is_big: true }];
+        both.into_iter().find(|order| order.u32(bytes, at) == Some(magic))
+    }
+
+    pub fn u16(self, bytes: &[u8], at: usize) -> Option<u16> {
+        self.read(bytes, at).map(u16::from_le_bytes)
+    }
+
+    #[inline(always)]
+    pub fn u32(self, bytes: &[u8], at: usize) -> Option<u32> {
+        let word = u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?);
+        Some(if self.is_big { word.swap_bytes() } else { word })
+    }
+
+    pub fn i64(self, bytes: &[u8], at: usize) -> Option<i64> {
+        self.read(bytes, at).map(i64::from_le_bytes)
+    }
+
+    fn read<const N: usize>(self, bytes: &[u8], at: usize) -> Option<[u8; N]> {
+        let mut number = *bytes.get(at..)?.first_chunk()?;
+        if self.is_big {
+            number.reverse();
+        }
+        Some(number)
+    }
+}

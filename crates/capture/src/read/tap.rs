@@ -1,0 +1,58 @@
+//! The raw bytes of a file or a pipe.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use crate::wait::until_readable;
+
+/// The most that Linux lets anyone ask for by default.
+const PIPE_BYTES: libc::c_int = 1 << 20;
+
+/// Reading it fails with [`ErrorKind::WouldBlock`] when a pipe is silent.
+pub struct Tap {
+    file: File,
+    /// A regular file's length when it was opened.
+    len: Option<u64>,
+}
+
+impl Tap {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = if path == Path::new("-") {
+            File::from(io::stdin().as_fd().try_clone_to_owned()?)
+        } else {
+            // Without the flag, opening a named pipe waits for its writer.
+            File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?
+        };
+        let metadata = file.metadata()?;
+        let len = metadata.is_file().then_some(metadata.len());
+        // SAFETY: neither call takes a pointer. Both are hints, so a failure is harmless.
+        match len {
+            Some(_) => unsafe {
+                libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_SEQUENTIAL)
+            },
+            None => unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETPIPE_SZ, PIPE_BYTES) },
+        };
+        Ok(Self { file, len })
+    }
+
+    pub fn is_pipe(&self) -> bool {
+        self.len.is_none()
+    }
+}
+
+impl Read for Tap {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.is_pipe() && !until_readable(self.file.as_fd())? {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        match (self.file.read(buffer)?, self.len) {
+            (0, Some(len)) if self.file.metadata()?.len() < len => {
+                Err(io::Error::other("the file shrank while it was being read"))
+            }
+            (bytes, _) => Ok(bytes),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The per-source stage that the reference and ingress share.
+
+mod held;
+mod saved;
+mod ssh;
+
+use seine_model::{Addr, Packet, Stamp, Time, proto};
+
+use crate::clock::Clock;
+use crate::decode::{self, ip, link, tunnel};
+use crate::{Counts, Frame, Refusal, Undecoded, Zones};
+use held::HeldFragments;
+use ssh::SshMarks;
+
+/// Turns one tap's frames into stamped packets: it keeps time from going back, opens tunnels,
+/// also where they are fragmented, and marks SSH on other ports than 22.
+///
+/// All of it is a function of the accepted frames.
+#[derive(Debug, Default)]
+pub struct Source {
+    zones: Zones,
+    clock: Clock,
+    counts: Counts,
+    held: HeldFragments,
+    ssh: SshMarks,
+    /// The clock as of the last [`Self::take_changes`]. `None` unless resumed.
+    saved_clock: Option<Clock>,
+}
+
+impl Source {
+    pub fn new(zones: Zones) -> Self {
+        Self { zones, ..Self::default() }
+    }
+
+    /// The time of the last accepted frame.
+    pub fn latest(&self) -> Option<Time> {
+        self.clock.latest()
+    }
+
+    pub fn counts(&self) -> &Counts {
+        &self.counts
+    }
+
+    /// The time that a frame would take, or why it is refused. Below `promised`, it is late.
+    #[inline]
+    pub fn admit(&self, frame: &Frame, promised: Time) -> Result<Time, Refusal> {
+        let time = self.clock.admit(frame.time, frame.next_time)?;
+        if time < promised { Err(Refusal::Late) } else { Ok(time) }
+    }
+
+    /// Takes a frame at the time that [`Self::admit`] gave. The stamp's `source` is 0.
+    #[inline(always)]
+    pub fn accept<'a>(&'a mut self, frame: &Frame<'a>, time: Time) -> (Stamp, Option<Packet<'a>>) {
+        let stamp = self.clock.stamp(time);
+        let Some(mut packet) = decode::plain(frame, self.zones) else {
+            return (stamp, self.accept_any(frame, stamp));
+        };
+        self.counts.ip_frames += 1;
+        packet.stamp = stamp;
+        packet.ssh = self.ssh.covers(&packet, &mut self.counts);
+        (stamp, Some(packet))
+    }
+
+    /// The addresses of the packet that a frame holds. For a tunnel's fragment, the outer ones.
+    pub fn peek_pair(&self, frame: &Frame) -> Option<(Addr, Addr)> {
+        let packet = decode::plain(frame, self.zones).or_else(|| {
+            let outer = link::find_ip(frame, self.zones).and_then(ip::parse).ok()?;
+            tunnel::innermost(outer, self.zones, &mut 0).ok()
+        })?;
+        Some((packet.src, packet.dst))
+    }
+
+    #[inline(never)]
+    fn accept_any<'a>(&'a mut self, frame: &Frame<'a>, stamp: Stamp) -> Option<Packet<'a>> {
+        let Self { zones, counts, held, ssh, .. } = self;
+        let packet = link::find_ip(frame, *zones).and_then(|rest| {
+            counts.ip_frames += 1;
+            held.innermost(ip::parse(rest)?, stamp, *zones, counts)
+        });
+        let mut packet = packet.map_err(|reason: Undecoded| counts.add(reason)).ok()??;
+        packet.stamp = stamp;
+        packet.ssh = match packet.fragment {
+            None => ssh.covers(&packet, counts),
+            // The datagram takes its mark from the fragment with the TCP header.
+            Some(fragment) if fragment.offset_bytes == 0 && packet.proto == proto::TCP => {
+                decode::transport::parse(packet).is_ok_and(|start| ssh.covers(&start, counts))
+            }
+            Some(_) => false,
+        };
+        Some(packet)
+    }
+}

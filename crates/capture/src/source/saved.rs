@@ -1,0 +1,97 @@
+//! A source's state as keys and values, of which only the changed ones are saved again.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::Source;
+use crate::{ResumeError, Zones};
+
+const VERSION: u8 = 1;
+
+/// The first byte of each key.
+const HEAD: u8 = 0;
+const DATAGRAM: u8 = 1;
+const SSH_MARK: u8 = 2;
+
+type Change = (Vec<u8>, Option<Vec<u8>>);
+
+/// The keys that changed since the last save, and whether each existed then.
+#[derive(Debug)]
+pub struct Changed<K>(Option<BTreeMap<K, bool>>);
+
+impl<K> Default for Changed<K> {
+    /// Tracks nothing.
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<K: Ord + Serialize> Changed<K> {
+    fn tracking() -> Self {
+        Self(Some(BTreeMap::new()))
+    }
+
+    pub fn note(&mut self, key: K, existed: bool) {
+        if let Some(keys) = &mut self.0 {
+            keys.entry(key).or_insert(existed);
+        }
+    }
+
+    /// Leaves out what came and went between two saves.
+    fn take<V: Serialize>(&mut self, tag: u8, get: impl Fn(&K) -> Option<V>) -> Vec<Change> {
+        let keys = self.0.as_mut().map(std::mem::take).unwrap_or_default();
+        keys.into_iter()
+            .filter_map(|(key, existed)| {
+                let value = get(&key).map(|value| encode(&value));
+                (existed || value.is_some()).then(|| (encode(&(tag, key)), value))
+            })
+            .collect()
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always serialises")
+}
+
+impl Source {
+    /// The entries to put (or, with `None`, to delete) since the last call, so that
+    /// [`Self::resume`] goes on from here. Only a resumed source has any.
+    pub fn take_changes(&mut self) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        // Every accepted frame moves the clock, and nothing else changes a source.
+        if self.saved_clock.is_none_or(|saved| saved == self.clock) {
+            return Vec::new();
+        }
+        self.saved_clock = Some(self.clock);
+        let head = encode(&(VERSION, self.clock, &self.counts, self.ssh.swept_period));
+        let mut changes = vec![(vec![HEAD], Some(head))];
+        changes.extend(self.held.changed.take(DATAGRAM, |key| self.held.datagrams.get(key)));
+        changes.extend(self.ssh.changed.take(SSH_MARK, |key| self.ssh.marks.get(key)));
+        changes
+    }
+
+    /// Goes on from the entries that [`Self::take_changes`] gave. With none, it starts afresh.
+    pub fn resume(zones: Zones, entries: &BTreeMap<Vec<u8>, Vec<u8>>) -> Result<Self, ResumeError> {
+        let mut source = Self::new(zones);
+        for (key, value) in entries {
+            match key.split_first() {
+                Some((&HEAD, [])) => match postcard::take_from_bytes(value)? {
+                    (VERSION, head) => {
+                        (source.clock, source.counts, source.ssh.swept_period) =
+                            postcard::from_bytes(head)?;
+                    }
+                    (version, _) => return Err(ResumeError::Version(version)),
+                },
+                Some((&DATAGRAM, _)) => source.held.datagrams.insert(postcard::from_bytes(value)?),
+                Some((&SSH_MARK, key)) => {
+                    source.ssh.insert(postcard::from_bytes(key)?, postcard::from_bytes(value)?);
+                }
+                _ => return Err(ResumeError::Damaged),
+            }
+        }
+        source.saved_clock = Some(source.clock);
+        source.held.changed = Changed::tracking();
+        source.ssh.changed = Changed::tracking();
+        Ok(source)
+    }
+}

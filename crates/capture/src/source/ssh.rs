@@ -1,0 +1,153 @@
+//! Remembers which directions of TCP flows have shown an SSH banner.
+//!
+//! Ingress ships payload by port. These marks add the first bytes of SSH on any other port.
+
+use hashbrown::HashMap;
+use seine_model::{Addr, Packet, SECOND, Time, proto};
+use serde::{Deserialize, Serialize};
+
+use super::saved::Changed;
+use crate::Counts;
+
+const BANNER: &[u8] = b"SSH-";
+const SSH_PORT: u16 = 22;
+/// A mark covers this much of the stream from the banner on, which outlasts any login.
+const MARKED_BYTES: u32 = 128 << 10;
+/// As long as an idle TCP flow is remembered.
+const IDLE: Time = 300 * SECOND;
+/// Idle marks are removed at the first change to the table in each such period.
+const SWEEP_PERIOD: Time = 60 * SECOND;
+const MAX_MARKS: usize = 1 << 18;
+const FILTER_BITS: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Direction {
+    src: Addr,
+    dst: Addr,
+    zone: u32,
+    src_port: u16,
+    dst_port: u16,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    banner_seq: u32,
+    /// How much of [`BANNER`] has come. Until all has, other bytes there remove the mark.
+    matched: u8,
+    last_seen: Time,
+}
+
+#[derive(Debug)]
+pub struct SshMarks {
+    pub marks: HashMap<Direction, Mark>,
+    /// A bit for the ports of every mark, so that other packets skip the table.
+    filter: Box<[u64; FILTER_BITS / 64]>,
+    pub swept_period: u64,
+    pub changed: Changed<Direction>,
+}
+
+impl Default for SshMarks {
+    fn default() -> Self {
+        let filter = Box::new([0; FILTER_BITS / 64]);
+        Self { marks: HashMap::new(), filter, swept_period: 0, changed: Changed::default() }
+    }
+}
+
+impl SshMarks {
+    /// Whether a packet is in the marked part of a stream, which it may begin.
+    #[inline(always)]
+    pub fn covers(&mut self, packet: &Packet, counts: &mut Counts) -> bool {
+        let Packet { src, dst, zone, src_port, dst_port, seq, payload, .. } = *packet;
+        let (word, bit) = filter_place(src_port, dst_port);
+        let may_begin = payload.first() == Some(&BANNER[0]) && agrees(payload, BANNER);
+        if !may_begin && self.filter[word] & bit == 0 {
+            return false;
+        }
+        if packet.proto != proto::TCP || src_port == SSH_PORT || dst_port == SSH_PORT {
+            return false;
+        }
+        let direction = Direction { src, dst, zone, src_port, dst_port };
+        self.follow(direction, seq, payload, packet.stamp.time, counts)
+    }
+
+    #[inline(never)]
+    fn follow(
+        &mut self,
+        direction: Direction,
+        seq: u32,
+        payload: &[u8],
+        now: Time,
+        counts: &mut Counts,
+    ) -> bool {
+        let old = self.marks.get(&direction).copied().filter(|mark| mark.is_live(now));
+        let followed = old.filter(|mark| seq.wrapping_sub(mark.banner_seq) < MARKED_BYTES);
+        let new = followed.and_then(|mark| mark.after(seq, payload, now)).or_else(|| {
+            let fresh = Mark { banner_seq: seq, matched: 0, last_seen: now };
+            fresh.after(seq, payload, now).filter(|mark| mark.matched > 0)
+        });
+        // A packet outside the marked part changes nothing, so a forged one cannot end a mark.
+        if followed.is_none() && new.is_none() {
+            return false;
+        }
+        self.sweep(now);
+        let existed = self.marks.contains_key(&direction);
+        if !existed && self.marks.len() >= MAX_MARKS {
+            counts.unmarked_ssh_banners += 1;
+            return false;
+        }
+        self.changed.note(direction, existed);
+        match new {
+            Some(mark) => self.insert(direction, mark),
+            None => drop(self.marks.remove(&direction)),
+        }
+        new.is_some()
+    }
+
+    pub fn insert(&mut self, direction: Direction, mark: Mark) {
+        self.marks.insert(direction, mark);
+        let (word, bit) = filter_place(direction.src_port, direction.dst_port);
+        self.filter[word] |= bit;
+    }
+
+    fn sweep(&mut self, now: Time) {
+        if std::mem::replace(&mut self.swept_period, now / SWEEP_PERIOD) == now / SWEEP_PERIOD {
+            return;
+        }
+        self.filter.fill(0);
+        for (direction, mark) in std::mem::take(&mut self.marks) {
+            if mark.is_live(now) {
+                self.insert(direction, mark);
+            } else {
+                self.changed.note(direction, true);
+            }
+        }
+    }
+}
+
+impl Mark {
+    fn is_live(&self, now: Time) -> bool {
+        now.saturating_sub(self.last_seen) < IDLE
+    }
+
+    /// The mark after a segment, or `None` if that shows that there is no banner.
+    fn after(self, seq: u32, payload: &[u8], now: Time) -> Option<Self> {
+        let at = seq.wrapping_sub(self.banner_seq) as usize;
+        let matched = usize::from(self.matched);
+        let missing = BANNER.get(matched..).unwrap_or_default();
+        let new_bytes = matched.checked_sub(at).and_then(|old| payload.get(old..)).unwrap_or(&[]);
+        let matched = self.matched + new_bytes.len().min(missing.len()) as u8;
+        agrees(new_bytes, missing).then_some(Self { matched, last_seen: now, ..self })
+    }
+}
+
+/// Whether one is a prefix of the other.
+#[inline]
+fn agrees(a: &[u8], b: &[u8]) -> bool {
+    a.iter().zip(b).all(|(a, b)| a == b)
+}
+
+#[inline(always)]
+fn filter_place(src_port: u16, dst_port: u16) -> (usize, u64) {
+    let place = usize::from(src_port ^ dst_port);
+    (place / 64, 1 << (place % 64))
+}
