@@ -1,0 +1,248 @@
+//! Writes traces, and runs them whole, sharded and through saves.
+
+use std::collections::HashMap;
+
+use fastrand::Rng;
+use seine_flow::{Config, Counts, Flows};
+use seine_model::EventKind::{self, *};
+pub use seine_model::tcp::{ACK, FIN, RST, SYN};
+use seine_model::{Addr, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp, Time, proto};
+
+pub const MS: Time = 1_000_000;
+pub const CLIENT: Addr = Addr::v4(0xc000_0209);
+pub const SERVER: Addr = Addr::v4(0xc000_0201);
+
+pub fn needs(events: &[EventKind]) -> Needs {
+    Needs { events: events.iter().copied().collect(), lengths: true, ..Needs::default() }
+}
+
+pub fn config(events: &[EventKind]) -> Config {
+    Config::new(&needs(events)).unwrap()
+}
+
+/// An event that owns its text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seen {
+    pub kind: EventKind,
+    pub moment: Moment,
+    pub ends: Endpoints,
+    pub flow: u64,
+    pub text: Vec<u8>,
+    pub number: u32,
+}
+
+impl Seen {
+    pub fn of(event: &Event) -> Self {
+        let &Event { kind, moment, endpoints: ends, number, .. } = event;
+        Self { kind, moment, ends, flow: event.flow_serial.into(), text: event.text.into(), number }
+    }
+}
+
+/// Numbers flows by first appearance, since only the equality of serials is promised.
+pub fn renumbered(mut events: Vec<Seen>) -> Vec<Seen> {
+    let mut numbers = HashMap::new();
+    for event in &mut events {
+        let next = numbers.len() as u64;
+        event.flow = *numbers.entry((event.ends, event.flow)).or_insert(next);
+    }
+    events
+}
+
+/// A packet that owns its payload.
+#[derive(Clone)]
+pub struct Sent {
+    pub header: Packet<'static>,
+    pub payload: Vec<u8>,
+}
+
+impl Sent {
+    pub fn packet(&self) -> Packet<'_> {
+        Packet { payload: &self.payload, ..self.header }
+    }
+}
+
+/// Runs a trace through one table, and advances it to `end`.
+pub fn whole(config: &Config, trace: &[Sent], end: Time) -> (Vec<Seen>, Counts) {
+    let (mut flows, mut events) = (Flows::default(), Vec::new());
+    let mut emit = |event: &Event| events.push(Seen::of(event));
+    for packet in trace.iter().map(Sent::packet) {
+        flows.packet(config, &packet, flows.prefetch(&packet), &mut emit);
+    }
+    flows.advance(config, end, &mut emit);
+    (renumbered(events), *flows.counts())
+}
+
+/// Runs a trace as a cluster would: in shards, without what ingress leaves out, and with an
+/// advance or a reload before about one packet in `rarity`.
+pub fn sharded(config: &Config, trace: &[Sent], end: Time, rarity: u32) -> (Vec<Seen>, Counts) {
+    let mut rng = Rng::with_seed(trace.len() as u64);
+    let mut shards: Vec<_> = (0..3).map(Flows::new).collect();
+    let mut events = Vec::new();
+    let mut emit = |event: &Event| events.push(Seen::of(event));
+    for mut packet in trace.iter().map(Sent::packet) {
+        if packet.fragment.is_none() && !config.readers().reads(&packet) {
+            (packet.seq, packet.payload) = (0, &[]);
+        }
+        let index = ((packet.src.0 ^ packet.dst.0) % 3) as usize;
+        if rng.u32(..rarity) == 0 {
+            shards[rng.usize(..3)].advance(config, packet.stamp.time, &mut emit);
+        }
+        if rng.u32(..rarity) == 0 {
+            shards[index] = reloaded(&shards[index]);
+        }
+        let hint = shards[index].prefetch(&packet);
+        shards[index].packet(config, &packet, hint, &mut emit);
+    }
+    let mut counts = Counts::default();
+    for mut flows in shards.iter().map(reloaded) {
+        flows.advance(config, end, &mut emit);
+        counts.add(flows.counts());
+    }
+    events.sort_by_key(|event| event.moment);
+    (renumbered(events), counts)
+}
+
+pub fn saved(flows: &Flows) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    flows.save(&mut bytes);
+    bytes
+}
+
+pub fn reloaded(flows: &Flows) -> Flows {
+    Flows::load(&saved(flows)).unwrap()
+}
+
+/// The packets between one client and one server. Times are in milliseconds.
+pub struct Talk {
+    pub trace: Vec<Sent>,
+    pub ends: Endpoints,
+    /// The next sequence numbers of the server and the client.
+    pub seq: [u32; 2],
+    now: Time,
+}
+
+pub const UP: bool = true;
+pub const DOWN: bool = false;
+
+impl Talk {
+    pub fn new(proto: u8, server_port: u16) -> Self {
+        let (client, server) = (CLIENT, SERVER);
+        let ends = Endpoints { client, server, client_port: 40_000, server_port, proto, zone: 0 };
+        // The client's numbers wrap round almost at once.
+        Self { trace: Vec::new(), ends, seq: [7_000, u32::MAX - 5], now: 0 }
+    }
+
+    pub fn tcp(server_port: u16) -> Self {
+        Self::new(proto::TCP, server_port)
+    }
+
+    /// An FTP connection, after its handshake and greeting at time 0.
+    pub fn ftp() -> Self {
+        let mut talk = Self::tcp(21);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK).say(DOWN, "220 ready\r\n");
+        talk
+    }
+
+    pub fn at(&mut self, ms: u64) -> &mut Self {
+        self.now = ms * MS;
+        self
+    }
+
+    /// Moves the time back by a nanosecond.
+    pub fn just_before(&mut self, ms: u64) -> &mut Self {
+        self.now = ms * MS - 1;
+        self
+    }
+
+    pub fn send(&mut self, up: bool, flags: u8, seq: u32, payload: &[u8]) -> &mut Self {
+        let Endpoints { client, server, client_port, server_port, proto, zone } = self.ends;
+        let ends = [(server, server_port), (client, client_port)];
+        let ((src, src_port), (dst, dst_port)) = (ends[usize::from(up)], ends[usize::from(!up)]);
+        let stamp = Stamp { time: self.now, source: 0, tie: self.trace.len() as u32 };
+        let header =
+            Packet { stamp, src, dst, zone, proto, src_port, dst_port, ..Packet::default() };
+        let header = Packet { flags, seq, len: payload.len() as u32, ..header };
+        self.trace.push(Sent { header, payload: payload.into() });
+        self
+    }
+
+    /// A packet without data. A SYN takes the number before the next byte's.
+    pub fn flags(&mut self, up: bool, flags: u8) -> &mut Self {
+        let seq = self.seq[usize::from(up)].wrapping_sub((flags & SYN != 0).into());
+        self.send(up, flags, seq, &[])
+    }
+
+    /// Passes over bytes that the tap misses, and gives where they start.
+    pub fn skip(&mut self, up: bool, len: usize) -> u32 {
+        let seq = self.seq[usize::from(up)];
+        self.seq[usize::from(up)] = seq.wrapping_add(len as u32);
+        seq
+    }
+
+    pub fn say(&mut self, up: bool, text: impl AsRef<[u8]>) -> &mut Self {
+        let seq = self.skip(up, text.as_ref().len());
+        self.send(up, ACK, seq, text.as_ref())
+    }
+
+    pub fn guess(&mut self, user: &str) -> &mut Self {
+        self.say(UP, format!("USER {user}\r\n")).say(DOWN, "331 go on\r\n");
+        self.say(UP, "PASS guess\r\n").say(DOWN, "530 no\r\n")
+    }
+
+    pub fn last(&mut self) -> &mut Sent {
+        self.trace.last_mut().unwrap()
+    }
+
+    /// Turns the last packet into two fragments, the second of them first.
+    pub fn fragment_backwards(&mut self) -> &mut Self {
+        let Sent { header, payload } = self.trace.pop().unwrap();
+        let ports = [header.src_port.to_be_bytes(), header.dst_port.to_be_bytes()].concat();
+        let rest = match header.proto {
+            proto::TCP => {
+                [&header.seq.to_be_bytes()[..], &[0; 4], &[0x50, header.flags], &[0; 6]].concat()
+            }
+            _ => [(8 + payload.len() as u16).to_be_bytes(), [0; 2]].concat(),
+        };
+        let bytes = [ports, rest, payload].concat();
+        for (offset_bytes, part) in [(8, &bytes[8..]), (0, &bytes[..8])] {
+            let Packet { stamp, src, dst, proto, .. } = header;
+            let fragment = Some(Fragment { id: stamp.tie, offset_bytes, more: offset_bytes == 0 });
+            let stamp = Stamp { tie: self.trace.len() as u32, ..stamp };
+            let len = part.len() as u32;
+            let header = Packet { stamp, src, dst, proto, fragment, len, ..Packet::default() };
+            self.trace.push(Sent { header, payload: part.into() });
+        }
+        self
+    }
+
+    /// Its events and counts, which must be the same whole and with a reload before every packet.
+    pub fn run(&self, config: &Config) -> (Vec<Seen>, Counts) {
+        let end = self.now + 1_000_000 * MS;
+        let result = whole(config, &self.trace, end);
+        assert_eq!(sharded(config, &self.trace, end, 1), result);
+        result
+    }
+
+    /// When its events of these kinds happen, to the nearest millisecond.
+    pub fn events(&self, kinds: &[EventKind]) -> Vec<(EventKind, u64)> {
+        self.run(&config(kinds)).0.iter().map(|seen| (seen.kind, ms(seen))).collect()
+    }
+
+    pub fn attempts(&self) -> Vec<(EventKind, u64)> {
+        self.events(&[AttemptAnswered, AttemptFailed, AttemptUnconfirmed])
+    }
+
+    pub fn starts(&self) -> Vec<u64> {
+        self.events(&[FlowStarted]).iter().map(|event| event.1).collect()
+    }
+
+    /// Its failed logins, each as `user@milliseconds`.
+    pub fn guesses(&self) -> Vec<String> {
+        let describe = |seen: &Seen| format!("{}@{}", seen.text.escape_ascii(), ms(seen));
+        self.run(&config(&[LoginFailed])).0.iter().map(describe).collect()
+    }
+}
+
+fn ms(seen: &Seen) -> u64 {
+    (seen.moment.time + MS / 2) / MS
+}

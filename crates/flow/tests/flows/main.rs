@@ -1,0 +1,10 @@
+//! Holds flows to the rules in `docs/flows.md`.
+
+mod attempts;
+mod faults;
+mod harness;
+mod memory;
+mod model;
+mod random;
+mod saved;
+mod streams;

@@ -1,0 +1,92 @@
+//! Floods: what they cost, and that their memory comes back.
+
+use seine_flow::{Config, Flows};
+use seine_model::EventKind::*;
+use seine_model::{Addr, Packet, SECOND, Stamp, Time};
+
+use crate::harness::*;
+
+/// Sends a talk's packets from another client, at another time.
+fn replay(flows: &mut Flows, config: &Config, talk: &Talk, client: u32, time: Time) {
+    for packet in talk.trace.iter().map(Sent::packet) {
+        let swap = |addr| if addr == CLIENT { Addr::v4(client) } else { addr };
+        let stamp = Stamp { time, ..packet.stamp };
+        let packet = Packet { stamp, src: swap(packet.src), dst: swap(packet.dst), ..packet };
+        flows.packet(config, &packet, flows.prefetch(&packet), &mut |_| {});
+    }
+}
+
+fn one_packet(port: u16, up: bool, flags: u8) -> Talk {
+    let mut talk = Talk::tcp(port);
+    talk.flags(up, flags);
+    talk
+}
+
+#[test]
+fn a_flood_costs_at_most_80_bytes_a_flow_and_then_nothing() {
+    const FLOWS: u32 = 1_700_000;
+    let (config, mut flows) = (config(&[LoginFailed]), Flows::new(1));
+    assert_eq!(flows.memory_bytes(), 0);
+    let talk = one_packet(21, DOWN, SYN | ACK);
+    let assert_lean = |flows: &Flows| {
+        assert!(flows.memory_bytes() as u64 <= 80 * flows.open_flows() + 8192);
+    };
+    for client in 0..FLOWS {
+        replay(&mut flows, &config, &talk, client, u64::from(client) * 30_000);
+        assert_lean(&flows);
+    }
+    assert!(saved(&flows).len() <= 25 * FLOWS as usize);
+
+    // Every flow is found again, also after a reload.
+    flows = reloaded(&flows);
+    for client in 0..FLOWS {
+        replay(&mut flows, &config, &talk, client, 60 * SECOND + u64::from(client) * 30_000);
+    }
+    assert_eq!((flows.open_flows(), flows.counts().flows_started), (FLOWS.into(), FLOWS.into()));
+    for second in 350..430 {
+        flows.advance(&config, second * SECOND, &mut |_| {});
+        assert_lean(&flows);
+    }
+    assert_eq!((flows.open_flows(), flows.memory_bytes()), (0, 0));
+}
+
+#[test]
+fn open_flows_stays_close_to_the_truth_under_churn() {
+    let (config, mut flows) = (config(&[]), Flows::new(2));
+    let talk = one_packet(445, UP, ACK);
+    for client in 0..100_000 {
+        replay(&mut flows, &config, &talk, client, u64::from(client) * 10 * MS);
+        let truth = u64::from(client + 1).min(30_000);
+        assert!((truth..=truth * 11 / 10).contains(&flows.open_flows()));
+    }
+    assert!(saved(&flows).len() <= 20 * 30_000 + 200);
+}
+
+#[test]
+fn a_session_outlives_a_flood_of_others_whose_memory_comes_back() {
+    let (config, mut flows) = (config(&[LoginFailed]), Flows::new(3));
+    let (mut survivor, mut users) = (Talk::ftp(), Vec::new());
+    (0..20_000).for_each(|client| replay(&mut flows, &config, &survivor, client, 0));
+    survivor.say(UP, "USER ann\r\nPASS x\r\n").at(200_000).say(DOWN, "331 go on\r\n");
+    survivor.at(400_000).say(DOWN, "530 no\r\n");
+    for packet in survivor.trace.iter().map(Sent::packet) {
+        let hint = flows.prefetch(&packet);
+        flows.packet(&config, &packet, hint, &mut |event| users.push(event.text.to_vec()));
+    }
+    assert_eq!(users, [b"ann"]);
+    assert!(flows.memory_bytes() < 4096, "{}", flows.memory_bytes());
+}
+
+#[test]
+fn scattered_bytes_cannot_grow_one_flow_without_bound() {
+    let (config, mut flows, mut talk) = (config(&[LoginFailed]), Flows::new(4), Talk::ftp());
+    for _ in 0..200_000 {
+        talk.skip(UP, 1);
+        talk.say(UP, "x");
+    }
+    for (packet, index) in talk.trace.iter().map(Sent::packet).zip(0..) {
+        let packet = Packet { stamp: Stamp { time: index * 50_000, ..packet.stamp }, ..packet };
+        flows.packet(&config, &packet, flows.prefetch(&packet), &mut |_| {});
+        assert!(flows.memory_bytes() < 16 << 20);
+    }
+}

@@ -1,0 +1,257 @@
+//! The rules for flows and streams in the plainest code: every timer is real, and every byte is
+//! kept apart.
+
+use std::collections::BTreeMap;
+
+use seine_model::EventKind::{self, *};
+use seine_model::{Endpoints, Limits, Moment, Packet, Stamp, Time, proto};
+use seine_protocols::{Conversation, Readers};
+
+use crate::harness::{ACK, FIN, RST, SYN, Seen};
+
+#[derive(Default)]
+struct Stream {
+    syn: Option<u32>,
+    had_syn: bool,
+    next: Option<u32>,
+    /// Its data began before its SYN.
+    doubted: bool,
+    /// By distance from `next`: each waiting byte, unless it was cut off, and when it came.
+    waiting: BTreeMap<u32, (Option<u8>, Stamp)>,
+}
+
+#[derive(Default)]
+struct Flow {
+    number: u64,
+    ends: Endpoints,
+    first_flags: Option<u8>,
+    /// When its attempt or probe is decided, and whether the client began it.
+    pending: Option<(Moment, bool)>,
+    acked: bool,
+    finished: [bool; 2],
+    closed: bool,
+    end: Moment,
+    streams: [Stream; 2],
+    conversation: Option<Conversation>,
+}
+
+pub struct Model<'a> {
+    pub readers: &'a Readers,
+    pub limits: Limits,
+    flows: Vec<Flow>,
+    started: u64,
+    pub events: Vec<Seen>,
+}
+
+/// In the order in which one packet sets them.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Decide,
+    Hole(bool),
+    Forget,
+}
+
+fn reversed(ends: Endpoints) -> Endpoints {
+    let Endpoints { client, server, client_port, server_port, .. } = ends;
+    Endpoints {
+        client: server,
+        server: client,
+        client_port: server_port,
+        server_port: client_port,
+        ..ends
+    }
+}
+
+fn after(cause: Stamp, delay: Time) -> Moment {
+    Moment { time: cause.time + delay, cause }
+}
+
+impl<'a> Model<'a> {
+    pub fn new(readers: &'a Readers, limits: Limits) -> Self {
+        Self { readers, limits, flows: Vec::new(), started: 0, events: Vec::new() }
+    }
+
+    fn emit(&mut self, index: usize, kind: EventKind, moment: Moment, forward: bool, number: u8) {
+        let Flow { number: flow, ends, .. } = self.flows[index];
+        let ends = if forward { ends } else { reversed(ends) };
+        self.events.push(Seen { kind, moment, ends, flow, text: vec![], number: number.into() });
+    }
+
+    fn next_timer(&self) -> Option<(Moment, Timer, usize)> {
+        let mut timers = Vec::new();
+        for (index, flow) in self.flows.iter().enumerate() {
+            timers.push((flow.end, Timer::Forget, index));
+            timers.extend(flow.pending.map(|(moment, _)| (moment, Timer::Decide, index)));
+            for (up, stream) in [false, true].into_iter().zip(&flow.streams) {
+                let first = stream.waiting.values().map(|byte| byte.1).min();
+                timers
+                    .extend(first.map(|at| (after(at, self.limits.hole), Timer::Hole(up), index)));
+            }
+        }
+        timers.into_iter().min()
+    }
+
+    pub fn advance(&mut self, until: Time) {
+        while let Some((moment, timer, index)) = self.next_timer().filter(|t| t.0.time < until) {
+            let flow = &mut self.flows[index];
+            match (timer, flow.pending) {
+                (Timer::Hole(up), _) => self.read(index, up, true, moment),
+                (Timer::Decide, Some((_, forward))) => {
+                    flow.pending = None;
+                    let kind = match flow.ends.proto {
+                        proto::TCP if flow.acked => AttemptUnconfirmed,
+                        proto::TCP => AttemptFailed,
+                        _ => ProbeUnanswered,
+                    };
+                    self.emit(index, kind, moment, forward, 0);
+                    if kind == AttemptFailed {
+                        self.flows.remove(index);
+                    }
+                }
+                _ => drop(self.flows.remove(index)),
+            }
+        }
+    }
+
+    pub fn packet(&mut self, packet: &Packet) {
+        self.advance(packet.stamp.time + 1);
+        let &Packet { src: client, dst: server, proto, zone, stamp, flags, .. } = packet;
+        let (client_port, server_port) = (packet.src_port, packet.dst_port);
+        let sent = Endpoints { client, server, client_port, server_port, proto, zone };
+        let control = (proto == proto::TCP).then_some(flags & (SYN | ACK | RST));
+        let (syn, syn_ack) = (control == Some(SYN), control == Some(SYN | ACK));
+        let reset = control.is_some() && flags & RST != 0;
+        let now = Moment::of_packet(stamp);
+
+        self.flows.retain(|flow| {
+            let belongs = flow.first_flags == Some(SYN)
+                || (flow.first_flags == Some(SYN | ACK) && flow.ends == sent);
+            let replaced = if flow.closed { syn || syn_ack } else { syn && !belongs };
+            !(replaced && [sent, reversed(sent)].contains(&flow.ends))
+        });
+        let found = self.flows.iter().position(|flow| [sent, reversed(sent)].contains(&flow.ends));
+        let index = found.unwrap_or(self.flows.len());
+        if found.is_none() {
+            if reset {
+                return;
+            }
+            let forward = syn || (!syn_ack && server_port <= client_port);
+            let probe = proto == proto::UDP || (proto, flags) == (proto::ICMP, 8);
+            self.started += 1;
+            self.flows.push(Flow {
+                number: self.started,
+                ends: if forward { sent } else { reversed(sent) },
+                first_flags: control,
+                pending: (syn || probe).then_some((after(stamp, self.limits.attempt), forward)),
+                ..Flow::default()
+            });
+            self.emit(index, FlowStarted, now, true, flags);
+            if syn_ack {
+                self.emit(index, AttemptAnswered, now, true, 0);
+            } else if control == Some(0) {
+                self.emit(index, StraySegment, now, forward, flags);
+            }
+        }
+        self.emit(index, EventKind::Packet, now, true, flags);
+
+        let flow = &mut self.flows[index];
+        let up = flow.ends == sent;
+        let idle = if control.is_some() { self.limits.tcp_idle } else { self.limits.other_idle };
+        if !flow.closed {
+            flow.end = after(stamp, idle);
+        }
+        match flow.pending {
+            Some((_, forward)) if forward == up && reset => return,
+            Some((_, forward)) if forward == up => flow.acked |= control == Some(ACK),
+            Some(_) if reset => {
+                self.emit(index, AttemptFailed, now, true, 0);
+                return drop(self.flows.remove(index));
+            }
+            Some(_) => {
+                flow.pending = None;
+                if control.is_some() {
+                    self.emit(index, AttemptAnswered, now, true, 0);
+                }
+            }
+            None => {}
+        }
+        let flow = &mut self.flows[index];
+        flow.finished[usize::from(up)] |= control.is_some() && flags & FIN != 0;
+        if !flow.closed && (reset || flow.finished == [true; 2]) {
+            (flow.closed, flow.end) = (true, after(stamp, self.limits.linger));
+        }
+        if control.is_some() && !reset && flow.ends.server_port == 21 {
+            self.segment(index, up, packet);
+        }
+    }
+
+    fn segment(&mut self, index: usize, up: bool, packet: &Packet) {
+        let flow = &mut self.flows[index];
+        let other_had_syn = flow.streams[usize::from(!up)].had_syn;
+        let stream = &mut flow.streams[usize::from(up)];
+        let seq = packet.seq.wrapping_add((packet.flags & SYN != 0).into());
+        if packet.flags & SYN != 0 {
+            stream.had_syn = true;
+            if stream.next.is_some() || *stream.syn.get_or_insert(seq) != seq {
+                return;
+            }
+        }
+        if packet.len == 0 {
+            return;
+        }
+        let conversation =
+            flow.conversation.get_or_insert_with(|| self.readers.open(21, false).unwrap());
+        let confirmed = stream.had_syn && other_had_syn;
+        let distance = |from: u32, to: u32| to.wrapping_sub(from) as i32;
+        match (stream.syn, stream.next) {
+            (None, None) => stream.next = Some(seq),
+            (Some(syn), None) if distance(syn, seq) + packet.len as i32 > 0 => {
+                stream.next = Some(syn)
+            }
+            (Some(syn), None) if confirmed || distance(syn, seq) == -1 => return,
+            (Some(_), None) => (stream.next, stream.doubted) = (Some(seq), true),
+            (Some(syn), Some(next)) if stream.doubted && confirmed && distance(next, syn) > 0 => {
+                conversation.gap(up, 1);
+                (stream.next, stream.doubted, stream.waiting) = (Some(syn), false, BTreeMap::new());
+            }
+            _ => {}
+        }
+        let mut scratch = Vec::new();
+        let bytes = self.readers.thin(packet, &mut scratch);
+        for offset in 0..packet.len {
+            if let Ok(at) = (distance(stream.next.unwrap(), seq) + offset as i32).try_into() {
+                let byte = bytes.get(offset as usize).copied();
+                stream.waiting.entry(at).or_insert((byte, packet.stamp));
+            }
+        }
+        self.read(index, up, false, Moment::of_packet(packet.stamp));
+    }
+
+    /// Reads what can be read, after giving up on the first hole if `overdue`.
+    fn read(&mut self, index: usize, up: bool, mut overdue: bool, moment: Moment) {
+        let Flow { streams, conversation, ends, number: flow, .. } = &mut self.flows[index];
+        let (stream, conversation) =
+            (&mut streams[usize::from(up)], conversation.as_mut().unwrap());
+        let mut passed = 0;
+        while let Some((&at, &(byte, _))) = stream.waiting.first_key_value() {
+            if at > passed {
+                if !overdue && stream.waiting.len() < self.limits.hole_bytes as usize {
+                    break;
+                }
+                overdue = false;
+                conversation.gap(up, at - passed);
+            }
+            match byte {
+                None => conversation.gap(up, 1),
+                Some(byte) => conversation.data(self.readers, up, &[byte], &mut |found| {
+                    let (kind, text, number) = (found.kind, found.text.into(), found.number);
+                    self.events.push(Seen { kind, moment, ends: *ends, flow: *flow, text, number });
+                }),
+            }
+            stream.waiting.remove(&at);
+            passed = at + 1;
+        }
+        stream.next = stream.next.map(|next| next.wrapping_add(passed));
+        stream.waiting = stream.waiting.iter().map(|(at, byte)| (at - passed, *byte)).collect();
+    }
+}

@@ -1,0 +1,80 @@
+//! The saved form: old samples open, and damage never panics.
+
+use fastrand::Rng;
+use seine_flow::{Flows, LoadError};
+use seine_model::EventKind::*;
+use seine_model::Time;
+
+use crate::harness::*;
+use crate::random;
+
+fn feed(flows: &mut Flows, trace: &[Sent], events: &mut Vec<Seen>) {
+    let config = config(&random::KINDS[3..]);
+    for packet in trace.iter().map(Sent::packet) {
+        let hint = flows.prefetch(&packet);
+        flows.packet(&config, &packet, hint, &mut |event| events.push(Seen::of(event)));
+    }
+}
+
+/// The sample holds all but the last packet: an attempt, a hole, a command and half a reply.
+fn sample_talk() -> Talk {
+    let mut talk = Talk::ftp();
+    talk.ends.zone = 3;
+    talk.flags(UP, SYN);
+    talk.ends.zone = 0;
+    talk.say(UP, "USER ann\r\nPASS x\r\n").skip(UP, 6);
+    talk.say(UP, "QUIT\r\n").say(DOWN, "331 go on\r\n530 no\r\n").fragment_backwards();
+    talk
+}
+
+#[test]
+fn a_sample_of_version_1_opens() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flows/sample-v1.bin");
+    let trace = sample_talk().trace;
+    let (before, after) = trace.split_at(trace.len() - 1);
+    let mut events = Vec::new();
+    if std::env::var_os("SEINE_WRITE_SAMPLES").is_some() {
+        let mut flows = Flows::new(1);
+        feed(&mut flows, before, &mut events);
+        std::fs::write(path, saved(&flows)).unwrap();
+    }
+    let mut flows = Flows::load(&std::fs::read(path).unwrap()).unwrap();
+    feed(&mut flows, after, &mut events);
+    flows.advance(&config(&[AttemptFailed]), 9000 * MS, &mut |event| events.push(Seen::of(event)));
+    let events: Vec<_> = events.iter().map(|seen| (seen.kind, &seen.text[..])).collect();
+    assert_eq!(events, [(LoginFailed, &b"ann"[..]), (AttemptFailed, b"")]);
+    assert_eq!(flows.counts().holes, 1);
+}
+
+#[test]
+fn other_versions_and_cut_saves_are_refused() {
+    let mut flows = Flows::new(1);
+    feed(&mut flows, &sample_talk().trace, &mut Vec::new());
+    let mut bytes = saved(&flows);
+    assert!((0..bytes.len()).all(|len| Flows::load(&bytes[..len]).is_err()));
+    bytes[0] = 200;
+    assert!(matches!(Flows::load(&bytes), Err(LoadError::Version(200))));
+}
+
+#[test]
+fn damaged_saves_are_refused_or_run_without_a_panic() {
+    let mut refused = 0;
+    for seed in 0..300 {
+        let rng = &mut Rng::with_seed(seed);
+        let (trace, mut flows) = (random::trace(rng, 120), Flows::new(seed));
+        feed(&mut flows, &trace[..60], &mut Vec::new());
+        for _ in 0..60 {
+            let mut bytes = saved(&flows);
+            let at = rng.usize(..bytes.len());
+            bytes[at] = rng.u8(..);
+            let Ok(mut damaged) = Flows::load(&bytes) else {
+                refused += 1;
+                continue;
+            };
+            feed(&mut damaged, &trace[60..], &mut Vec::new());
+            saved(&damaged);
+            damaged.advance(&config(&[]), Time::MAX, &mut |_| {});
+        }
+    }
+    assert!(refused > 1000);
+}

@@ -1,0 +1,123 @@
+//! The boundaries of reassembly, as seen through logins.
+
+use seine_flow::Flows;
+use seine_model::EventKind::*;
+
+use crate::harness::*;
+
+const NONE: [&str; 0] = [];
+
+#[test]
+fn bytes_in_reverse_are_read_when_the_first_arrives() {
+    let mut talk = Talk::ftp();
+    talk.say(UP, "USER ann\r\nPASS x\r\n").say(DOWN, "331 go on\r\n");
+    let start = talk.skip(DOWN, 8);
+    for (offset, byte) in b"530 no\r\n".iter().enumerate().rev() {
+        talk.at(10 - offset as u64).send(DOWN, ACK, start + offset as u32, &[*byte]);
+    }
+    assert_eq!(talk.guesses(), ["ann@10"]);
+}
+
+#[test]
+fn the_first_copy_of_a_byte_wins_though_it_waits() {
+    let mut talk = Talk::ftp();
+    let start = talk.skip(UP, 18);
+    talk.send(UP, ACK, start.wrapping_add(6), b"nn").send(
+        UP,
+        ACK,
+        start,
+        b"USER abc\r\nPASS x\r\n",
+    );
+    talk.send(UP, ACK, start, b"USER eve\r\nPASS x\r\n").say(DOWN, "331 go on\r\n530 no\r\n");
+    assert_eq!(talk.guesses(), ["ann@0"]);
+}
+
+/// A client's guess, which waits from time 1000 behind a hole of six bytes.
+fn behind_a_hole() -> (Talk, u32) {
+    let mut talk = Talk::ftp();
+    let hole = talk.skip(UP, 6);
+    talk.at(1000).say(UP, "USER ann\r\nPASS x\r\n");
+    (talk, hole)
+}
+
+#[test]
+fn a_hole_becomes_a_gap_five_seconds_after_the_first_waiting_byte() {
+    for (early, guesses) in [(true, &NONE[..]), (false, &["ann@6000"])] {
+        let (mut talk, _) = behind_a_hole();
+        talk.at(3000).say(UP, "NOOP\r\n");
+        if early {
+            talk.just_before(6000)
+        } else {
+            talk.at(6000)
+        };
+        talk.say(DOWN, "331 go on\r\n530 no\r\n");
+        assert_eq!(talk.guesses(), guesses);
+    }
+}
+
+#[test]
+fn a_later_hole_has_its_own_time() {
+    let (mut talk, hole) = behind_a_hole();
+    talk.skip(UP, 100);
+    talk.at(2000).say(UP, "USER bob\r\nPASS x\r\n").at(3000).send(UP, ACK, hole, b"NOOP\r\n");
+    talk.at(6500).say(DOWN, "200 ok\r\n331 go on\r\n530 no\r\n");
+    talk.at(7000).say(DOWN, "331 go on\r\n530 no\r\n");
+    assert_eq!(talk.guesses(), ["ann@6500", "bob@7000"]);
+}
+
+#[test]
+fn a_hole_becomes_a_gap_when_65536_distinct_bytes_wait() {
+    for (waiting, guesses) in [(65_535, &NONE[..]), (65_536, &["ann@2000"])] {
+        let (mut talk, _) = behind_a_hole();
+        talk.at(2000).say(UP, vec![b' '; waiting - 18]);
+        let again = talk.last().clone();
+        talk.send(UP, ACK, again.header.seq, &again.payload).say(DOWN, "331 go on\r\n530 no\r\n");
+        assert_eq!(talk.guesses(), guesses);
+    }
+}
+
+#[test]
+fn waiting_bytes_are_read_only_if_their_timer_comes_before_the_flows_end() {
+    for (reset_first, holes) in [(false, 1), (true, 0)] {
+        let mut talk = Talk::ftp();
+        talk.skip(UP, 6);
+        if reset_first {
+            talk.flags(DOWN, RST);
+        }
+        talk.say(UP, "NOOP\r\n").flags(DOWN, RST);
+        assert_eq!(talk.run(&config(&[LoginFailed])).1.holes, holes);
+    }
+}
+
+#[test]
+fn what_a_snap_length_cuts_off_is_a_gap_at_once() {
+    let mut talk = Talk::ftp();
+    talk.say(UP, "PASS x\r\nSITE something long\r\n").last().payload.truncate(12);
+    talk.say(DOWN, "530 no\r\n").at(1).guess("ann");
+    assert_eq!(talk.guesses(), ["ann@1"]);
+    assert_eq!(talk.run(&config(&[LoginFailed])).1.cut_bytes, 17);
+}
+
+#[test]
+fn a_syn_may_carry_data_and_a_reset_may_not() {
+    let mut talk = Talk::tcp(21);
+    let start = talk.skip(UP, 18);
+    talk.send(UP, SYN, start - 1, b"USER ann\r\nPASS x\r\n").flags(DOWN, SYN | ACK);
+    talk.say(DOWN, "331 go on\r\n");
+    let seq = talk.seq[0];
+    talk.send(DOWN, RST, seq, b"530 no\r\n").at(1).say(DOWN, "530 no\r\n");
+    assert_eq!(talk.guesses(), ["ann@1"]);
+}
+
+#[test]
+fn new_rules_read_a_flow_that_is_already_open() {
+    let mut talk = Talk::ftp();
+    talk.guess("ann").at(1).guess("bob");
+    let configs = [config(&[AttemptFailed]), config(&[LoginFailed])];
+    let (mut flows, mut users) = (Flows::default(), Vec::new());
+    for packet in talk.trace.iter().map(Sent::packet) {
+        let (config, hint) = (&configs[(packet.stamp.time / MS) as usize], flows.prefetch(&packet));
+        flows.packet(config, &packet, hint, &mut |event| users.push(event.text.to_vec()));
+    }
+    assert_eq!(users, [b"bob"]);
+}
