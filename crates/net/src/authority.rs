@@ -21,6 +21,8 @@ const YEAR: Duration = Duration::from_secs(366 * 86_400);
 const CLOCK_SLACK: Duration = YEAR.saturating_mul(2);
 const CREDENTIAL_LIFE: Duration = YEAR.saturating_mul(3);
 const AUTHORITY_LIFE: Duration = YEAR.saturating_mul(30);
+/// Not the library's default, P-384, which makes handshakes several times dearer.
+static KEY_TYPE: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const MAX_NAME_BYTES: usize = 64;
 const HEADER: &str = "seine authority 1";
 
@@ -35,7 +37,7 @@ impl Authority {
     pub const FILE_NAME: &str = "authority.pem";
 
     pub fn create() -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_TYPE)?;
         let mut params = certificate_params(SystemTime::now(), AUTHORITY_LIFE);
         // Distinct names make another cluster's node fail as "unknown issuer", which says why.
         let key_id = params.key_identifier(&key);
@@ -94,7 +96,7 @@ impl Authority {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             params.subject_alt_names = vec![rcgen::SanType::DnsName(KEEPER_NAME.try_into()?)];
         }
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_TYPE)?;
         let certificate = params.signed_by(&key, &self.issuer)?;
         let parts = [key.serialize_pem(), certificate.pem(), certificate_pem(&self.certificate)];
         Credential::assemble(&parts.concat()).map_err(|why| Error::credential(name.as_ref(), why))

@@ -1,6 +1,7 @@
 //! The part of a connection that sending threads share with the network thread.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -10,6 +11,12 @@ use crate::session::{Progress, Session};
 
 /// Writes made before other connections, or the caller's own work, get their turn.
 const WRITES_PER_TURN: usize = 4;
+/// Small frames that follow each other this closely are a burst.
+const BURST_GAP: Duration = Duration::from_micros(20);
+const SMALL_FRAME_BYTES: usize = 8 << 10;
+/// A wake-up costs about as much as this many writes, so a longer burst is left to the network
+/// thread, which writes many frames at once.
+const MAX_BURST_WRITES: usize = 3;
 
 #[derive(Default)]
 pub struct Connection {
@@ -19,6 +26,8 @@ pub struct Connection {
     /// What a write ran into, for the network thread to act on.
     failure: Option<io::Error>,
     last_error: Option<String>,
+    last_send: Option<Instant>,
+    burst_frames: usize,
 }
 
 impl Connection {
@@ -37,7 +46,13 @@ impl Connection {
         }
         let was_flushed = self.is_flushed();
         self.outbox.push(length as u32, parts);
-        was_flushed && (self.session.is_none() || self.write() == Progress::More)
+        let in_burst =
+            length < SMALL_FRAME_BYTES && self.last_send.is_some_and(|at| at.elapsed() < BURST_GAP);
+        self.burst_frames = if in_burst { self.burst_frames + 1 } else { 0 };
+        let write_now = self.session.is_some() && self.burst_frames < MAX_BURST_WRITES;
+        let needs_service = was_flushed && (!write_now || self.write() == Progress::More);
+        self.last_send = Some(Instant::now());
+        needs_service
     }
 
     /// A failure is kept for [`take_failure`](Self::take_failure), and counts as more to do.

@@ -59,6 +59,14 @@ pub struct Assembler {
 }
 
 impl Assembler {
+    /// How much of the unfinished frame is known to be still to come.
+    pub fn missing_bytes(&self) -> usize {
+        match self.header_filled {
+            HEADER_BYTES => u32::from_le_bytes(self.header) as usize - self.frame.len(),
+            _ => 0,
+        }
+    }
+
     pub fn feed(
         &mut self,
         mut bytes: &[u8],
@@ -77,7 +85,7 @@ impl Assembler {
                 let why = format!("a frame of {length} bytes is over the limit, {max_frame_bytes}");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, why));
             }
-            let missing = length - self.frame.len();
+            let missing = self.missing_bytes();
             // Address space only: pages are touched as the bytes arrive.
             self.frame.try_reserve_exact(missing)?;
             let (body, rest) = bytes.split_at(missing.min(bytes.len()));
@@ -89,5 +97,51 @@ impl Assembler {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn frames_survive_any_cuts(
+            sent in vec(vec(vec(any::<u8>(), 0..40), 0..4), 0..20),
+            cuts in vec(1..50usize, 1..10),
+        ) {
+            let mut outbox = Outbox::default();
+            for parts in &sent {
+                let length = parts.concat().len() as u32;
+                outbox.push(length, parts.iter().cloned().map(Bytes::from).collect());
+            }
+            let (mut assembler, mut received) = (Assembler::default(), Vec::new());
+            for &cut in cuts.iter().cycle() {
+                let piece: Vec<u8> = outbox.pieces().flatten().copied().take(cut).collect();
+                outbox.advance(piece.len());
+                assembler.feed(&piece, 120, &mut received).unwrap();
+                if outbox.is_empty() {
+                    break;
+                }
+            }
+            prop_assert_eq!(received, sent.iter().map(|parts| parts.concat()).collect::<Vec<_>>());
+            prop_assert_eq!(outbox.memory_bytes(), 0);
+        }
+
+        #[test]
+        fn noise_never_holds_more_than_the_limit(
+            noise in vec(prop_oneof![4 => Just(0u8), 1 => any::<u8>()], 0..400),
+        ) {
+            let (mut assembler, mut frames) = (Assembler::default(), Vec::new());
+            let _ = noise.chunks(7).try_for_each(|piece| assembler.feed(piece, 100, &mut frames));
+            prop_assert!(assembler.frame.capacity() <= 100);
+            prop_assert!(frames.iter().all(|frame| frame.len() <= 100));
+        }
     }
 }

@@ -55,3 +55,30 @@ impl Gate {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUIET: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
+    const LOUD: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
+
+    #[test]
+    fn a_flooding_host_loses_only_its_own_connections() {
+        let mut gate = Gate::default();
+        gate.arrive(1, QUIET);
+        let evicted: Vec<_> = (2..3000)
+            .filter_map(|id| gate.arrive(id, LOUD).inspect(|&old| gate.leave(old, LOUD, None)))
+            .collect();
+        assert_eq!(evicted, Vec::from_iter(2..3001 - MAX_STRANGERS as u64));
+    }
+
+    #[test]
+    fn readers_cannot_use_up_the_room_of_other_roles() {
+        let mut gate = Gate::default();
+        assert_eq!((0..1000).filter(|&id| gate.admit(id, LOUD, Role::Reader)).count(), MAX_READERS);
+        assert!(gate.admit(1000, LOUD, Role::Worker));
+        gate.leave(0, LOUD, Some(Role::Reader));
+        assert!(gate.admit(1001, LOUD, Role::Reader));
+    }
+}

@@ -1,11 +1,8 @@
 //! Notices a dead path early, so that a new connection replaces TCP's exponential back-off.
 
-use std::io;
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use mio::net::TcpStream;
-use socket2::{SockRef, TcpKeepalive};
+use crate::socket::TcpInfo;
 
 /// How often each connection is checked.
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -14,46 +11,6 @@ pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CLEAN_PATH_TIMEOUTS: u8 = 3;
 /// The most further timeouts that a path earns by losing packets and still delivering.
 const MAX_EXTRA_TIMEOUTS: u8 = 4;
-/// An idle connection is probed this often, which reveals a peer that has restarted.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_UNANSWERED_PROBES: u32 = 10;
-
-pub fn configure(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new()
-        .with_time(PROBE_INTERVAL)
-        .with_interval(PROBE_INTERVAL)
-        .with_retries(MAX_UNANSWERED_PROBES);
-    SockRef::from(socket).set_tcp_keepalive(&keepalive)
-}
-
-/// The start of Linux's `struct tcp_info`.
-#[repr(C)]
-#[derive(Clone, Copy, Default)]
-pub struct TcpInfo {
-    _states: [u8; 2],
-    retransmits: u8,
-    unanswered_probes: u8,
-    timeouts_in_a_row: u8,
-    _options: [u8; 3],
-    _metrics: [u32; 23],
-    total_retransmits: u32,
-    _pacing: [u64; 2],
-    bytes_acked: u64,
-}
-
-impl TcpInfo {
-    pub fn of(socket: &TcpStream) -> io::Result<Self> {
-        let mut info = Self::default();
-        let mut size = size_of::<Self>() as libc::socklen_t;
-        // SAFETY: the kernel writes at most `size` bytes, and any bytes are a valid `TcpInfo`.
-        let status = unsafe {
-            let into = (&raw mut info).cast();
-            libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, into, &mut size)
-        };
-        if status == 0 { Ok(info) } else { Err(io::Error::last_os_error()) }
-    }
-}
 
 #[derive(Default)]
 pub struct Health {
@@ -81,5 +38,41 @@ impl Health {
         // The last retransmission has until the next check to be answered.
         let was_suspect = std::mem::replace(&mut self.suspect, unanswered && overdue);
         was_suspect && self.suspect
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The fewest timeouts in a row that end the connection.
+    fn limit(health: &Health, mut info: TcpInfo) -> Option<u8> {
+        (0..20).find(|&timeouts| {
+            info.timeouts_in_a_row = timeouts;
+            let mut health = Health { suspect: false, ..*health };
+            !health.is_dead(info) && health.is_dead(info)
+        })
+    }
+
+    #[test]
+    fn patience_follows_the_losses_that_a_path_recovers_from() {
+        let (mut health, mut info) = (Health::default(), TcpInfo::default());
+        info.retransmits = 1;
+        let mut limits = Vec::new();
+        for retransmitted in [0, 5, 5, 5, 5, 5, 0, 0, 0, 0, 0] {
+            info.bytes_acked += 1000;
+            info.total_retransmits += retransmitted;
+            assert!(!health.is_dead(info));
+            limits.extend(limit(&health, info));
+        }
+        assert_eq!(limits, [3, 4, 5, 6, 7, 7, 6, 5, 4, 3, 3]);
+    }
+
+    #[test]
+    fn a_full_window_is_waited_for_while_its_probes_are_answered() {
+        let mut info = TcpInfo::default();
+        assert_eq!(limit(&Health::default(), info), None);
+        info.unanswered_probes = 1;
+        assert_eq!(limit(&Health::default(), info), Some(3));
     }
 }

@@ -16,6 +16,7 @@ mod health;
 mod reactor;
 mod role;
 mod session;
+mod socket;
 mod tls;
 
 pub use authority::Authority;

@@ -200,10 +200,10 @@ impl Reactor {
             }
             link.role = Some(role);
         }
-        let written = connection.write();
         // What the peer sent before it went, such as a TLS alert, is read before giving up.
         let unread = matches!(read, Ok(Progress::More)) || link.hung_up;
         let failure = if unread { None } else { connection.take_failure() };
+        let written = connection.write();
         if let Some(session) = connection.session.as_ref().filter(|_| stopping)
             && connection.is_flushed()
         {

@@ -1,6 +1,7 @@
 //! One TLS connection over one non-blocking socket.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::mem;
 use std::net::Shutdown;
 use std::time::Duration;
 
@@ -12,12 +13,17 @@ use socket2::SockRef;
 use crate::Role;
 use crate::credential::Identity;
 use crate::framing::{Assembler, Outbox};
-use crate::health::{self, Health, TcpInfo};
+use crate::health::Health;
+use crate::socket::{self, TcpInfo};
 use crate::tls::{Configs, KEEPER_NAME};
 
 /// Encrypted and written at a time: enough to spread the system call, little enough to stay in the
 /// processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
+/// Within a large frame, the reader sleeps until this much has arrived.
+const MAX_WAKE_BYTES: usize = 256 << 10;
+/// More than rustls can hold of an unfinished record.
+const RECORD_BYTES: usize = 19 << 10;
 const MAX_PIECES_PER_WRITE: usize = 1024;
 
 /// Whether a socket has more work to do without waiting for another event.
@@ -34,6 +40,7 @@ pub struct Session {
     peer: Option<Role>,
     assembler: Assembler,
     health: Health,
+    wake_bytes: usize,
 }
 
 impl Session {
@@ -49,10 +56,10 @@ impl Session {
     }
 
     fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
-        health::configure(&socket)?;
+        socket::configure(&socket)?;
         tls.set_buffer_limit(Some(WRITE_BYTES));
         let (assembler, health) = Default::default();
-        Ok(Self { socket, tls, peer: None, assembler, health })
+        Ok(Self { socket, tls, peer: None, assembler, health, wake_bytes: 1 })
     }
 
     pub fn peer(&self) -> Option<Role> {
@@ -70,6 +77,11 @@ impl Session {
         let mut unread = &buffer[..count];
         while !unread.is_empty() && self.tls.read_tls(&mut unread)? > 0 {
             self.decrypt(frames)?;
+        }
+        let certain_to_come = self.assembler.missing_bytes().saturating_sub(RECORD_BYTES);
+        let wake_bytes = certain_to_come.clamp(1, MAX_WAKE_BYTES);
+        if mem::replace(&mut self.wake_bytes, wake_bytes) != wake_bytes {
+            socket::wake_at(&self.socket, wake_bytes)?;
         }
         // A short read has emptied the socket, which saves asking again.
         Ok(if count < buffer.len() { Progress::Waiting } else { Progress::More })

@@ -1,6 +1,8 @@
 //! A cluster's credentials in a temporary folder, and endpoints whose deliveries can be awaited.
 #![allow(dead_code)] // each test program uses its own part
 
+pub mod network;
+
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;

@@ -1,0 +1,63 @@
+//! The TCP options that connections set, and the kernel's view of how they fare.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use socket2::{SockRef, TcpKeepalive};
+
+/// An idle connection is probed this often, which reveals a peer that has restarted.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_UNANSWERED_PROBES: u32 = 10;
+
+pub fn configure(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(PROBE_INTERVAL)
+        .with_interval(PROBE_INTERVAL)
+        .with_retries(MAX_UNANSWERED_PROBES);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}
+
+/// Asks for the next event only once this much can be read, or the connection ends.
+pub fn wake_at(socket: &TcpStream, bytes: usize) -> io::Result<()> {
+    let value = bytes as libc::c_int;
+    // SAFETY: the kernel reads one `c_int` from a pointer to one.
+    succeeded(unsafe {
+        let (from, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, from, size)
+    })
+}
+
+/// The start of Linux's `struct tcp_info`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct TcpInfo {
+    _states: [u8; 2],
+    pub retransmits: u8,
+    pub unanswered_probes: u8,
+    pub timeouts_in_a_row: u8,
+    _options: [u8; 3],
+    _metrics: [u32; 23],
+    pub total_retransmits: u32,
+    _pacing: [u64; 2],
+    pub bytes_acked: u64,
+}
+
+impl TcpInfo {
+    pub fn of(socket: &TcpStream) -> io::Result<Self> {
+        let mut info = Self::default();
+        let mut size = size_of::<Self>() as libc::socklen_t;
+        // SAFETY: the kernel writes at most `size` bytes, and any bytes are a valid `TcpInfo`.
+        let status = unsafe {
+            let into = (&raw mut info).cast();
+            libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, into, &mut size)
+        };
+        succeeded(status).map(|()| info)
+    }
+}
+
+fn succeeded(status: libc::c_int) -> io::Result<()> {
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
