@@ -1,0 +1,99 @@
+//! One campaign's addresses, timing and expectations.
+
+use std::fmt::Display;
+use std::ops::Range;
+
+use fastrand::Rng;
+use seine_model::{Addr, Time};
+
+use crate::calendar::Calendar;
+use crate::chance::{Chance, hash, scramble};
+use crate::flow::Flow;
+use crate::hosts::{ATTACKERS, DARK, VICTIMS};
+use crate::scene::{MILLISECOND, Scene};
+use crate::{Expect, Planted, Spec};
+
+const ID_BITS: u32 = 20;
+pub const MAX_CAMPAIGNS: u64 = 1 << ID_BITS;
+
+pub struct Campaign<'a> {
+    pub out: &'a mut Calendar,
+    pub rng: Rng,
+    pub planted: Vec<Planted>,
+    /// No other campaign of the trace has it.
+    pub id: u64,
+    pub span: Range<Time>,
+    spec: &'a Spec,
+    name: &'static str,
+    v6: bool,
+    next_port: u16,
+}
+
+impl<'a> Campaign<'a> {
+    pub fn new(
+        spec: &'a Spec,
+        out: &'a mut Calendar,
+        number: u64,
+        name: &'static str,
+        span: Range<Time>,
+    ) -> Self {
+        let id = scramble(number, ID_BITS, hash(spec.seed, 0));
+        let mut rng = Rng::with_seed(hash(id, spec.seed));
+        let (v6, next_port) = (rng.chance(spec.ipv6), rng.u16(20_000..30_000));
+        Self { out, rng, planted: Vec::new(), id, span, spec, name, v6, next_port }
+    }
+
+    /// One of up to 254 clients in the campaign's own subnet.
+    pub fn attacker(&self, nth: usize) -> Addr {
+        ATTACKERS.nth((self.id << 8) + 1 + nth as u64, self.v6)
+    }
+
+    /// The campaign's own server.
+    pub fn victim(&self) -> Addr {
+        VICTIMS.nth(self.id << 4 | 1, self.v6)
+    }
+
+    /// One of a run of addresses that no rule's subject names alone.
+    pub fn target(&self, nth: usize) -> Addr {
+        DARK.nth((hash(self.id, 1) >> 8) + nth as u64, self.v6)
+    }
+
+    /// A moment for step `nth` of `steps`. Steps are in order, and spread over the span.
+    pub fn moment(&mut self, nth: usize, steps: usize) -> Time {
+        let step_ns = (self.span.end - self.span.start) / steps as Time;
+        self.span.start + nth as Time * step_ns + self.rng.u64(..=step_ns / 2)
+    }
+
+    /// Opens a flow through any tap, on a port of its own and a short path.
+    pub fn flow(&mut self, now: Time, open: impl FnOnce(&mut Scene) -> Flow) -> Flow {
+        let (spec, tap) = (self.spec, self.rng.u16(..self.spec.taps));
+        let route = [tap, (tap + u16::from(self.rng.chance(spec.asymmetric))) % spec.taps];
+        let mut flow = open(&mut Scene { spec, out: self.out, rng: &mut self.rng, route, now });
+        flow.delay_ns = flow.rng.u64(MILLISECOND..3 * MILLISECOND);
+        flow.ends.client_port = self.next_port;
+        self.next_port += 1;
+        flow
+    }
+
+    /// Notes what a rule must do, given the times of the events that each add one to its count.
+    pub fn expect(&mut self, rule: &str, subject: impl Display, threshold: usize, times: &[Time]) {
+        let mut times = times.to_vec();
+        times.sort_unstable();
+        let expect = match times.get(threshold - 1).map(|time| self.spec.start_time() + time) {
+            None => Expect::Never,
+            Some(time_ns) if times.len() == threshold => Expect::Once { time_ns },
+            Some(time_ns) => Expect::From { time_ns },
+        };
+        self.plant(rule, subject, expect);
+    }
+
+    /// Notes that a rule must fire at a time, or never.
+    pub fn expect_at(&mut self, rule: &str, subject: impl Display, time: Option<Time>) {
+        self.expect(rule, subject, 1, time.as_slice());
+    }
+
+    fn plant(&mut self, rule: &str, subject: impl Display, expect: Expect) {
+        let (campaign, subject) = (self.name.into(), subject.to_string());
+        self.planted.push(Planted { campaign, rule: rule.into(), subject, expect });
+    }
+}

@@ -1,0 +1,127 @@
+//! Password guessing. Each campaign stays under the thresholds of the rules that it is not for.
+
+use seine_model::{Addr, SECOND, Time};
+
+use super::Campaign;
+use crate::chance::Chance;
+use crate::flow::Flow;
+use crate::flow::Side::{Client, Server};
+use crate::scene::MILLISECOND;
+use crate::talk::login::Door;
+
+const FLOW_FAILURES: usize = 5;
+const CLIENT_FAILURES: usize = 20;
+const SERVER_CLIENTS: usize = 20;
+const ACCOUNT_PAIRS: usize = 15;
+const FAILURES_BEFORE_SUCCESS: usize = 10;
+const SPREAD_CONNECTIONS: usize = 100;
+
+const DOORS: &[Door] = &[Door::Ftp, Door::Ftp, Door::Http, Door::Smtp, Door::Pop3, Door::Imap];
+
+fn user(campaign: &Campaign, nth: usize) -> String {
+    format!("admin{:x}.{nth}", campaign.id)
+}
+
+fn knock(campaign: &mut Campaign, now: Time, door: Door, pair: (Addr, Addr)) -> Flow {
+    let mut flow = campaign.flow(now, |scene| scene.tcp(pair, door.port()));
+    door.knock(&mut flow, campaign.out);
+    flow
+}
+
+/// Fails `total` times, on connections of at most `per_flow` tries, and says when.
+fn fail(
+    campaign: &mut Campaign,
+    total: usize,
+    per_flow: usize,
+    connection: impl Fn(&mut Campaign, usize) -> (Door, (Addr, Addr), String),
+) -> Vec<Time> {
+    let (mut times, flows) = (Vec::new(), total.div_ceil(per_flow));
+    for nth in 0..flows {
+        let ((door, pair, user), now) = (connection(campaign, nth), campaign.moment(nth, flows));
+        let mut flow = knock(campaign, now, door, pair);
+        for _ in 0..per_flow.min(total - times.len()) {
+            times.push(door.try_once(&mut flow, campaign.out, &user, false));
+        }
+        flow.close(campaign.out, Client);
+    }
+    times
+}
+
+/// The flow spends its life waiting for verdicts, or for the first half of one. So wherever a
+/// shard is moved or restored, a reader's or a stream's state is needed for the alert.
+pub fn in_one_flow(campaign: &mut Campaign, short: usize) {
+    let (door, user) = (campaign.rng.pick(DOORS), user(campaign, 0));
+    let (client, server) = (campaign.attacker(0), campaign.victim());
+    let mut flow = knock(campaign, campaign.span.start, door, (client, server));
+    let guess = |nth| {
+        door.ask(&mut flow, campaign.out, &user);
+        let wait_ns = campaign.moment(nth + 1, FLOW_FAILURES + 1).saturating_sub(flow.now);
+        let hole_ns = (wait_ns / 2).min(4 * SECOND);
+        flow.now += wait_ns - hole_ns;
+        let verdict = door.verdict(&mut flow, false);
+        flow.say_backwards(campaign.out, Server, verdict.as_bytes(), hole_ns);
+        flow.now
+    };
+    let times: Vec<_> = (0..FLOW_FAILURES - short).map(guess).collect();
+    flow.close(campaign.out, Client);
+    let subject = format!("{client} {} {server} {}", flow.ends.client_port, door.port());
+    campaign.expect("flow_guessing", subject, FLOW_FAILURES, &times);
+}
+
+/// One client and one account, on a new server and any protocol for each connection.
+fn roam(campaign: &mut Campaign, nth: usize) -> (Door, (Addr, Addr), String) {
+    (campaign.rng.pick(DOORS), (campaign.attacker(0), campaign.target(nth)), user(campaign, 0))
+}
+
+pub fn by_one_client(campaign: &mut Campaign, short: usize) {
+    let times = fail(campaign, CLIENT_FAILURES - short, FLOW_FAILURES - 1, roam);
+    campaign.expect("password_guessing", campaign.attacker(0), CLIENT_FAILURES, &times);
+}
+
+/// One FTP try on each of many servers, so that no flow, pair or worker sees much of it.
+pub fn spread(campaign: &mut Campaign, _: usize) {
+    let times = fail(campaign, SPREAD_CONNECTIONS, 1, |campaign, nth| {
+        let (_, pair, user) = roam(campaign, nth);
+        (Door::Ftp, pair, user)
+    });
+    campaign.expect("password_guessing", campaign.attacker(0), CLIENT_FAILURES, &times);
+    campaign.expect("account_guessing", user(campaign, 0), ACCOUNT_PAIRS, &times);
+}
+
+pub fn at_one_server(campaign: &mut Campaign, short: usize) {
+    let (door, server) = (campaign.rng.pick(DOORS), campaign.victim());
+    let times = fail(campaign, SERVER_CLIENTS - short, 1, |campaign, nth| {
+        (door, (campaign.attacker(nth), server), user(campaign, nth))
+    });
+    let subject = format!("{server} {}", door.port());
+    campaign.expect("distributed_guessing", subject, SERVER_CLIENTS, &times);
+}
+
+pub fn at_one_account(campaign: &mut Campaign, short: usize) {
+    let times = fail(campaign, ACCOUNT_PAIRS - short, 1, |campaign, nth| {
+        let pair = (campaign.attacker(nth / 3), campaign.target(nth % 3));
+        (campaign.rng.pick(DOORS), pair, user(campaign, 0))
+    });
+    campaign.expect("account_guessing", user(campaign, 0), ACCOUNT_PAIRS, &times);
+}
+
+pub fn success_by_failures(campaign: &mut Campaign, short: usize) {
+    let time = succeed(campaign, FAILURES_BEFORE_SUCCESS - short, campaign.target(0));
+    campaign.expect_at("guess_succeeded", campaign.attacker(0), (short == 0).then_some(time));
+}
+
+/// The decoy logs in where it has never failed.
+pub fn success_by_server(campaign: &mut Campaign, short: usize) {
+    let server = if short == 0 { campaign.target(1) } else { campaign.victim() };
+    let time = succeed(campaign, FAILURES_BEFORE_SUCCESS, server);
+    campaign.expect_at("guess_succeeded", campaign.attacker(0), (short == 0).then_some(time));
+}
+
+fn succeed(campaign: &mut Campaign, failures: usize, server: Addr) -> Time {
+    let last_failure = fail(campaign, failures, 3, roam).into_iter().max().unwrap_or_default();
+    let (door, (client, _), user) = roam(campaign, 0);
+    let mut flow = knock(campaign, last_failure + MILLISECOND, door, (client, server));
+    let time = door.try_once(&mut flow, campaign.out, &user, true);
+    flow.close(campaign.out, Client);
+    time
+}

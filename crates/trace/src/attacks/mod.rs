@@ -1,0 +1,163 @@
+//! When the planted campaigns happen.
+//!
+//! Campaigns are small beside the traffic, so every tap plays them all and keeps its own packets.
+
+mod campaign;
+mod guessing;
+mod names;
+mod scans;
+
+use std::ops::Range;
+
+use fastrand::Rng;
+use seine_model::{SECOND, Time};
+
+use crate::calendar::{Calendar, Sight};
+use crate::chance::{Chance, hash};
+use crate::scene::{Actor, MILLISECOND, Slice};
+use crate::{Attacks, Planted, Spec};
+use campaign::{Campaign, MAX_CAMPAIGNS};
+
+/// Until then only the outbreak scans, so its fiftieth scanner is the trace's fiftieth.
+pub const QUIET_START: Time = 500 * MILLISECOND;
+/// The last conversations of a campaign end within this time.
+const QUIET_END: Time = 400 * MILLISECOND;
+const WAVE_EVERY: Time = 30 * SECOND;
+/// Within the shortest window of any rule.
+const LONGEST_CAMPAIGN: Time = 50 * SECOND;
+
+/// The share of the small campaigns that a light wave has.
+const LIGHT_SHARE: f64 = 0.35;
+
+/// A name, and a script that stops a given number short of its rule's threshold: 0, or 1 for a
+/// decoy.
+type Attack = (&'static str, fn(&mut Campaign, usize));
+
+const OUTBREAK: Attack = ("outbreak of scanners", scans::outbreak);
+/// Each wave has these at the threshold and one short of it.
+const SMALL: &[Attack] = &[
+    ("address scan", scans::address_scan),
+    ("port scan", scans::port_scan),
+    ("slow scan", scans::slow_scan),
+    ("subnet scan, by servers", scans::subnet_scan_by_servers),
+    ("subnet scan, by clients", scans::subnet_scan_by_clients),
+    ("guessing in one flow", guessing::in_one_flow),
+    ("guessing by one client", guessing::by_one_client),
+    ("guessing at one server", guessing::at_one_server),
+    ("guessing at one account", guessing::at_one_account),
+    ("guess that succeeds, by failures", guessing::success_by_failures),
+    ("guess that succeeds, by server", guessing::success_by_server),
+    ("generated domains", names::generated_domains),
+];
+const MEDIUM: &[Attack] = &[("scan seen one way", scans::unconfirmed_scan)];
+/// Each wave has these once, far over their thresholds.
+const LARGE: &[Attack] =
+    &[("30,000-host scan", scans::wide_scan), ("spread guessing", guessing::spread)];
+/// These come all the time, to measure delays by. Some fire at timers, some at packets.
+const STEADY: &[Attack] = &[
+    ("quick port scan", scans::port_scan),
+    ("quick guessing in one flow", guessing::in_one_flow),
+    ("quick guessing by one client", guessing::by_one_client),
+    ("quick generated domains", names::generated_domains),
+];
+
+fn steady_per_second(spec: &Spec) -> u64 {
+    match spec.attacks {
+        Attacks::None => 0,
+        Attacks::Light => spec.alerts.unwrap_or(1),
+        Attacks::Full => spec.alerts.unwrap_or(20),
+    }
+}
+
+/// Whether each campaign can have addresses of its own.
+pub fn fits(spec: &Spec) -> bool {
+    let in_waves = if spec.attacks == Attacks::None { 0.0 } else { 2.0 };
+    (steady_per_second(spec) as f64 + in_waves) * spec.seconds < 0.99 * MAX_CAMPAIGNS as f64
+}
+
+pub fn planted(spec: &Spec) -> Vec<Planted> {
+    let mut schedule = Schedule { planted: Some(Vec::new()), ..Schedule::new(spec) };
+    let whole = Slice { spec, until: spec.duration(), load: 1.0 };
+    schedule.play(&whole, &mut Calendar::new(spec, Sight::Nothing));
+    schedule.planted.unwrap_or_default()
+}
+
+pub struct Schedule {
+    rng: Rng,
+    /// No campaign has a step later than this.
+    end: Time,
+    next_wave: Time,
+    next_steady: Time,
+    campaigns: u64,
+    /// Kept only when it is asked for.
+    planted: Option<Vec<Planted>>,
+}
+
+impl Schedule {
+    pub fn new(spec: &Spec) -> Self {
+        let begin = |wanted: bool| if wanted { QUIET_START } else { Time::MAX };
+        Self {
+            rng: Rng::with_seed(hash(spec.seed, u64::MAX)),
+            end: spec.duration().saturating_sub(QUIET_END),
+            next_wave: begin(spec.attacks != Attacks::None),
+            next_steady: begin(steady_per_second(spec) > 0),
+            campaigns: 0,
+            planted: None,
+        }
+    }
+
+    fn wave(&mut self, spec: &Spec, out: &mut Calendar) {
+        let (start, full) = (self.next_wave, spec.attacks == Attacks::Full);
+        let paired = SMALL.iter().chain(MEDIUM.iter().filter(|_| full));
+        let pairs = paired.flat_map(|&attack| [(attack, 0), (attack, 1)]);
+        let large = LARGE.iter().filter(|_| full).map(|&attack| (attack, 0));
+        let room = (self.end - start).min(LONGEST_CAMPAIGN);
+        for (place, (attack, short)) in pairs.chain(large).enumerate() {
+            if full || place == 0 || self.rng.chance(LIGHT_SHARE) {
+                let length = self.rng.u64(room / 4..=room);
+                let from = start + self.rng.u64(..=room - length);
+                self.run(spec, out, attack, short, from..from + length);
+            }
+        }
+        self.next_wave += WAVE_EVERY;
+    }
+
+    fn steady(&mut self, spec: &Spec, out: &mut Calendar) {
+        let (start, attack) = (self.next_steady, self.rng.pick(STEADY));
+        let end = (start + self.rng.heavy(50 * MILLISECOND, 6)).min(self.end);
+        self.run(spec, out, attack, 0, start..end);
+        self.next_steady += SECOND / steady_per_second(spec);
+    }
+
+    fn run(
+        &mut self,
+        spec: &Spec,
+        out: &mut Calendar,
+        attack: Attack,
+        short: usize,
+        span: Range<Time>,
+    ) {
+        let mut campaign = Campaign::new(spec, out, self.campaigns, attack.0, span);
+        attack.1(&mut campaign, short);
+        self.campaigns += 1;
+        if let Some(planted) = &mut self.planted {
+            planted.append(&mut campaign.planted);
+        }
+    }
+}
+
+impl Actor for Schedule {
+    fn play(&mut self, slice: &Slice, out: &mut Calendar) {
+        if self.campaigns == 0 && slice.spec.attacks == Attacks::Full {
+            self.run(slice.spec, out, OUTBREAK, 0, 0..QUIET_START * 9 / 10);
+        }
+        // In order of time, so that the draws do not depend on where slices end.
+        while self.next_wave.min(self.next_steady) < slice.until.min(self.end) {
+            if self.next_wave <= self.next_steady {
+                self.wave(slice.spec, out);
+            } else {
+                self.steady(slice.spec, out);
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! One conversation's sequence numbers and clock, and the packets that it sends.
+
+use fastrand::Rng;
+use seine_model::tcp::{ACK, FIN, PSH, RST, SYN};
+use seine_model::{Endpoints, Time, proto};
+
+use crate::calendar::{Calendar, FRAGMENT, Shot};
+use crate::chance::Chance;
+use crate::scene::{MILLISECOND, Route};
+use crate::wire::corpus::{Body, OPAQUE};
+
+/// Of 1,024 data segments, how many are overtaken by the next, and how many are sent twice.
+const REORDERED: u32 = 4;
+const RETRANSMITTED: u32 = 6;
+/// A sender waits for a round trip after this many segments.
+const WINDOW_SEGMENTS: u32 = 16;
+const TINY_BYTES: usize = 6;
+/// Longer datagrams are fragmented.
+const FRAGMENT_BYTES: usize = 1_448;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Client,
+    Server,
+}
+
+impl Side {
+    #[inline]
+    pub fn other(self) -> Self {
+        if self == Self::Client { Self::Server } else { Self::Client }
+    }
+}
+
+pub struct Flow {
+    pub ends: Endpoints,
+    pub route: Route,
+    /// The time of the latest packet.
+    pub now: Time,
+    pub rng: Rng,
+    /// How long one side takes to answer the other, as a tap between them sees it.
+    pub delay_ns: Time,
+    /// The least time between two packets.
+    pub spacing_ns: Time,
+    pub segment_bytes: usize,
+    pub segments_per_ack: u32,
+    /// Counts the packets of both directions.
+    pub packets: u32,
+    next_seq: [u32; 2],
+    speaker: Side,
+    tiny: bool,
+}
+
+impl Flow {
+    pub fn new(ends: Endpoints, route: Route, now: Time, mut rng: Rng, tiny: bool) -> Self {
+        let longer_header = if ends.client.is_v4() { 0 } else { 20 };
+        Self {
+            ends,
+            route,
+            now,
+            delay_ns: rng.heavy(MILLISECOND, 6),
+            spacing_ns: rng.heavy(4_000, 4),
+            segment_bytes: rng.pick(&[1_448, 1_448, 1_440, 1_388]) - longer_header,
+            segments_per_ack: rng.pick(&[1, 2, 2]),
+            packets: 0,
+            next_seq: [rng.u32(..), rng.u32(..)],
+            speaker: Side::Client,
+            tiny,
+            rng,
+        }
+    }
+
+    /// Waits for `side` to have heard the other.
+    #[inline]
+    pub fn turn_to(&mut self, side: Side) {
+        if self.speaker != side {
+            self.now += self.delay_ns;
+            self.speaker = side;
+        }
+    }
+
+    /// Goes on after bytes that were planned earlier, or by a different call.
+    pub fn skip(&mut self, side: Side, bytes: usize) {
+        self.next_seq[side as usize] = self.next_seq[side as usize].wrapping_add(bytes as u32);
+    }
+
+    /// Describes the next packet of `side`.
+    #[inline]
+    fn shot(&mut self, side: Side, flags: u8, len: usize, body_at: u32) -> Shot {
+        let Endpoints { client, server, client_port, server_port, proto, .. } = self.ends;
+        let (src, dst, src_port, dst_port) = match side {
+            Side::Client => (client, server, client_port, server_port),
+            Side::Server => (server, client, server_port, client_port),
+        };
+        let seq = self.next_seq[side as usize];
+        let ack = if flags & ACK != 0 { self.next_seq[side.other() as usize] } else { 0 };
+        self.skip(side, len + usize::from(flags & (SYN | FIN) != 0));
+        let (len, tap) = (len as u16, self.route[side as usize]);
+        let blank = Shot::default();
+        Shot { src, dst, src_port, dst_port, seq, ack, body_at, len, tap, proto, flags, ..blank }
+    }
+
+    #[inline]
+    fn emit(&mut self, out: &mut Calendar, shot: Shot, text: &[u8]) {
+        self.now += self.spacing_ns + ((self.spacing_ns * u64::from(self.rng.u8(..))) >> 8);
+        self.packets += 1;
+        out.add(self.now, shot, text);
+    }
+
+    /// A TCP segment without data.
+    #[inline]
+    pub fn signal(&mut self, out: &mut Calendar, side: Side, flags: u8) {
+        self.turn_to(side);
+        let shot = self.shot(side, flags, 0, OPAQUE);
+        self.emit(out, shot, &[]);
+    }
+
+    pub fn connect(&mut self, out: &mut Calendar) {
+        self.signal(out, Side::Client, SYN);
+        self.signal(out, Side::Server, SYN | ACK);
+        self.signal(out, Side::Client, ACK);
+    }
+
+    pub fn be_refused(&mut self, out: &mut Calendar) {
+        self.signal(out, Side::Client, SYN);
+        self.signal(out, Side::Server, RST | ACK);
+    }
+
+    pub fn close(&mut self, out: &mut Calendar, first: Side) {
+        self.signal(out, first, FIN | ACK);
+        self.signal(out, first.other(), FIN | ACK);
+        self.signal(out, first, ACK);
+    }
+
+    /// Sends text over TCP, and says when its last byte passed.
+    pub fn say(&mut self, out: &mut Calendar, side: Side, text: impl AsRef<[u8]>) -> Time {
+        self.send(out, side, text.as_ref(), Body::NONE)
+    }
+
+    /// Sends `text` and then `body` over TCP, with acknowledgements and the odd mishap, and says
+    /// when the last byte passed.
+    pub fn send(&mut self, out: &mut Calendar, side: Side, mut text: &[u8], body: Body) -> Time {
+        self.turn_to(side);
+        let mut body_at = body.place(&mut self.rng);
+        let mut left = text.len() + body.len;
+        let (mut segments, mut unacknowledged, mut complete) = (0, 0, self.now);
+        let mut overtaken = None;
+        while left > 0 {
+            let len = left.min(self.segment_bytes);
+            let head;
+            (head, text) = text.split_at(text.len().min(len));
+            left -= len;
+            let flags = if left == 0 { PSH | ACK } else { ACK };
+            let shot = self.shot(side, flags, self.on_wire(len, head, body_at), body_at);
+            body_at = body.after(body_at, len - head.len());
+            segments += 1;
+            unacknowledged += 1;
+
+            let luck = self.rng.u32(..) % 1_024;
+            if luck < REORDERED && left > 0 && overtaken.is_none() {
+                overtaken = Some((shot, head));
+                continue;
+            }
+            self.emit(out, shot, head);
+            if luck >= 1_024 - RETRANSMITTED {
+                self.packets += 1;
+                out.add(self.now + 3 * self.delay_ns, shot, head);
+            }
+            if let Some((shot, head)) = overtaken.take() {
+                self.emit(out, shot, head);
+            }
+            complete = self.now;
+            if unacknowledged >= self.segments_per_ack {
+                unacknowledged = 0;
+                let ack = self.shot(side.other(), ACK, 0, OPAQUE);
+                self.emit(out, ack, &[]);
+            }
+            if segments % WINDOW_SEGMENTS == 0 {
+                self.now += 2 * self.delay_ns;
+            }
+        }
+        complete
+    }
+
+    /// Sends the second half of a short text, and its first half `hole_ns` later.
+    pub fn say_backwards(&mut self, out: &mut Calendar, side: Side, text: &[u8], hole_ns: Time) {
+        self.turn_to(side);
+        let (first, second) = text.split_at(text.len() / 2);
+        let early = self.shot(side, ACK, first.len(), OPAQUE);
+        let late = self.shot(side, PSH | ACK, second.len(), OPAQUE);
+        self.emit(out, late, second);
+        self.now += hole_ns;
+        self.emit(out, early, first);
+    }
+
+    /// One packet that is never acknowledged: `text` and then `opaque_bytes`.
+    #[inline]
+    pub fn packet(&mut self, out: &mut Calendar, side: Side, text: &[u8], opaque_bytes: usize) {
+        let len = self.on_wire(text.len() + opaque_bytes, text, OPAQUE);
+        let flags = match (self.ends.proto, side) {
+            (proto::TCP, _) => PSH | ACK,
+            (proto::ICMP, Side::Client) => 8,
+            (proto::ICMPV6, Side::Client) => 128,
+            (proto::ICMPV6, Side::Server) => 129,
+            _ => 0,
+        };
+        let shot = self.shot(side, flags, len, OPAQUE);
+        self.emit(out, shot, text);
+    }
+
+    /// A UDP datagram in answer to the other side, in fragments if it is long.
+    pub fn datagram(&mut self, out: &mut Calendar, side: Side, text: &[u8]) {
+        self.turn_to(side);
+        if text.len() <= FRAGMENT_BYTES {
+            return self.packet(out, side, text, 0);
+        }
+        let whole = self.shot(side, FRAGMENT, text.len(), OPAQUE);
+        let header = [whole.src_port, whole.dst_port, whole.len + 8, 0].map(u16::to_be_bytes);
+        let bytes = [header.as_flattened(), text].concat();
+        let mut pieces: Vec<_> = bytes.chunks(FRAGMENT_BYTES).enumerate().collect();
+        if self.rng.chance(0.2) {
+            pieces.reverse();
+        }
+        for (index, piece) in pieces {
+            let offset = index * FRAGMENT_BYTES;
+            let ack = offset as u32 + u32::from(offset + piece.len() < bytes.len());
+            self.emit(out, Shot { ack, len: piece.len() as u16, ..whole }, piece);
+        }
+    }
+
+    #[inline]
+    fn on_wire(&self, len: usize, text: &[u8], body_at: u32) -> usize {
+        if self.tiny && body_at == OPAQUE { len.min(text.len() + TINY_BYTES) } else { len }
+    }
+}

@@ -1,0 +1,66 @@
+//! The address plan. Each part has ranges of its own, so benign traffic cannot touch a campaign.
+
+use fastrand::Rng;
+use seine_model::Addr;
+
+use crate::chance::{Chance, hash, scramble};
+
+/// An IPv4 prefix and an IPv6 /32.
+#[derive(Clone, Copy)]
+pub struct Region {
+    v4: [u8; 4],
+    host_bits: u32,
+    v6: u32,
+}
+
+pub const SUBSCRIBERS: Region = Region { v4: [100, 64, 0, 0], host_bits: 22, v6: 0x2001_0db8 };
+pub const RESOLVERS: Region = Region { v4: [172, 16, 0, 0], host_bits: 16, v6: 0x3fff_0001 };
+pub const SERVERS: Region = Region { v4: [32, 0, 0, 0], host_bits: 29, v6: 0x3fff_0002 };
+/// The sources of background noise.
+pub const STRANGERS: Region = Region { v4: [64, 0, 0, 0], host_bits: 29, v6: 0x3fff_0003 };
+/// Where that noise and all scans go.
+pub const DARK: Region = Region { v4: [16, 0, 0, 0], host_bits: 28, v6: 0x3fff_0004 };
+pub const SPOOFED: Region = Region { v4: [128, 0, 0, 0], host_bits: 29, v6: 0x3fff_0005 };
+pub const ATTACKERS: Region = Region { v4: [176, 0, 0, 0], host_bits: 28, v6: 0x3fff_0006 };
+pub const VICTIMS: Region = Region { v4: [10, 0, 0, 0], host_bits: 24, v6: 0x3fff_0007 };
+/// The ends of the hot keys.
+pub const HOT: Region = Region { v4: [198, 51, 100, 0], host_bits: 8, v6: 0x3fff_0008 };
+
+/// The busiest subscribers are NAT addresses, which share the head of the Zipf curve evenly.
+const NAT_ADDRESSES: u64 = 64;
+
+impl Region {
+    /// The address at `index`. Each run of 256 shares a /24 or a /64.
+    #[inline]
+    pub fn nth(self, index: u64, v6: bool) -> Addr {
+        let index = index & ((1 << self.host_bits) - 1);
+        if v6 {
+            let network = u64::from(self.v6) << 32 | index >> 8;
+            Addr(u128::from(network) << 64 | u128::from(hash(network, index)))
+        } else {
+            Addr::v4(u32::from_be_bytes(self.v4) | index as u32)
+        }
+    }
+
+    /// The address of the `rank`th host, somewhere in the region.
+    #[inline]
+    pub fn host(self, rank: u64, seed: u64, v6: bool) -> Addr {
+        self.nth(scramble(rank, self.host_bits, seed), v6)
+    }
+}
+
+/// One of 2 million ranks, by Zipf's law.
+#[inline]
+pub fn zipf_rank(rng: &mut Rng) -> u64 {
+    rng.heavy(NAT_ADDRESSES, 15) - NAT_ADDRESSES
+}
+
+/// The /24 or /64 of an address, and its length.
+pub fn subnet(addr: Addr) -> (Addr, u32) {
+    if addr.is_v4() { (Addr(addr.0 >> 8 << 8), 24) } else { (Addr(addr.0 >> 64 << 64), 64) }
+}
+
+#[inline]
+pub fn fingerprint(addr: Addr) -> u64 {
+    hash((addr.0 >> 64) as u64, addr.0 as u64)
+}

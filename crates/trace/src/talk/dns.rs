@@ -1,0 +1,67 @@
+use seine_model::{Time, proto};
+
+use crate::calendar::Calendar;
+use crate::chance::Chance;
+use crate::flow::{Flow, Side};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Answer {
+    Addresses,
+    /// With keys, so long that UDP needs fragments.
+    Signed,
+    NoSuchName,
+}
+
+const A: u16 = 1;
+const SOA: u16 = 6;
+const AAAA: u16 = 28;
+const DNSKEY: u16 = 48;
+const NAME_OF_QUESTION: u16 = 0xc00c;
+
+/// A question and its answer, over UDP or on a TCP connection of their own. Says when the answer
+/// was complete.
+pub fn look_up(flow: &mut Flow, out: &mut Calendar, name: &str, answer: Answer) -> Time {
+    let id = flow.rng.u16(..);
+    let asked = if answer == Answer::Signed { DNSKEY } else { flow.rng.pick(&[A, A, AAAA]) };
+    let (rcode, answers, kind, data_len) = match answer {
+        Answer::Addresses => (0, flow.rng.u16(1..5), asked, if asked == A { 4 } else { 16 }),
+        Answer::Signed => (0, flow.rng.u16(6..12), asked, 264),
+        Answer::NoSuchName => (3, 0, SOA, 22),
+    };
+    let authorities = u16::from(answers == 0);
+    let query = message([id, 0x0100, 1, 0, 0, 0], name, asked);
+    let mut reply = message([id, 0x8180 | rcode, 1, answers, authorities, 0], name, asked);
+    for _ in 0..answers + authorities {
+        push(&mut reply, [NAME_OF_QUESTION, kind, 1, 0, flow.rng.u16(30..3_600), data_len]);
+        // An SOA record begins with two names, here the root's.
+        let names = if kind == SOA { 2 } else { 0 };
+        reply.extend((0..data_len).map(|at| if at < names { 0 } else { flow.rng.u8(..) }));
+    }
+
+    if flow.ends.proto == proto::UDP {
+        flow.datagram(out, Side::Client, &query);
+        flow.datagram(out, Side::Server, &reply);
+        return flow.now;
+    }
+    let framed = |message: &[u8]| [&(message.len() as u16).to_be_bytes(), message].concat();
+    flow.connect(out);
+    flow.say(out, Side::Client, framed(&query));
+    let answered = flow.say(out, Side::Server, framed(&reply));
+    flow.close(out, Side::Client);
+    answered
+}
+
+fn message(header: [u16; 6], name: &str, kind: u16) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(192);
+    push(&mut bytes, header);
+    for label in name.split('.').chain([""]) {
+        bytes.push(label.len() as u8);
+        bytes.extend_from_slice(label.as_bytes());
+    }
+    push(&mut bytes, [kind, 1]);
+    bytes
+}
+
+fn push<const N: usize>(bytes: &mut Vec<u8>, fields: [u16; N]) {
+    bytes.extend_from_slice(fields.map(u16::to_be_bytes).as_flattened());
+}

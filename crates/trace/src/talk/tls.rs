@@ -1,0 +1,81 @@
+//! TLS and QUIC, as far as they can be seen from outside.
+
+use super::host_name;
+use crate::calendar::Calendar;
+use crate::flow::{Flow, Side};
+use crate::wire::corpus::Fill;
+
+pub const RECORD_HEADER_BYTES: usize = 5;
+const MAX_RECORD_BYTES: usize = 16_384;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+const QUIC_PACKET_BYTES: usize = 1_250;
+
+/// The TCP and TLS 1.3 handshakes.
+pub fn connect(flow: &mut Flow, out: &mut Calendar) {
+    flow.connect(out);
+    let name = host_name(flow.ends.server);
+    let server_name = field([0, 0], &sized(&[&[0], &sized(name.as_bytes())[..]].concat()));
+    let versions = field([0, 43], &[2, 3, 4]);
+    let padding = field([0, 21], &[0; 400][name.len()..]);
+    let ciphers = [0, 6, 0x13, 1, 0x13, 2, 0x13, 3, 1, 0];
+    let client = hello(flow, 1, &ciphers, &[server_name, versions, padding].concat());
+    flow.say(out, Side::Client, client);
+
+    let mut server = hello(flow, 2, &[0x13, 1, 0], &field([0, 43], &[3, 4]));
+    let certificates = flow.rng.usize(200..4_500);
+    server.extend(record_header(APPLICATION_DATA, certificates));
+    flow.send(out, Side::Server, &server, Fill::Opaque.of(certificates));
+}
+
+/// Sends `bytes` in encrypted records.
+#[inline]
+pub fn send(flow: &mut Flow, out: &mut Calendar, side: Side, mut bytes: usize) {
+    while bytes > 0 {
+        let len = bytes.min(MAX_RECORD_BYTES);
+        flow.send(out, side, &record_header(APPLICATION_DATA, len), Fill::Opaque.of(len));
+        bytes -= len;
+    }
+}
+
+fn hello(flow: &mut Flow, kind: u8, ciphers: &[u8], extensions: &[u8]) -> Vec<u8> {
+    let mut random = [0; 32];
+    flow.rng.fill(&mut random);
+    let body = [&[3, 3], &random[..], &[32], &random, ciphers, &sized(extensions)].concat();
+    let message = field([kind, 0], &body);
+    [&record_header(HANDSHAKE, message.len()), &message[..]].concat()
+}
+
+fn record_header(kind: u8, len: usize) -> [u8; RECORD_HEADER_BYTES] {
+    [kind, 3, 3, (len >> 8) as u8, len as u8]
+}
+
+fn field(tag: [u8; 2], bytes: &[u8]) -> Vec<u8> {
+    [&tag, &(bytes.len() as u16).to_be_bytes(), bytes].concat()
+}
+
+fn sized(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u16).to_be_bytes(), bytes].concat()
+}
+
+pub fn quic_connect(flow: &mut Flow, out: &mut Calendar) {
+    let initial =
+        [&[0xc3, 0, 0, 0, 1, 8], &flow.rng.u64(..).to_be_bytes()[..], &[0, 0, 0x44, 0xd0]];
+    let initial = initial.concat();
+    for side in [Side::Client, Side::Server] {
+        flow.turn_to(side);
+        flow.packet(out, side, &initial, QUIC_PACKET_BYTES - initial.len());
+    }
+}
+
+/// Sends `bytes` in QUIC packets, with acknowledgements.
+#[inline]
+pub fn quic_send(flow: &mut Flow, out: &mut Calendar, side: Side, bytes: usize) {
+    flow.turn_to(side);
+    for (index, sent) in (0..bytes).step_by(QUIC_PACKET_BYTES).enumerate() {
+        flow.packet(out, side, &[], (bytes - sent).clamp(24, QUIC_PACKET_BYTES));
+        if index % 2 == 1 {
+            flow.packet(out, side.other(), &[], 33);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! IP and transport headers. Only IPv4's header checksum is computed.
+
+use seine_model::{Time, proto, tcp};
+
+use crate::calendar::{FRAGMENT, Shot};
+
+pub const IPV4: u16 = 0x0800;
+pub const IPV6: u16 = 0x86dd;
+
+const DONT_FRAGMENT: u16 = 0x4000;
+const MORE_FRAGMENTS: u16 = 0x2000;
+const IPV6_FRAGMENT: u8 = 44;
+const TTL: u8 = 57;
+
+/// A frame that grows from its payload outwards.
+pub struct Draft<'a> {
+    pub bytes: &'a mut [u8],
+    pub start: usize,
+    pub end: usize,
+}
+
+/// Two 16-bit fields of a header.
+#[inline]
+pub fn halves(high: u16, low: u16) -> u32 {
+    u32::from(high) << 16 | u32::from(low)
+}
+
+impl Draft<'_> {
+    #[inline]
+    pub fn len(&self) -> u16 {
+        (self.end - self.start) as u16
+    }
+
+    #[inline]
+    pub fn prepend(&mut self, bytes: &[u8]) {
+        self.start -= bytes.len();
+        self.bytes[self.start..][..bytes.len()].copy_from_slice(bytes);
+    }
+
+    #[inline]
+    pub fn words<const N: usize>(&mut self, words: [u32; N]) {
+        self.prepend(words.map(u32::to_be_bytes).as_flattened());
+    }
+
+    #[inline]
+    pub fn transport(&mut self, time: Time, shot: &Shot) {
+        match shot.proto {
+            proto::TCP => self.tcp(time, shot),
+            proto::UDP if shot.flags == FRAGMENT => {}
+            proto::UDP => self.udp(shot.src_port, shot.dst_port),
+            // An echo's identifier is the one port that its flow has.
+            _ => {
+                self.words([u32::from(shot.flags) << 24, halves(shot.src_port | shot.dst_port, 1)])
+            }
+        }
+    }
+
+    #[inline]
+    fn tcp(&mut self, time: Time, shot: &Shot) {
+        let tick = (time >> 20) as u32;
+        let echo = if shot.flags & tcp::ACK != 0 { tick } else { 0 };
+        let header_words = if shot.flags & tcp::SYN != 0 {
+            // Segment size 1460, selective acknowledgements, timestamps, window scale 7.
+            self.words([0x0204_05b4, 0x0402_080a, tick, echo, 0x0103_0307]);
+            10
+        } else {
+            self.words([0x0101_080a, tick, echo]);
+            8
+        };
+        let control = halves(header_words << 12 | u16::from(shot.flags), 64_240);
+        self.words([halves(shot.src_port, shot.dst_port), shot.seq, shot.ack, control, 0]);
+    }
+
+    #[inline]
+    pub fn udp(&mut self, src_port: u16, dst_port: u16) {
+        self.words([halves(src_port, dst_port), halves(self.len() + 8, 0)]);
+    }
+
+    /// Adds the IP header, and gives its EtherType.
+    #[inline]
+    pub fn network(&mut self, shot: &Shot) -> u16 {
+        let fragment = shot.proto == proto::UDP && shot.flags == FRAGMENT;
+        if shot.src.is_v4() {
+            let more = if shot.ack & 1 != 0 { MORE_FRAGMENTS } else { 0 };
+            let place = if fragment { more | (shot.ack >> 3) as u16 } else { DONT_FRAGMENT };
+            let id = if fragment { shot.seq } else { shot.slice_ns } as u16;
+            self.ipv4(shot.proto, halves(id, place), shot.src.0 as u32, shot.dst.0 as u32);
+            return IPV4;
+        }
+        let mut next = shot.proto;
+        if fragment {
+            self.words([u32::from(next) << 24 | shot.ack, shot.seq]);
+            next = IPV6_FRAGMENT;
+        }
+        let len = self.len();
+        self.prepend(&shot.dst.0.to_be_bytes());
+        self.prepend(&shot.src.0.to_be_bytes());
+        self.words([6 << 28, halves(len, u16::from_be_bytes([next, TTL]))]);
+        IPV6
+    }
+
+    #[inline]
+    pub fn ipv4(&mut self, proto: u8, fragment_word: u32, src: u32, dst: u32) {
+        let first = halves(0x4500, self.len() + 20);
+        let mut words = [first, fragment_word, u32::from_be_bytes([TTL, proto, 0, 0]), src, dst];
+        let sum: u64 = words.iter().map(|&word| u64::from(word)).sum();
+        // Folding the carries back in is taking the remainder.
+        words[2] |= (0xffff - sum % 0xffff) as u32 % 0xffff;
+        self.words(words);
+    }
+}

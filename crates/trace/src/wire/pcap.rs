@@ -1,0 +1,25 @@
+use std::io::{self, BufWriter, Write};
+
+use seine_capture::{Frames, Next, link};
+use seine_model::SECOND;
+
+const NANOSECOND_MAGIC: u32 = 0xa1b2_3c4d;
+const VERSION: u32 = 4 << 16 | 2;
+const SNAP_LENGTH: u32 = 65_535;
+
+/// Writes a tap's frames as a pcap with nanosecond stamps, and counts them.
+pub fn write_pcap(frames: &mut dyn Frames, out: impl Write) -> io::Result<u64> {
+    let mut out = BufWriter::with_capacity(1 << 18, out);
+    let header = [NANOSECOND_MAGIC, VERSION, 0, 0, SNAP_LENGTH, link::ETHERNET.into()];
+    out.write_all(header.map(u32::to_le_bytes).as_flattened())?;
+    let mut count = 0;
+    while let Next::Frame(frame) = frames.next().map_err(io::Error::other)? {
+        let (seconds, nanoseconds) = ((frame.time / SECOND) as u32, (frame.time % SECOND) as u32);
+        let record = [seconds, nanoseconds, frame.data.len() as u32, frame.wire_len];
+        out.write_all(record.map(u32::to_le_bytes).as_flattened())?;
+        out.write_all(frame.data)?;
+        count += 1;
+    }
+    out.flush()?;
+    Ok(count)
+}
