@@ -16,7 +16,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             frames += 1;
         }
         let took = start.elapsed();
-        println!("{frames} frames in {took:.2?}: {:.1} ns each", took.as_nanos() as f64 / frames as f64);
+        println!(
+            "{frames} frames in {took:.2?}: {:.1} ns each",
+            took.as_nanos() as f64 / frames as f64
+        );
     }
     Ok(())
 }

@@ -36,6 +36,10 @@ impl Planted {
     pub fn must_fire(&self) -> bool {
         !matches!(self.expect, Expect::Maybe | Expect::Never)
     }
+
+    pub fn is_decoy(&self) -> bool {
+        self.expect == Expect::Never
+    }
 }
 
 /// How a detector's alerts differ from the plan.

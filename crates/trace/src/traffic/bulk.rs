@@ -99,8 +99,7 @@ impl Transfers {
         } else if now + LAST_CALL < slice.spec.duration() {
             let (spec, route) = (slice.spec, self.lane.route);
             let scene = &mut Scene { spec, out, rng: &mut self.rng, route, now };
-            let transfer =
-                if self.elephant { Transfer::endless(scene) } else { slot.open(scene) };
+            let transfer = if self.elephant { Transfer::endless(scene) } else { slot.open(scene) };
             std::mem::take(&mut slot.transfer.insert(transfer).flow.packets)
         } else {
             return Time::MAX;

@@ -56,8 +56,10 @@ impl Mix {
             tallies.map(|tally| tally as f64 / packets);
         mix.bytes_per_packet = bytes as f64 / packets;
         mix.packets_per_flow = packets / flows;
-        mix.one_packet_share_of_flows = sizes.iter().filter(|&&size| size == 1).count() as f64 / flows;
-        mix.elephant_share = sizes[..(flows * 0.0055) as usize].iter().sum::<u64>() as f64 / packets;
+        mix.one_packet_share_of_flows =
+            sizes.iter().filter(|&&size| size == 1).count() as f64 / flows;
+        mix.elephant_share =
+            sizes[..(flows * 0.0055) as usize].iter().sum::<u64>() as f64 / packets;
         mix
     }
 }
