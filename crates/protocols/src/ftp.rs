@@ -3,8 +3,9 @@
 use seine_model::Service;
 use serde::{Deserialize, Serialize};
 
-use crate::finding::{Emit, Finding, MAX_USER_BYTES, cut_user};
 use crate::lines::{Lines, after, is_one_of, split_word};
+use crate::protocol::{Emit, Finding, MAX_USER_BYTES, Protocol, cut_user};
+use crate::replies::Replies;
 use crate::waiting::Waiting;
 
 const VERBS: &str = "USER PASS ACCT CWD CDUP SMNT QUIT REIN PORT PASV TYPE STRU MODE RETR STOR \
@@ -15,28 +16,15 @@ const VERBS: &str = "USER PASS ACCT CWD CDUP SMNT QUIT REIN PORT PASV TYPE STRU 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ftp {
     commands: Lines,
-    replies: Lines,
+    /// After a gap, only a known verb starts a command.
     lost: bool,
-    greeted: bool,
-    open_code: Option<u16>,
     user: Box<[u8]>,
+    /// The user of each PASS.
     waiting: Waiting<Box<[u8]>>,
+    replies: Replies,
 }
 
 impl Ftp {
-    pub fn data(&mut self, from_client: bool, mut bytes: &[u8], emit: Emit) {
-        if from_client {
-            let useful = |line: &[u8]| 5 + after(line, "USER ").map_or(0, |_| MAX_USER_BYTES + 1);
-            while let Some(line) = self.commands.next(&mut bytes, useful) {
-                self.command(&line);
-            }
-        } else {
-            while let Some(line) = self.replies.next(&mut bytes, |_| 5) {
-                self.reply(&line, emit);
-            }
-        }
-    }
-
     fn command(&mut self, line: &[u8]) {
         let (verb, argument) = split_word(line);
         self.lost = self.lost && !is_one_of(verb, VERBS);
@@ -48,37 +36,38 @@ impl Ftp {
         }
         self.waiting.push(is_one_of(verb, "PASS").then(|| self.user.clone()));
     }
+}
 
-    fn reply(&mut self, line: &[u8], emit: Emit) {
-        let Some(digits) = line.get(..3).filter(|code| code.iter().all(u8::is_ascii_digit)) else {
-            return;
-        };
-        let code = digits.iter().fold(0, |code, digit| code * 10 + u16::from(digit - b'0'));
-        match (line.get(3), self.open_code) {
-            (Some(b'-'), None) => return self.open_code = Some(code),
-            (Some(b' ') | None, open) if open.is_none_or(|open| open == code) => {}
-            _ => return,
-        }
-        self.open_code = None;
-        if code < 200 || (!std::mem::replace(&mut self.greeted, true) && code == 220) {
-            return;
-        }
-        if let (Some(user), 230 | 530) = (self.waiting.pop(), code) {
-            emit(Finding::login(Service::Ftp, code == 230, &user));
+fn useful(line: &[u8]) -> usize {
+    "VERB ".len() + after(line, "USER ").map_or(0, |_| MAX_USER_BYTES)
+}
+
+impl Protocol for Ftp {
+    fn data(&mut self, from_client: bool, mut bytes: &[u8], emit: Emit) {
+        if from_client {
+            while let Some(line) = self.commands.next(&mut bytes, useful) {
+                self.command(&line);
+            }
+        } else {
+            while let Some(code) = self.replies.next(&mut bytes) {
+                if let (Some(user), 230 | 530) = (self.waiting.pop(), code) {
+                    emit(Finding::login(Service::Ftp, code == 230, &user));
+                }
+            }
         }
     }
 
-    pub fn gap(&mut self, from_client: bool) {
+    fn gap(&mut self, from_client: bool, _len: u32) {
         self.waiting = Waiting::default();
         if from_client {
             (self.commands, self.lost) = (Lines::default(), true);
         } else {
-            (self.replies, self.open_code) = (Lines::default(), None);
+            self.replies.gap();
         }
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        let lines = self.commands.memory_bytes() + self.replies.memory_bytes();
-        lines + self.user.len() + self.waiting.memory_bytes(|user| user.len())
+    fn heap_bytes(&self) -> usize {
+        let lines = self.commands.heap_bytes() + self.replies.heap_bytes();
+        lines + self.user.len() + self.waiting.heap_bytes(|user| user.len())
     }
 }

@@ -51,7 +51,7 @@ impl Lines {
         Some(line)
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    pub fn heap_bytes(&self) -> usize {
         self.held.len()
     }
 }
@@ -79,5 +79,22 @@ pub(crate) fn split_word(text: &[u8]) -> (&[u8], &[u8]) {
 
 /// Whether `word` is, in either case, one of the space-separated `words`.
 pub(crate) fn is_one_of(word: &[u8], words: &str) -> bool {
-    words.as_bytes().split(|&byte| byte == b' ').any(|known| word.eq_ignore_ascii_case(known))
+    each(words).any(|known| word.eq_ignore_ascii_case(known))
+}
+
+/// How much of `line` shows whether it starts with one of the space-separated `verbs`.
+pub(crate) fn verb_bytes(line: &[u8], verbs: &str) -> usize {
+    let shared =
+        |verb: &[u8]| verb.iter().zip(line).take_while(|(a, b)| a.eq_ignore_ascii_case(b)).count();
+    each(verbs).map(shared).max().unwrap_or(0) + 1
+}
+
+fn each(words: &str) -> impl Iterator<Item = &[u8]> {
+    words.as_bytes().split(|&byte| byte == b' ')
+}
+
+/// The number that `text` starts with.
+pub(crate) fn number(text: &[u8], radix: u32) -> Option<u64> {
+    let digits = text.iter().map_while(|&byte| char::from(byte).to_digit(radix)).map(u64::from);
+    digits.reduce(|value, digit| value.saturating_mul(radix.into()).saturating_add(digit))
 }

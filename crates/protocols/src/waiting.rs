@@ -47,8 +47,8 @@ impl<T> Waiting<T> {
         None
     }
 
-    pub fn memory_bytes(&self, heap_bytes: impl Fn(&T) -> usize) -> usize {
-        let held: usize = self.notable.iter().map(|(_, command)| heap_bytes(command)).sum();
+    pub fn heap_bytes(&self, bytes_of: impl Fn(&T) -> usize) -> usize {
+        let held: usize = self.notable.iter().map(|(_, command)| bytes_of(command)).sum();
         held + self.notable.len() * size_of::<(u32, T)>()
     }
 }

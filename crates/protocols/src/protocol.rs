@@ -1,3 +1,5 @@
+//! What every protocol reader does, and what it finds.
+
 use seine_model::{EventKind, Service};
 
 /// A user name is cut at this length.
@@ -18,6 +20,23 @@ pub struct Finding<'a> {
 
 pub(crate) type Emit<'e> = &'e mut dyn FnMut(Finding);
 
+/// One flow's reader. [`Conversation`](crate::Conversation) describes the methods.
+pub(crate) trait Protocol {
+    fn data(&mut self, from_client: bool, bytes: &[u8], emit: Emit);
+
+    fn gap(&mut self, from_client: bool, len: u32);
+
+    fn skips(&self, _from_client: bool) -> u64 {
+        0
+    }
+
+    fn is_done(&self) -> bool {
+        false
+    }
+
+    fn heap_bytes(&self) -> usize;
+}
+
 impl<'a> Finding<'a> {
     pub(crate) fn new(kind: EventKind, service: Service, from_client: bool) -> Self {
         Self { kind, service, from_client, text: &[], name: &[], number: 0 }
@@ -31,4 +50,12 @@ impl<'a> Finding<'a> {
 
 pub(crate) fn cut_user(user: &[u8]) -> &[u8] {
     &user[..user.len().min(MAX_USER_BYTES)]
+}
+
+/// Takes up to `left` bytes off `bytes`, and counts them off `left`.
+pub(crate) fn take<'a>(bytes: &mut &'a [u8], left: &mut u64) -> &'a [u8] {
+    let (taken, rest) = bytes.split_at((*left).min(bytes.len() as u64) as usize);
+    *left -= taken.len() as u64;
+    *bytes = rest;
+    taken
 }

@@ -1,0 +1,89 @@
+//! One regular expression as a table whose states are plain numbers, fit to be saved.
+
+use std::collections::HashMap;
+
+use regex_automata::dfa::{Automaton as _, StartKind, dense};
+use regex_automata::nfa::thompson;
+use regex_automata::util::{primitives::StateID, start, syntax};
+
+/// The memory that building one automaton may use.
+const MAX_BUILD_BYTES: usize = 8 << 20;
+
+pub(super) type State = u32;
+
+// These states mean the same in every automaton, and nothing leads back to the first two.
+pub(super) const AT_START: State = 0;
+/// After a gap, or where a new rule joins a stream.
+pub(super) const MIDWAY: State = 1;
+pub(super) const MATCHED: State = 2;
+
+#[derive(Debug)]
+pub(super) struct Automaton {
+    /// Bytes that the expression cannot tell apart share a class.
+    classes: [u8; 256],
+    class_count: usize,
+    /// A row of next states for each state.
+    table: Vec<State>,
+    /// A checksum of all the above. A saved state is valid wherever this is equal.
+    pub identity: u64,
+}
+
+impl Automaton {
+    pub fn new(regex: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        let limits = dense::Config::new()
+            .start_kind(StartKind::Unanchored)
+            .dfa_size_limit(Some(MAX_BUILD_BYTES))
+            .determinize_size_limit(Some(MAX_BUILD_BYTES));
+        let dfa = dense::Builder::new()
+            .configure(limits)
+            .syntax(syntax::Config::new().unicode(false).utf8(false))
+            .thompson(thompson::Config::new().utf8(false).nfa_size_limit(Some(MAX_BUILD_BYTES)))
+            .build(regex)?;
+        let classes: [u8; 256] = std::array::from_fn(|byte| dfa.byte_classes().get(byte as u8));
+        let mut samples: Vec<u8> = (0..=255).collect();
+        samples.dedup_by_key(|byte| classes[usize::from(*byte)]);
+
+        // The library reports a match one byte late. A stream cannot wait for that byte, so a
+        // state from which every byte reports one is a match already.
+        let is_match = |id| {
+            dfa.is_match_state(id)
+                || samples.iter().all(|&byte| dfa.is_match_state(dfa.next_state(id, byte)))
+        };
+        let at_start = dfa.start_state(&start::Config::new())?;
+        let midway = dfa.start_state(&start::Config::new().look_behind(Some(0)))?;
+        let mut rows = vec![at_start, midway, StateID::ZERO];
+        let (mut numbers, mut table) = (HashMap::new(), Vec::new());
+        while let Some(&row) = rows.get(table.len() / samples.len()) {
+            for &byte in &samples {
+                let next = dfa.next_state(row, byte);
+                table.push(*numbers.entry(next).or_insert_with(|| {
+                    if is_match(next) {
+                        return MATCHED;
+                    }
+                    rows.push(next);
+                    rows.len() as State - 1
+                }));
+            }
+        }
+        let words = classes.iter().map(|&class| class.into()).chain(table.iter().copied());
+        let identity = checksum(words.map(u64::from));
+        Ok(Self { classes, class_count: samples.len(), table, identity })
+    }
+
+    /// The state after `bytes`. A state that is not this automaton's never matches.
+    pub fn run(&self, mut state: State, bytes: &[u8]) -> State {
+        for &byte in bytes {
+            let class = usize::from(self.classes[usize::from(byte)]);
+            match self.table.get(state as usize * self.class_count + class) {
+                Some(&next) if state != MATCHED => state = next,
+                _ => break,
+            }
+        }
+        state
+    }
+}
+
+/// Saved states hold these, so it must never change.
+pub(super) fn checksum(words: impl Iterator<Item = u64>) -> u64 {
+    words.fold(1, |sum, word| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
+}

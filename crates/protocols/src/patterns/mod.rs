@@ -1,0 +1,134 @@
+//! Regular expressions over streams, each found once in a flow and direction.
+
+mod automaton;
+
+use std::collections::BTreeMap;
+
+use seine_model::{Direction, EventKind, Pattern, Service};
+use serde::{Deserialize, Serialize};
+
+use self::automaton::{AT_START, Automaton, MATCHED, MIDWAY, State, checksum};
+use crate::protocol::{Emit, Finding};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use the pattern {regex:?}: {reason}")]
+    Pattern { regex: String, reason: String },
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Patterns {
+    automata: Vec<Automaton>,
+    ports: BTreeMap<u16, Port>,
+}
+
+/// The searches in one server port's flows.
+#[derive(Debug, Default)]
+struct Port {
+    /// A pattern's index, and whether it is sought in the client's direction.
+    searches: Vec<(usize, bool)>,
+    identity: u64,
+}
+
+impl Patterns {
+    pub fn new(patterns: &[Pattern]) -> Result<Self, Error> {
+        let mut all = Self::default();
+        for (index, pattern) in patterns.iter().enumerate() {
+            let automaton = Automaton::new(&pattern.regex).map_err(|error| {
+                let cause = std::iter::successors(Some(&*error), |error| error.source()).last();
+                let reason = cause.unwrap_or(&*error).to_string();
+                Error::Pattern { regex: pattern.regex.clone(), reason }
+            })?;
+            let directions: &[bool] = match pattern.direction {
+                Direction::FromClient => &[true],
+                Direction::FromServer => &[false],
+                Direction::Either => &[true, false],
+            };
+            for &port in &pattern.server_ports {
+                let port = all.ports.entry(port).or_default();
+                if port.searches.last().is_none_or(|&(last, _)| last != index) {
+                    for &from_client in directions {
+                        port.searches.push((index, from_client));
+                        let words = [port.identity, automaton.identity, from_client.into()];
+                        port.identity = checksum(words.into_iter());
+                    }
+                }
+            }
+            all.automata.push(automaton);
+        }
+        Ok(all)
+    }
+}
+
+/// How far each search of one flow has got.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Searches {
+    /// That of the [`Port`] whose searches these are, in order.
+    identity: u64,
+    searches: Box<[Search]>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Search {
+    automaton: u64,
+    from_client: bool,
+    state: State,
+}
+
+impl Searches {
+    /// Follows a change of rules. Unchanged patterns go on from where they were.
+    ///
+    /// `started` says whether the server, and the client, have sent anything yet.
+    pub fn align(&mut self, patterns: &Patterns, server_port: u16, started: [bool; 2]) {
+        let Some(port) = patterns.ports.get(&server_port) else { return *self = Self::default() };
+        if port.identity == self.identity {
+            return;
+        }
+        let searches = port.searches.iter().map(|&(index, from_client)| {
+            let automaton = patterns.automata[index].identity;
+            let state = if started[usize::from(from_client)] { MIDWAY } else { AT_START };
+            let same = |old: &&Search| (old.automaton, old.from_client) == (automaton, from_client);
+            *self.searches.iter().find(same).unwrap_or(&Search { automaton, from_client, state })
+        });
+        *self = Self { identity: port.identity, searches: searches.collect() };
+    }
+
+    /// Searches on through `bytes`, once aligned.
+    pub fn data(
+        &mut self,
+        patterns: &Patterns,
+        server_port: u16,
+        from_client: bool,
+        bytes: &[u8],
+        emit: Emit,
+    ) {
+        let Some(port) = patterns.ports.get(&server_port) else { return };
+        for (search, &(index, _)) in self.searches.iter_mut().zip(&port.searches) {
+            if search.from_client == from_client && search.state != MATCHED {
+                search.state = patterns.automata[index].run(search.state, bytes);
+                if search.state == MATCHED {
+                    let found = Finding::new(EventKind::StreamMatch, Service::None, from_client);
+                    emit(Finding { number: index as u32, ..found });
+                }
+            }
+        }
+    }
+
+    /// No match spans a gap.
+    pub fn gap(&mut self, from_client: bool) {
+        for search in &mut self.searches {
+            if search.from_client == from_client && search.state != MATCHED {
+                search.state = MIDWAY;
+            }
+        }
+    }
+
+    /// Whether every pattern has been found. Before the first alignment, none has.
+    pub fn is_done(&self) -> bool {
+        !self.searches.is_empty() && self.searches.iter().all(|search| search.state == MATCHED)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.searches)
+    }
+}

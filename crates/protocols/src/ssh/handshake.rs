@@ -1,0 +1,109 @@
+//! One direction of SSH in the clear: its banner, then its records up to NEWKEYS.
+
+use memchr::memmem;
+use serde::{Deserialize, Serialize};
+
+use super::tries::Client;
+use crate::lines::Lines;
+use crate::protocol::take;
+use crate::thinning::{Kept, is_control, run};
+
+/// A record's length, the length of its padding, and its message number.
+const HEADER_BYTES: usize = 6;
+const NEWKEYS: u8 = 21;
+const USEFUL_BANNER_BYTES: usize = 32;
+/// How many lines a server may send before its banner.
+const MAX_EARLY_LINES: u8 = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Handshake {
+    Banner { lines: Lines, early_lines: u8 },
+    Header(Vec<u8>),
+    Record { left: u64, is_last: bool },
+    Encrypted,
+    NotSsh,
+}
+
+impl Default for Handshake {
+    fn default() -> Self {
+        Self::Banner { lines: Lines::default(), early_lines: 0 }
+    }
+}
+
+impl Handshake {
+    /// Takes the cleartext off `bytes`. `client` is given for the client's direction.
+    pub fn read(&mut self, bytes: &mut &[u8], mut client: Option<&mut Client>) {
+        while !bytes.is_empty() {
+            match self {
+                Self::Encrypted | Self::NotSsh => return,
+                Self::Banner { lines, early_lines } => {
+                    let Some(line) = lines.next(bytes, |_| USEFUL_BANNER_BYTES) else { return };
+                    if line.starts_with(b"SSH-") {
+                        client.iter_mut().for_each(|client| **client = Client::of_banner(&line));
+                        *self = Self::Header(Vec::new());
+                    } else if client.is_some() || *early_lines >= MAX_EARLY_LINES {
+                        *self = Self::NotSsh;
+                    } else {
+                        *early_lines += 1;
+                    }
+                }
+                Self::Header(held) => {
+                    held.extend(take(bytes, &mut 1));
+                    match held[..] {
+                        [0, 0, high, low, _, message] => {
+                            let left = u16::from_be_bytes([high, low]).saturating_sub(2).into();
+                            *self = Self::Record { left, is_last: message == NEWKEYS };
+                        }
+                        _ if held.len() >= HEADER_BYTES => *self = Self::NotSsh,
+                        _ => {}
+                    }
+                }
+                Self::Record { left, .. } => {
+                    take(bytes, left);
+                    self.leave_finished_record();
+                }
+            }
+        }
+    }
+
+    fn leave_finished_record(&mut self) {
+        if let Self::Record { left: 0, is_last } = *self {
+            *self = if is_last { Self::Encrypted } else { Self::Header(Vec::new()) };
+        }
+    }
+
+    /// Whether the bytes so far end inside a line or a record.
+    pub fn is_midway(&self) -> bool {
+        matches!(self, Self::Record { .. }) || self.heap_bytes() > 0
+    }
+
+    /// Returns whether the gap lay wholly inside a record.
+    pub fn gap(&mut self, len: u64) -> bool {
+        match self {
+            Self::Record { left, .. } if len <= *left => *left -= len,
+            _ => return false,
+        }
+        self.leave_finished_record();
+        true
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Banner { lines, .. } => lines.heap_bytes(),
+            Self::Header(held) => held.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// Keeps whatever could be part of a banner or a record's header: about 11 bytes of ciphertext.
+pub(crate) fn keep(segment: &[u8], kept: &mut Kept) {
+    kept.add(0..run(segment, usize::MAX, |byte| !is_control(byte)).max(HEADER_BYTES - 1));
+    // A header starts with two zeros. Of three in a row, it may be the last two.
+    for start in memmem::find_iter(segment, &[0, 0]) {
+        kept.add(start..start + 1 + HEADER_BYTES);
+    }
+    if segment.last() == Some(&0) {
+        kept.add(segment.len() - 1..segment.len());
+    }
+}

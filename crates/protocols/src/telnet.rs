@@ -1,0 +1,159 @@
+//! Telnet logins. The protocol has no verdict of its own, so this reads what a person would.
+
+use seine_model::Service;
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{Emit, Finding, MAX_USER_BYTES, Protocol};
+
+const USER_PROMPTS: &[&str] = &["login:", "username:", "user name:", "user:", "account:"];
+const PASSWORD_PROMPTS: &[&str] = &["password:", "passcode:"];
+const REFUSALS: &[&str] = &[
+    "incorrect",
+    "login failed",
+    "login invalid",
+    "invalid login",
+    "authentication fail",
+    "access denied",
+    "bad password",
+    "invalid password",
+    "wrong password",
+];
+const WELCOMES: &[&str] = &["last login", "last failed login", "welcome", "$ ", "# ", "> "];
+/// How a shell's prompt ends when no space follows it.
+const SHELL_PROMPT_ENDS: &[u8] = b"$#>%";
+const RECENT_BYTES: usize = 24;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Telnet {
+    /// The server's direction, then the client's.
+    options: [Options; 2],
+    /// The server's latest text, in lower case.
+    recent: [u8; RECENT_BYTES],
+    phase: Phase,
+    user: Vec<u8>,
+    after_return: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    #[default]
+    Idle,
+    AskedUser,
+    GaveUser,
+    /// The client sent a second line without waiting for the prompt.
+    TypedAhead,
+    AskedPassword,
+    GavePassword,
+    LoggedIn,
+}
+
+/// Where one direction is in Telnet's option negotiation.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+enum Options {
+    #[default]
+    Text,
+    Command,
+    Option,
+    Subnegotiation,
+    SubnegotiationCommand,
+}
+
+impl Options {
+    fn is_text(&mut self, byte: u8) -> bool {
+        const IAC: u8 = 255;
+        const SB: u8 = 250;
+        const SE: u8 = 240;
+        *self = match (*self, byte) {
+            (Self::Text, IAC) => Self::Command,
+            (Self::Text, _) | (Self::Command, IAC) => {
+                *self = Self::Text;
+                return byte != 0;
+            }
+            (Self::Command, 251..=254) => Self::Option,
+            (Self::Subnegotiation, IAC) => Self::SubnegotiationCommand,
+            (Self::SubnegotiationCommand, SE) => Self::Text,
+            (Self::Command, SB) | (Self::Subnegotiation | Self::SubnegotiationCommand, _) => {
+                Self::Subnegotiation
+            }
+            (Self::Command | Self::Option, _) => Self::Text,
+        };
+        false
+    }
+}
+
+impl Telnet {
+    fn typed(&mut self, byte: u8, emit: Emit) {
+        if std::mem::replace(&mut self.after_return, byte == b'\r') && byte == b'\n' {
+            return;
+        }
+        match (self.phase, byte) {
+            (Phase::AskedUser, b'\r' | b'\n') => self.phase = Phase::GaveUser,
+            (Phase::AskedUser, 0x08 | 0x7f) => drop(self.user.pop()),
+            (Phase::AskedUser, _) if self.user.len() < MAX_USER_BYTES => self.user.push(byte),
+            (Phase::GaveUser, b'\r' | b'\n') => self.phase = Phase::TypedAhead,
+            (Phase::AskedPassword, b'\r' | b'\n') => self.phase = Phase::GavePassword,
+            (Phase::GavePassword, _) => {
+                let last_shown = self.recent.trim_ascii_end().last();
+                if last_shown.is_some_and(|byte| SHELL_PROMPT_ENDS.contains(byte)) {
+                    self.verdict(true, emit);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn shown(&mut self, byte: u8, emit: Emit) {
+        self.recent.copy_within(1.., 0);
+        self.recent[RECENT_BYTES - 1] = byte.to_ascii_lowercase();
+        let recent = self.recent;
+        let says = |phrases: &[&str]| phrases.iter().any(|text| recent.ends_with(text.as_bytes()));
+        let asks_user = byte == b':' && says(USER_PROMPTS);
+        let asks_password = byte == b':' && says(PASSWORD_PROMPTS);
+        if self.phase == Phase::GavePassword {
+            if asks_user || asks_password || says(REFUSALS) {
+                self.verdict(false, emit);
+            } else if says(WELCOMES) {
+                return self.verdict(true, emit);
+            }
+        }
+        if asks_user {
+            (self.phase, self.user) = (Phase::AskedUser, Vec::new());
+        } else if asks_password && self.phase == Phase::TypedAhead {
+            self.phase = Phase::GavePassword;
+        } else if asks_password {
+            self.phase = Phase::AskedPassword;
+        }
+    }
+
+    fn verdict(&mut self, succeeded: bool, emit: Emit) {
+        emit(Finding::login(Service::Telnet, succeeded, &self.user));
+        self.phase = if succeeded { Phase::LoggedIn } else { Phase::Idle };
+    }
+}
+
+impl Protocol for Telnet {
+    fn data(&mut self, from_client: bool, bytes: &[u8], emit: Emit) {
+        for &byte in bytes {
+            if self.is_done() {
+                return;
+            }
+            match self.options[usize::from(from_client)].is_text(byte) {
+                true if from_client => self.typed(byte, emit),
+                true => self.shown(byte, emit),
+                false => {}
+            }
+        }
+    }
+
+    fn gap(&mut self, _from_client: bool, _len: u32) {
+        *self = Self::default();
+    }
+
+    fn is_done(&self) -> bool {
+        self.phase == Phase::LoggedIn
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.user.len()
+    }
+}

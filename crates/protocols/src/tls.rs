@@ -1,0 +1,136 @@
+//! The server name of a TLS ClientHello, read as it passes, over any segments and records.
+
+use seine_model::{EventKind, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{Emit, Finding, Protocol, take};
+
+const HANDSHAKE_RECORD: u8 = 22;
+const CLIENT_HELLO: u64 = 1;
+const SERVER_NAME_EXTENSION: u64 = 0;
+const MAX_NAME_BYTES: u64 = 255;
+const VERSION_AND_RANDOM_BYTES: u64 = 34;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tls {
+    record_header: Vec<u8>,
+    record_left: u64,
+    /// The bytes to pass over before `field`.
+    skip: u64,
+    field: Field,
+    /// What has come of `field`.
+    held: Vec<u8>,
+    /// What is left of the hello after `field`.
+    hello_left: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Field {
+    #[default]
+    TypeAndLength,
+    SessionIdLength,
+    CipherSuitesLength,
+    CompressionLength,
+    ExtensionTypeAndLength,
+    NameTypeAndLength,
+    Name(u64),
+    Done,
+}
+
+impl Field {
+    fn bytes(self) -> u64 {
+        match self {
+            Self::Done => 0,
+            Self::SessionIdLength | Self::CompressionLength => 1,
+            Self::CipherSuitesLength => 2,
+            Self::NameTypeAndLength => 3,
+            Self::TypeAndLength | Self::ExtensionTypeAndLength => 4,
+            Self::Name(len) => len,
+        }
+    }
+}
+
+impl Tls {
+    fn handshake(&mut self, mut bytes: &[u8], emit: Emit) {
+        while !bytes.is_empty() && !self.is_done() {
+            take(&mut bytes, &mut self.skip);
+            let mut missing = self.field.bytes().saturating_sub(self.held.len() as u64);
+            self.held.extend(take(&mut bytes, &mut missing));
+            if missing == 0 {
+                self.finish_field(emit);
+            }
+        }
+    }
+
+    fn finish_field(&mut self, emit: Emit) {
+        let mut held = std::mem::take(&mut self.held);
+        let value = held.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
+        // The 2s pass over the length of a list.
+        (self.skip, self.field) = match self.field {
+            Field::TypeAndLength if value >> 24 == CLIENT_HELLO => {
+                self.hello_left = value & 0xff_ffff;
+                (VERSION_AND_RANDOM_BYTES, Field::SessionIdLength)
+            }
+            Field::SessionIdLength => (value, Field::CipherSuitesLength),
+            Field::CipherSuitesLength => (value, Field::CompressionLength),
+            Field::CompressionLength => (value + 2, Field::ExtensionTypeAndLength),
+            Field::ExtensionTypeAndLength if value >> 16 == SERVER_NAME_EXTENSION => {
+                (2, Field::NameTypeAndLength)
+            }
+            Field::ExtensionTypeAndLength => (value & 0xffff, Field::ExtensionTypeAndLength),
+            Field::NameTypeAndLength if (1..=MAX_NAME_BYTES).contains(&value) => {
+                (0, Field::Name(value))
+            }
+            Field::Name(_) => {
+                held.make_ascii_lowercase();
+                let hello = Finding::new(EventKind::TlsHello, Service::Tls, true);
+                emit(Finding { name: &held, ..hello });
+                (0, Field::Done)
+            }
+            _ => (0, Field::Done),
+        };
+        match self.hello_left.checked_sub(self.skip + self.field.bytes()) {
+            Some(left) => self.hello_left = left,
+            None => self.field = Field::Done,
+        }
+    }
+}
+
+impl Protocol for Tls {
+    fn data(&mut self, from_client: bool, mut bytes: &[u8], emit: Emit) {
+        while from_client && !bytes.is_empty() && !self.is_done() {
+            if self.record_left > 0 {
+                let fragment = take(&mut bytes, &mut self.record_left);
+                self.handshake(fragment, emit);
+                continue;
+            }
+            self.record_header.extend(take(&mut bytes, &mut 1));
+            match self.record_header[..] {
+                [HANDSHAKE_RECORD, 3, _, high, low] => {
+                    self.record_left = u16::from_be_bytes([high, low]).into();
+                    self.record_header.clear();
+                }
+                [HANDSHAKE_RECORD, ..] if self.record_header.len() < 5 => {}
+                _ => self.field = Field::Done,
+            }
+        }
+    }
+
+    fn gap(&mut self, from_client: bool, _len: u32) {
+        if from_client {
+            self.field = Field::Done;
+        }
+    }
+
+    fn skips(&self, from_client: bool) -> u64 {
+        if from_client { 0 } else { u64::MAX }
+    }
+
+    fn is_done(&self) -> bool {
+        self.field == Field::Done
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.record_header.len() + self.held.len()
+    }
+}
