@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::{Error, membership::Membership};
+
 /// Names a member of a group for good, whatever happens to its disk. Never zero.
 pub type MemberId = u64;
 
@@ -47,11 +49,26 @@ impl Config {
             window_bytes: 16 << 20,
             chunk_bytes: 1 << 20,
             segment_bytes: 32 << 20,
-            slow_sync: Duration::from_millis(400),
+            slow_sync: Duration::from_millis(250),
             #[cfg(feature = "planted-bugs")]
             acknowledge_before_sync: false,
             #[cfg(feature = "planted-bugs")]
             skip_rejoin: false,
         }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let problem = if self.id == 0 || !Membership::founding(&self.founders).is_valid() {
+            "ids must not be zero, and there must be 1 to 32 founders"
+        } else if self.heartbeat.is_zero() || self.election <= self.heartbeat {
+            "the election timeout must be longer than the heartbeat, and that above zero"
+        } else if self.chunk_bytes == 0 || self.chunk_bytes > self.window_bytes {
+            "a chunk must not be empty, nor larger than the window"
+        } else if self.segment_bytes.max(self.chunk_bytes as u64) > 1 << 30 {
+            "segments and chunks must be 1 GiB at most"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Config(problem))
     }
 }

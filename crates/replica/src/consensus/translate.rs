@@ -1,0 +1,83 @@
+//! Between our messages and the library's, whose protobuf encoding is never used.
+
+use raft::eraftpb::{self, EntryType, Message, MessageType};
+
+use crate::{
+    MemberId,
+    position::{Entry, Position},
+    wire::{Ballot, Body, Step},
+};
+
+pub fn to_raft_entry(index: u64, entry: Entry) -> eraftpb::Entry {
+    let entry_type =
+        if entry.is_membership { EntryType::EntryConfChange } else { EntryType::EntryNormal };
+    eraftpb::Entry { entry_type, term: entry.term, index, data: entry.data, ..Default::default() }
+}
+
+pub fn from_raft_entry(entry: &eraftpb::Entry) -> Entry {
+    let is_membership = entry.entry_type != EntryType::EntryNormal;
+    Entry { term: entry.term, is_membership, data: entry.data.clone() }
+}
+
+/// A vote's commit index is left out, because the library would read the log to act on it.
+pub fn to_raft(from: MemberId, to: MemberId, term: u64, step: Step) -> Message {
+    let mut message = Message { from, to, term, ..Default::default() };
+    message.msg_type = match step {
+        Step::Append { previous, commit, entries } => {
+            (message.index, message.log_term) = (previous.index, previous.term);
+            message.commit = commit;
+            let numbered = (previous.index + 1..).zip(entries);
+            message.entries = numbered.map(|(index, entry)| to_raft_entry(index, entry)).collect();
+            MessageType::MsgAppend
+        }
+        Step::Appended { index } => {
+            message.index = index;
+            MessageType::MsgAppendResponse
+        }
+        Step::Refused { index, hint } => {
+            (message.index, message.reject) = (index, true);
+            (message.reject_hint, message.log_term) = (hint.index, hint.term);
+            MessageType::MsgAppendResponse
+        }
+        Step::Campaign { ballot, last, .. } => {
+            (message.index, message.log_term) = (last.index, last.term);
+            if ballot == Ballot::Invited {
+                message.context = raft::CAMPAIGN_TRANSFER.into();
+            }
+            match ballot {
+                Ballot::Trial => MessageType::MsgRequestPreVote,
+                Ballot::Real | Ballot::Invited => MessageType::MsgRequestVote,
+            }
+        }
+        Step::Vote { trial, granted, .. } => {
+            message.reject = !granted;
+            match trial {
+                true => MessageType::MsgRequestPreVoteResponse,
+                false => MessageType::MsgRequestVoteResponse,
+            }
+        }
+    };
+    message
+}
+
+/// None for the library's own appends, which `leader` sends in its place.
+pub fn from_raft(message: Message) -> Option<(MemberId, Body)> {
+    let Message { to, term, index, log_term, reject, .. } = message;
+    let committed = Position { term: message.commit_term, index: message.commit };
+    let last = Position { term: log_term, index };
+    let campaign = |ballot| Step::Campaign { ballot, last, committed };
+    let vote = |trial| Step::Vote { trial, granted: !reject, committed };
+    let step = match message.msg_type {
+        MessageType::MsgAppendResponse if reject => {
+            Step::Refused { index, hint: Position { term: log_term, index: message.reject_hint } }
+        }
+        MessageType::MsgAppendResponse => Step::Appended { index },
+        MessageType::MsgRequestPreVote => campaign(Ballot::Trial),
+        MessageType::MsgRequestVote if message.context.is_empty() => campaign(Ballot::Real),
+        MessageType::MsgRequestVote => campaign(Ballot::Invited),
+        MessageType::MsgRequestPreVoteResponse => vote(true),
+        MessageType::MsgRequestVoteResponse => vote(false),
+        _ => return None,
+    };
+    Some((to, Body::Raft { term, step }))
+}

@@ -1,0 +1,185 @@
+//! A disk in memory that fails on request, for simulators.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, seq::IndexedMutRandom};
+use rand_pcg::Pcg64Mcg;
+
+use super::Disk;
+
+/// Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    files: Files,
+    limit_bytes: Option<u64>,
+    sync_time: Duration,
+    operations_until_failure: Option<u64>,
+    syncs: u64,
+}
+
+#[derive(Clone, Default)]
+struct Files {
+    present: BTreeMap<String, File>,
+    /// Removed since the last sync, so a power loss may bring them back.
+    removed: BTreeMap<String, File>,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    data: Vec<u8>,
+    synced_len: usize,
+    name_is_synced: bool,
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Loses or tears what was not synced. Drop the replica first.
+    pub fn power_loss(&self, seed: u64) {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let Files { present, removed } = &mut self.state().files;
+        present.retain(|_, file| file.name_is_synced || random.random());
+        for (name, file) in std::mem::take(removed) {
+            if file.name_is_synced && random.random() {
+                present.insert(name, file);
+            }
+        }
+        for file in present.values_mut() {
+            let len = random.random_range(file.synced_len..=file.data.len());
+            file.data.truncate(if random.random() { len } else { file.synced_len });
+            // Blocks reach a disk in any order, so the tail can have a hole.
+            let hole = random.random_range(file.synced_len..=file.data.len());
+            let hole_end = random.random_range(hole..=file.data.len());
+            file.data[hole..hole_end].fill(0);
+            (file.synced_len, file.name_is_synced) = (file.data.len(), true);
+        }
+    }
+
+    /// Flips a bit in some file. False if there is none.
+    pub fn corrupt(&self, seed: u64) -> bool {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let mut state = self.state();
+        let mut files: Vec<_> =
+            state.files.present.values_mut().filter(|file| !file.data.is_empty()).collect();
+        let byte = files.choose_mut(&mut random).and_then(|file| file.data.choose_mut(&mut random));
+        byte.map(|byte| *byte ^= 1 << random.random_range(0..8)).is_some()
+    }
+
+    /// Writes that would pass the limit fail as on a full disk.
+    pub fn set_limit(&self, bytes: Option<u64>) {
+        self.state().limit_bytes = bytes;
+    }
+
+    /// What each sync claims to have taken.
+    pub fn set_sync_time(&self, time: Duration) {
+        self.state().sync_time = time;
+    }
+
+    /// Makes one operation fail, after this many more have worked.
+    pub fn fail_after(&self, operations: u64) {
+        self.state().operations_until_failure = Some(operations);
+    }
+
+    /// Another disk with the same files, and none of the faults.
+    pub fn deep_copy(&self) -> Self {
+        let copy = Self::new();
+        copy.roll_back(self);
+        copy
+    }
+
+    /// Takes the files of `copy`. A new disk as the copy wipes this one.
+    pub fn roll_back(&self, copy: &Self) {
+        let files = copy.state().files.clone();
+        self.state().files = files;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.state().used_bytes()
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.state().syncs
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        let left = state.operations_until_failure;
+        state.operations_until_failure = left.and_then(|left| left.checked_sub(1));
+        if left == Some(0) { Err(io::Error::other("simulated failure")) } else { Ok(state) }
+    }
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.files.present.values().map(|file| file.data.len() as u64).sum()
+    }
+
+    fn file(&mut self, name: &str) -> io::Result<&mut File> {
+        self.files.present.get_mut(name).ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        Ok(self.operate()?.files.present.keys().cloned().collect())
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+        let mut state = self.operate()?;
+        let rest = state.file(name)?.data.get(offset as usize..).unwrap_or_default();
+        Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+    }
+
+    fn append(&mut self, name: &str, parts: &[Bytes]) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let room = state.limit_bytes.map(|limit| limit.saturating_sub(state.used_bytes()) as usize);
+        let data = &mut state.files.present.entry(name.to_owned()).or_default().data;
+        let most = room.map_or(usize::MAX, |room| data.len() + room);
+        parts.iter().for_each(|part| data.extend_from_slice(part));
+        if data.len() > most {
+            data.truncate(most);
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        Ok(())
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let file = state.file(name)?;
+        file.data.truncate(len as usize);
+        file.synced_len = file.synced_len.min(file.data.len());
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        let Files { present, removed } = &mut self.operate()?.files;
+        let file = present.remove(name).ok_or(io::ErrorKind::NotFound)?;
+        removed.entry(name.to_owned()).or_insert(file);
+        Ok(())
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<Duration> {
+        let mut state = self.operate()?;
+        let file = state.file(name)?;
+        file.synced_len = file.data.len();
+        state.files.removed.clear();
+        state.files.present.values_mut().for_each(|file| file.name_is_synced = true);
+        state.syncs += 1;
+        Ok(state.sync_time)
+    }
+}

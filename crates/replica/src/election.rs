@@ -1,0 +1,57 @@
+//! When a follower stands for election.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use crate::Config;
+
+pub struct ElectionTimer {
+    random: Pcg64Mcg,
+    heartbeat: Duration,
+    election: Duration,
+    due: Duration,
+    /// Until then there is known to be no leader, so a failed attempt is soon repeated.
+    hurry_until: Duration,
+    /// Until then the leader is thought to be alive, and candidates are ignored.
+    loyal_until: Duration,
+}
+
+impl ElectionTimer {
+    pub fn new(config: &Config, now: Duration) -> Self {
+        Self {
+            random: Pcg64Mcg::seed_from_u64(config.seed),
+            heartbeat: config.heartbeat,
+            election: config.election,
+            due: now + config.election,
+            hurry_until: now,
+            loyal_until: now,
+        }
+    }
+
+    pub fn due(&self) -> Duration {
+        self.due
+    }
+
+    pub fn is_loyal(&self, now: Duration) -> bool {
+        now < self.loyal_until
+    }
+
+    pub fn heard_leader(&mut self, now: Duration) {
+        (self.hurry_until, self.loyal_until) = (now, now + self.election);
+        self.restart(now);
+    }
+
+    pub fn restart(&mut self, now: Duration) {
+        let least = if now < self.hurry_until { self.heartbeat / 2 } else { self.election };
+        self.due = now + self.random.random_range(least..=least * 2);
+    }
+
+    /// Stands soon, after the `rank` members that have a better claim.
+    pub fn hurry(&mut self, now: Duration, rank: usize) {
+        self.hurry_until = now + self.election;
+        let turn = self.heartbeat / 4;
+        self.due = now + turn * rank as u32 + self.random.random_range(Duration::ZERO..=turn / 8);
+    }
+}

@@ -1,0 +1,229 @@
+//! A leader's duties for one term: feed the followers, steer the membership, and know when to go.
+
+mod follower;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use follower::Follower;
+
+use crate::{
+    Config, Error, MemberId, consensus::Consensus, parts::serialize, rounds::News, wire::Body,
+};
+
+/// For how many election timeouts a leader and its successor must have been steady before a
+/// handover by choice. It keeps a member that fails in a loop from taking the group with it.
+const STEADY_ELECTIONS: u32 = 2;
+
+pub struct Leader {
+    pub term: u64,
+    since: Duration,
+    /// The index of the term's first entry.
+    opening: u64,
+    /// The user leads once it has been handed everything up to here.
+    ready_at: u64,
+    followers: BTreeMap<MemberId, Follower>,
+    /// The index of the membership that `followers` were last told of.
+    announced: u64,
+    handover: Option<Handover>,
+    no_handover_until: Duration,
+}
+
+struct Handover {
+    to: MemberId,
+    until: Duration,
+    invited: bool,
+}
+
+impl Leader {
+    pub fn new(config: &Config, consensus: &Consensus, now: Duration) -> Self {
+        let opening = consensus.last().index;
+        let mut leader = Self {
+            term: consensus.term(),
+            since: now,
+            opening,
+            ready_at: opening,
+            followers: BTreeMap::new(),
+            announced: consensus.members().index,
+            handover: None,
+            no_handover_until: now + config.election * STEADY_ELECTIONS,
+        };
+        leader.list_followers(config, consensus, now);
+        leader
+    }
+
+    pub fn is_ready(&self, handed_out: u64) -> bool {
+        self.handover.is_none() && handed_out >= self.ready_at
+    }
+
+    pub fn next_heartbeat(&self, config: &Config) -> Option<Duration> {
+        self.followers.values().map(|follower| follower.sent_at + config.heartbeat).min()
+    }
+
+    pub fn new_round(&mut self, now: Duration, from: MemberId, news: News) {
+        self.followers.values_mut().for_each(|follower| follower.probed = None);
+        if let Some(follower) = self.followers.get_mut(&from).filter(|_| news == News::Started) {
+            *follower = Follower::new(now);
+        }
+    }
+
+    pub fn heard(&mut self, now: Duration, from: MemberId, sync_time: Duration) {
+        if let Some(follower) = self.followers.get_mut(&from) {
+            (follower.heard_at, follower.sync_time) = (Some(now), sync_time);
+        }
+    }
+
+    pub fn received(&mut self, now: Duration, from: MemberId, index: u64, blocks: u64) {
+        if let Some(follower) = self.followers.get_mut(&from)
+            && let Some(sending) =
+                follower.snapshot.as_mut().filter(|sending| sending.index == index)
+            && sending.acknowledge(now, blocks)
+        {
+            follower.probed = None;
+        }
+    }
+
+    /// Raft's check-quorum: false once a majority has been silent for as long as the slowest of
+    /// them would wait before an election.
+    pub fn has_quorum(&self, config: &Config, consensus: &Consensus, now: Duration) -> bool {
+        consensus.members().has_majority(|id| {
+            let heard_at = self.followers.get(&id).and_then(|follower| follower.heard_at);
+            id == config.id || now < heard_at.unwrap_or(self.since) + config.election * 2
+        })
+    }
+
+    /// Whether a member answers, has written in this term, and has been sent all that is committed.
+    pub fn is_caught_up(
+        &self,
+        config: &Config,
+        consensus: &Consensus,
+        now: Duration,
+        id: MemberId,
+    ) -> bool {
+        let progress = consensus.progress(id);
+        id == config.id
+            || self.followers.get(&id).is_some_and(|follower| follower.answers(config, now))
+                && progress.matched >= self.opening.max(consensus.members().index)
+                && progress.next > consensus.committed().index
+    }
+
+    /// Whether a follower that answers has yet to acknowledge `index`.
+    pub fn is_awaited(
+        &self,
+        config: &Config,
+        consensus: &Consensus,
+        now: Duration,
+        index: u64,
+    ) -> bool {
+        let lacks = |id| consensus.progress(id).matched < index;
+        self.followers.iter().any(|(&id, follower)| follower.answers(config, now) && lacks(id))
+    }
+
+    pub fn is_sending_snapshot(&self) -> bool {
+        self.followers.values().any(|follower| follower.snapshot.is_some())
+    }
+
+    /// Takes the next step towards the `wanted` members, or towards a better leader.
+    pub fn steer(
+        &mut self,
+        config: &Config,
+        consensus: &mut Consensus,
+        now: Duration,
+        wanted: &[MemberId],
+    ) {
+        if self.handover.take_if(|handover| now >= handover.until).is_some() {
+            // The user saw its leadership end, so it starts again as in a new term.
+            self.ready_at = consensus.last().index;
+            self.no_handover_until = now + config.election * STEADY_ELECTIONS * 2;
+        }
+        let (members, last) = (consensus.members(), consensus.last().index);
+        let changing = consensus.store().outline().members_at(last).index != members.index;
+        if changing || self.handover.is_some() || consensus.committed().index < self.opening {
+            return;
+        }
+        let caught_up = |id| self.is_caught_up(config, consensus, now, id);
+        let step = (!wanted.is_empty()).then(|| members.step_towards(wanted, config.id, caught_up));
+        if let Some(mut next) = step.flatten() {
+            next.index = last + 1;
+            consensus.propose(true, serialize(&next).into());
+        } else if let Some(to) = self.better_leader(config, consensus, now, wanted) {
+            self.handover = Some(Handover { to, until: now + config.election, invited: false });
+        }
+    }
+
+    fn better_leader(
+        &self,
+        config: &Config,
+        consensus: &Consensus,
+        now: Duration,
+        wanted: &[MemberId],
+    ) -> Option<MemberId> {
+        let own_sync = consensus.store().sync_time();
+        let is_slow = own_sync > config.slow_sync;
+        let is_unwanted = !wanted.is_empty() && !wanted.contains(&config.id);
+        let is_better = |id: &MemberId| {
+            let Some(follower) = self.followers.get(id) else { return false };
+            let is_preferred =
+                wanted.first() == Some(id) && follower.sync_time < config.slow_sync / 2;
+            (is_preferred
+                || is_slow && follower.sync_time < own_sync / 2
+                || is_unwanted
+                    && wanted.contains(id)
+                    && follower.sync_time <= config.slow_sync.max(own_sync))
+                && now
+                    >= self
+                        .no_handover_until
+                        .max(follower.steady_since + config.election * STEADY_ELECTIONS)
+                && consensus.members().voters.contains(id)
+                && self.is_caught_up(config, consensus, now, *id)
+        };
+        wanted.iter().chain(&consensus.members().voters).copied().find(is_better)
+    }
+
+    /// The voter to invite when this leader's disk has failed.
+    pub fn heir(&self, config: &Config, consensus: &Consensus, now: Duration) -> Option<MemberId> {
+        let voters = consensus.members().voters.iter().copied();
+        voters
+            .filter(|&id| id != config.id && self.is_caught_up(config, consensus, now, id))
+            .max_by_key(|&id| (consensus.progress(id).next, consensus.progress(id).matched))
+    }
+
+    /// Sends entries, snapshots and heartbeats. Entries may go before this leader's own sync.
+    pub fn feed(
+        &mut self,
+        config: &Config,
+        consensus: &mut Consensus,
+        now: Duration,
+        send: &mut dyn FnMut(MemberId, Body),
+    ) -> Result<(), Error> {
+        // If a follower dropped entries for a term that no disk has, a floor could be out of reach.
+        if consensus.store().durable().term != self.term {
+            return Ok(());
+        }
+        let announce = self.announced != consensus.members().index;
+        if announce {
+            self.list_followers(config, consensus, now);
+        }
+        let beat_due = self.next_heartbeat(config).is_some_and(|due| now >= due);
+        for (&id, follower) in &mut self.followers {
+            // Heartbeats that are nearly due go along, to save a wake-up.
+            let beat = announce || beat_due && now >= follower.sent_at + config.heartbeat / 2;
+            follower.feed(id, config, consensus, now, beat, send)?;
+        }
+        if let Some(handover) = self.handover.as_mut().filter(|handover| !handover.invited)
+            && consensus.progress(handover.to).matched == consensus.last().index
+        {
+            handover.invited = true;
+            send(handover.to, Body::TakeOver { term: self.term });
+        }
+        Ok(())
+    }
+
+    fn list_followers(&mut self, config: &Config, consensus: &Consensus, now: Duration) {
+        let members = consensus.members();
+        self.announced = members.index;
+        self.followers.retain(|&id, _| members.contains(id));
+        for id in members.all().filter(|&id| id != config.id) {
+            self.followers.entry(id).or_insert_with(|| Follower::new(now));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Builds a run of bytes without copying its large pieces.
+
+use bytes::{Bytes, BytesMut};
+use serde::Serialize;
+
+/// Below this, a copy is cheaper than one more part.
+const COPY_BELOW_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub struct Parts {
+    done: Vec<Bytes>,
+    open: BytesMut,
+    len: usize,
+}
+
+impl Parts {
+    pub fn copy(&mut self, bytes: &[u8]) {
+        self.len += bytes.len();
+        self.open.extend_from_slice(bytes);
+    }
+
+    pub fn share(&mut self, bytes: &Bytes) {
+        if bytes.len() < COPY_BELOW_BYTES {
+            return self.copy(bytes);
+        }
+        self.close();
+        self.len += bytes.len();
+        self.done.push(bytes.clone());
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn finish(mut self) -> Vec<Bytes> {
+        self.close();
+        self.done
+    }
+
+    fn close(&mut self) {
+        if !self.open.is_empty() {
+            self.done.push(self.open.split().freeze());
+        }
+    }
+}
+
+pub fn serialize(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("numbers and lists always serialize")
+}

@@ -1,0 +1,116 @@
+//! The rule by which a member returns to its group with a disk that it cannot trust.
+//!
+//! It neither votes nor acknowledges until it is *settled*: until answers to its fresh nonce bound
+//! all that it may have promised in earlier runs. It then casts no vote in their highest term, and
+//! backs no candidate, itself included, whose log ends below their best, the *floor*.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MemberId, membership::Membership, position::Position, rounds::Round};
+
+/// What a member knows of the group. None of it ever goes back.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Knowledge {
+    pub term: u64,
+    pub committed: Position,
+    /// The newest membership that is known to be committed.
+    pub members: Membership,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    pub knowledge: Knowledge,
+    /// The end of the log on its disk.
+    pub log: Position,
+    /// Its own floor, once it is settled.
+    pub floor: Option<Position>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Heard {
+    round: Round,
+    log: Position,
+    floor: Option<Position>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Rejoin {
+    id: MemberId,
+    knowledge: Knowledge,
+    floor: Option<Position>,
+    heard: BTreeMap<MemberId, Heard>,
+}
+
+impl Rejoin {
+    pub fn new(id: MemberId, knowledge: Knowledge) -> Self {
+        Self { id, knowledge, floor: None, heard: BTreeMap::new() }
+    }
+
+    pub fn knowledge(&self) -> &Knowledge {
+        &self.knowledge
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.floor.is_some()
+    }
+
+    /// Whether a log that ends at `last` has all that this member may have helped to commit.
+    pub fn backs(&self, last: Position) -> bool {
+        self.floor.is_some_and(|floor| last >= floor)
+    }
+
+    pub fn learn(&mut self, news: Knowledge) {
+        let known = &mut self.knowledge;
+        known.term = known.term.max(news.term);
+        known.committed = known.committed.max(news.committed);
+        if news.members.index > known.members.index {
+            known.members = news.members;
+            self.heard.retain(|id, _| known.members.voters.contains(id));
+        }
+    }
+
+    pub fn answer(&self, log: Position) -> Answer {
+        Answer { knowledge: self.knowledge.clone(), log, floor: self.floor }
+    }
+
+    /// Takes an answer that was given in `round`, a round of this run.
+    pub fn hear(&mut self, from: MemberId, round: Round, answer: Answer) {
+        self.learn(answer.knowledge);
+        let newest = self.heard.get(&from).is_none_or(|old| old.round.number <= round.number);
+        if newest && self.knowledge.members.voters.contains(&from) {
+            self.heard.insert(from, Heard { round, log: answer.log, floor: answer.floor });
+        }
+    }
+
+    /// The other voters that have not answered in `round`.
+    pub fn silent(&self, round: Round) -> impl Iterator<Item = MemberId> {
+        self.knowledge.members.voters.iter().copied().filter(move |id| {
+            *id != self.id && self.heard.get(id).is_none_or(|heard| heard.round != round)
+        })
+    }
+
+    /// Settles if the answers allow, without those of the voters that are `lost` for good. A
+    /// settled member's floor only sinks, when the entry at the floor has left every disk.
+    pub fn conclude(&mut self, round: Round, lost: &[MemberId]) {
+        let settled = |id| self.heard.get(&id).is_some_and(|heard| heard.floor.is_some());
+        let best = if self.silent(round).all(|id| lost.contains(&id)) {
+            // Any answerer may have lost its disk too, but some disk has each committed entry.
+            self.heard.values().map(|heard| heard.log).max()
+        } else if self.knowledge.members.has_majority(settled) {
+            // Every quorum has one of these in it, and each vouches for its own earlier runs.
+            self.heard.values().filter_map(|heard| Some(heard.floor?.max(heard.log))).max()
+        } else {
+            return;
+        };
+        let floor = best.unwrap_or_default().max(self.knowledge.committed);
+        self.floor = Some(self.floor.map_or(floor, |old| old.min(floor)));
+    }
+
+    /// Settles on no evidence.
+    #[cfg(feature = "planted-bugs")]
+    pub fn trust_disk(&mut self) {
+        self.floor = Some(Position::default());
+    }
+}

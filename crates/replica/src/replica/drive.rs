@@ -1,0 +1,172 @@
+//! A replica's timers, writes and sends, in the order that keeps them safe.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+
+use super::Replica;
+use crate::{
+    Error, MemberId,
+    rounds::Rounds,
+    wire::{Body, Message},
+};
+
+/// For how many election timeouts a compaction waits for a follower that is catching up.
+const COMPACTION_PATIENCE_ELECTIONS: u32 = 5;
+
+type Outbox<'a> = &'a mut dyn FnMut(MemberId, Vec<Bytes>);
+
+impl Replica {
+    /// Runs the timers, writes all that is pending with one sync, and sends. A message is its parts
+    /// end to end, so that entries are never copied. After an error, drop the replica and open it
+    /// again later.
+    pub fn drive(&mut self, now: Duration, send: Outbox) -> Result<(), Error> {
+        (self.now, self.has_input) = (now, false);
+        let result = self.failure.take().map_or_else(|| self.work(send), Err);
+        if let (Err(_), Some(leader)) = (&result, &self.leader)
+            && let Some(heir) = leader.heir(&self.config, &self.consensus, now)
+        {
+            self.sender(send)(heir, Body::TakeOver { term: leader.term });
+        }
+        result
+    }
+
+    fn work(&mut self, send: Outbox) -> Result<(), Error> {
+        self.ask_and_answer(send);
+        if let Some(leader) = &mut self.leader {
+            if leader.has_quorum(&self.config, &self.consensus, self.now) {
+                leader.steer(&self.config, &mut self.consensus, self.now, &self.wanted);
+            } else {
+                self.consensus.drop_leader();
+                self.track_role();
+            }
+        }
+        // Followers write while the leader does.
+        self.feed_followers(send)?;
+        self.flush()?;
+        self.stand_if_due();
+        self.flush()?;
+        for (to, body) in self.consensus.take_messages() {
+            self.sender(send)(to, body);
+        }
+        self.feed_followers(send)?;
+        self.save_snapshot()?;
+        if let Some((to, index, blocks)) = self.receipt.take() {
+            self.sender(send)(to, Body::Received { index, blocks });
+        }
+        Ok(())
+    }
+
+    fn sender<'a>(&'a self, send: Outbox<'a>) -> impl FnMut(MemberId, Body) + 'a {
+        stamped(&self.rounds, self.consensus.store().sync_time(), send)
+    }
+
+    fn flush(&mut self) -> Result<(), Error> {
+        // Until it is settled a member writes nothing, so a full disk does not keep it from answering.
+        if self.rejoin.is_settled() {
+            self.consensus.flush()?;
+            self.track_role();
+        }
+        Ok(())
+    }
+
+    fn feed_followers(&mut self, send: Outbox) -> Result<(), Error> {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        let mut send = stamped(&self.rounds, self.consensus.store().sync_time(), send);
+        leader.feed(&self.config, &mut self.consensus, self.now, &mut send)
+    }
+
+    fn ask_and_answer(&mut self, send: Outbox) {
+        if self.askers.is_empty() && !self.needs_answers() {
+            return;
+        }
+        self.rejoin.learn(self.consensus.knowledge());
+        self.conclude_rejoin();
+        for to in std::mem::take(&mut self.askers) {
+            let answer = self.rejoin.answer(self.consensus.store().durable());
+            self.sender(send)(to, Body::Answer(answer));
+        }
+        let round = self.rounds.current();
+        let is_due = self.asked.is_none_or(|(asked_in, asked_at)| {
+            self.now >= asked_at + self.config.heartbeat
+                || asked_in != round && !self.rejoin.is_settled()
+        });
+        if is_due && self.needs_answers() {
+            self.asked = Some((round, self.now));
+            // The voters on an old disk may all be gone, so whoever else is known is asked too.
+            let voters = self.rejoin.knowledge().members.voters.iter().chain(&self.wanted).copied();
+            let strangers = self.rounds.peers().filter(|_| !self.rejoin.is_settled());
+            let known: BTreeSet<_> = voters.chain(strangers).collect();
+            for to in known.into_iter().filter(|&id| id != self.config.id) {
+                self.sender(send)(to, Body::Ask);
+            }
+        }
+    }
+
+    fn stand_if_due(&mut self) {
+        let invited = self.invitation.take() == Some(self.consensus.term());
+        let is_due = invited || self.now >= self.election.due();
+        if !is_due || self.leader.is_some() || !self.rejoin.is_settled() {
+            return;
+        }
+        self.election.restart(self.now);
+        let is_voter = self.consensus.members().voters.contains(&self.config.id);
+        if is_voter && self.rejoin.backs(self.consensus.last()) {
+            self.consensus.campaign(invited);
+            self.track_role();
+        } else if !self.election.is_loyal(self.now) {
+            self.consensus.drop_leader();
+        }
+    }
+
+    fn save_snapshot(&mut self) -> Result<(), Error> {
+        let committed = self.consensus.committed().index;
+        self.receiving.take_if(|receiving| receiving.head.last.index <= committed);
+        if self.consensus.store().saving().is_none() {
+            if let Some(whole) = self.receiving.take_if(|receiving| receiving.is_whole()) {
+                self.consensus.store_mut().start_saving(whole.head, whole.data.into());
+            } else if !self.compaction_waits()
+                && let Some(compaction) = self.compaction.take()
+            {
+                self.consensus.store_mut().start_saving(compaction.head, compaction.data);
+            }
+        }
+        let store = self.consensus.store_mut();
+        if let Some(data) = store.save_some(self.config.window_bytes)? {
+            self.consensus.snapshot_saved();
+            if self.handed_out < self.snapshot_index() {
+                self.snapshot = Some(data);
+            }
+            // Another may be waiting its turn.
+            self.has_input |= self.compaction.is_some() || self.receiving.is_some();
+        }
+        Ok(())
+    }
+
+    /// A follower that lost the entries after a large snapshot would need the next one, and so on
+    /// for ever.
+    fn compaction_waits(&mut self) -> bool {
+        let (Some(leader), Some(compaction)) = (&self.leader, &mut self.compaction) else {
+            return false;
+        };
+        if leader.is_sending_snapshot() {
+            compaction.waiting_since = self.now;
+        }
+        self.now < compaction.waiting_since + self.config.election * COMPACTION_PATIENCE_ELECTIONS
+            && leader.is_awaited(
+                &self.config,
+                &self.consensus,
+                self.now,
+                compaction.head.last.index,
+            )
+    }
+}
+
+fn stamped<'a>(
+    rounds: &'a Rounds,
+    sync_time: Duration,
+    send: Outbox<'a>,
+) -> impl FnMut(MemberId, Body) + 'a {
+    let sync_ms = sync_time.as_millis() as u32;
+    move |to, body| send(to, Message { stamp: rounds.stamp(to), sync_ms, body }.encode())
+}

@@ -1,0 +1,267 @@
+//! The replica as its owner sees it.
+
+mod drive;
+mod receive;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+
+use crate::{
+    Config, Disk, Error, MemberId, Status,
+    consensus::Consensus,
+    election::ElectionTimer,
+    leader::Leader,
+    membership::MAX_MEMBERS,
+    rejoin::Rejoin,
+    rounds::{Round, Rounds},
+    store::{SnapshotHead, Store},
+    transfer::Receiving,
+};
+
+pub const MAX_ENTRY_BYTES: usize = 1 << 30;
+/// How far off the deadline is when nothing is due.
+const IDLE: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Committed {
+    Snapshot {
+        index: u64,
+        data: Bytes,
+    },
+    /// Indexes have gaps: the group's own entries are not handed out.
+    Entry {
+        index: u64,
+        data: Bytes,
+    },
+}
+
+/// One member's copy of a group's log. Call [`drive`](Self::drive) after any input and at each
+/// [`deadline`](Self::deadline), then [`poll_committed`](Self::poll_committed) until it is empty.
+pub struct Replica {
+    config: Config,
+    consensus: Consensus,
+    rounds: Rounds,
+    rejoin: Rejoin,
+    election: ElectionTimer,
+    leader: Option<Leader>,
+    now: Duration,
+    has_input: bool,
+    /// Found while taking a message, and returned by the next `drive`.
+    failure: Option<Error>,
+    wanted: Vec<MemberId>,
+    lost: Vec<MemberId>,
+    /// The round of the last call for answers, and when it was made.
+    asked: Option<(Round, Duration)>,
+    askers: BTreeSet<MemberId>,
+    /// The term whose leader has invited this member to take over.
+    invitation: Option<u64>,
+    receiving: Option<Receiving>,
+    /// Who is owed word of the blocks received, of which snapshot, and how many.
+    receipt: Option<(MemberId, u64, u64)>,
+    compaction: Option<Compaction>,
+    handed_out: u64,
+    /// The stored snapshot's data, until it is handed out.
+    snapshot: Option<Bytes>,
+}
+
+/// A snapshot from the user that is not yet being written.
+struct Compaction {
+    head: SnapshotHead,
+    data: Bytes,
+    waiting_since: Duration,
+}
+
+impl Replica {
+    /// Reads and checks all files, drops what is damaged, and starts to rejoin the group.
+    pub fn open(config: Config, disk: Box<dyn Disk>, now: Duration) -> Result<Self, Error> {
+        config.check()?;
+        let (store, snapshot) = Store::open(&config, disk)?;
+        let consensus = Consensus::new(config.id, store);
+        let replica = Self {
+            rounds: Rounds::new(config.seed),
+            rejoin: Rejoin::new(config.id, consensus.knowledge()),
+            election: ElectionTimer::new(&config, now),
+            config,
+            consensus,
+            leader: None,
+            now,
+            has_input: true,
+            failure: None,
+            wanted: Vec::new(),
+            lost: Vec::new(),
+            asked: None,
+            askers: BTreeSet::new(),
+            invitation: None,
+            receiving: None,
+            receipt: None,
+            compaction: None,
+            handed_out: 0,
+            snapshot,
+        };
+        #[cfg(feature = "planted-bugs")]
+        let replica = replica.with_planted_bugs();
+        Ok(replica)
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    fn with_planted_bugs(mut self) -> Self {
+        if self.config.skip_rejoin {
+            self.rejoin.trust_disk();
+        }
+        self
+    }
+
+    /// Appends `data` and returns its index. None when not [`leading`](Self::leading), or if `data`
+    /// is empty or over [`MAX_ENTRY_BYTES`].
+    pub fn propose(&mut self, data: Bytes) -> Option<u64> {
+        self.leading().filter(|_| (1..=MAX_ENTRY_BYTES).contains(&data.len()))?;
+        self.has_input = true;
+        Some(self.consensus.propose(false, data))
+    }
+
+    /// When `drive` is next due. It is in the past if there is work to do.
+    pub fn deadline(&self) -> Duration {
+        if self.has_input || self.consensus.store().saving().is_some() {
+            return self.now;
+        }
+        let timer = match &self.leader {
+            Some(leader) => leader.next_heartbeat(&self.config),
+            None => self.rejoin.is_settled().then(|| self.election.due()),
+        };
+        let asking = self.asked.filter(|_| self.needs_answers());
+        let retry = asking.map(|(_, asked_at)| asked_at + self.config.heartbeat);
+        timer.into_iter().chain(retry).min().unwrap_or(self.now + IDLE)
+    }
+
+    /// What is committed, in order. A snapshot replaces all that came before it.
+    pub fn poll_committed(&mut self) -> Result<Option<Committed>, Error> {
+        if let Some(data) = self.snapshot.take() {
+            self.handed_out = self.snapshot_index();
+            return Ok(Some(Committed::Snapshot { index: self.handed_out, data }));
+        }
+        while self.handed_out < self.consensus.committed().index {
+            let index = self.handed_out + 1;
+            let data = self.read(index)?;
+            self.handed_out = index;
+            if !data.is_empty() {
+                return Ok(Some(Committed::Entry { index, data }));
+            }
+        }
+        self.consensus.store_mut().shrink_cache(self.handed_out);
+        Ok(None)
+    }
+
+    /// A committed entry after the snapshot. The group's own entries read as empty.
+    pub fn read(&mut self, index: u64) -> Result<Bytes, Error> {
+        let committed = self.consensus.committed().index;
+        if index <= self.snapshot_index() || index > committed {
+            return Err(Error::NoEntry(index));
+        }
+        let entry = self.consensus.store_mut().committed_entry(index, committed)?;
+        Ok(if entry.is_membership { Bytes::new() } else { entry.data })
+    }
+
+    /// Offers the state as of `index`, which has been handed out. Later calls of `drive` write it,
+    /// and then drop the entries up to it. A leader first waits a little for followers that need them.
+    pub fn compact(&mut self, index: u64, snapshot: Bytes) -> Result<(), Error> {
+        let waiting = self.compaction.as_ref();
+        if index <= waiting.map_or(0, |waiting| waiting.head.last.index).max(self.snapshot_index())
+        {
+            return Ok(());
+        }
+        if index > self.handed_out {
+            return Err(Error::NoEntry(index));
+        }
+        let store = self.consensus.store();
+        let head = SnapshotHead {
+            last: store.position(index),
+            members: store.outline().members_at(index).clone(),
+            data_bytes: snapshot.len() as u64,
+            block_bytes: self.config.chunk_bytes as u32,
+        };
+        let waiting_since = waiting.map_or(self.now, |waiting| waiting.waiting_since);
+        self.compaction = Some(Compaction { head, data: snapshot, waiting_since });
+        self.has_input = true;
+        Ok(())
+    }
+
+    /// The term in which this member leads, once all earlier entries have been handed out. It is
+    /// None during a handover; if that fails, the same term returns, again with all handed out.
+    pub fn leading(&self) -> Option<u64> {
+        self.leader
+            .as_ref()
+            .filter(|leader| leader.is_ready(self.handed_out))
+            .map(|leader| leader.term)
+    }
+
+    pub fn leader(&self) -> Option<MemberId> {
+        self.consensus.leader()
+    }
+
+    /// Says who should be in the group, with the preferred leader first. Tell every member: whichever
+    /// leads gets there step by step. An empty list leaves the group as it is.
+    pub fn want_members(&mut self, wanted: &[MemberId]) {
+        let mut seen = BTreeSet::from([0]);
+        let wanted: Vec<_> =
+            wanted.iter().copied().filter(|&id| seen.insert(id)).take(MAX_MEMBERS).collect();
+        self.has_input |= wanted != self.wanted;
+        self.wanted = wanted;
+    }
+
+    /// Rejoins without the answers of these members. It is an operator's last resort when they are
+    /// gone for good: it loses entries if only they and this member's lost disk had them.
+    pub fn presume_lost(&mut self, lost: &[MemberId]) {
+        self.has_input |= lost != self.lost;
+        self.lost = lost.to_vec();
+    }
+
+    pub fn status(&self) -> Status {
+        let (consensus, members) = (&self.consensus, self.consensus.members());
+        let caught_up = |id: &MemberId| {
+            let leader = self.leader.as_ref();
+            leader.is_some_and(|leader| leader.is_caught_up(&self.config, consensus, self.now, *id))
+        };
+        let silent = self.rejoin.silent(self.rounds.current());
+        Status {
+            term: consensus.term(),
+            leader: self.leader(),
+            voters: members.voters.iter().copied().collect(),
+            learners: members.learners.iter().copied().collect(),
+            caught_up: members.all().filter(caught_up).collect(),
+            rejoining: !self.rejoin.backs(consensus.store().durable()),
+            waiting_for: silent.filter(|_| self.needs_answers()).collect(),
+            commit_index: consensus.committed().index,
+            last_index: consensus.last().index,
+            snapshot_index: self.snapshot_index(),
+            disk_bytes: consensus.store().disk_bytes(),
+        }
+    }
+
+    fn snapshot_index(&self) -> u64 {
+        self.consensus.store().outline().base().index
+    }
+
+    /// Without a leader to catch up from, a member below its floor checks that it is still in reach.
+    fn needs_answers(&self) -> bool {
+        self.leader().is_none() && !self.rejoin.backs(self.consensus.last())
+    }
+
+    /// Starts or ends the leader's duties, after anything that may have changed the role.
+    fn track_role(&mut self) {
+        let term = self.consensus.is_leader().then(|| self.consensus.term());
+        if self.leader.take_if(|leader| Some(leader.term) != term).is_some() {
+            self.election.restart(self.now);
+        }
+        if term.is_some() && self.leader.is_none() {
+            self.leader = Some(Leader::new(&self.config, &self.consensus, self.now));
+        }
+    }
+
+    /// Stands for election soon, in the order of preference, which `absent` is left out of.
+    fn hurry(&mut self, absent: Option<MemberId>) {
+        let preferred = if self.wanted.is_empty() { &self.config.founders } else { &self.wanted };
+        let ahead = preferred.iter().take_while(|&&id| id != self.config.id);
+        self.election.hurry(self.now, ahead.filter(|&&id| Some(id) != absent).count());
+    }
+}

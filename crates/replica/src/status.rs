@@ -1,0 +1,23 @@
+//! What a replica says about itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::MemberId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub term: u64,
+    pub leader: Option<MemberId>,
+    pub voters: Vec<MemberId>,
+    pub learners: Vec<MemberId>,
+    /// The members that answer and hold nearly all of the log. Only the leader knows.
+    pub caught_up: Vec<MemberId>,
+    /// Has not yet got back all that it may have held before it started.
+    pub rejoining: bool,
+    /// The voters whose silence keeps this replica from rejoining.
+    pub waiting_for: Vec<MemberId>,
+    pub commit_index: u64,
+    pub last_index: u64,
+    pub snapshot_index: u64,
+    pub disk_bytes: u64,
+}

@@ -1,0 +1,214 @@
+//! A replica's log and snapshot, in memory and on disk.
+
+mod cache;
+mod outline;
+mod record;
+mod segment;
+mod snapshot;
+mod wal;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cache::Cache;
+use outline::Outline;
+pub use segment::HardState;
+pub use snapshot::SnapshotHead;
+use snapshot::{Saving, SnapshotFile};
+use wal::Wal;
+
+use crate::{
+    Config, Disk, Error,
+    membership::Membership,
+    position::{Entry, Position},
+};
+
+/// How much is read from disk for one old entry, in the hope that the next is wanted too.
+const READ_AHEAD_BYTES: usize = 64 << 10;
+
+pub struct Store {
+    disk: Box<dyn Disk>,
+    outline: Outline,
+    wal: Wal,
+    /// The entries after this index are only in `newest`.
+    written: u64,
+    newest: Cache,
+    read_ahead: Cache,
+    cache_bytes: usize,
+    snapshot: Option<SnapshotFile>,
+    saving: Option<Saving>,
+    /// A moving average.
+    sync_time: Duration,
+    #[cfg(feature = "planted-bugs")]
+    sync_late: bool,
+}
+
+impl Store {
+    /// Checks every file, and drops what is damaged. Also returns the snapshot's data.
+    pub fn open(config: &Config, mut disk: Box<dyn Disk>) -> Result<(Self, Option<Bytes>), Error> {
+        let (snapshot, data) = SnapshotFile::recover(&mut *disk)?.unzip();
+        let mut outline = match &snapshot {
+            Some(SnapshotFile { head, .. }) => Outline::new(head.last, head.members.clone()),
+            None => Outline::new(Position::default(), Membership::founding(&config.founders)),
+        };
+        let mut wal = Wal::recover(&mut *disk, &mut outline, config.segment_bytes)?;
+        if wal.lost_committed {
+            if outline.members_at(outline.last().index).voters.iter().eq([&config.id]) {
+                return Err(Error::Lost);
+            }
+            tracing::warn!(kept = outline.last().index, "the log is damaged; peers will repair it");
+        }
+        SnapshotFile::repair(&mut *disk, snapshot.as_ref())?;
+        wal.repair(&mut *disk)?;
+        let store = Self {
+            disk,
+            written: outline.last().index,
+            outline,
+            wal,
+            newest: Cache::default(),
+            read_ahead: Cache::default(),
+            cache_bytes: config.cache_bytes,
+            snapshot,
+            saving: None,
+            sync_time: Duration::ZERO,
+            #[cfg(feature = "planted-bugs")]
+            sync_late: config.acknowledge_before_sync,
+        };
+        Ok((store, data))
+    }
+
+    pub fn outline(&self) -> &Outline {
+        &self.outline
+    }
+
+    pub fn state(&self) -> HardState {
+        self.wal.state
+    }
+
+    /// The end of the log on disk.
+    pub fn durable(&self) -> Position {
+        self.wal.last.max(self.outline.base())
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.written == self.outline.last().index
+    }
+
+    pub fn sync_time(&self) -> Duration {
+        self.sync_time
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.wal.disk_bytes() + self.snapshot.as_ref().map_or(0, SnapshotFile::disk_bytes)
+    }
+
+    /// Adds an entry in memory, in place of any at or after its index.
+    pub fn put(&mut self, index: u64, entry: Entry) {
+        if index <= self.outline.last().index {
+            self.outline.cut(self.position(index - 1));
+            self.written = self.written.min(index - 1);
+        }
+        self.outline.push(&entry);
+        self.newest.put(index, entry);
+    }
+
+    /// The position of an entry that the log is known to hold.
+    pub fn position(&self, index: u64) -> Position {
+        self.outline.position(index).expect("the index is in the log")
+    }
+
+    /// Makes all entries and `state` durable, with one sync.
+    pub fn flush(&mut self, state: HardState) -> Result<(), Error> {
+        #[cfg(feature = "planted-bugs")]
+        if self.sync_late {
+            self.wal.sync(&mut *self.disk)?;
+            return self.write(state);
+        }
+        self.write(state)?;
+        self.sync_time = (self.sync_time * 3 + self.wal.sync(&mut *self.disk)?) / 4;
+        Ok(())
+    }
+
+    fn write(&mut self, state: HardState) -> Result<(), Error> {
+        let previous = self.position(self.written);
+        let entries = self.newest.from(self.written + 1).cloned();
+        self.wal.write(&mut *self.disk, previous, entries, state)?;
+        self.written = self.outline.last().index;
+        Ok(())
+    }
+
+    /// Frees entries beyond the cache's size, but none after `through`.
+    pub fn shrink_cache(&mut self, through: u64) {
+        self.newest.shrink(self.cache_bytes, through.min(self.written));
+    }
+
+    /// Entry `first`, which the log holds, and some after it that fit in `max_bytes`.
+    pub fn entries(&mut self, first: u64, max_bytes: usize) -> Result<Vec<Entry>, Error> {
+        let mut cached = self.newest.from(first);
+        let Some(entry) = cached.next() else {
+            return self.wal.read(&mut *self.disk, first, self.written, max_bytes);
+        };
+        let mut bytes = entry.weight_bytes();
+        let fitting = cached.take_while(|entry| {
+            bytes += entry.weight_bytes();
+            bytes <= max_bytes
+        });
+        Ok([entry].into_iter().chain(fitting).cloned().collect())
+    }
+
+    /// An entry after the snapshot, and at or before `committed`.
+    pub fn committed_entry(&mut self, index: u64, committed: u64) -> Result<Entry, Error> {
+        if let Some(entry) = self.newest.from(index).chain(self.read_ahead.from(index)).next() {
+            return Ok(entry.clone());
+        }
+        let last = committed.min(self.written);
+        let mut entries =
+            self.wal.read(&mut *self.disk, index, last, READ_AHEAD_BYTES)?.into_iter();
+        let wanted = entries.next().ok_or(Error::NoEntry(index))?;
+        self.read_ahead = Cache::default();
+        entries.zip(index + 1..).for_each(|(entry, index)| self.read_ahead.put(index, entry));
+        Ok(wanted)
+    }
+
+    pub fn snapshot_head(&self) -> Option<&SnapshotHead> {
+        self.snapshot.as_ref().map(|snapshot| &snapshot.head)
+    }
+
+    pub fn snapshot_block(&mut self, number: u64) -> Result<Bytes, Error> {
+        self.snapshot.as_ref().ok_or(Error::NoEntry(0))?.read_block(&mut *self.disk, number)
+    }
+
+    /// The index of the snapshot that is being written.
+    pub fn saving(&self) -> Option<u64> {
+        self.saving.as_ref().map(|saving| saving.snapshot.head.last.index)
+    }
+
+    /// Starts to write a snapshot, if it is the newest. No other may be on its way.
+    pub fn start_saving(&mut self, head: SnapshotHead, data: Bytes) {
+        if head.last.index > self.outline.base().index {
+            self.saving = Some(Saving::new(head, data));
+        }
+    }
+
+    /// Writes more of the snapshot. After the last step it takes the place of the log up to it, and
+    /// its data is returned. All entries must have been flushed.
+    pub fn save_some(&mut self, step_bytes: usize) -> Result<Option<Bytes>, Error> {
+        let Some(mut saving) = self.saving.take() else { return Ok(None) };
+        if !saving.step(&mut *self.disk, step_bytes)? {
+            self.saving = Some(saving);
+            return Ok(None);
+        }
+        let SnapshotHead { last: base, members, .. } = saving.snapshot.head.clone();
+        if !self.outline.holds(base) {
+            self.newest = Cache::default();
+        }
+        self.newest.shrink(0, base.index);
+        self.outline.rebase(base, members);
+        self.written = self.outline.last().index;
+        self.wal.trim(&mut *self.disk, base.index, self.outline.last())?;
+        if let Some(old) = self.snapshot.replace(saving.snapshot) {
+            old.remove(&mut *self.disk)?;
+        }
+        Ok(Some(saving.data))
+    }
+}

@@ -1,0 +1,189 @@
+//! The write-ahead log: a chain of segments.
+//!
+//! Nothing is overwritten. A segment replaces whatever older ones hold beyond the position that it
+//! follows, so both a conflict with the leader and a snapshot from it just start a new segment.
+
+use std::{mem, time::Duration};
+
+use super::{
+    outline::Outline,
+    record::File,
+    segment::{HardState, KIND, Record, Segment},
+};
+use crate::{
+    Disk, Error,
+    parts::Parts,
+    position::{Entry, Position},
+};
+
+/// Compaction closes the open segment once this fraction of a full one is dead, so that a group
+/// with little data keeps little on disk.
+const DEAD_FRACTION: u64 = 32;
+
+#[derive(Default)]
+pub struct Wal {
+    segments: Vec<Segment>,
+    segment_bytes: u64,
+    last_number: u64,
+    /// The end of the log on disk, and the state that was written last.
+    pub last: Position,
+    pub state: HardState,
+    /// Recovery saw proof that it dropped committed entries.
+    pub lost_committed: bool,
+}
+
+impl Wal {
+    /// Extends `outline`, which is at the snapshot, with all that can be trusted.
+    pub fn recover(
+        disk: &mut dyn Disk,
+        outline: &mut Outline,
+        segment_bytes: u64,
+    ) -> Result<Self, Error> {
+        let files = File::list(disk, KIND)?;
+        let last_number = files.last().map_or(0, |file| file.number);
+        let mut wal = Self { segment_bytes, last_number, ..Self::default() };
+        let mut opened = Vec::new();
+        for file in &files {
+            opened.extend(Segment::open(disk, file)?);
+        }
+        let base = outline.base();
+        let first = opened.iter().rposition(|(segment, _)| segment.previous.index <= base.index);
+        let mut commit_seen = 0;
+        let mut chain: Option<Outline> = None;
+        let mut broken = false;
+        for (mut segment, state) in opened.into_iter().skip(first.unwrap_or(0)) {
+            commit_seen = commit_seen.max(state.commit);
+            let chain = chain.get_or_insert_with(|| Outline::bare(segment.previous));
+            broken |= first.is_none() || !chain.holds(segment.previous);
+            if broken {
+                continue;
+            }
+            chain.cut(segment.previous);
+            wal.state = state;
+            let commit_beyond = segment.scan(disk, |record| match record {
+                Record::Entry(entry) => chain.push(&entry),
+                Record::State(state) => wal.state = state,
+            })?;
+            commit_seen = commit_seen.max(commit_beyond);
+            wal.last = chain.last();
+            wal.segments.push(segment);
+        }
+        if let Some(mut chain) = chain.filter(|_| first.is_some()) {
+            chain.rebase(base, outline.members_at(base.index).clone());
+            *outline = chain;
+        }
+        wal.lost_committed = commit_seen > outline.last().index;
+        Ok(wal)
+    }
+
+    /// Removes from the disk all that recovery left out.
+    pub fn repair(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+        File::remove_others(disk, KIND, |number| {
+            self.segments.binary_search_by_key(&number, |kept| kept.file.number).is_ok()
+        })?;
+        if let Some(open) = self.segments.last() {
+            disk.truncate(&open.file.name, open.len)?;
+        }
+        self.sync(disk).map(drop)
+    }
+
+    /// Writes the entries that follow `previous`, then the state. They need a `sync`.
+    pub fn write(
+        &mut self,
+        disk: &mut dyn Disk,
+        mut previous: Position,
+        entries: impl Iterator<Item = Entry>,
+        state: HardState,
+    ) -> Result<(), Error> {
+        let mut out = Parts::default();
+        for entry in entries {
+            let term = entry.term;
+            self.segment_after(disk, previous, &mut out)?.put(&mut out, Record::Entry(entry));
+            previous = Position { term, index: previous.index + 1 };
+            self.last = previous;
+        }
+        if state != self.state {
+            self.segment_after(disk, previous, &mut out)?.put(&mut out, Record::State(state));
+            self.state = state;
+        }
+        self.append(disk, out)
+    }
+
+    pub fn sync(&mut self, disk: &mut dyn Disk) -> Result<Duration, Error> {
+        self.segments.last().map_or(Ok(Duration::ZERO), |open| Ok(disk.sync(&open.file.name)?))
+    }
+
+    /// Removes the segments that a snapshot at `base` makes useless. The log now ends at `last`.
+    pub fn trim(&mut self, disk: &mut dyn Disk, base: u64, last: Position) -> Result<(), Error> {
+        let dead_bytes = self.segments.last().map_or(0, |open| open.bytes_through(base));
+        if last != self.last || dead_bytes >= self.segment_bytes / DEAD_FRACTION {
+            let mut out = Parts::default();
+            self.start_segment(disk, last, &mut out)?;
+            self.append(disk, out)?;
+            self.sync(disk)?;
+        }
+        let first = self.segments.iter().rposition(|segment| segment.previous.index <= base);
+        for segment in self.segments.drain(..first.unwrap_or(0)) {
+            disk.remove(&segment.file.name)?;
+        }
+        Ok(())
+    }
+
+    /// Reads entry `first`, which is on disk, and some after it up to `last` that fit in `max_bytes`.
+    pub fn read(
+        &self,
+        disk: &mut dyn Disk,
+        first: u64,
+        mut last: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, Error> {
+        for segment in self.segments.iter().rev() {
+            if segment.previous.index < first {
+                return segment.read(disk, first, last, max_bytes);
+            }
+            last = last.min(segment.previous.index);
+        }
+        Err(Error::NoEntry(first))
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.len).sum()
+    }
+
+    fn segment_after(
+        &mut self,
+        disk: &mut dyn Disk,
+        previous: Position,
+        out: &mut Parts,
+    ) -> Result<&mut Segment, Error> {
+        let has_room = self.segments.last().is_some_and(|open| open.len < self.segment_bytes);
+        if !has_room || previous != self.last {
+            self.start_segment(disk, previous, out)?;
+        }
+        Ok(self.segments.last_mut().expect("a segment is open"))
+    }
+
+    fn start_segment(
+        &mut self,
+        disk: &mut dyn Disk,
+        previous: Position,
+        out: &mut Parts,
+    ) -> Result<(), Error> {
+        // Only the newest segment is ever unsynced.
+        if out.len() > 0 {
+            self.append(disk, mem::take(out))?;
+            self.sync(disk)?;
+        }
+        self.last_number += 1;
+        self.segments.push(Segment::create(self.last_number, previous, self.state, out));
+        self.last = previous;
+        Ok(())
+    }
+
+    fn append(&mut self, disk: &mut dyn Disk, out: Parts) -> Result<(), Error> {
+        match self.segments.last() {
+            Some(open) if out.len() > 0 => Ok(disk.append(&open.file.name, &out.finish())?),
+            _ => Ok(()),
+        }
+    }
+}

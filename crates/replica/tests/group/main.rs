@@ -1,0 +1,5 @@
+//! Whole groups, on a fake network, disks and clock.
+
+mod harness;
+mod scenarios;
+mod simulation;

@@ -1,0 +1,244 @@
+//! One promise at a time.
+
+use seine_replica::{Error, MemberId, MemoryDisk};
+
+use crate::harness::{Group, ms};
+
+/// A group that member 1 leads, with a few entries everywhere.
+pub fn running(size: u64) -> Group {
+    let mut group = Group::new(size, size);
+    assert!(group.converges(ms(300)));
+    group.run(ms(500));
+    assert_eq!(group.leader(), Some(1));
+    group
+}
+
+fn commit(group: &mut Group, len: usize) -> u64 {
+    let leader = group.leader().unwrap();
+    let index = group.propose(leader, len).unwrap();
+    group.run(ms(5));
+    assert_eq!(group.member(leader).machine.index, index);
+    index
+}
+
+fn wipe(group: &mut Group, id: MemberId) {
+    group.stop(id, ms(0));
+    group.member(id).disk.roll_back(&MemoryDisk::new());
+}
+
+#[track_caller]
+fn assert_recovers(mut group: Group) {
+    group.network.heal();
+    assert!(group.converges(ms(10_000)));
+    assert_eq!(group.checker.violations, [""; 0]);
+}
+
+/// The messages and bytes sent while `action` runs.
+fn traffic(group: &mut Group, action: impl FnOnce(&mut Group)) -> (usize, usize) {
+    group.network.recording = Some(Vec::new());
+    action(group);
+    let sent = group.network.recording.take().unwrap();
+    (sent.len(), sent.iter().map(|(_, _, message)| message.len()).sum())
+}
+
+#[test]
+fn a_commit_costs_one_sync_each_and_one_message_each_way() {
+    let mut group = running(3);
+    let syncs =
+        |group: &Group| group.members.values().map(|member| member.disk.syncs()).sum::<u64>();
+    let before = syncs(&group);
+    let (messages, _) = traffic(&mut group, |group| {
+        for _ in 0..10 {
+            (0..3).for_each(|_| _ = group.propose(1, 20).unwrap());
+            group.run(ms(100));
+        }
+    });
+    assert_eq!(messages, 10 * 4);
+    let (idle_messages, _) = traffic(&mut group, |group| group.run(ms(2000)));
+    assert_eq!(idle_messages, 10 * 4);
+    assert_eq!(syncs(&group) - before, 10 * 3);
+    assert_eq!(group.member(3).machine.index, group.member(1).machine.index);
+}
+
+#[test]
+fn rejoining_takes_one_round_trip() {
+    for size in [3, 5] {
+        let mut group = running(size);
+        group.stop(2, ms(0));
+        group.run(ms(1));
+        assert!(group.status(2).rejoining);
+        group.run(ms(1));
+        assert!(!group.status(2).rejoining);
+    }
+}
+
+#[test]
+fn a_wiped_voter_does_not_elect_a_leader_that_lacks_an_entry() {
+    let mut group = running(3);
+    group.network.cut_both_ways(3, &[1]);
+    commit(&mut group, 10);
+    group.network.cut_both_ways(1, &[2]);
+    wipe(&mut group, 2);
+    group.run(ms(10_000));
+    assert_eq!((group.leader(), group.status(2).waiting_for), (None, vec![1]));
+    assert_recovers(group);
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_restart_is_not_counted_after_it() {
+    let mut group = running(5);
+    group.network.cut_both_ways(1, &[3, 4, 5]);
+    let index = group.propose(1, 10).unwrap();
+    group.run(ms(5));
+    // Member 2 has acknowledged. It loses the entry, and rejoins without the leader knowing.
+    group.network.cut_both_ways(1, &[2]);
+    wipe(&mut group, 2);
+    group.run(ms(5));
+    assert_eq!(group.status(2).waiting_for, [1]);
+    group.network.cut.retain(|&pair| pair != (1, 3) && pair != (3, 1));
+    assert!(group.run_until(ms(600), |group| group.status(3).last_index == index));
+    group.run(ms(10));
+    assert!(group.status(1).commit_index < index, "only two of five disks have it");
+    assert_recovers(group);
+}
+
+#[test]
+fn five_go_on_with_one_dead_and_one_restarted() {
+    let mut group = running(5);
+    group.stop(1, ms(60_000));
+    wipe(&mut group, 2);
+    assert!(group.run_until(ms(3000), |group| group.leader().is_some()));
+    commit(&mut group, 10);
+    assert!(group.run_until(ms(500), |group| !group.status(2).rejoining));
+}
+
+#[test]
+fn three_wait_for_a_dead_member_until_it_is_presumed_lost() {
+    let mut group = running(3);
+    group.stop(3, ms(600_000));
+    group.stop(2, ms(0));
+    group.run(ms(10_000));
+    assert_eq!(group.leader(), None);
+    group.replica(2).presume_lost(&[3]);
+    group.want(&[1, 2, 4]);
+    assert_recovers(group);
+}
+
+#[test]
+fn a_wiped_founder_rejoins_though_the_other_founders_are_gone() {
+    let mut group = running(3);
+    group.want(&[4, 5, 1]);
+    assert!(group.converges(ms(10_000)));
+    group.members.retain(|id, _| ![2, 3].contains(id));
+    wipe(&mut group, 1);
+    assert_recovers(group);
+}
+
+#[test]
+fn the_preferred_leader_takes_over_and_a_closed_connection_speeds_an_election() {
+    let mut group = running(3);
+    group.want(&[3, 2, 1]);
+    assert!(group.run_until(ms(2000), |group| group.leader() == Some(3)));
+    group.stop(3, ms(1000));
+    let now = group.now;
+    [1, 2].into_iter().for_each(|id| group.replica(id).peer_down(now, 3));
+    assert!(group.run_until(ms(30), |group| group.leader() == Some(2)));
+    assert!(group.run_until(ms(4000), |group| group.leader() == Some(3)));
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_hands_over_until_it_is_fast_again() {
+    let mut group = running(3);
+    let mut work = |sync_time| {
+        group.member(1).disk.set_sync_time(sync_time);
+        for _ in 0..50 {
+            group.leader().map(|leader| group.propose(leader, 10));
+            group.run(ms(100));
+        }
+        (group.leader(), group.status(1).term)
+    };
+    assert_eq!(work(ms(450)), (Some(2), 2));
+    assert_eq!(work(ms(0)), (Some(1), 3));
+}
+
+#[test]
+fn a_leader_with_a_full_disk_hands_over_at_once_and_returns_with_space() {
+    let mut group = running(3);
+    group.member(1).disk.set_limit(Some(0));
+    group.propose(1, 100);
+    assert!(group.run_until(ms(20), |group| group.leader().is_some_and(|id| id != 1)));
+    let full = |error: &Error| matches!(error, Error::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);
+    assert!(full(&group.member(1).errors[0]));
+    for _ in 0..100 {
+        commit(&mut group, 10);
+        group.run(ms(50));
+    }
+    group.member(1).disk.set_limit(None);
+    assert_recovers(group);
+}
+
+#[test]
+fn a_silent_follower_is_sent_one_window() {
+    let mut group = running(3);
+    group.network.cut_both_ways(3, &[1]);
+    let (_, bytes) = traffic(&mut group, |group| (0..100).for_each(|_| _ = commit(group, 1000)));
+    assert!((104_000..120_000).contains(&bytes), "{bytes}");
+    assert_recovers(group);
+}
+
+#[test]
+fn a_large_snapshot_arrives_though_the_leader_keeps_compacting() {
+    let mut group = running(3);
+    group.network.loss = 0.01;
+    wipe(&mut group, 3);
+    group.stop(3, ms(2000));
+    let caught_up = group.run_until(ms(60_000), |group| {
+        if group.propose(1, 10).is_some_and(|index| index % 20 == 0) {
+            group.compact(1, 200_000);
+        }
+        group.member(3).machine.index + 10 > group.member(1).machine.index
+    });
+    assert!(caught_up && group.status(3).snapshot_index > 0);
+    assert_recovers(group);
+}
+
+#[test]
+fn corruption_found_on_a_read_is_repaired_from_peers() {
+    let mut group = running(3);
+    let indexes: Vec<_> = (0..50).map(|_| commit(&mut group, 1000)).collect();
+    assert!(group.member(1).disk.corrupt(7));
+    let results: Vec<_> = indexes.iter().map(|&index| group.replica(1).read(index)).collect();
+    assert!(results.iter().any(|result| matches!(result, Err(Error::Corrupt(_)))));
+    group.stop(1, ms(0));
+    assert!(group.converges(ms(5000)));
+    for index in indexes {
+        assert_eq!(group.replica(1).read(index).unwrap(), group.replica(2).read(index).unwrap());
+    }
+}
+
+#[test]
+fn a_lone_replica_reports_corruption_and_keeps_the_files() {
+    let mut group = running(1);
+    (0..50).for_each(|_| _ = commit(&mut group, 1000));
+    let used = group.member(1).disk.used_bytes();
+    assert!(group.member(1).disk.corrupt(7));
+    group.stop(1, ms(0));
+    group.run(ms(1000));
+    assert!(matches!(group.member(1).errors[..], [Error::Lost, Error::Lost, ..]));
+    assert_eq!(group.member(1).disk.used_bytes(), used);
+}
+
+#[test]
+fn a_group_that_compacts_stays_small_on_disk() {
+    let mut group = running(3);
+    group.config.segment_bytes = 320_000;
+    group.stop(1, ms(0));
+    assert!(group.converges(ms(5000)));
+    for _ in 0..1000 {
+        commit(&mut group, 1000);
+        group.compact(1, 100);
+        assert!(group.member(1).disk.used_bytes() < 30_000 || group.now < ms(3000));
+    }
+    group.run(ms(500));
+    assert_eq!(group.status(1).disk_bytes, group.member(1).disk.used_bytes());
+}
