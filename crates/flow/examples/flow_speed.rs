@@ -4,13 +4,13 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use seine_flow::{Config, Flows, Hint};
+use seine_flow::{Config, Flows};
 use seine_model::tcp::{ACK, SYN};
 use seine_model::{Addr, EventKind, Needs, Packet, SECOND, Stamp, Time, proto};
 
-/// How many packets a shard takes at a turn, and how far ahead it prefetches.
+/// How many packets a shard takes at a turn, and prefetches at once.
 const TURN: usize = 128;
-const LOOKAHEAD: usize = 16;
+const BURST: usize = 32;
 /// Two million packets a second.
 const SPACING: Time = SECOND / 2_000_000;
 
@@ -80,15 +80,13 @@ fn make(flow: u64, flags: u8, up: bool, time: Time) -> Packet<'static> {
 
 #[inline(never)]
 fn turn(flows: &mut Flows, config: &Config, batch: &[Packet; TURN]) {
-    let mut hints = [Hint::default(); TURN];
-    for at in 0..TURN + LOOKAHEAD {
-        if at < TURN {
-            hints[at] = flows.prefetch(&batch[at]);
-        }
-        if let Some(at) = at.checked_sub(LOOKAHEAD) {
-            flows.packet(config, &batch[at], hints[at], &mut |event| _ = black_box(event));
+    for burst in batch.as_chunks::<BURST>().0 {
+        let hints: [_; BURST] = std::array::from_fn(|at| flows.prefetch(&burst[at]));
+        for (packet, hint) in burst.iter().zip(hints) {
+            flows.packet(config, packet, hint, &mut |event| _ = black_box(event));
         }
     }
+    flows.advance(config, batch[TURN - 1].stamp.time + 1, &mut |event| _ = black_box(event));
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -32,7 +32,8 @@ impl Flows {
         Self { common: Common { seed: Seed::new(secret), ..Common::default() }, ..Self::default() }
     }
 
-    /// Starts loading a packet's flow. Call it some packets ahead of [`Self::packet`].
+    /// Starts loading a packet's flow. It pays most for a few dozen packets in a row, before
+    /// any of them goes to [`Self::packet`].
     #[inline]
     pub fn prefetch(&self, packet: &Packet) -> Hint {
         Hint(match Narrow::fits(packet) {

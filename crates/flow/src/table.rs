@@ -1,11 +1,14 @@
-//! The flow table: linear probing over slots that hold whole flows, so that a lookup costs one
-//! cache miss, at an address known in advance.
+//! The flow table: linear probing over slots that hold whole flows, so that a lookup waits for
+//! memory once, at an address known in advance.
 
 use seine_model::{SECOND, Time};
 
 use crate::flow::Flow;
 use crate::key::{Key, Seed};
 use crate::machine;
+
+/// Few probes run past this many cache lines.
+const PREFETCH_LINES: usize = 3;
 
 const MIN_SLOTS: usize = 8;
 /// Loads, in percent. A table is resized when a full sweep leaves it outside `SPARSE..=ROOMY`, and
@@ -68,8 +71,8 @@ impl<K: Key> Table<K> {
     pub fn prefetch(&self, hash: u64) {
         if let Some(part) = self.parts.get(self.part_index(hash)) {
             let home = part.slots.as_ptr().wrapping_add(part.home(hash));
-            machine::prefetch(home);
-            machine::prefetch(home.wrapping_byte_add(64));
+            (0..PREFETCH_LINES)
+                .for_each(|line| machine::prefetch(home.wrapping_byte_add(64 * line)));
         }
     }
 

@@ -28,7 +28,7 @@ pub struct Timer<K> {
     pub cause: Stamp,
 }
 
-/// Holds one timer for each packet that set one within its delay, and is never empty for long.
+/// Holds one timer for each packet that set one within its delay.
 pub struct Queue<K> {
     pub delay: Time,
     pub timers: VecDeque<Timer<K>>,
