@@ -57,7 +57,7 @@ fn a_commit_costs_one_sync_each_and_one_message_each_way() {
     let (idle_messages, _) = traffic(&mut group, |group| group.run(ms(2000)));
     assert_eq!(idle_messages, 10 * 4);
     assert_eq!(syncs(&group) - before, 10 * 3);
-    assert_eq!(group.member(3).machine.index, group.member(1).machine.index);
+    assert_eq!(group.members[&3].machine.index, group.members[&1].machine.index);
 }
 
 #[test]
