@@ -162,6 +162,9 @@ impl<K: Key> Family<K> {
         if segment != Some(Segment::Reset) {
             read(flow, &mut self.timers, common, packet, sender, was_closed, output);
         }
+        if packet.flags & (tcp::FIN | tcp::RST) != 0 {
+            common.sessions.end(flow, output);
+        }
     }
 
     /// Fires the first timer of a queue.

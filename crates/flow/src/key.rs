@@ -81,7 +81,7 @@ pub trait Key: Copy + Eq + Default {
 }
 
 #[inline]
-pub fn reversed(ends: Endpoints) -> Endpoints {
+fn reversed(ends: Endpoints) -> Endpoints {
     Endpoints {
         client: ends.server,
         server: ends.client,

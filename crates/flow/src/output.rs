@@ -5,7 +5,7 @@ use seine_protocols::Finding;
 
 use crate::Config;
 use crate::flow::{Flow, bit};
-use crate::key::{Key, Side, reversed};
+use crate::key::{Key, Side};
 
 /// Where the events of one flow at one moment go.
 pub struct Output<'a, K, E> {
@@ -44,11 +44,8 @@ impl<K: Key, E: FnMut(&Event)> Output<'_, K, E> {
         if !self.config.wants(kind) {
             return;
         }
-        // Between two ports 53, either side may respond. The response's receiver is the client.
-        let ends = self.key.endpoints(client);
-        let ends = if kind == EventKind::Nxdomain && from_client { reversed(ends) } else { ends };
         let from_client = from_client && kind == EventKind::StreamMatch;
-        let event = self.event(flow, kind, ends);
+        let event = self.event(flow, kind, self.key.endpoints(client));
         (self.emit)(&Event { service, from_client, text, name, number, ..event });
     }
 

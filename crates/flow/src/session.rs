@@ -151,6 +151,12 @@ impl Session {
         }
     }
 
+    pub fn end(&mut self, config: &Config, found: &mut impl FnMut(Finding)) {
+        if let Some(conversation) = &mut self.conversation {
+            conversation.end(config.readers(), found);
+        }
+    }
+
     #[inline]
     pub fn is_done(&self) -> bool {
         self.conversation.as_ref().is_some_and(Conversation::is_done)

@@ -80,6 +80,15 @@ impl Sessions {
         });
     }
 
+    /// Tells a flow's readers, if it has any, of a FIN or a RST.
+    pub fn end<K: Key>(&mut self, flow: &mut Flow, output: &mut Output<K, impl FnMut(&Event)>) {
+        let (config, client) = (output.config, flow.client());
+        self.read(flow, |flow, session, _| {
+            session.end(config, &mut |finding| output.finding(flow, client, finding));
+            None
+        });
+    }
+
     /// Lets a session read, accounts for its memory, and drops it once it can find no more.
     #[inline]
     fn read(

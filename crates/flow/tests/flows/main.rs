@@ -6,5 +6,6 @@ mod harness;
 mod memory;
 mod model;
 mod random;
+mod readers;
 mod saved;
 mod streams;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use seine_flow::Config;
 use seine_model::EventKind::{self, *};
-use seine_model::{Addr, Limits, Needs, SECOND, Stamp, Time, proto};
+use seine_model::{Addr, Direction, Limits, Needs, Pattern, SECOND, Stamp, Time, proto};
 
 use crate::harness::*;
 use crate::model::Model;
@@ -98,6 +98,11 @@ fn limits(rng: &mut Rng) -> Limits {
     Limits { hole_bytes: pick(rng, &[1, 30, 100, 65_536]), ..limits }
 }
 
+fn patterns() -> Vec<Pattern> {
+    let regex = r"[a-f]{2}\r\nPASS xy\r\nUSER [a-f]|(no\r\n331 k\r\n530 ){3}".into();
+    vec![Pattern { regex, server_ports: vec![21], direction: Direction::Either }]
+}
+
 fn modelled(config: &Config, limits: Limits, trace: &[Sent], end: Time) -> Vec<Seen> {
     let mut model = Model::new(config.readers(), limits);
     trace.iter().for_each(|sent| model.packet(&sent.packet()));
@@ -114,8 +119,9 @@ fn flows_agree_with_the_model_whole_and_sharded() {
         let (trace, limits) = (trace(rng, 400), limits(rng));
         let end = trace[399].header.stamp.time + pick(rng, &[1, SECOND, SECOND + 1, 9 * SECOND]);
         // Without the first kinds, most flows are never named and lose their serials in a save.
-        let kinds = &KINDS[pick(rng, &[0, 3, 3, 6])..];
-        let config = Config::new(&Needs { limits, ..needs(kinds) }).unwrap();
+        let kinds = pick(rng, &[&KINDS[..], &KINDS[3..], &KINDS[6..], &[StreamMatch]]);
+        let patterns = if kinds == [StreamMatch] { patterns() } else { Vec::new() };
+        let config = Config::new(&Needs { limits, patterns, ..needs(kinds) }).unwrap();
 
         let mut expected = modelled(&config, limits, &trace, end);
         expected.retain(|seen| kinds.contains(&seen.kind));
@@ -128,7 +134,10 @@ fn flows_agree_with_the_model_whole_and_sharded() {
         assert_eq!(counts, shard_counts, "seed {seed}");
         kinds_seen.extend(events.iter().map(|seen| seen.kind));
     }
-    assert!(KINDS[..8].iter().all(|kind| kinds_seen.contains(kind)), "{kinds_seen:?}");
+    assert!(
+        KINDS[..8].iter().chain([&StreamMatch]).all(|kind| kinds_seen.contains(kind)),
+        "{kinds_seen:?}"
+    );
 }
 
 #[test]
