@@ -1,6 +1,6 @@
 use seine_model::Time;
 
-use crate::ReadError;
+use crate::{ReadError, Zones, decode};
 
 /// The link types that can be decoded, by their numbers in capture files.
 pub mod link {
@@ -31,6 +31,13 @@ pub struct Frame<'a> {
     /// The next frame's stamp. A reader need only fill it when this frame is the first or jumps
     /// over 60 s.
     pub next_time: Option<Time>,
+}
+
+impl Frame<'_> {
+    /// Whether accepting it would count it in [`Counts::ip_frames`](crate::Counts::ip_frames).
+    pub fn has_ip(&self) -> bool {
+        decode::link::find_ip(self, Zones::None).is_ok()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

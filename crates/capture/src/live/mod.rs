@@ -54,12 +54,7 @@ impl Frames for Live {
                     let address: sockaddr_ll = read(block, at + size_of::<tpacket3_hdr>());
                     let next = at + header.tp_next_offset as usize;
                     self.place = Some(Place { at: next, frames_left: frames_left - 1 });
-                    // Loopback shows each frame on its way out and again on its way in.
-                    if (address.sll_hatype, address.sll_pkttype)
-                        != (libc::ARPHRD_LOOPBACK, libc::PACKET_OUTGOING)
-                    {
-                        break (at, header, address);
-                    }
+                    break (at, header, address);
                 }
                 (None, Some(block)) => {
                     // SAFETY: the union has this one field.
@@ -67,11 +62,12 @@ impl Frames for Live {
                     let at = header.offset_to_first_pkt as usize;
                     self.place = Some(Place { at, frames_left: header.num_pkts });
                 }
-                (_, None) => {
-                    if !self.ring.wait().map_err(|error| Fault::Io(error).of(&self.name))? {
-                        return Ok(Next::Idle);
-                    }
-                }
+                (_, None) => match self.ring.wait() {
+                    Ok(true) => {}
+                    Ok(false) if !self.ring.is_orphan() => return Ok(Next::Idle),
+                    Ok(false) => return Err(Fault::NoInterface.of(&self.name)),
+                    Err(error) => return Err(Fault::Io(error).of(&self.name)),
+                },
             }
         };
         let Some(block) = self.ring.block() else { return Ok(Next::Idle) };

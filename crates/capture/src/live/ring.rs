@@ -9,7 +9,7 @@ use libc::{c_int, c_uint};
 
 use crate::wait;
 
-/// Holds the largest frame that receive offload makes by default, four times.
+/// Well above the 64 KiB that offload makes of a frame by default.
 const BLOCK_BYTES: usize = 256 << 10;
 /// The kernel hands over a block that is not full after this long.
 const BLOCK_TIMEOUT_MS: c_uint = 8;
@@ -48,8 +48,16 @@ impl Ring {
                 0,
             ))?)
         };
-        set(&socket, libc::PACKET_VERSION, &(libc::tpacket_versions::TPACKET_V3 as c_int))?;
-        set(&socket, libc::PACKET_RESERVE, &(HEADROOM_BYTES as c_uint))?;
+        set(
+            &socket,
+            libc::SOL_PACKET,
+            libc::PACKET_VERSION,
+            &(libc::tpacket_versions::TPACKET_V3 as c_int),
+        )?;
+        set(&socket, libc::SOL_PACKET, libc::PACKET_RESERVE, &(HEADROOM_BYTES as c_uint))?;
+        let mut program = loopback_once();
+        let filter = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+        set(&socket, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, &filter)?;
         let layout = libc::tpacket_req3 {
             tp_block_size: BLOCK_BYTES as c_uint,
             tp_block_nr: BLOCKS as c_uint,
@@ -59,7 +67,7 @@ impl Ring {
             tp_sizeof_priv: 0,
             tp_feature_req_word: 0,
         };
-        set(&socket, libc::PACKET_RX_RING, &layout)?;
+        set(&socket, libc::SOL_PACKET, libc::PACKET_RX_RING, &layout)?;
         let (access, fd) = (libc::PROT_READ | libc::PROT_WRITE, socket.as_raw_fd());
         // SAFETY: the kernel chooses the address, so no existing memory is touched.
         let blocks = unsafe {
@@ -81,7 +89,7 @@ impl Ring {
                 mr_alen: 0,
                 mr_address: [0; 8],
             };
-            set(&self.socket, libc::PACKET_ADD_MEMBERSHIP, &promiscuous)?;
+            set(&self.socket, libc::SOL_PACKET, libc::PACKET_ADD_MEMBERSHIP, &promiscuous)?;
         }
         let address = libc::sockaddr_ll {
             sll_family: libc::AF_PACKET as u16,
@@ -120,6 +128,17 @@ impl Ring {
             }
         }
         Ok(self.is_ours())
+    }
+
+    /// Whether the interface has been deleted.
+    pub fn is_orphan(&self) -> bool {
+        let mut len = size_of::<libc::sockaddr_ll>() as libc::socklen_t;
+        // SAFETY: an address is plain data, and the pointer and length are those of `address`.
+        unsafe {
+            let mut address: libc::sockaddr_ll = mem::zeroed();
+            libc::getsockname(self.socket.as_raw_fd(), (&raw mut address).cast(), &mut len);
+            address.sll_ifindex == -1
+        }
     }
 
     /// How many frames found the ring full since the last call.
@@ -162,12 +181,28 @@ impl Drop for Ring {
     }
 }
 
-fn set<T>(socket: &OwnedFd, option: c_int, value: &T) -> io::Result<c_int> {
+/// Loopback shows each frame on its way out and again on its way in. This socket filter leaves
+/// out the first, before it can fill the ring or count as a drop.
+fn loopback_once() -> [libc::sock_filter; 6] {
+    let step = |code: u32, k: u32, jf: u8| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let load =
+        |field: c_int| step(libc::BPF_LD | libc::BPF_ABS, (libc::SKF_AD_OFF + field) as u32, 0);
+    let skip_unless = |value: u32, steps: u8| step(libc::BPF_JMP | libc::BPF_JEQ, value, steps);
+    let keep_bytes = |bytes: u32| step(libc::BPF_RET, bytes, 0);
+    [
+        load(libc::SKF_AD_HATYPE),
+        skip_unless(libc::ARPHRD_LOOPBACK.into(), 3),
+        load(libc::SKF_AD_PKTTYPE),
+        skip_unless(libc::PACKET_OUTGOING.into(), 1),
+        keep_bytes(0),
+        keep_bytes(u32::MAX),
+    ]
+}
+
+fn set<T>(socket: &OwnedFd, level: c_int, option: c_int, value: &T) -> io::Result<c_int> {
     let (fd, len) = (socket.as_raw_fd(), size_of::<T>() as libc::socklen_t);
     // SAFETY: the pointer and length are those of `value`.
-    check(unsafe {
-        libc::setsockopt(fd, libc::SOL_PACKET, option, ptr::from_ref(value).cast(), len)
-    })
+    check(unsafe { libc::setsockopt(fd, level, option, ptr::from_ref(value).cast(), len) })
 }
 
 fn check(result: c_int) -> io::Result<c_int> {

@@ -37,8 +37,11 @@ struct Interface {
 }
 
 impl Interface {
+    /// Real files hold small negative counts, which would otherwise be in the far future.
     #[inline]
     fn time(&self, ticks: u64) -> Time {
+        let is_negative = ticks.cast_signed() < 0 && self.ticks_per_second <= SECOND.into();
+        let ticks = if is_negative { 0 } else { ticks };
         let ns = match self.tick_ns {
             Some(tick_ns) => u128::from(ticks) * u128::from(tick_ns),
             None => u128::from(ticks) * u128::from(SECOND) / self.ticks_per_second,

@@ -8,7 +8,7 @@ use seine_model::{Addr, Packet, Stamp, Time, proto};
 
 use crate::clock::Clock;
 use crate::decode::{self, ip, link, tunnel};
-use crate::{Counts, Frame, Refusal, Undecoded, Zones};
+use crate::{Counts, Frame, Refusal, Zones};
 use held::HeldFragments;
 use ssh::SshMarks;
 
@@ -77,7 +77,7 @@ impl Source {
             counts.ip_frames += 1;
             held.innermost(ip::parse(rest)?, stamp, *zones, counts)
         });
-        let mut packet = packet.map_err(|reason: Undecoded| counts.add(reason)).ok()??;
+        let mut packet = packet.map_err(|reason| counts.add(reason)).ok()??;
         packet.stamp = stamp;
         packet.ssh = match packet.fragment {
             None => ssh.covers(&packet, counts),

@@ -11,8 +11,6 @@ use crate::Counts;
 
 const BANNER: &[u8] = b"SSH-";
 const SSH_PORT: u16 = 22;
-/// A mark covers this much of the stream from the banner on, which outlasts any login.
-const MARKED_BYTES: u32 = 128 << 10;
 /// As long as an idle TCP flow is remembered.
 const IDLE: Time = 300 * SECOND;
 /// Idle marks are removed at the first change to the table in each such period.
@@ -20,13 +18,23 @@ const SWEEP_PERIOD: Time = 60 * SECOND;
 const MAX_MARKS: usize = 1 << 18;
 const FILTER_BITS: usize = 1 << 16;
 
+/// 64 KiB of the sequence numbers of one direction of a flow. A mark covers its banner's region
+/// and the next, which outlasts any login. A forged banner elsewhere cannot displace it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Direction {
+pub struct Region {
     src: Addr,
     dst: Addr,
     zone: u32,
     src_port: u16,
     dst_port: u16,
+    index: u16,
+}
+
+#[derive(Clone, Copy)]
+struct Segment<'a> {
+    seq: u32,
+    payload: &'a [u8],
+    now: Time,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,11 +47,11 @@ pub struct Mark {
 
 #[derive(Debug)]
 pub struct SshMarks {
-    pub marks: HashMap<Direction, Mark>,
+    pub marks: HashMap<Region, Mark>,
     /// A bit for the ports of every mark, so that other packets skip the table.
     filter: Box<[u64; FILTER_BITS / 64]>,
     pub swept_period: u64,
-    pub changed: Changed<Direction>,
+    pub changed: Changed<Region>,
 }
 
 impl Default for SshMarks {
@@ -66,46 +74,47 @@ impl SshMarks {
         if packet.proto != proto::TCP || src_port == SSH_PORT || dst_port == SSH_PORT {
             return false;
         }
-        let direction = Direction { src, dst, zone, src_port, dst_port };
-        self.follow(direction, seq, payload, packet.stamp.time, counts)
+        let own = Region { src, dst, zone, src_port, dst_port, index: (seq >> 16) as u16 };
+        let before = Region { index: own.index.wrapping_sub(1), ..own };
+        let segment = Segment { seq, payload, now: packet.stamp.time };
+        self.follow(before, segment, false, counts) | self.follow(own, segment, may_begin, counts)
     }
 
+    /// Moves on the mark of a region, or with `may_begin` starts one. Says whether there is one.
     #[inline(never)]
     fn follow(
         &mut self,
-        direction: Direction,
-        seq: u32,
-        payload: &[u8],
-        now: Time,
+        region: Region,
+        segment: Segment,
+        may_begin: bool,
         counts: &mut Counts,
     ) -> bool {
-        let old = self.marks.get(&direction).copied().filter(|mark| mark.is_live(now));
-        let followed = old.filter(|mark| seq.wrapping_sub(mark.banner_seq) < MARKED_BYTES);
-        let new = followed.and_then(|mark| mark.after(seq, payload, now)).or_else(|| {
-            let fresh = Mark { banner_seq: seq, matched: 0, last_seen: now };
-            fresh.after(seq, payload, now).filter(|mark| mark.matched > 0)
-        });
-        // A packet outside the marked part changes nothing, so a forged one cannot end a mark.
-        if followed.is_none() && new.is_none() {
+        let Segment { seq, now, .. } = segment;
+        let old = self.marks.get(&region).filter(|mark| mark.is_live(now));
+        if old.is_none() && !may_begin {
             return false;
         }
+        let fresh = Mark { banner_seq: seq, matched: 0, last_seen: now };
+        let begun = fresh.after(segment).filter(|_| may_begin);
+        let followed = old.and_then(|mark| mark.after(segment));
+        let new = begun.into_iter().chain(followed).max_by_key(|mark| mark.matched);
         self.sweep(now);
-        let existed = self.marks.contains_key(&direction);
+        let existed = self.marks.contains_key(&region);
         if !existed && self.marks.len() >= MAX_MARKS {
             counts.unmarked_ssh_banners += 1;
             return false;
         }
-        self.changed.note(direction, existed);
+        self.changed.note(region, existed);
         match new {
-            Some(mark) => self.insert(direction, mark),
-            None => drop(self.marks.remove(&direction)),
+            Some(mark) => self.insert(region, mark),
+            None => drop(self.marks.remove(&region)),
         }
         new.is_some()
     }
 
-    pub fn insert(&mut self, direction: Direction, mark: Mark) {
-        self.marks.insert(direction, mark);
-        let (word, bit) = filter_place(direction.src_port, direction.dst_port);
+    pub fn insert(&mut self, region: Region, mark: Mark) {
+        self.marks.insert(region, mark);
+        let (word, bit) = filter_place(region.src_port, region.dst_port);
         self.filter[word] |= bit;
     }
 
@@ -114,11 +123,11 @@ impl SshMarks {
             return;
         }
         self.filter.fill(0);
-        for (direction, mark) in std::mem::take(&mut self.marks) {
+        for (region, mark) in std::mem::take(&mut self.marks) {
             if mark.is_live(now) {
-                self.insert(direction, mark);
+                self.insert(region, mark);
             } else {
-                self.changed.note(direction, true);
+                self.changed.note(region, true);
             }
         }
     }
@@ -130,7 +139,7 @@ impl Mark {
     }
 
     /// The mark after a segment, or `None` if that shows that there is no banner.
-    fn after(self, seq: u32, payload: &[u8], now: Time) -> Option<Self> {
+    fn after(self, Segment { seq, payload, now }: Segment) -> Option<Self> {
         let at = seq.wrapping_sub(self.banner_seq) as usize;
         let matched = usize::from(self.matched);
         let missing = BANNER.get(matched..).unwrap_or_default();

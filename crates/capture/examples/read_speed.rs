@@ -1,0 +1,52 @@
+//! Prints the CPU time per frame of reading a capture, of decoding it too, and of all that ingress
+//! asks of this crate: `cargo run --release -p seine-capture --example read_speed FILE`.
+
+use std::error::Error;
+use std::hint::black_box;
+use std::path::Path;
+
+use seine_capture::{Frame, Next, ReadError, Source, digest, open};
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let path = std::env::args_os().nth(1).ok_or("usage: read_speed FILE")?;
+    let path = Path::new(&path);
+    for _ in 0..3 {
+        let read = ns_per_frame(path, |_, frame| _ = black_box(frame))?;
+        let decoded = ns_per_frame(path, decode)?;
+        let mut sum = 0;
+        let digested = ns_per_frame(path, |source, frame| {
+            sum = black_box(digest(sum, frame));
+            decode(source, frame);
+        })?;
+        println!("read {read:.1} ns, and decode {decoded:.1} ns, and digest {digested:.1} ns");
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn decode(source: &mut Source, frame: &Frame) {
+    if let Ok(time) = source.admit(frame, 0) {
+        black_box(&source.accept(frame, time));
+    }
+}
+
+fn ns_per_frame(path: &Path, mut work: impl FnMut(&mut Source, &Frame)) -> Result<f64, ReadError> {
+    let start_ns = cpu_ns();
+    let (mut frames, mut source, mut count) = (open(path)?, Source::default(), 0u64);
+    loop {
+        match frames.next()? {
+            Next::Frame(frame) => work(&mut source, &frame),
+            Next::Idle => continue,
+            Next::End => return Ok((cpu_ns() - start_ns) / count as f64),
+        }
+        count += 1;
+    }
+}
+
+/// User and system time together.
+fn cpu_ns() -> f64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a `timespec`.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    time.tv_sec as f64 * 1e9 + time.tv_nsec as f64
+}

@@ -1,0 +1,207 @@
+//! Link layers, IP and tunnels.
+
+use seine_capture::{Frame, Source, Zones, link};
+use seine_model::{Packet, SECOND, Stamp, proto, tcp::ACK};
+
+use crate::build::*;
+
+fn inner() -> Vec<u8> {
+    ipv4(6, &tcp(80, 7, b"hello"))
+}
+
+/// [`inner`] under every link layer and in every tunnel.
+pub fn wrappings() -> Vec<(&'static str, u16, Vec<u8>)> {
+    let ip = inner();
+    let eth = ethernet(0x0800, &ip);
+    let on_ethernet = |kind, head: &[u8], body: &[u8]| ethernet(kind, &join![head, body]);
+    let in_ip = |proto, head: &[u8], body: &[u8]| outer_ipv4(proto, &join![head, body]);
+    let in_udp =
+        |port, head: &[u8], body: &[u8]| in_ip(17, &udp(50_000, port, &join![head, body]), &[]);
+    let label = [0, 1, 1, 64];
+    let ethernet_frames = [
+        ("padding", join![eth, [0; 9]]),
+        ("VLAN", on_ethernet(0x8100, &[0, 5, 8, 0], &ip)),
+        ("QinQ", on_ethernet(0x88a8, &[0, 5, 0x81, 0, 0, 6, 8, 0], &ip)),
+        ("802.1ah", on_ethernet(0x88e7, &[0, 0, 0, 9], &eth)),
+        ("VN-Tag", on_ethernet(0x8926, &[0, 0, 0, 9, 8, 0], &ip)),
+        ("E-Tag", on_ethernet(0x893f, &[0, 0, 0, 9, 0, 0, 8, 0], &ip)),
+        ("SNAP", on_ethernet(53, &[0xaa, 0xaa, 3, 0, 0, 0, 8, 0], &ip)),
+        ("MPLS", on_ethernet(0x8847, &join![[0, 1, 0, 64], label], &ip)),
+        ("pseudowire", on_ethernet(0x8847, &join![label, [0; 4]], &eth)),
+        ("bare pseudowire", on_ethernet(0x8847, &label, &eth)),
+        ("PPPoE", on_ethernet(0x8864, &[0x11, 0, 0, 1, 0, 47, 0, 0x21], &ip)),
+        ("PPPoE, compressed", on_ethernet(0x8864, &[0x11, 0, 0, 1, 0, 46, 0x21], &ip)),
+    ];
+    let tunnels = [
+        ("4in4", in_ip(4, &[], &ip)),
+        ("4in6", ipv6(4, &ip)),
+        ("4in6in4", in_ip(41, &[], &ipv6(60, &join![[4, 0, 4, 1, 4, 1, 1, 0], ip]))),
+        ("Ethernet in IP", ipv6(143, &eth)),
+        ("MPLS in IP", in_ip(137, &label, &ip)),
+        ("GRE", in_ip(47, &[0, 0, 8, 0], &ip)),
+        ("GRE, all options", in_ip(47, &join![[0xb0, 0, 8, 0], [1; 12]], &ip)),
+        (
+            "GRE, routed",
+            in_ip(47, &join![[0x40, 0, 8, 0], [0; 4], [8, 0, 0, 4], [1; 4], [0; 4]], &ip),
+        ),
+        ("NVGRE", in_ip(47, &[0x20, 0, 0x65, 0x58, 0, 0, 9, 1], &eth)),
+        (
+            "PPTP",
+            in_ip(47, &join![[0x30, 0x81, 0x88, 0x0b, 0, 49], [0; 10], [0xff, 3, 0, 0x21]], &ip),
+        ),
+        ("ERSPAN I", in_ip(47, &[0, 0, 0x88, 0xbe], &eth)),
+        ("ERSPAN II", in_ip(47, &join![[0x10, 0, 0x88, 0xbe], [0; 4], [0x10], [0; 7]], &eth)),
+        ("ERSPAN III", in_ip(47, &join![[0, 0, 0x22, 0xeb, 0x20], [0; 10], [1], [0; 8]], &eth)),
+        ("GRE in UDP", in_udp(4754, &[0, 0, 8, 0], &ip)),
+        ("MPLS in UDP", in_udp(6635, &label, &ip)),
+        ("VXLAN", vxlan(1, &ip)),
+        ("VXLAN in VXLAN", vxlan(2, &vxlan(1, &ip))),
+        ("VXLAN-GPE", in_udp(4790, &[0x0c, 0, 0, 1, 0, 0, 1, 0], &ip)),
+        ("Geneve", in_udp(6081, &[1, 0, 0x65, 0x58, 0, 0, 1, 0, 1, 2, 3, 0], &eth)),
+        ("GTP-U", in_udp(2152, &[0x30, 0xff, 0, 45, 0, 0, 0, 1], &ip)),
+        ("GTP-U, sequence", in_udp(2152, &[0x32, 0xff, 0, 49, 0, 0, 0, 1, 0, 1, 0, 0x85], &ip)),
+        (
+            "GTP-U, 5G",
+            in_udp(2152, &[0x34, 0xff, 0, 53, 0, 0, 0, 1, 0, 0, 0, 0x85, 1, 0, 9, 0], &ip),
+        ),
+    ];
+    let mut all = vec![
+        ("raw", link::RAW, ip.clone()),
+        ("null", link::NULL, join![[2, 0, 0, 0], ip]),
+        ("loop", link::LOOP, join![[0, 0, 0, 2], ip]),
+        ("SLL", link::SLL, join![[0; 14], [8, 0], ip]),
+        ("SLL2", link::SLL2, join![[8, 0], [0; 18], ip]),
+        ("PPP", link::PPP, join![[0xff, 3, 0, 0x21], ip]),
+        ("Cisco HDLC", link::CISCO_HDLC, join![[0x0f, 0, 8, 0], ip]),
+    ];
+    all.extend(ethernet_frames.map(|(name, data)| (name, link::ETHERNET, data)));
+    all.extend(tunnels.map(|(name, ip)| {
+        (name, link::ETHERNET, ethernet(if ip[0] >> 4 == 4 { 0x0800 } else { 0x86dd }, &ip))
+    }));
+    all
+}
+
+#[test]
+fn every_wrapping_gives_the_same_packet() {
+    let expected = Packet {
+        stamp: Stamp { time: SECOND, source: 0, tie: 0 },
+        src: CLIENT,
+        dst: SERVER,
+        proto: proto::TCP,
+        src_port: 40_000,
+        dst_port: 80,
+        flags: ACK,
+        seq: 7,
+        len: 5,
+        payload: b"hello",
+        ..Packet::default()
+    };
+    for (name, link, data) in wrappings() {
+        let (mut source, frame) = (Source::default(), frame(link, &data));
+        assert_eq!(source.peek_pair(&frame), Some((CLIENT, SERVER)), "{name}");
+        assert_eq!(source.accept(&frame, SECOND).1, Some(expected), "{name}");
+        assert_eq!((source.counts().ip_frames, frame.has_ip()), (1, true), "{name}");
+    }
+}
+
+#[test]
+fn ipv6_extension_headers_are_skipped() {
+    let hop_by_hop = [43, 0, 1, 4, 0, 0, 0, 0];
+    let routing = join![[44, 2], [0; 22]];
+    let atomic_fragment = [51, 0, 0, 0, 0, 0, 0, 9];
+    let authentication = join![[17, 4], [0; 22]];
+    let ip =
+        ipv6(0, &join![hop_by_hop, routing, atomic_fragment, authentication, udp(1, 53, b"x")]);
+    let mut source = Source::default();
+    let packet = accept(&mut source, 1, &ip).unwrap();
+    assert_eq!((packet.src, packet.dst_port, packet.payload), (CLIENT_V6, 53, &b"x"[..]));
+    assert_eq!(packet.fragment, None);
+}
+
+#[test]
+fn a_snapped_packet_keeps_its_length() {
+    let mut ip = ipv4(6, &tcp(80, 7, &[1; 112]));
+    ip[32] = 0x80;
+    for (snap, captured) in [(60, 8), (44, 0), (34, 0)] {
+        let mut source = Source::default();
+        let packet = accept(&mut source, 1, &ip[..snap]).unwrap();
+        assert_eq!((packet.len, packet.payload.len(), packet.flags), (100, captured, ACK));
+    }
+}
+
+#[test]
+fn an_offloaded_packet_takes_the_frames_length() {
+    for (mut ip, length_at) in [(inner(), 2), (ipv6(6, &tcp(80, 7, b"hello")), 4)] {
+        ip[length_at..][..2].fill(0);
+        let frame = Frame { wire_len: ip.len() as u32 + 70_000, ..frame(link::RAW, &ip) };
+        let mut source = Source::default();
+        let packet = source.accept(&frame, 1).1.unwrap();
+        assert_eq!((packet.len, packet.payload), (70_005, &b"hello"[..]));
+    }
+}
+
+#[test]
+fn icmp_gives_its_type_and_not_the_packet_that_it_quotes() {
+    let ip = outer_ipv4(1, &join![[3, 3], [0; 6], inner()]);
+    let mut source = Source::default();
+    let packet = accept(&mut source, 1, &ip).unwrap();
+    assert_eq!((packet.src, packet.flags, packet.dst_port), (OUTER_SRC, 3, 0));
+}
+
+#[test]
+fn a_dns_reply_to_a_tunnels_port_stays_udp() {
+    for port in [2152, 4754, 4789, 4790, 6081, 6635, 8472] {
+        for id in (0..=u16::MAX).step_by(5) {
+            let header = join![id.to_be_bytes(), [0x81, 0x83, 0, 1, 0, 0, 0, 0, 0, 0]];
+            let reply = join![header, b"\x07abcdefg\x08examples\x03com\0\0\x01\0\x01"];
+            let ip = ipv4(17, &udp(53, port, &reply));
+            let mut source = Source::default();
+            let packet = accept(&mut source, 1, &ip).unwrap();
+            assert_eq!((packet.dst_port, packet.payload), (port, &reply[..]));
+        }
+    }
+}
+
+#[test]
+fn tunnels_nest_eight_deep() {
+    let nested = |depth| (0..depth).fold(inner(), |ip, _| outer_ipv4(4, &ip));
+    let mut source = Source::default();
+    assert_eq!(accept(&mut source, 1, &nested(8)).unwrap().src, CLIENT);
+    assert_eq!(accept(&mut source, 1, &nested(9)), None);
+    assert_eq!(undecoded(&source), [("tunnels_too_deep", 1)]);
+}
+
+#[test]
+fn what_cannot_be_decoded_is_counted_by_reason() {
+    let with = |at: usize, byte| join![inner()[..at], [byte], inner()[at + 1..]];
+    let arp = ethernet(0x0806, &[0; 28]);
+    let arp_in_vxlan = outer_ipv4(17, &udp(9, 4789, &join![[8, 0, 0, 0, 0, 0, 1, 0], arp]));
+    for (link, data, reason, ip_frames) in [
+        (105, inner(), "unknown_link", 0),
+        (link::ETHERNET, arp, "not_ip", 0),
+        (link::RAW, arp_in_vxlan, "not_ip", 1),
+        (link::RAW, inner()[..30].to_vec(), "truncated", 1),
+        (link::RAW, with(0, 0x44), "bad_ip_header", 1),
+        (link::RAW, with(3, 19), "bad_ip_header", 1),
+        (link::RAW, with(32, 0x40), "bad_transport_header", 1),
+        (link::RAW, with(32, 0xf0), "bad_transport_header", 1),
+    ] {
+        let mut source = Source::default();
+        assert_eq!(source.accept(&frame(link, &data), 1).1, None);
+        assert_eq!((undecoded(&source), source.counts().ip_frames), (vec![(reason, 1)], ip_frames));
+    }
+}
+
+#[test]
+fn zones_hold_the_chosen_ids() {
+    let zone = |zones: &str, tag: [u8; 2], ip: &[u8]| {
+        let data = ethernet(0x8100, &join![tag, [8, 0], ip]);
+        let mut source = Source::new(zones.parse().unwrap());
+        source.accept(&frame(link::ETHERNET, &data), 1).1.unwrap().zone
+    };
+    let tunnel = vxlan(9, &inner());
+    assert_eq!(["none", "vlan", "tunnel"].map(|zones| zone(zones, [0xe0, 5], &tunnel)), [0, 5, 9]);
+    assert_eq!(zone("vlan", [0xe0, 5], &inner()), 5);
+    assert_ne!(zone("both", [0, 0], &tunnel), zone("both", [0, 9], &inner()));
+    assert!("vni".parse::<Zones>().is_err());
+}

@@ -1,0 +1,203 @@
+//! File formats, compression and directories.
+
+use std::fs;
+
+use seine_capture::{Fault, Frame, Next, digest, link, open};
+use seine_model::{SECOND, Time};
+
+use crate::build::*;
+
+/// Frames of many sizes that fill the read buffer several times. One is larger than that.
+fn many() -> Vec<(Time, Vec<u8>)> {
+    let len = |n: u64| if n == 500 { 700_000 } else { n * 37 % 1515 };
+    (0..2000).map(|n| (SECOND + n * 1001, vec![n as u8; len(n) as usize])).collect()
+}
+
+fn at_seconds(seconds: &[u64]) -> Vec<(Time, Vec<u8>)> {
+    seconds.iter().map(|second| (second * SECOND, vec![*second as u8; 30])).collect()
+}
+
+#[test]
+fn both_formats_read_back_plain_and_compressed() {
+    for file in [pcap(&many()), pcapng(&many())] {
+        let (head, tail) = file.split_at(100_001);
+        let skippable = [0x50, 0x2a, 0x4d, 0x18, 1, 0, 0, 0, 7];
+        let joined = [join![gzip(head), gzip(tail)], join![skippable, zstd(head), zstd(tail)]];
+        for bytes in [gzip(&file), zstd(&file), file.clone()].iter().chain(&joined) {
+            let (frames, error) = read_bytes(bytes);
+            assert!(error.is_none() && frames == many(), "{error:?}");
+        }
+    }
+}
+
+#[test]
+fn pcap_comes_in_both_byte_orders_and_three_variants() {
+    for encode in [u32::to_le_bytes, u32::to_be_bytes] {
+        for (magic, tick_ns, extra) in
+            [(0xa1b2_c3d4, 1000, 0), (0xa1b2_3c4d, 1, 0), (0xa1b2_cd34, 1000, 8)]
+        {
+            // The snap length is smaller than the frame, and the link type has checksum bits.
+            let words = [magic, 0, 0, 0, 2, 0x2400_0071, 5, 6, 3, 9].map(encode).concat();
+            let mut frames = open_bytes(&join![words, vec![0; extra], b"abc"]).unwrap();
+            let time = 5 * SECOND + 6 * tick_ns;
+            let frame = Frame { time, wire_len: 9, ..frame(link::SLL, b"abc") };
+            assert_eq!(frames.next().unwrap(), Next::Frame(frame));
+        }
+    }
+}
+
+#[test]
+fn pcapng_follows_each_interfaces_clock_and_link() {
+    let resolution = |power| [0, 9, 0, 1, power, 0, 0, 0];
+    let file = join![
+        section(),
+        block(1, &[1 << 16, 2], &[]),
+        block(1, &[101 << 16, 0], &join![resolution(0x8a), [0, 14, 0, 8], 100i64.to_be_bytes()]),
+        block(1, &[113 << 16, 0], &resolution(12)),
+        block(6, &[0, 0, 7, 1, 1], b"a"),
+        block(0xbad, &[1, 2], b"custom"),
+        block(6, &[1, 0, 1536, 1, 1], b"b"),
+        block(3, &[3], b"cc"),
+        block(2, &[2 << 16, 0, 5000, 1, 1], b"d"),
+        section(),
+        block(1, &[0, 0], &resolution(3)),
+        block(6, &[0, 0, 2, 1, 1], b"e"),
+        block(6, &[0, !0, !5, 1, 1], b"f"),
+    ];
+    let mut frames = open_bytes(&file).unwrap();
+    for expected in [
+        (7000, 1, "a"),
+        (101_500_000_000, 101, "b"),
+        (101_500_000_000, 1, "cc"),
+        (5, 113, "d"),
+        (2_000_000, 0, "e"),
+        (0, 0, "f"),
+    ] {
+        let Next::Frame(frame) = frames.next().unwrap() else { panic!("no {expected:?}") };
+        assert_eq!((frame.time, frame.link, str::from_utf8(frame.data).unwrap()), expected);
+    }
+}
+
+#[test]
+fn a_cut_file_gives_its_whole_frames_and_the_offset() {
+    let frames = at_seconds(&[1, 2, 3]);
+    for format in [pcap, pcapng] {
+        let file = format(&frames);
+        let ends: Vec<usize> = (0..=3).map(|count| format(&frames[..count]).len()).collect();
+        for len in ends[0]..=file.len() {
+            let whole = ends.iter().rposition(|&end| end <= len).unwrap();
+            let (read, error) = read_bytes(&file[..len]);
+            assert_eq!(read, frames[..whole]);
+            match error.map(|error| error.fault) {
+                Some(Fault::Cut { offset }) => assert_eq!(offset, ends[whole] as u64),
+                other => assert!(other.is_none() && len == ends[whole]),
+            }
+        }
+        assert!(read_bytes(&file[..10]).1.unwrap().is_cut());
+    }
+}
+
+#[test]
+fn a_cut_compressed_file_is_cut() {
+    for bytes in [gzip(&pcap(&many())), zstd(&pcap(&many()))] {
+        for (len, at_least) in [(8, 0), (bytes.len() / 2, 500), (bytes.len() - 1, 1500)] {
+            let (frames, error) = drain(&mut *open_bytes(&bytes[..len]).unwrap());
+            assert!(error.unwrap().is_cut());
+            assert!(frames.len() >= at_least && many().starts_with(&frames));
+        }
+    }
+}
+
+#[test]
+fn damage_is_told_from_a_cut() {
+    let frames = at_seconds(&[1, 2]);
+    for (good, bad) in [
+        (pcap(&frames), vec![0xff; 40]),
+        (pcapng(&frames), vec![0; 40]),
+        (pcapng(&frames), block(6, &[1, 0, 0, 1, 1], b"no such interface")),
+        (pcapng(&frames), block(6, &[0, 0, 0, 99, 99], b"too short")),
+    ] {
+        let (read, error) = read_bytes(&join![good, bad]);
+        assert_eq!(read, frames);
+        let at_the_end = good.len() as u64;
+        assert!(
+            matches!(error.unwrap().fault, Fault::Damaged { offset, .. } if offset == at_the_end)
+        );
+    }
+}
+
+#[test]
+fn another_kind_of_file_is_refused_when_opened() {
+    for bytes in [vec![], b"ab".to_vec(), b"plain text".to_vec(), gzip(b"plain text"), gzip(b"")] {
+        assert!(matches!(open_bytes(&bytes).err().unwrap().fault, Fault::NotCapture));
+    }
+    let error = open("/no/such.pcap".as_ref()).err().unwrap();
+    assert!(error.to_string().starts_with("/no/such.pcap: No such file"));
+}
+
+#[test]
+fn a_file_that_shrinks_is_an_error() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, pcap(&many())).unwrap();
+    let mut frames = open(file.path()).unwrap();
+    file.as_file().set_len(pcap(&many()[..1000]).len() as u64).unwrap();
+    assert!(drain(&mut *frames).1.unwrap().to_string().contains("shrank"));
+}
+
+fn read_directory(files: &[(&str, Vec<u8>)]) -> Outcome {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, bytes) in files {
+        fs::write(directory.path().join(name), bytes).unwrap();
+    }
+    read_path(directory.path())
+}
+
+#[test]
+fn a_ring_of_files_is_read_in_time_order() {
+    let (frames, error) = read_directory(&[
+        ("x.pcap0", pcapng(&at_seconds(&[7, 8]))),
+        ("x.pcap1.gz", gzip(&pcap(&at_seconds(&[99_999, 2, 3])))),
+        ("x.pcap2", pcap(&at_seconds(&[0, 5, 6]))),
+        ("x.pcap3", pcap(&[])),
+        ("x.pcap4", vec![]),
+        (".x.pcap5", pcap(&at_seconds(&[4]))),
+        ("x.pcap0.sha256", b"not a capture".to_vec()),
+    ]);
+    assert_eq!((frames, error.is_none()), (at_seconds(&[99_999, 2, 3, 0, 5, 6, 7, 8]), true));
+}
+
+#[test]
+fn files_that_start_together_are_in_the_order_of_their_numbers() {
+    let names = ["x.pcap", "x.pcap1.zst", "x.pcap2", "x.pcap10"];
+    let frames = names.map(|name| (SECOND, name.as_bytes().to_vec()));
+    let files: Vec<_> = (0..4).map(|n| (names[n], pcap(&frames[n..=n]))).collect();
+    assert_eq!(read_directory(&files).0, frames);
+}
+
+#[test]
+fn a_directory_is_read_past_a_cut_file_but_not_past_a_false_one() {
+    let (cut, last) = (pcap(&at_seconds(&[1, 2]))[..80].to_vec(), pcap(&at_seconds(&[3])));
+    let (frames, error) = read_directory(&[("a.pcap", cut), ("b.pcap", last.clone())]);
+    assert_eq!(frames, at_seconds(&[1, 3]));
+    assert!(error.is_some_and(|error| error.is_cut() && error.name.ends_with("a.pcap")));
+
+    let (_, error) = read_directory(&[("a.pcap7.xz", vec![7; 99]), ("b.pcap", last)]);
+    assert!(matches!(error.unwrap().fault, Fault::NotCapture));
+    assert!(matches!(read_directory(&[]).1.unwrap().fault, Fault::EmptyDirectory));
+}
+
+#[test]
+fn the_digest_is_stable_and_sees_both_ends_of_a_frame() {
+    let of = |data: &[u8]| digest(1, &frame(link::ETHERNET, data));
+    for len in [5, 60, 200] {
+        let data: Vec<u8> = (0..len).collect();
+        for at in 0..data.len() {
+            let changed = join![data[..at], [0xff], data[at + 1..]];
+            assert_eq!(of(&changed) == of(&data), (128..184).contains(&at), "{at} of {len}");
+        }
+    }
+    let frame = frame(link::ETHERNET, &[7; 150]);
+    assert_ne!(digest(1, &frame), digest(2, &frame));
+    assert_ne!(digest(1, &frame), digest(1, &Frame { time: 2, ..frame }));
+    assert_eq!(digest(1, &frame), 9_053_844_854_053_931_177);
+}

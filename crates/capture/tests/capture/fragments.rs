@@ -1,0 +1,141 @@
+//! Plain fragments, and those of tunnels.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use seine_capture::{Defragmenter, Source, Undecoded};
+use seine_model::{Fragment, Packet, SECOND, Time};
+
+use crate::build::*;
+
+/// Sources and the defragmenter behind them.
+#[derive(Default)]
+struct Taps {
+    sources: [Source; 2],
+    defragmenter: Defragmenter,
+}
+
+/// A whole packet's destination port and payload.
+type Whole = Result<(u16, Vec<u8>), Undecoded>;
+
+impl Taps {
+    fn send(&mut self, tap: usize, time: Time, ip: &[u8]) -> Option<Whole> {
+        let whole = |packet: Packet| {
+            assert_eq!((packet.stamp.time, packet.fragment), (time, None));
+            (packet.dst_port, packet.payload.to_vec())
+        };
+        match accept(&mut self.sources[tap], time, ip)? {
+            packet @ Packet { fragment: None, .. } => Some(Ok(whole(packet))),
+            fragment => Some(self.defragmenter.push(&fragment)?.packet().map(whole)),
+        }
+    }
+}
+
+fn data() -> Vec<u8> {
+    (0..=255).collect()
+}
+
+/// The fragments of a datagram for port 53, in several wrappings.
+fn datagrams() -> Vec<Vec<Vec<u8>>> {
+    let udp = udp(999, 53, &data());
+    let in_tunnel_fragments = |(id, ip): (u16, Vec<u8>)| fragments(&vxlan(1, &ip), id, 72);
+    vec![
+        fragments(&ipv4(17, &udp), 1, 64),
+        fragments(&ipv6(60, &join![[17, 0, 1, 4, 0, 0, 0, 0], udp]), 1, 64),
+        fragments(&vxlan(1, &ipv4(17, &udp)), 1, 64),
+        fragments(&vxlan(1, &ipv4(17, &udp)), 1, 8),
+        fragments(&ipv6(47, &join![[0, 0, 8, 0], ipv4(17, &udp)]), 1, 64),
+        (1..).zip(fragments(&ipv4(17, &udp), 1, 96)).flat_map(in_tunnel_fragments).collect(),
+        (1..)
+            .zip(fragments(&ipv6(4, &ipv4(17, &udp)), 1, 96))
+            .flat_map(in_tunnel_fragments)
+            .collect(),
+    ]
+}
+
+proptest! {
+    #![proptest_config(seeded(1000))]
+
+    #[test]
+    fn fragments_in_any_order_give_one_packet(
+        parts in prop::sample::select(datagrams()).prop_flat_map(|parts| Just(parts).prop_shuffle()),
+    ) {
+        let mut taps = Taps::default();
+        let mut outcomes: Vec<_> = (1..).zip(&parts).map(|(time, ip)| taps.send(0, time, ip)).collect();
+        prop_assert_eq!(outcomes.pop(), Some(Some(Ok((53, data())))));
+        prop_assert!(outcomes.iter().all(Option::is_none));
+    }
+
+    /// Checks against a map of single bytes, in which a snapped byte is `Some(None)`.
+    #[test]
+    fn the_first_copy_of_a_byte_wins(parts in vec((0..6u16, 0..30usize, 0..90usize, 0..4), 1..30)) {
+        let mut defragmenter = Defragmenter::default();
+        let (mut bytes, mut end) = ([None; 80], None);
+        for (copy, (block, len, snap, last)) in (0..).zip(parts) {
+            let (start, payload) = (usize::from(block) * 8, vec![copy; len.min(snap)]);
+            for at in 0..len {
+                bytes[start + at].get_or_insert(payload.get(at).copied());
+            }
+            end = end.or((last == 0).then_some(start + len));
+            let whole = end.filter(|&end| bytes[..end].iter().all(Option::is_some));
+            let expected = whole.map(|end| (end, bytes[..end].iter().map_while(|byte| byte.flatten()).collect()));
+
+            let fragment = Some(Fragment { id: 1, offset_bytes: block * 8, more: last != 0 });
+            let packet = Packet { proto: 99, len: len as u32, payload: &payload, fragment, ..Packet::default() };
+            let datagram = defragmenter.push(&packet);
+            let packet = datagram.as_ref().map(|datagram| datagram.packet().unwrap());
+            prop_assert_eq!(packet.map(|packet| (packet.len as usize, packet.payload.to_vec())), expected);
+            if whole.is_some() {
+                prop_assert_eq!(defragmenter.memory_bytes(), 0);
+                break;
+            }
+            defragmenter = postcard::from_bytes(&postcard::to_stdvec(&defragmenter).unwrap()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn fragments_are_kept_for_30_seconds_from_the_first() {
+    for (ip, is_tunnel) in [(ipv4(17, &udp(9, 53, &data())), 0), (vxlan(1, &ipv4(99, &data())), 1)]
+    {
+        for (last_time, is_whole) in [(30 * SECOND - 1, true), (30 * SECOND, false)] {
+            let (mut taps, parts) = (Taps::default(), fragments(&ip, 1, 128));
+            taps.send(0, 0, &parts[0]);
+            taps.send(0, 20 * SECOND, &parts[1]);
+            assert_eq!(taps.send(0, last_time, &parts[2]).is_some(), is_whole);
+            let given_up = u64::from(!is_whole);
+            assert_eq!(taps.sources[0].counts().incomplete_tunnel_datagrams, given_up * is_tunnel);
+            assert_eq!(taps.defragmenter.expired(), given_up * (1 - is_tunnel));
+        }
+    }
+}
+
+#[test]
+fn a_known_tunnels_fragments_are_not_passed_on() {
+    let parts = fragments(&vxlan(1, &ipv4(99, &data())), 1, 128);
+    let mut source = Source::default();
+    assert!(parts[..2].iter().all(|ip| accept(&mut source, 1, ip).is_none()));
+    assert_eq!(accept(&mut source, 1, &parts[2]).unwrap().src, CLIENT);
+}
+
+#[test]
+fn only_plain_fragments_may_come_over_different_taps() {
+    let outcomes = |ip: &[u8], size| {
+        let (mut taps, parts) = (Taps::default(), fragments(ip, 1, size));
+        (0..).zip(&parts).filter_map(|(n, ip)| taps.send(n % 2, 1, ip)).collect::<Vec<_>>()
+    };
+    assert_eq!(outcomes(&ipv4(17, &udp(53, 4789, &data())), 64), [Ok((4789, data()))]);
+    assert_eq!(outcomes(&vxlan(1, &ipv4(99, &data())), 16), [Err(Undecoded::SplitTunnel)]);
+}
+
+#[test]
+fn a_flood_of_fragments_pushes_out_the_oldest() {
+    let tunnel = vxlan(1, &ipv4(99, &[0; 9000]));
+    let mut source = Source::default();
+    for id in 0..5000 {
+        accept(&mut source, id.into(), &fragments(&tunnel, id, 9000)[0]);
+    }
+    assert!((1000..2000).contains(&source.counts().incomplete_tunnel_datagrams));
+    for (id, src) in [(0, OUTER_SRC), (4999, CLIENT)] {
+        assert_eq!(accept(&mut source, 5000, &fragments(&tunnel, id, 9000)[1]).unwrap().src, src);
+    }
+}

@@ -1,0 +1,9 @@
+mod build;
+mod decoding;
+mod files;
+mod fragments;
+mod fuzz;
+mod live;
+mod pipes;
+mod public;
+mod source;

@@ -1,0 +1,64 @@
+//! Named pipes, which stand for standard input too.
+
+use std::ffi::CString;
+use std::fs::File;
+use std::io::Write;
+
+use seine_capture::{Frames, Next, open};
+use seine_model::SECOND;
+
+use crate::build::*;
+
+fn pipe() -> (Box<dyn Frames>, File) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("pipe");
+    let name = CString::new(path.to_str().unwrap()).unwrap();
+    // SAFETY: the name ends in a zero.
+    assert_eq!(unsafe { libc::mkfifo(name.as_ptr(), 0o600) }, 0);
+    let mut frames = open(&path).unwrap();
+    assert_eq!(frames.next().unwrap(), Next::Idle, "a pipe with no writer yet has not ended");
+    (frames, File::create(&path).unwrap())
+}
+
+/// The seconds of each frame that is ready, and of its `next_time`.
+fn until_idle(frames: &mut dyn Frames) -> Vec<(u64, Option<u64>)> {
+    let mut seconds = Vec::new();
+    while let Next::Frame(frame) = frames.next().unwrap() {
+        seconds.push((frame.time / SECOND, frame.next_time.map(|time| time / SECOND)));
+    }
+    seconds
+}
+
+#[test]
+fn only_a_first_or_jumping_frame_waits_for_the_next() {
+    let (mut frames, mut writer) = pipe();
+    writer.write_all(&pcap(&[])).unwrap();
+    let mut send = |second: u64| {
+        writer.write_all(&pcap(&[(second * SECOND, vec![0; 60])])[24..]).unwrap();
+        until_idle(&mut *frames)
+    };
+    assert_eq!(send(10), []);
+    assert_eq!(send(11), [(10, Some(11)), (11, None)]);
+    assert_eq!(send(9000), []);
+    // The frame before this one is refused, so this one jumps too.
+    assert_eq!(send(500), [(9000, Some(500))]);
+    assert_eq!(send(12), [(500, Some(12)), (12, None)]);
+    drop(writer);
+    assert_eq!(frames.next().unwrap(), Next::End);
+}
+
+#[test]
+fn a_pipe_may_stall_anywhere_in_any_format() {
+    let sent: Vec<_> = (1..=3).map(|second| (second * SECOND, vec![0; 10])).collect();
+    for bytes in [pcap(&sent), pcapng(&sent), gzip(&pcap(&sent)), zstd(&pcapng(&sent))] {
+        let (mut frames, mut writer) = pipe();
+        let mut read = Vec::new();
+        for chunk in [&bytes[..3]].into_iter().chain(bytes[3..].chunks(13)) {
+            writer.write_all(chunk).unwrap();
+            read.extend(until_idle(&mut *frames));
+        }
+        drop(writer);
+        read.extend(until_idle(&mut *frames));
+        assert_eq!(read.iter().map(|(second, _)| *second).collect::<Vec<_>>(), [1, 2, 3]);
+    }
+}
