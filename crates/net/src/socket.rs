@@ -4,15 +4,20 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use libc::c_int;
 use mio::net::TcpStream;
 use socket2::{SockRef, TcpKeepalive};
 
 /// An idle connection is probed this often, which reveals a peer that has restarted.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PROBES: u32 = 10;
+/// Caps the time between retransmissions. Linux has had it since 6.15.
+const TCP_RTO_MAX_MS: c_int = 44;
 
 pub fn configure(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    // An older kernel refuses; a lossy path then takes longer to recover.
+    let _ = set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
     let keepalive = TcpKeepalive::new()
         .with_time(PROBE_INTERVAL)
         .with_interval(PROBE_INTERVAL)
@@ -22,12 +27,13 @@ pub fn configure(socket: &TcpStream) -> io::Result<()> {
 
 /// Asks for the next event only once this much can be read, or the connection ends.
 pub fn wake_at(socket: &TcpStream, bytes: usize) -> io::Result<()> {
-    let value = bytes as libc::c_int;
+    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as c_int)
+}
+
+fn set_option(socket: &TcpStream, level: c_int, name: c_int, value: c_int) -> io::Result<()> {
+    let (from, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the kernel reads one `c_int` from a pointer to one.
-    succeeded(unsafe {
-        let (from, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, from, size)
-    })
+    succeeded(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, from, size) })
 }
 
 /// The start of Linux's `struct tcp_info`.
@@ -58,6 +64,6 @@ impl TcpInfo {
     }
 }
 
-fn succeeded(status: libc::c_int) -> io::Result<()> {
+fn succeeded(status: c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

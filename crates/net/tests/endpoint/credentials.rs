@@ -1,13 +1,11 @@
 //! Issuing, storing and renewing credentials.
 
-mod common;
-
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use common::Cluster;
+use crate::common::Cluster;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use seine_net::{Authority, Credential, Error, Role};
@@ -94,6 +92,30 @@ fn a_damaged_replacement_leaves_the_old_credential_in_use() {
     fs::remove_file(cluster.credential(Role::Worker)).unwrap();
     worker.send_to(&keeper, "hello");
     assert_eq!(keeper.frame().2, "hello");
+}
+
+#[test]
+fn a_running_keeper_can_move_to_a_new_authority() {
+    let (old, new) = (Cluster::new(), Cluster::new());
+    let read = |cluster: &Cluster| fs::read_to_string(cluster.credential(Role::Keeper)).unwrap();
+    let (old_file, new_file) = (read(&old), read(&new));
+    let keeper = old.keeper();
+
+    let old_authority = &old_file[old_file.rfind("-----BEGIN").unwrap()..];
+    fs::write(old.credential(Role::Keeper), new_file.clone() + old_authority).unwrap();
+    let new_authority = &new_file[new_file.rfind("-----BEGIN").unwrap()..];
+    let worker_file = fs::read_to_string(old.credential(Role::Worker)).unwrap();
+    fs::write(old.credential(Role::Worker), worker_file + new_authority).unwrap();
+    for worker in [old.client(Role::Worker), new.client(Role::Worker)] {
+        worker.send_to(&keeper, "both are trusted");
+        assert_eq!(keeper.frame().2, "both are trusted");
+        drop(worker);
+        keeper.next();
+    }
+
+    fs::write(old.credential(Role::Keeper), new_file).unwrap();
+    let outdated = old.client(Role::Worker);
+    assert!(outdated.closed(outdated.send_to(&keeper, "refused")).contains("UnknownCA"));
 }
 
 proptest! {

@@ -1,12 +1,10 @@
 //! Who is turned away, and that members are still served afterwards.
 
-mod common;
-
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
-use common::{Cluster, PATIENCE, Party, pattern};
+use crate::common::{Cluster, PATIENCE, Party, pattern};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use seine_net::{Incoming, Role};

@@ -1,12 +1,10 @@
 //! Frames between members of one cluster.
 
-mod common;
-
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
+use crate::common::{Cluster, PATIENCE, pattern};
 use bytes::Bytes;
-use common::{Cluster, PATIENCE, pattern};
 use seine_net::{Endpoint, Incoming, Role};
 
 #[test]

@@ -1,0 +1,7 @@
+//! Endpoints on loopback. One program, so that the tests that wait overlap with the others.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod credentials;
+mod frames;
+mod strangers;
