@@ -1,1 +1,34 @@
 //! The cluster's logic, with no sockets, disks or clocks of its own.
+//!
+//! Every part is an [`Actor`]: it is handed its input and its time, and writes to an [`Outbox`].
+//! `seine-node` runs actors on threads and sockets, and the simulator runs the same ones on a
+//! fake network.
+
+mod actor;
+mod alert_log;
+mod calls;
+mod client;
+mod control;
+mod group;
+mod ingress;
+mod journal;
+mod keeper;
+mod machine;
+mod map;
+mod store;
+mod tuning;
+mod vault;
+mod watch;
+mod wire;
+mod worker;
+
+pub use actor::{Actor, Address, Input, Now, Outbox, Peer};
+pub use alert_log::SavedAlert;
+pub use client::{AlertReader, Operator};
+pub use control::{Claim, Reply, Request, Session, status};
+pub use ingress::{Ingress, IngressError, IngressOptions, Opener, Pace, Phase, Tap};
+pub use keeper::{DiskOpener, Keeper, Premises};
+pub use map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Shape, View};
+pub use tuning::Tuning;
+pub use wire::{Message, Port, WireError};
+pub use worker::{WorkerNode, WorkerOptions};

@@ -1,0 +1,103 @@
+//! Which shards to move so that each node's load matches its weight.
+
+use std::collections::BTreeMap;
+
+use crate::map::ShardId;
+use crate::watch::NodeId;
+
+/// New owners for the shards that have none and, with `even_out`, for as few others as balance
+/// needs. Shards go out in runs, which a journal serves as one piece.
+pub(super) fn moves(
+    owners: &[Option<NodeId>],
+    costs: &[f64],
+    weights: &BTreeMap<NodeId, f64>,
+    even_out: bool,
+) -> Vec<(ShardId, NodeId)> {
+    let per_weight = costs.iter().sum::<f64>() / weights.values().sum::<f64>();
+    if !per_weight.is_finite() {
+        return Vec::new();
+    }
+    // What each node can still take; negative when it has too much.
+    let mut room: BTreeMap<_, _> =
+        weights.iter().map(|(id, weight)| (*id, weight * per_weight)).collect();
+    for (owner, cost) in owners.iter().zip(costs) {
+        owner.and_then(|owner| room.get_mut(&owner)).into_iter().for_each(|room| *room -= cost);
+    }
+    let mut loose = Vec::new();
+    for (shard, (owner, &cost)) in owners.iter().zip(costs).enumerate().rev() {
+        match owner
+            .and_then(|owner| Some((weights.get(&owner)? * per_weight, room.get_mut(&owner)?)))
+        {
+            None => loose.push(shard),
+            // A shard that outweighs a node's whole share would overload any other as well.
+            Some((share, room))
+                if even_out && (share == 0.0 || cost < share && *room + cost / 2.0 < 0.0) =>
+            {
+                *room += cost;
+                loose.push(shard);
+            }
+            Some(_) => {}
+        }
+    }
+    room.retain(|id, _| weights[id] > 0.0);
+    let mut moves = Vec::new();
+    let mut taker = None;
+    for shard in loose.into_iter().rev() {
+        let cost = costs[shard];
+        let roomiest = || room.iter().max_by(|a, b| a.1.total_cmp(b.1)).map(|(id, _)| *id);
+        taker = taker.filter(|taker| room[taker] >= cost).or_else(roomiest);
+        let Some(node) = taker else { break };
+        room.entry(node).and_modify(|room| *room -= cost);
+        if owners[shard] != Some(node) {
+            moves.push((shard as ShardId, node));
+        }
+    }
+    moves
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settle(
+        owners: &mut [Option<NodeId>],
+        costs: &[f64],
+        weights: &[f64],
+        even_out: bool,
+    ) -> usize {
+        let moves = moves(owners, costs, &(0..).zip(weights.iter().copied()).collect(), even_out);
+        moves.iter().for_each(|&(shard, node)| owners[usize::from(shard)] = Some(node));
+        moves.len()
+    }
+
+    fn held(owners: &[Option<NodeId>], node: NodeId) -> usize {
+        owners.iter().filter(|owner| **owner == Some(node)).count()
+    }
+
+    #[test]
+    fn growing_moves_only_what_the_new_nodes_take() {
+        let (mut owners, costs) = ([None; 120], [1.0; 120]);
+        settle(&mut owners, &costs, &[1.0; 4], false);
+        assert_eq!(settle(&mut owners, &costs, &[1.0; 6], true), 40);
+        assert!((0..6).all(|node| held(&owners, node) == 20));
+        assert_eq!(settle(&mut owners, &costs, &[1.0; 6], true), 0);
+    }
+
+    #[test]
+    fn a_lost_nodes_shards_go_to_all_survivors() {
+        let (mut owners, costs) = ([None; 120], [1.0; 120]);
+        settle(&mut owners, &costs, &[1.0; 4], false);
+        assert_eq!(settle(&mut owners, &costs, &[1.0; 3], false), 30);
+        assert!((0..3).all(|node| held(&owners, node) == 40));
+    }
+
+    #[test]
+    fn a_hot_shard_gets_a_node_to_itself() {
+        let (mut owners, mut costs) = ([None; 40], [1.0; 40]);
+        settle(&mut owners, &costs, &[1.0; 4], false);
+        costs[0] = 100.0;
+        let hot = owners[0].unwrap();
+        settle(&mut owners, &costs, &[1.0; 4], true);
+        assert_eq!((owners[0], held(&owners, hot)), (Some(hot), 1));
+    }
+}

@@ -1,0 +1,232 @@
+//! Control: who the members are, who owns which shard, which rules apply, and how far the merge
+//! of all sources has come. No packet passes through it.
+
+mod balance;
+mod keepers;
+mod pool;
+mod report;
+mod sources;
+mod state;
+pub mod status;
+mod watchers;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_detect::ScheduledRules;
+use seine_model::Time;
+use seine_net::{ConnectionId, Role};
+use seine_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::state::Control;
+pub(crate) use self::watchers::POLL_FOR;
+use crate::journal::Progress;
+use crate::machine::{Caller, Context, Denial, Machine};
+use crate::map::{KeeperId, SourceId};
+use crate::store::Tally;
+use crate::watch::{Watch, Watcher};
+use crate::wire::{self, pack};
+use crate::{GroupId, KeeperInfo, PoolSize};
+
+/// What a client can ask control to change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Opens a session on each source, all at one horizon, and fences their earlier writers.
+    Register {
+        sources: Vec<Claim>,
+        writer: u64,
+    },
+    /// Ends a source whose writer will not come back.
+    Seal {
+        source: String,
+    },
+    Scale(PoolSize),
+    SetRules(RuleSet),
+    /// Moves all replicas off a keeper, or lets it hold them again.
+    Retire {
+        keeper: String,
+        retired: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub name: String,
+    pub live: bool,
+    /// Only if this is still the source's session.
+    pub after_session: Option<u64>,
+}
+
+/// The right to write one source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    pub source: SourceId,
+    pub number: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// A status with at least this `index` shows the change.
+    Done {
+        index: u64,
+    },
+    Sessions(Vec<Session>),
+    RulesVersion(u32),
+    Status(Box<status::Status>),
+    Rules(Vec<ScheduledRules>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Request(Request),
+    Advance {
+        progress: Vec<(SourceId, Progress)>,
+        trim: Time,
+    },
+    Pool(pool::Change),
+    Keeper(KeeperInfo),
+    Place {
+        group: GroupId,
+        wanted: Vec<KeeperId>,
+    },
+    /// The group's members are now those wanted since this version.
+    Placed {
+        group: GroupId,
+        since: u64,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Query {
+    Watch(Watch),
+    Note(Note),
+    Status,
+    Rules,
+}
+
+/// What the leaders of other groups tell control.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Note {
+    Health { group: GroupId, leader: KeeperId, placed_since: u64, replica: seine_replica::Status },
+    Journal(BTreeMap<SourceId, Progress>),
+    Vault { number: u16, oldest: Time, bytes: u64 },
+    Saved { until: Time, alerts: u64, tally: Tally },
+}
+
+/// What control's leader has heard. A new leader hears it all again within a second.
+#[derive(Default)]
+pub(crate) struct Leader {
+    watchers: watchers::Watchers,
+    sources: sources::Tracker,
+    pool: pool::Foreman,
+    keepers: keepers::Steward,
+}
+
+impl Machine for Control {
+    type Command = Command;
+    type Query = Query;
+    type Leader = Leader;
+
+    fn permits_command(role: Role, command: &Command) -> bool {
+        matches!(
+            (role, command),
+            (Role::Operator, Command::Request(_))
+                | (Role::Ingress, Command::Request(Request::Register { .. }))
+        )
+    }
+
+    fn permits_query(role: Role, query: &Query) -> bool {
+        match query {
+            Query::Watch(Watch { who: Watcher::Keeper(_), .. }) | Query::Note(_) => {
+                role == Role::Keeper
+            }
+            Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
+            Query::Watch(Watch { who: Watcher::Ingress(_), .. }) => {
+                matches!(role, Role::Ingress | Role::Operator)
+            }
+            Query::Watch(Watch { who: Watcher::Reader, .. }) | Query::Status | Query::Rules => true,
+        }
+    }
+
+    fn apply(&mut self, index: u64, command: Command, _: Bytes) -> Result<Bytes, Denial> {
+        self.index = index;
+        match command {
+            Command::Request(request) => return Ok(pack(&self.grant(request)?)),
+            Command::Advance { progress, trim } => self.advance(progress, trim),
+            Command::Pool(change) => self.pool.apply(change, index),
+            Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
+            Command::Place { group, wanted } => self.place(group, wanted),
+            Command::Placed { group, since } => self.finish_placing(group, since),
+        }
+        Ok(pack(&()))
+    }
+
+    fn query(
+        &mut self,
+        leader: &mut Leader,
+        context: &mut Context,
+        caller: Caller,
+        query: Query,
+    ) -> Result<(), Denial> {
+        let now = context.now.uptime;
+        match query {
+            Query::Watch(watch) => {
+                leader.watchers.add(caller, &watch, now);
+                match watch.who {
+                    Watcher::Keeper(keeper) => leader.keepers.hear(keeper, now),
+                    Watcher::Worker(beat) => leader.pool.hear(beat, caller.connection, now),
+                    Watcher::Ingress(session) => leader.sources.hear_writer(self, session, now),
+                    Watcher::Reader => {}
+                }
+            }
+            Query::Note(note) => {
+                match note {
+                    Note::Health { group, leader: led_by, placed_since, replica } => {
+                        let health = keepers::Health { at: now, led_by, placed_since, replica };
+                        leader.keepers.health.insert(group, health);
+                    }
+                    Note::Journal(progress) => leader.sources.hear_journal(progress),
+                    Note::Vault { number, oldest, bytes } => {
+                        leader.sources.hear_vault(number, oldest, bytes)
+                    }
+                    Note::Saved { until, alerts, tally } => {
+                        leader.sources.hear_saved(until, alerts, tally)
+                    }
+                }
+                context.answer(caller, &(), Vec::new());
+            }
+            Query::Status => {
+                let status = report::status(self, leader, context);
+                context.answer(caller, &Reply::Status(Box::new(status)), Vec::new());
+            }
+            Query::Rules => context.answer(caller, &Reply::Rules(self.rule_schedule()), Vec::new()),
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
+        let Leader { watchers, sources, pool, keepers } = leader;
+        let told_at = watchers.answer(self, sources, pool, context);
+        if !context.settled {
+            return told_at;
+        }
+        let due = sources.plan(self, context);
+        let due = due.min(pool.plan(self, &sources.saved.tally, context));
+        due.min(keepers.plan(self, context)).min(watchers.answer(self, sources, pool, context))
+    }
+
+    fn caller_lost(leader: &mut Leader, connection: ConnectionId) {
+        leader.pool.lose(connection);
+    }
+
+    fn snapshot(&self) -> Bytes {
+        pack(self)
+    }
+
+    fn restore(&mut self, snapshot: Bytes) -> Result<(), Denial> {
+        *self = wire::unpack(&snapshot)?.0;
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! The leader's watch on time: it moves the horizon, calls for checkpoints and trims journals.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use seine_model::Time;
+
+use super::state::merged_time;
+use super::{Command, Control, Session};
+use crate::journal::{Progress, Standing};
+use crate::machine::Context;
+use crate::map::{Clock, SourceId};
+use crate::store::Tally;
+use crate::tuning::ms;
+
+/// Each step of the horizon costs every node a round of messages, so steps are spaced out more
+/// as the pool grows.
+const STEP_EVERY: Duration = ms(20);
+const STEP_PER_NODE: Duration = Duration::from_micros(120);
+/// News that does not move the horizon is committed this often.
+const NEWS_EVERY: Duration = ms(150);
+const UNATTENDED_AFTER: Duration = ms(2_000);
+/// Journal bytes between two rounds of checkpoints, for each byte of checkpoint.
+const JOURNAL_PER_CHECKPOINT: u64 = 4;
+/// Steps of the horizon whose time is remembered until their alerts are saved.
+const TIMED_STEPS: usize = 4_096;
+
+#[derive(Default)]
+pub(super) struct Saved {
+    pub until: Time,
+    pub alerts: u64,
+    pub tally: Tally,
+}
+
+#[derive(Default)]
+pub(super) struct Tracker {
+    pub saved: Saved,
+    heard: BTreeMap<SourceId, Progress>,
+    writers: BTreeMap<SourceId, Duration>,
+    /// Each vault's oldest checkpoint, and its size.
+    vaults: BTreeMap<u16, (Time, u64)>,
+    stepped_at: Duration,
+    /// Horizons that are not yet saved, and when they were reached.
+    steps: VecDeque<(Time, Duration)>,
+    pub checkpoint_from: Time,
+    /// The uptime and the journals' total bytes at the last call for checkpoints.
+    checkpoints_called: Option<(Duration, u64)>,
+}
+
+impl Tracker {
+    pub fn hear_journal(&mut self, progress: BTreeMap<SourceId, Progress>) {
+        for (source, progress) in progress {
+            if self.heard.get(&source).is_none_or(|heard| heard.rank() <= progress.rank()) {
+                self.heard.insert(source, progress);
+            }
+        }
+    }
+
+    pub fn hear_writer(&mut self, control: &Control, session: Session, now: Duration) {
+        if control.map.sources.get(&session.source).is_some_and(|s| s.session == session.number) {
+            self.writers.insert(session.source, now);
+        }
+    }
+
+    pub fn hear_vault(&mut self, number: u16, oldest: Time, bytes: u64) {
+        self.vaults.insert(number, (oldest, bytes));
+    }
+
+    pub fn hear_saved(&mut self, until: Time, alerts: u64, tally: Tally) {
+        if until >= self.saved.until && tally.packets >= self.saved.tally.packets {
+            self.saved = Saved { until, alerts, tally };
+            self.steps.retain(|(horizon, _)| *horizon > until);
+        }
+    }
+
+    /// How long the oldest unsaved step of the horizon has waited.
+    pub fn lag(&self, now: Duration) -> Duration {
+        self.steps.front().map_or(Duration::ZERO, |(_, at)| now - *at)
+    }
+
+    pub fn checkpoint_bytes(&self) -> u64 {
+        self.vaults.values().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The newest that is known of a source, committed here or not.
+    pub fn latest<'a>(&'a self, control: &'a Control, source: SourceId) -> &'a Progress {
+        let heard = self.heard.get(&source).filter(|heard| control.is_news(source, heard));
+        heard.unwrap_or(&control.progress[&source])
+    }
+
+    pub fn is_attended(&self, source: SourceId, context: &Context) -> bool {
+        let heard_at = self.writers.get(&source).copied().unwrap_or(context.since);
+        context.now.uptime - heard_at < UNATTENDED_AFTER
+    }
+
+    pub fn clock(&self, control: &Control) -> Clock {
+        Clock {
+            index: control.index,
+            horizon: control.horizon,
+            batches: control.progress.iter().map(|(id, source)| (*id, source.stored)).collect(),
+            saved: self.saved.until,
+            trim: control.trim,
+            checkpoint_from: self.checkpoint_from,
+        }
+    }
+
+    pub fn plan(&mut self, control: &Control, context: &mut Context) -> Duration {
+        let now = context.now.uptime;
+        let timed = self.steps.back().map_or(self.saved.until, |(horizon, _)| *horizon);
+        if timed < control.horizon && self.steps.len() < TIMED_STEPS {
+            self.steps.push_back((control.horizon, now));
+        }
+        self.call_for_checkpoints(control, now);
+
+        let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
+        let oldest = self.vaults.values().map(|(oldest, _)| *oldest).min().filter(|_| all_vaults);
+        let trim = oldest.unwrap_or(0).min(control.horizon);
+        let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
+        if trim <= control.trim && news.clone().next().is_none() {
+            return Duration::MAX;
+        }
+        let horizon =
+            merged_time(control.progress.keys().map(|&source| self.latest(control, source)));
+        let closing = news.clone().any(|(_, heard)| heard.standing != Standing::Open);
+        let step_every = STEP_EVERY + STEP_PER_NODE * control.pool.nodes.len() as u32;
+        let due = self.stepped_at
+            + if horizon > control.horizon || closing {
+                step_every
+            } else {
+                step_every + NEWS_EVERY
+            };
+        if now < due {
+            return due;
+        }
+        let progress = news.map(|(source, heard)| (*source, heard.clone())).collect();
+        context.propose(&Command::Advance { progress, trim });
+        self.stepped_at = now;
+        Duration::MAX
+    }
+
+    fn call_for_checkpoints(&mut self, control: &Control, now: Duration) {
+        let tuning = &control.map.shape.tuning;
+        let bytes = control.progress.values().map(|source| source.totals.bytes).sum();
+        let (called_at, bytes_then) = *self.checkpoints_called.get_or_insert((now, bytes));
+        let worth =
+            tuning.checkpoint_after_bytes.max(JOURNAL_PER_CHECKPOINT * self.checkpoint_bytes());
+        let due = bytes - bytes_then >= worth || now - called_at >= ms(tuning.checkpoint_after_ms);
+        if due && self.checkpoint_from <= control.trim && control.trim < control.horizon {
+            self.checkpoint_from = control.horizon;
+            self.checkpoints_called = Some((now, bytes));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Control's replicated state, and what changes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use seine_detect::{Detector, ScheduledRules};
+use seine_model::{SECOND, Time};
+use seine_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+
+use super::pool::Pool;
+use super::{Claim, Reply, Request, Session};
+use crate::journal::{Progress, Standing};
+use crate::machine::Denial;
+use crate::map::{KeeperId, RulesVersion, SourceId, SourceInfo, in_force, keeper_id};
+use crate::{Charter, GroupId, Map};
+
+const MAX_SOURCES: usize = 4_096;
+const MAX_NAME_BYTES: usize = 255;
+/// Replaced rule sets that are still listed, for receipts.
+const PAST_RULES: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Control {
+    pub(super) index: u64,
+    pub(super) map: Arc<Map>,
+    pub(super) horizon: Time,
+    pub(super) trim: Time,
+    pub(super) progress: BTreeMap<SourceId, Progress>,
+    pub(super) pool: Pool,
+    pub(super) retired: BTreeSet<KeeperId>,
+    past_rules: BTreeMap<Time, RulesVersion>,
+}
+
+impl Progress {
+    /// The time up to which timers fire if this is the last source to end.
+    pub(crate) fn end(&self) -> Time {
+        self.last.map_or(0, |last| last.saturating_add(SECOND + 1)).max(self.promised)
+    }
+}
+
+impl Control {
+    pub fn new(charter: &Charter) -> Self {
+        Self {
+            index: 0,
+            map: Arc::new(Map::founding(charter)),
+            horizon: 0,
+            trim: 0,
+            progress: BTreeMap::new(),
+            pool: Pool::new(charter),
+            retired: BTreeSet::new(),
+            past_rules: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn edit_map(&mut self) -> &mut Map {
+        let map = Arc::make_mut(&mut self.map);
+        map.version = self.index;
+        map
+    }
+
+    pub(super) fn grant(&mut self, request: Request) -> Result<Reply, Denial> {
+        match request {
+            Request::Register { sources, writer } => return self.register(sources, writer),
+            Request::SetRules(rules) => return self.set_rules(rules),
+            Request::Seal { source } => {
+                let unknown = || Denial(format!("the cluster has no source named {source:?}"));
+                let (id, _) = self.map.source_named(&source).ok_or_else(unknown)?;
+                self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
+            }
+            Request::Scale(size) => self.pool.resize(size),
+            Request::Retire { keeper, retired } => self.retire(&keeper, retired)?,
+        }
+        Ok(Reply::Done { index: self.index })
+    }
+
+    fn register(&mut self, claims: Vec<Claim>, writer: u64) -> Result<Reply, Denial> {
+        let new = claims.iter().filter(|claim| self.map.source_named(&claim.name).is_none());
+        if self.map.sources.len() + new.count() > MAX_SOURCES {
+            return Err(Denial(format!(
+                "a cluster has at most {MAX_SOURCES} sources; give the files of one tap one name"
+            )));
+        }
+        for Claim { name, after_session, .. } in &claims {
+            let present = self.map.source_named(name).map(|(_, info)| info);
+            if name.len() > MAX_NAME_BYTES {
+                return Err(Denial(format!("a source's name has at most {MAX_NAME_BYTES} bytes")));
+            } else if let (Some(info), Some(after)) = (present, after_session)
+                && info.writer != writer
+                && info.session != *after
+            {
+                return Err(Denial(format!("another ingress has taken over the source {name:?}")));
+            }
+        }
+        let sessions = claims.into_iter().map(|claim| self.open_session(claim, writer)).collect();
+        Ok(Reply::Sessions(sessions))
+    }
+
+    fn open_session(&mut self, Claim { name, live, .. }: Claim, writer: u64) -> Session {
+        let (start, number) = (self.horizon, self.index);
+        let source = match self.map.source_named(&name) {
+            Some((source, info)) if info.writer == writer => {
+                return Session { source, number: info.session };
+            }
+            Some((source, _)) => source,
+            None => self.map.sources.len() as SourceId,
+        };
+        let map = self.edit_map();
+        let journal = (source % u32::from(map.shape.journals)) as u16;
+        let info =
+            SourceInfo { name, journal, live, session: number, writer, start, abandoned: false };
+        if map.sources.insert(source, info).is_none() {
+            let mut ranking: Vec<_> = map.sources.keys().copied().collect();
+            ranking.sort_by_key(|id| &map.sources[id].name);
+            map.rankings.insert(start, ranking);
+        }
+        let progress = self.progress.entry(source).or_default();
+        (progress.session, progress.standing, progress.rules) = (number, Standing::Open, 0);
+        progress.promised = progress.promised.max(start);
+        Session { source, number }
+    }
+
+    fn set_rules(&mut self, rules: RuleSet) -> Result<Reply, Denial> {
+        let newest = self.map.newest_rules();
+        if *newest.rules != rules {
+            Detector::compile(&rules)?;
+            let next = RulesVersion { number: newest.number + 1, rules: Arc::new(rules) };
+            self.edit_map().next_rules = Some(next);
+            self.schedule_rules();
+        }
+        Ok(Reply::RulesVersion(self.map.newest_rules().number))
+    }
+
+    /// Starts the next rules after the last frame that was shipped without what they need.
+    fn schedule_rules(&mut self) {
+        let Some(next) = self.map.next_rules.clone() else { return };
+        let ships =
+            |source: &Progress| source.standing != Standing::Open || source.rules >= next.number;
+        if self.progress.values().all(ships) {
+            let shipped = self.progress.values().filter_map(|source| source.last);
+            let scheduled = self.map.rules.keys().copied();
+            let from = shipped.map(|last| last + 1).chain(scheduled).fold(self.horizon, Time::max);
+            let map = self.edit_map();
+            map.rules.insert(from, next);
+            map.next_rules = None;
+        }
+    }
+
+    pub(super) fn rule_schedule(&self) -> Vec<ScheduledRules> {
+        let scheduled = |(&from_ns, version): (&Time, &RulesVersion)| ScheduledRules {
+            from_ns,
+            rules: RuleSet::clone(&version.rules),
+        };
+        self.past_rules.iter().chain(&self.map.rules).map(scheduled).collect()
+    }
+
+    pub(super) fn is_news(&self, source: SourceId, heard: &Progress) -> bool {
+        self.progress.get(&source).is_some_and(|known| {
+            known.session == heard.session && known != heard && known.rank() <= heard.rank()
+        })
+    }
+
+    pub(super) fn advance(&mut self, heard: Vec<(SourceId, Progress)>, trim: Time) {
+        for (source, progress) in heard {
+            if self.is_news(source, &progress) {
+                self.progress.insert(source, progress);
+            }
+        }
+        self.horizon = self.horizon.max(merged_time(self.progress.values()));
+        self.schedule_rules();
+        if trim > self.trim {
+            self.trim = trim;
+            self.forget_before(trim - 1);
+        }
+    }
+
+    /// Drops the rankings and rules that no checkpoint or replay can need.
+    fn forget_before(&mut self, time: Time) {
+        let ranked = in_force(&self.map.rankings, time).map_or(0, |(from, _)| from);
+        let ruled = in_force(&self.map.rules, time).map_or(0, |(from, _)| from);
+        if self.map.rankings.range(..ranked).count() + self.map.rules.range(..ruled).count() > 0 {
+            let map = self.edit_map();
+            map.rankings = map.rankings.split_off(&ranked);
+            let kept = map.rules.split_off(&ruled);
+            let mut past = std::mem::replace(&mut map.rules, kept);
+            self.past_rules.append(&mut past);
+            while self.past_rules.len() > PAST_RULES {
+                self.past_rules.pop_first();
+            }
+        }
+    }
+
+    fn retire(&mut self, name: &str, retired: bool) -> Result<(), Denial> {
+        let id = keeper_id(name);
+        let others = self.map.keepers.keys().filter(|&&k| k != id && !self.retired.contains(&k));
+        let replicas = self.map.shape.replicas;
+        if !self.map.keepers.contains_key(&id) {
+            return Err(Denial(format!("the cluster has no keeper named {name:?}")));
+        } else if !retired {
+            self.retired.remove(&id);
+        } else if others.count() < replicas.into() {
+            return Err(Denial(format!(
+                "{replicas} replicas need {replicas} keepers; start another first"
+            )));
+        } else {
+            self.retired.insert(id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn place(&mut self, group: GroupId, wanted: Vec<KeeperId>) {
+        let since = self.index;
+        if let Some(placement) = self.edit_map().groups.get_mut(&group) {
+            placement.outgoing = placement.holders().filter(|k| !wanted.contains(k)).collect();
+            (placement.wanted, placement.since) = (wanted, since);
+        }
+    }
+
+    pub(super) fn finish_placing(&mut self, group: GroupId, since: u64) {
+        if let Some(placement) = self.edit_map().groups.get_mut(&group).filter(|p| p.since == since)
+        {
+            placement.outgoing.clear();
+        }
+    }
+}
+
+/// The time that every source has passed.
+pub(super) fn merged_time<'a>(sources: impl Iterator<Item = &'a Progress> + Clone) -> Time {
+    let open = sources.clone().filter(|source| !source.standing.is_sealed());
+    open.map(|source| source.promised).min().or(sources.map(Progress::end).max()).unwrap_or(0)
+}

@@ -1,0 +1,124 @@
+//! Turns frames into the next batch.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use seine_batch::{Encoder, Sharder};
+use seine_capture::{Frame, Refusal, Source};
+use seine_model::{Needs, Time};
+use seine_rules::Program;
+
+use super::IngressError;
+use crate::journal::{Batch, Ledger, RefusedRun};
+use crate::map::in_force;
+use crate::{Map, Shape};
+
+/// What a run of refused frames adds to a batch, at most.
+const REFUSAL_BYTES: usize = 16;
+
+pub(super) struct Intake {
+    source: Source,
+    encoder: Encoder,
+    /// The versions of the rules whose needs are shipped, oldest first.
+    rules: Vec<u32>,
+    rules_reported: u32,
+    promised: Time,
+    /// What the next batch could promise.
+    passed: Time,
+    refusals: VecDeque<RefusedRun>,
+}
+
+fn other(error: impl std::fmt::Display) -> IngressError {
+    error.to_string().into()
+}
+
+impl Intake {
+    pub fn new(shape: &Shape, ledger: &Ledger) -> Result<Self, IngressError> {
+        let sharder = Sharder::new(shape.secret, shape.shards);
+        Ok(Self {
+            source: Source::resume(shape.zones, &ledger.carry).map_err(other)?,
+            encoder: Encoder::new(sharder, &Needs::default()).map_err(other)?,
+            rules: Vec::new(),
+            rules_reported: 0,
+            promised: ledger.promised,
+            passed: ledger.promised,
+            refusals: VecDeque::new(),
+        })
+    }
+
+    /// Ships what any rules need that can still apply to a frame of this source.
+    pub fn follow_rules(&mut self, map: &Map) -> Result<(), IngressError> {
+        let from = in_force(&map.rules, self.promised).map_or(0, |(from, _)| from);
+        let versions = map.rules.range(from..).map(|(_, version)| version).chain(&map.next_rules);
+        if !versions.clone().map(|version| &version.number).eq(&self.rules) {
+            let mut needs = Needs::default();
+            for version in versions.clone() {
+                needs.extend(Program::compile(&version.rules).map_err(other)?.needs());
+            }
+            self.encoder.set_needs(&needs).map_err(other)?;
+            self.rules = versions.map(|version| version.number).collect();
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn admit(&self, frame: &Frame) -> Result<Time, Refusal> {
+        self.source.admit(frame, self.promised)
+    }
+
+    #[inline(always)]
+    pub fn accept(&mut self, frame: &Frame, time: Time) {
+        let (stamp, packet) = self.source.accept(frame, time);
+        self.encoder.push(stamp, packet.as_ref());
+    }
+
+    pub fn refuse(&mut self, first: u64, frames: u64, reason: Refusal) {
+        if frames > 0 {
+            RefusedRun { first, frames, reason }.join(&mut self.refusals);
+        }
+    }
+
+    /// Notes that the source has passed this time, with no frame accepted at it.
+    pub fn pass(&mut self, time: Time) {
+        self.passed = self.passed.max(time);
+    }
+
+    pub fn passed(&self) -> Time {
+        self.passed.max(self.source.latest().unwrap_or(0))
+    }
+
+    pub fn promised(&self) -> Time {
+        self.promised
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.encoder.bytes() + self.refusals.len() * REFUSAL_BYTES
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.encoder.frames() > 0
+            || !self.refusals.is_empty()
+            || self.rules.last() != Some(&self.rules_reported)
+    }
+
+    /// The batch, less its place in the source and the file, and its slices.
+    pub fn cut(&mut self, promise: Time) -> (Batch, Bytes) {
+        let accepted = self.encoder.frames();
+        let encoded = self.encoder.finish();
+        self.promised = self.promised.max(promise);
+        self.rules_reported = self.rules.last().copied().unwrap_or(0);
+        let batch = Batch {
+            promised: self.promised,
+            last: self.source.latest().filter(|_| accepted > 0),
+            rules: self.rules_reported,
+            accepted,
+            checksum: encoded.checksum,
+            refusals: self.refusals.drain(..).collect(),
+            carry: self.source.take_changes(),
+            slices: encoded.slices,
+            ..Batch::default()
+        };
+        (batch, encoded.data.into())
+    }
+}

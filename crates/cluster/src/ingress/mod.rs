@@ -1,0 +1,354 @@
+//! Ingress for one source: it reads frames, and has each accepted by the journal or refused.
+
+mod intake;
+mod outgoing;
+mod reading;
+
+use std::time::Duration;
+
+use seine_capture::Refusal;
+use seine_detect::SourceReceipt;
+use seine_model::{SECOND, Time};
+
+use self::intake::Intake;
+use self::outgoing::Outgoing;
+pub use self::reading::{Opener, Tap};
+use self::reading::{Reading, Recognition};
+use crate::calls::{Answer, Calls};
+use crate::control::Command;
+use crate::journal::{Close, Ledger, Query, Standing, Verdict};
+use crate::tuning::ms;
+use crate::watch::{Follower, Watcher};
+use crate::wire::pack;
+use crate::{
+    Actor, Address, Claim, GroupId, Input, Now, Outbox, Port, Reply, Request, Session, View,
+};
+
+/// A shedding replay refuses the frames that it reaches this long after they were due.
+const SHED_BEHIND: Time = SECOND / 2;
+/// How long a captured frame can take to reach us from the kernel.
+const CAPTURE_SLACK: Time = SECOND / 10;
+/// A live source sends a batch at least this often, or it would be left behind.
+const HEARTBEAT_EVERY: Duration = ms(300);
+
+#[derive(Clone, Debug)]
+pub struct IngressOptions {
+    pub seeds: Vec<Address>,
+    /// Random, and new at each start.
+    pub nonce: u64,
+    /// Refuse frames instead of waiting for the cluster. A live source always does.
+    pub shed: bool,
+    /// Keep the source open for its next file.
+    pub more: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    Max,
+    /// A frame stamped `trace_start` is due at the uptime `start`.
+    Realtime {
+        start: Duration,
+        trace_start: Time,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Phase {
+    /// Finding out where the source stands.
+    Opening,
+    /// Waiting for [`Ingress::start`], with the time of the next frame if that is at hand.
+    Ready(Option<Time>),
+    Running,
+    /// Every frame is settled. A file that could not be read to its end says why.
+    Done {
+        cut: Option<String>,
+    },
+    Failed(IngressError),
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum IngressError {
+    #[error("another ingress has taken over this source")]
+    Fenced,
+    #[error("an operator has sealed this source")]
+    Sealed,
+    #[error(
+        "a different file under this name stopped after {frames} frames; ingest that file again to \
+         finish it, end it with `seine seal`, or name this one otherwise with -r NAME=FILE"
+    )]
+    OtherFile { frames: u64 },
+    #[error("this file was ingested before, and the source has since gone on to another")]
+    Repeated,
+    #[error("{0}")]
+    Other(String),
+}
+
+impl From<String> for IngressError {
+    fn from(message: String) -> Self {
+        Self::Other(message)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Errand {
+    Watch,
+    Register,
+    Ledger,
+    Append(u64),
+}
+
+pub struct Ingress {
+    name: String,
+    live: bool,
+    options: IngressOptions,
+    session: Session,
+    calls: Calls<Errand>,
+    control: Follower,
+    reading: Reading,
+    /// `None` until the journal has opened the session.
+    writing: Option<(Intake, Outgoing)>,
+    /// Whether the journal knows this file, so that batches go on with it.
+    file_begun: bool,
+    recognition: Option<Recognition>,
+    pace: Option<Pace>,
+    stopping: bool,
+    cut_at: Duration,
+    failure: Option<IngressError>,
+}
+
+impl Ingress {
+    /// `session` is what control replied to [`Request::Register`].
+    pub fn new(tap: Tap, session: Session, options: IngressOptions) -> Self {
+        Self {
+            name: tap.name.clone(),
+            live: tap.live,
+            calls: Calls::new(Port::Node, options.seeds.clone(), options.nonce),
+            options,
+            session,
+            control: Follower::default(),
+            recognition: tap.live.then_some(Recognition::New),
+            reading: Reading::new(tap),
+            writing: None,
+            file_begun: false,
+            pace: None,
+            stopping: false,
+            cut_at: Duration::ZERO,
+            failure: None,
+        }
+    }
+
+    pub fn start(&mut self, pace: Pace) {
+        self.pace = Some(if self.live { Pace::Max } else { pace });
+    }
+
+    pub fn phase(&self) -> Phase {
+        match (&self.failure, &self.writing, self.recognition) {
+            (Some(failure), ..) => Phase::Failed(failure.clone()),
+            (_, Some((_, outgoing)), Some(recognition)) if outgoing.is_finished() => {
+                match recognition {
+                    Recognition::Earlier => Phase::Failed(IngressError::Repeated),
+                    _ => Phase::Done { cut: self.reading.cut.clone() },
+                }
+            }
+            _ if self.pace.is_some() => Phase::Running,
+            (_, Some((intake, _)), Some(_)) if self.live || self.reading.has_looked_ahead() => {
+                Phase::Ready(self.reading.next_frame().and_then(|frame| intake.admit(&frame).ok()))
+            }
+            _ => Phase::Opening,
+        }
+    }
+
+    /// The frames that the journal has settled, and the bytes that have been read.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.ledger().map_or(0, |ledger| ledger.file.mark.frames), self.reading.bytes)
+    }
+
+    /// How long the oldest batch has waited for the journal.
+    pub fn waited(&self, now: Now) -> Duration {
+        self.writing.as_ref().map_or(Duration::ZERO, |(_, outgoing)| outgoing.waited(now))
+    }
+
+    /// Covers what the journal has settled of this file, from its first frame.
+    pub fn receipt(&self) -> SourceReceipt {
+        let name = self.name.clone();
+        SourceReceipt { name, ..self.ledger().map(Ledger::receipt).unwrap_or_default() }
+    }
+
+    fn ledger(&self) -> Option<&Ledger> {
+        self.writing.as_ref().filter(|_| self.file_begun).map(|(_, outgoing)| outgoing.ledger())
+    }
+
+    fn take_answer(&mut self, errand: Errand, answer: Answer) -> Result<(), IngressError> {
+        match (errand, &mut self.writing) {
+            (Errand::Watch, _) => drop(self.control.hear(answer, &mut self.calls)?),
+            (Errand::Register, _) => match answer.value()? {
+                Reply::Sessions(sessions) if sessions.len() == 1 => self.session = sessions[0],
+                _ => return Err(IngressError::Fenced),
+            },
+            (Errand::Ledger, _) => self.open(answer.value()?)?,
+            (Errand::Append(_), None) => {}
+            (Errand::Append(number), Some((_, outgoing))) => match answer.value()? {
+                Verdict::Accepted => self.file_begun |= outgoing.accept_through(number),
+                Verdict::TooEarly => outgoing.send_again(&mut self.calls),
+                Verdict::Sealed(Standing::LeftBehind) => self.register_again(),
+                Verdict::Sealed(_) => return Err(IngressError::Sealed),
+                Verdict::Fenced => return Err(IngressError::Fenced),
+            },
+        }
+        Ok(())
+    }
+
+    /// A source that was left behind returns above the horizon.
+    fn register_again(&mut self) {
+        self.calls.cancel(|errand| matches!(errand, Errand::Append(_)));
+        self.writing = None;
+        let claim =
+            Claim { name: self.name.clone(), live: true, after_session: Some(self.session.number) };
+        let writer = self.options.nonce.wrapping_add(self.session.number);
+        let register = Command::Request(Request::Register { sources: vec![claim], writer });
+        self.calls.command(GroupId::Control, vec![pack(&register)], Errand::Register);
+    }
+
+    fn open(&mut self, ledger: Ledger) -> Result<(), IngressError> {
+        let Some(view) = &self.control.view else { return Ok(()) };
+        if ledger.session != self.session.number {
+            return Err(IngressError::Fenced);
+        }
+        let mut intake = Intake::new(&view.map.shape, &ledger)?;
+        if self.live && self.reading.mark.frames > 0 {
+            // The journal settles what was in doubt: whatever it does not have came too late.
+            self.file_begun = ledger.file.mark.first_digest == self.reading.mark.first_digest;
+            let settled = if self.file_begun { ledger.file.mark.frames } else { 0 };
+            intake.refuse(settled + 1, self.reading.mark.frames - settled, Refusal::Late);
+        }
+        self.writing = Some((intake, Outgoing::new(self.session, ledger)));
+        Ok(())
+    }
+
+    /// Returns when there is more to read.
+    fn work(&mut self, now: Now, view: &View) -> Result<Duration, IngressError> {
+        let source = view.map.sources.get(&self.session.source);
+        let Some(source) = source.filter(|source| source.session >= self.session.number) else {
+            return Ok(Duration::MAX);
+        };
+        let journal = GroupId::Journal(source.journal);
+        let Some((intake, outgoing)) = &mut self.writing else {
+            if !self.calls.any(|errand| matches!(errand, Errand::Register | Errand::Ledger)) {
+                let query =
+                    Query::Ledger { source: self.session.source, session: self.session.number };
+                self.calls.query(journal, pack(&query), Errand::Ledger);
+            }
+            return Ok(Duration::MAX);
+        };
+        if source.session > self.session.number && !outgoing.is_closed() {
+            return Err(IngressError::Fenced);
+        }
+        intake.follow_rules(&view.map)?;
+        outgoing.release_credit(view.clock.saved);
+        let due = match (self.recognition, self.pace) {
+            (None, _) => {
+                self.recognition = self.reading.recognise(outgoing.ledger())?;
+                self.file_begun =
+                    matches!(self.recognition, Some(Recognition::Same | Recognition::Earlier));
+                now.uptime
+            }
+            (Some(_), None) if self.live || self.reading.has_looked_ahead() => Duration::MAX,
+            (Some(_), None) => {
+                self.reading.look_ahead();
+                now.uptime
+            }
+            (Some(_), Some(_)) if outgoing.is_closed() => Duration::MAX,
+            (Some(_), Some(pace)) => self.read(now, view, pace),
+        };
+        if let Some((_, outgoing)) = &mut self.writing {
+            outgoing.send(journal, &mut self.calls);
+        }
+        Ok(due)
+    }
+
+    fn read(&mut self, now: Now, view: &View, pace: Pace) -> Duration {
+        let Some((intake, outgoing)) = &mut self.writing else { return Duration::MAX };
+        let tuning = &view.map.shape.tuning;
+        let (step, step_ns) = (ms(tuning.batch_ms), tuning.batch_ms * 1_000_000);
+        let sheds = self.live || self.options.shed;
+        let has_credit = outgoing.has_credit(sheds, tuning);
+        // Batches of all sources end on one grid of packet time, so the horizon moves in few steps.
+        let on_grid = |time: Time| time - time % step_ns;
+        let (mut gate, mut shed_before, mut due) = (Time::MAX, 0, now.uptime);
+        if let Pace::Realtime { start, trace_start } = pace {
+            let schedule = (trace_start + now.uptime.as_nanos() as u64)
+                .saturating_sub(start.as_nanos() as u64);
+            (gate, shed_before) = (on_grid(schedule), schedule.saturating_sub(SHED_BEHIND));
+            due += Duration::from_nanos(gate + step_ns - schedule);
+        }
+        let shed_before = match (sheds, has_credit) {
+            (false, _) => 0,
+            (true, true) => shed_before,
+            (true, false) => Time::MAX,
+        };
+        let stop = match has_credit || sheds {
+            _ if self.stopping => reading::Stop::Ended,
+            true => self.reading.read(intake, gate, shed_before, tuning.batch_bytes as usize),
+            false => reading::Stop::Blocked,
+        };
+        match stop {
+            reading::Stop::Gate => intake.pass(gate),
+            reading::Stop::Idle if self.live => intake.pass(now.wall.saturating_sub(CAPTURE_SLACK)),
+            _ => {}
+        }
+
+        let timed = self.live || gate != Time::MAX;
+        let waited = now.uptime - self.cut_at;
+        let promise = match stop {
+            reading::Stop::Full | reading::Stop::Ended => Some(intake.passed()),
+            _ if timed && on_grid(intake.passed()) > intake.promised() && outgoing.keeps_up() => {
+                Some(on_grid(intake.passed()))
+            }
+            _ if !outgoing.keeps_up() => None,
+            _ if self.live => (waited >= HEARTBEAT_EVERY).then(|| intake.promised()),
+            _ => (intake.has_news() && waited >= step).then(|| intake.passed()),
+        };
+        if let Some(promise) = promise {
+            let ended = stop == reading::Stop::Ended;
+            let close = if self.options.more { Close::More } else { Close::End };
+            // A file that is interrupted stays unfinished, for a later run to resume.
+            let close = (ended && (self.live || !self.stopping)).then_some(close);
+            let starts_file = !self.file_begun && outgoing.is_unused();
+            let file = (self.reading.mark, starts_file, self.reading.take_kernel_drops());
+            outgoing.push(now, intake.cut(promise), file, close, ended);
+            self.cut_at = now.uptime;
+        }
+        match stop {
+            reading::Stop::Gate => due,
+            reading::Stop::Blocked => now.uptime + step,
+            _ => now.uptime,
+        }
+    }
+
+    fn step(&mut self, now: Now) -> Result<Duration, IngressError> {
+        while let Some((errand, answer)) = self.calls.poll_answer() {
+            self.take_answer(errand, answer)?;
+        }
+        if !self.calls.any(|errand| *errand == Errand::Watch) {
+            self.control.watch(Watcher::Ingress(self.session), &mut self.calls, Errand::Watch);
+        }
+        self.control.view.clone().map_or(Ok(Duration::MAX), |view| self.work(now, &view))
+    }
+}
+
+impl Actor for Ingress {
+    fn handle(&mut self, now: Now, input: Input, _: &mut dyn Outbox) {
+        self.stopping |= matches!(input, Input::Stop);
+        self.calls.handle(now, input);
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        if self.failure.is_none() {
+            match self.step(now) {
+                Ok(due) => return due.min(self.calls.drive(now, out)),
+                Err(error) => self.failure = Some(error),
+            }
+        }
+        Duration::MAX
+    }
+}

@@ -1,0 +1,138 @@
+//! Batches on their way to the journal, and the credit that they use until their alerts are saved.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_model::Time;
+
+use super::Errand;
+use crate::calls::Calls;
+use crate::journal::{Batch, Close, Command, FileMark, Ledger};
+use crate::wire::pack;
+use crate::{GroupId, Now, Session, Tuning};
+
+/// Batches that may be on their way at once.
+const WINDOW: usize = 6;
+
+struct Unsettled {
+    batch: Batch,
+    slices: Bytes,
+    since: Duration,
+}
+
+pub(super) struct Outgoing {
+    session: Session,
+    /// A copy of the journal's, as far as that has answered.
+    ledger: Ledger,
+    first_batch: u64,
+    unsettled: VecDeque<Unsettled>,
+    /// How many of `unsettled` are on their way.
+    sent: usize,
+    /// The promise and size of each batch whose alerts are not yet saved. A source that holds
+    /// time back gets all its credit again, so admission cannot deadlock.
+    unsaved: VecDeque<(Time, u64)>,
+    unsaved_bytes: u64,
+    closed: bool,
+}
+
+impl Outgoing {
+    pub fn new(session: Session, ledger: Ledger) -> Self {
+        Self {
+            session,
+            first_batch: ledger.next_batch,
+            ledger,
+            unsettled: VecDeque::new(),
+            sent: 0,
+            unsaved: VecDeque::new(),
+            unsaved_bytes: 0,
+            closed: false,
+        }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    fn next_batch(&self) -> u64 {
+        self.ledger.next_batch + self.unsettled.len() as u64
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.next_batch() == self.first_batch
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.closed && self.unsettled.is_empty()
+    }
+
+    pub fn keeps_up(&self) -> bool {
+        self.unsettled.len() < WINDOW
+    }
+
+    pub fn waited(&self, now: Now) -> Duration {
+        self.unsettled.front().map_or(Duration::ZERO, |oldest| now.uptime - oldest.since)
+    }
+
+    pub fn has_credit(&self, sheds: bool, tuning: &Tuning) -> bool {
+        match sheds {
+            true => self.unsaved_bytes < tuning.live_credit_bytes,
+            false => self.unsaved_bytes < tuning.file_credit_bytes && self.keeps_up(),
+        }
+    }
+
+    pub fn release_credit(&mut self, saved: Time) {
+        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(promised, _)| *promised <= saved) {
+            self.unsaved_bytes -= bytes;
+        }
+    }
+
+    pub fn push(
+        &mut self,
+        now: Now,
+        (batch, slices): (Batch, Bytes),
+        (file, starts_file, kernel_drops): (FileMark, bool, u64),
+        close: Option<Close>,
+        last: bool,
+    ) {
+        let (source, session, number) =
+            (self.session.source, self.session.number, self.next_batch());
+        let batch =
+            Batch { source, session, number, file, starts_file, kernel_drops, close, ..batch };
+        if !slices.is_empty() {
+            self.unsaved.push_back((batch.promised, slices.len() as u64));
+            self.unsaved_bytes += slices.len() as u64;
+        }
+        self.unsettled.push_back(Unsettled { batch, slices, since: now.uptime });
+        self.closed = last;
+    }
+
+    pub fn send(&mut self, journal: GroupId, calls: &mut Calls<Errand>) {
+        for Unsettled { batch, slices, .. } in self.unsettled.iter().take(WINDOW).skip(self.sent) {
+            let head = pack(&Command::Append(Box::new(batch.clone())));
+            calls.command(journal, vec![head, slices.clone()], Errand::Append(batch.number));
+            self.sent += 1;
+        }
+    }
+
+    pub fn send_again(&mut self, calls: &mut Calls<Errand>) {
+        calls.cancel(|errand| matches!(errand, Errand::Append(_)));
+        self.sent = 0;
+    }
+
+    /// The journal takes batches in order, so it has all up to this one. Says whether any is new.
+    pub fn accept_through(&mut self, number: u64) -> bool {
+        let before = self.ledger.next_batch;
+        while let Some(settled) =
+            self.unsettled.pop_front_if(|oldest| oldest.batch.number <= number)
+        {
+            self.ledger.record(settled.batch, settled.slices.len());
+            self.sent = self.sent.saturating_sub(1);
+        }
+        self.ledger.next_batch > before
+    }
+}

@@ -1,0 +1,204 @@
+//! Reads a tap, and finds where in it the journal stands.
+
+use seine_capture::{Frame, Frames, Next, ReadError, Refusal, digest};
+use seine_model::Time;
+
+use super::IngressError;
+use super::intake::Intake;
+use crate::journal::{FileMark, Ledger};
+
+/// Frames read between two looks at the clock and the network.
+const FRAMES_AT_ONCE: usize = 16_384;
+
+pub type Opener = Box<dyn FnMut() -> Result<Box<dyn Frames>, ReadError> + Send>;
+
+pub struct Tap {
+    pub name: String,
+    pub live: bool,
+    pub frames: Box<dyn Frames>,
+    /// Opens it again from its first frame, which a pipe cannot.
+    pub reopen: Option<Opener>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Recognition {
+    New,
+    /// The journal's newest file. Reading goes on after what the journal has settled.
+    Same,
+    /// A file that the source has left behind. Nothing more of it is read.
+    Earlier,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stop {
+    /// The next frame is not yet due.
+    Gate,
+    Full,
+    Idle,
+    Ended,
+    /// There is more, right now.
+    Yielded,
+    /// There is no credit to read with.
+    Blocked,
+}
+
+/// A copy of a frame that was read too early.
+struct Held {
+    frame: Frame<'static>,
+    data: Vec<u8>,
+}
+
+impl Held {
+    fn new(frame: &Frame) -> Self {
+        Self { frame: Frame { data: &[], ..*frame }, data: frame.data.to_vec() }
+    }
+
+    fn frame(&self) -> Frame<'_> {
+        Frame { data: &self.data, ..self.frame }
+    }
+}
+
+impl FileMark {
+    #[inline]
+    fn add(&mut self, frame: &Frame) {
+        self.digest = digest(self.digest, frame);
+        if self.frames == 0 {
+            self.first_digest = self.digest;
+        }
+        self.frames += 1;
+    }
+}
+
+pub(super) struct Reading {
+    tap: Tap,
+    held: Option<Held>,
+    ended: bool,
+    kernel_drops: u64,
+    /// Covers the frames that have been accepted or refused.
+    pub mark: FileMark,
+    pub bytes: u64,
+    pub cut: Option<String>,
+}
+
+impl Reading {
+    pub fn new(tap: Tap) -> Self {
+        Self {
+            tap,
+            held: None,
+            ended: false,
+            kernel_drops: 0,
+            mark: FileMark::default(),
+            bytes: 0,
+            cut: None,
+        }
+    }
+
+    /// Offers frames to `take` until it returns a stop, and with it whether it took that frame.
+    #[inline(always)]
+    fn each(
+        &mut self,
+        mut take: impl FnMut(&Frame, &mut FileMark) -> Option<(Stop, bool)>,
+    ) -> Stop {
+        let mut held = self.held.take();
+        for _ in 0..FRAMES_AT_ONCE {
+            let earlier = held.take();
+            let frame = match &earlier {
+                Some(earlier) => earlier.frame(),
+                None if self.ended => return Stop::Ended,
+                None => match self.tap.frames.next() {
+                    Ok(Next::Frame(frame)) => {
+                        self.bytes += frame.data.len() as u64;
+                        frame
+                    }
+                    Ok(Next::Idle) => return Stop::Idle,
+                    end => {
+                        (self.ended, self.cut) = (true, end.err().map(|error| error.to_string()));
+                        return Stop::Ended;
+                    }
+                },
+            };
+            if let Some((stop, taken)) = take(&frame, &mut self.mark) {
+                self.held = (!taken).then(|| Held::new(&frame));
+                return stop;
+            }
+        }
+        Stop::Yielded
+    }
+
+    /// Reads the frames before `gate`, and refuses those before `shed_before`.
+    pub fn read(
+        &mut self,
+        intake: &mut Intake,
+        gate: Time,
+        shed_before: Time,
+        batch_bytes: usize,
+    ) -> Stop {
+        self.each(|frame, mark| {
+            match intake.admit(frame) {
+                Ok(time) if time >= gate => return Some((Stop::Gate, false)),
+                Ok(time) if time >= shed_before => intake.accept(frame, time),
+                Ok(time) => {
+                    intake.pass(time);
+                    intake.refuse(mark.frames + 1, 1, Refusal::Overload);
+                }
+                Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
+            }
+            mark.add(frame);
+            (intake.bytes() >= batch_bytes).then_some((Stop::Full, true))
+        })
+    }
+
+    pub fn look_ahead(&mut self) {
+        self.each(|_, _| Some((Stop::Gate, false)));
+    }
+
+    pub fn has_looked_ahead(&self) -> bool {
+        self.held.is_some() || self.ended
+    }
+
+    pub fn next_frame(&self) -> Option<Frame<'_>> {
+        self.held.as_ref().map(Held::frame)
+    }
+
+    pub fn take_kernel_drops(&mut self) -> u64 {
+        let total = self.tap.frames.kernel_drops();
+        total - std::mem::replace(&mut self.kernel_drops, total)
+    }
+
+    /// Compares the file with those that the journal knows. Returns `None` until it can tell.
+    pub fn recognise(&mut self, ledger: &Ledger) -> Result<Option<Recognition>, IngressError> {
+        self.look_ahead();
+        let first_digest = match &self.held {
+            _ if self.mark.frames > 0 => Some(self.mark.first_digest),
+            None if !self.ended => return Ok(None),
+            first => first.as_ref().map(|first| digest(0, &first.frame())),
+        };
+        let newest = ledger.file.mark;
+        let mut known = std::iter::once(&newest).chain(ledger.earlier_files.iter().rev());
+        let alike =
+            known.find(|known| known.frames > 0 && Some(known.first_digest) == first_digest);
+        if let Some(&alike) = alike {
+            let stop = self.each(|frame, mark| {
+                mark.add(frame);
+                (mark.frames == alike.frames).then_some((Stop::Full, true))
+            });
+            if matches!(stop, Stop::Yielded | Stop::Idle) {
+                return Ok(None);
+            } else if self.mark == newest {
+                return Ok(Some(Recognition::Same));
+            }
+        }
+        if newest.frames > 0 && !ledger.file.finished {
+            return Err(IngressError::OtherFile { frames: newest.frames });
+        } else if alike == Some(&self.mark) {
+            (self.mark, self.held, self.ended) = (newest, None, true);
+            return Ok(Some(Recognition::Earlier));
+        } else if alike.is_some() {
+            let spent = "this pipe begins like an earlier file and then differs; name it otherwise with -r NAME=FILE";
+            let reopen = self.tap.reopen.as_mut().ok_or(spent.to_owned())?;
+            self.tap.frames = reopen().map_err(|error| error.to_string())?;
+            (self.mark, self.held, self.ended, self.cut, self.bytes) = Default::default();
+        }
+        Ok(Some(Recognition::New))
+    }
+}

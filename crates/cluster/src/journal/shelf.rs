@@ -1,0 +1,141 @@
+//! Finds the slices that a worker node asks for in a source's stored batches.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Ledger};
+use crate::machine::{Context, Denial};
+use crate::map::{ShardId, SourceId};
+
+/// How much log one pull may walk for each source, so that appends do not wait behind a replay.
+const WALK_BYTES: usize = 64 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    /// Ascending, each with the time that it has reached less `base`.
+    pub shards: Vec<(ShardId, Time)>,
+    pub base: Time,
+    /// Which stored batches of each source may be sent.
+    pub sources: Vec<(SourceId, Range<u64>)>,
+    /// A source's batches stop after the first that promises this time, or passes `bytes`.
+    pub until: Time,
+    pub bytes: u64,
+}
+
+/// Followed by the slices that it lists, end to end.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Pulled {
+    Sources(Vec<PulledSource>),
+    /// Some shard is behind the journal's start, and must load a later checkpoint.
+    Trimmed,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PulledSource {
+    pub source: SourceId,
+    pub next_batch: u64,
+    /// Every frame before this has now been sent.
+    pub promised: Time,
+    pub slices: Vec<(ShardId, u32)>,
+}
+
+struct Stored {
+    index: u64,
+    promised: Time,
+    last: Time,
+    slices: Box<[(ShardId, u32)]>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Shelf {
+    /// The number of the first of `batches`.
+    first: u64,
+    batches: VecDeque<Stored>,
+    /// The time of the last frame that is no longer here.
+    trimmed: Option<Time>,
+}
+
+impl Shelf {
+    pub fn after(ledger: &Ledger) -> Self {
+        Self { first: ledger.stored, batches: VecDeque::new(), trimmed: ledger.last }
+    }
+
+    pub fn add(&mut self, index: u64, batch: &Batch) {
+        if let Some(last) = batch.last {
+            let bytes = batch.slices.iter().map(|(_, len)| *len as usize).sum();
+            let slices = batch.slices.as_slice().into();
+            self.batches.push_back(Stored { index, promised: batch.promised, last, slices, bytes });
+        }
+    }
+
+    pub fn trim(&mut self, before: Time) {
+        while let Some(oldest) = self.batches.pop_front_if(|oldest| oldest.last < before) {
+            (self.first, self.trimmed) = (self.first + 1, Some(oldest.last));
+        }
+    }
+
+    pub fn oldest_index(&self) -> Option<u64> {
+        self.batches.front().map(|oldest| oldest.index)
+    }
+}
+
+pub(super) fn serve(
+    shelves: &BTreeMap<SourceId, Shelf>,
+    pull: &Pull,
+    context: &mut Context,
+) -> Result<(Pulled, Vec<Bytes>), Denial> {
+    let (mut sources, mut parts) = (Vec::new(), Vec::new());
+    for (source, wanted) in &pull.sources {
+        let Some(shelf) = shelves.get(source) else { continue };
+        if wanted.start < shelf.first && shelf.trimmed >= Some(pull.base) {
+            return Ok((Pulled::Trimmed, Vec::new()));
+        }
+        let passed = shelf.batches.partition_point(|batch| batch.last < pull.base) as u64;
+        let next_batch = wanted.start.max(shelf.first + passed);
+        let mut pulled =
+            PulledSource { source: *source, next_batch, promised: 0, slices: Vec::new() };
+        let (mut sent, mut walked) = (0, 0);
+        while pulled.next_batch < wanted.end
+            && pulled.promised < pull.until
+            && sent < pull.bytes as usize
+            && walked < WALK_BYTES
+            && let Some(batch) = shelf.batches.get((pulled.next_batch - shelf.first) as usize)
+        {
+            let runs = select(batch, pull, &mut pulled.slices);
+            if !runs.is_empty() {
+                let data = context.read_tail(batch.index, batch.bytes)?;
+                sent += runs.iter().map(Range::len).sum::<usize>();
+                parts.extend(runs.into_iter().map(|run| data.slice(run)));
+                walked += batch.bytes;
+            }
+            (pulled.next_batch, pulled.promised) = (pulled.next_batch + 1, batch.promised);
+        }
+        sources.push(pulled);
+    }
+    Ok((Pulled::Sources(sources), parts))
+}
+
+/// Lists the wanted slices of a batch, and returns the runs of bytes that hold them.
+fn select(batch: &Stored, pull: &Pull, slices: &mut Vec<(ShardId, u32)>) -> Vec<Range<usize>> {
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    let (mut wanted, mut end) = (pull.shards.iter().peekable(), 0);
+    for &(shard, len) in &batch.slices {
+        let start = end;
+        end += len as usize;
+        while wanted.next_if(|(id, _)| *id < shard).is_some() {}
+        let Some(&&(id, ahead)) = wanted.peek() else { break };
+        if id == shard && batch.last >= pull.base.saturating_add(ahead) {
+            slices.push((shard, len));
+            match runs.last_mut() {
+                Some(run) if run.end == start => run.end = end,
+                _ => runs.push(start..end),
+            }
+        }
+    }
+    runs
+}

@@ -1,0 +1,190 @@
+//! A keeper's own actor. It follows control and hosts the replicas that the map gives it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_net::{ConnectionId, Role};
+use seine_replica::Disk;
+
+use crate::alert_log::AlertLog;
+use crate::calls::Calls;
+use crate::control::Control;
+use crate::group::{Group, Seat};
+use crate::journal::Journal;
+use crate::machine::Caller;
+use crate::store::{Central, Partition};
+use crate::vault::Vault;
+use crate::watch::{Follower, Watcher};
+use crate::wire::{self, CallId, Kind, Path, Response};
+use crate::{
+    Actor, Address, Charter, GroupId, Input, KeeperInfo, Map, Message, Now, Outbox, Port, View,
+};
+
+pub type DiskOpener = Box<dyn FnMut() -> io::Result<Box<dyn Disk>> + Send>;
+
+/// What a keeper needs from the machine that it runs on.
+pub trait Premises: Send {
+    fn disk(&mut self, group: GroupId) -> DiskOpener;
+    /// Runs the actor, and routes to it the frames for its group. Frames for a group that is
+    /// not running go to the keeper.
+    fn start(&mut self, group: GroupId, replica: Box<dyn Actor>);
+    fn tell(&mut self, group: GroupId, input: Input);
+    /// Stops the group's actor if it runs, and deletes its data if there is any.
+    fn remove(&mut self, group: GroupId);
+    /// The map is only kept to find control again, so a lost or damaged one may be `None`.
+    fn load_map(&mut self) -> Option<Bytes>;
+    fn save_map(&mut self, map: &[u8]);
+}
+
+pub struct Keeper {
+    me: KeeperInfo,
+    premises: Box<dyn Premises>,
+    charter: Charter,
+    nonce: u64,
+    calls: Calls<()>,
+    control: Follower,
+    hosted: BTreeSet<GroupId>,
+    /// The version of the map that `hosted` follows.
+    arranged: Option<u64>,
+}
+
+impl Keeper {
+    pub fn new(
+        me: KeeperInfo,
+        charter: Charter,
+        seeds: Vec<Address>,
+        nonce: u64,
+        mut premises: Box<dyn Premises>,
+    ) -> Self {
+        let saved = premises.load_map().and_then(|map| wire::unpack(&map).ok());
+        let map = saved.map_or_else(|| Map::founding(&charter), |(map, _)| map);
+        let mut calls = Calls::new(Port::Node, seeds, nonce);
+        calls.set_map(map.clone().into());
+        let control = Follower::starting_from(map);
+        Self {
+            me,
+            premises,
+            charter,
+            nonce,
+            calls,
+            control,
+            hosted: BTreeSet::new(),
+            arranged: None,
+        }
+    }
+
+    fn arrange(&mut self, view: &View) {
+        // Only control's own word may delete data: a saved map can be an old copy.
+        let confirmed = view.clock.index > 0;
+        for (&group, placement) in &view.map.groups {
+            if placement.holders().any(|holder| holder == self.me.id()) {
+                if self.hosted.insert(group) {
+                    let replica = self.replica(group, view.clone());
+                    self.premises.start(group, replica);
+                }
+            } else if confirmed {
+                self.hosted.remove(&group);
+                self.premises.remove(group);
+            }
+        }
+        if confirmed {
+            self.premises.save_map(&wire::pack(&view.map));
+        }
+        self.arranged = Some(view.map.version);
+    }
+
+    fn relay_back(&self, call: CallId, mut response: Response, body: Bytes, out: &mut dyn Outbox) {
+        let Path::For(connection, _) = call.path else { return };
+        if let Response::Resend { .. } = response {
+            response = Response::Resend { to: self.me.address.clone(), relay: true };
+        }
+        let call = CallId { path: Path::Relayed, ..call };
+        Caller { connection, call }.respond(response, vec![body], out);
+    }
+
+    fn replica(&mut self, group: GroupId, view: View) -> Box<dyn Actor> {
+        self.nonce = self.nonce.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
+        let disk = self.premises.disk(group);
+        let seat = Seat { group, keeper: self.me.id(), view, disk, seed: self.nonce };
+        match group {
+            GroupId::Control => {
+                let charter = self.charter.clone();
+                Box::new(Group::new(seat, move |_| Control::new(&charter)))
+            }
+            GroupId::AlertLog => Box::new(Group::new(seat, |view| AlertLog::new(&view.map.shape))),
+            GroupId::Central => Box::new(Group::new(seat, |view| Central::new(&view.map.shape))),
+            GroupId::Partition(index) => {
+                Box::new(Group::new(seat, move |view| Partition::new(index, &view.map.shape)))
+            }
+            GroupId::Journal(index) => Box::new(Group::new(seat, move |_| Journal::new(index))),
+            GroupId::Vault(index) => {
+                Box::new(Group::new(seat, move |view| Vault::new(index, &view.map.shape)))
+            }
+        }
+    }
+}
+
+impl Actor for Keeper {
+    fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        match input {
+            Input::Message { connection, message, .. } if message.to != Port::Node => {
+                turn_away(connection, &message, self.control.view.as_ref(), out);
+            }
+            Input::Message {
+                role: Role::Keeper,
+                message: Message { kind: Kind::Response(call, response), body, .. },
+                ..
+            } if matches!(call.path, Path::For(..)) => self.relay_back(call, response, body, out),
+            Input::Lost(peer) => {
+                for &group in &self.hosted {
+                    self.premises.tell(group, Input::Lost(peer.clone()));
+                }
+                self.calls.handle(now, Input::Lost(peer));
+            }
+            input => self.calls.handle(now, input),
+        }
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        let trim_before = self.control.view.as_ref().map(|view| view.clock.trim);
+        if let Some(((), answer)) = self.calls.poll_answer()
+            && let Err(error) = self.control.hear(answer, &mut self.calls)
+        {
+            tracing::error!(error, "control turned this keeper away");
+        }
+        if let Some(view) = &self.control.view
+            && (self.arranged != Some(view.map.version) || trim_before != Some(view.clock.trim))
+        {
+            let view = view.clone();
+            if self.arranged != Some(view.map.version) {
+                self.arrange(&view);
+            }
+            for &group in &self.hosted {
+                self.premises.tell(group, Input::View(view.clone()));
+            }
+        }
+        if !self.calls.any(|()| true) {
+            self.control.watch(Watcher::Keeper(self.me.clone()), &mut self.calls, ());
+        }
+        self.calls.drive(now, out)
+    }
+}
+
+/// Points a caller of a group that is not here at a keeper that has it.
+fn turn_away(
+    connection: ConnectionId,
+    message: &Message,
+    view: Option<&View>,
+    out: &mut dyn Outbox,
+) {
+    if let (Port::Group(group), Kind::Request(_, call)) = (message.to, &message.kind) {
+        let hint = view.and_then(|view| {
+            let holders: Vec<_> = view.map.holders(group).collect();
+            // Any one of them may be down, so take turns.
+            holders.get(view.clock.index as usize % holders.len().max(1)).copied().cloned()
+        });
+        Caller { connection, call: *call }.respond(Response::NotLeader { hint }, Vec::new(), out);
+    }
+}

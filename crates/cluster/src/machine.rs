@@ -1,0 +1,187 @@
+//! What a replicated group runs: a deterministic state machine, plus its leader's errands.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_net::{ConnectionId, Role};
+use seine_replica::Replica;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::calls::Calls;
+use crate::control::{Note, Query};
+use crate::wire::{self, CallId, Response, WireError};
+use crate::{GroupId, Now, Outbox, Peer, View};
+
+pub(crate) trait Machine: Send {
+    type Command: Serialize + DeserializeOwned;
+    type Query: DeserializeOwned;
+    /// What only a leader knows. It starts afresh with each term.
+    type Leader: Default + Send;
+
+    fn permits_command(role: Role, command: &Self::Command) -> bool;
+
+    fn permits_query(role: Role, query: &Self::Query) -> bool;
+
+    /// Returns the packed answer. An error must leave the state as it was.
+    fn apply(&mut self, index: u64, command: Self::Command, bulk: Bytes) -> Result<Bytes, Denial>;
+
+    fn query(
+        &mut self,
+        leader: &mut Self::Leader,
+        context: &mut Context,
+        caller: Caller,
+        query: Self::Query,
+    ) -> Result<(), Denial>;
+
+    /// The leader's errands. Returns the uptime at which more are due.
+    fn lead(&mut self, leader: &mut Self::Leader, context: &mut Context) -> Duration;
+
+    /// Every replica hears what its keeper hears from control.
+    fn observe(&mut self, _view: &View) {}
+
+    fn caller_lost(_leader: &mut Self::Leader, _connection: ConnectionId) {}
+
+    /// The state, less whatever is read from the log by index.
+    fn snapshot(&self) -> Bytes;
+
+    fn restore(&mut self, snapshot: Bytes) -> Result<(), Denial>;
+
+    /// The oldest entry that is still read from the log.
+    fn oldest_needed(&self) -> Option<u64> {
+        None
+    }
+}
+
+/// Why a request was turned down, in words for the caller.
+#[derive(Debug)]
+pub(crate) struct Denial(pub String);
+
+impl<E: std::error::Error> From<E> for Denial {
+    fn from(error: E) -> Self {
+        Self(error.to_string())
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub connection: ConnectionId,
+    pub call: CallId,
+}
+
+impl Caller {
+    pub fn respond(self, response: Response, body: Vec<Bytes>, out: &mut dyn Outbox) {
+        out.send(Peer::Caller(self.connection), wire::response(self.call, response, body));
+    }
+}
+
+/// The callers that a leader still owes an answer, by the numbers of their calls.
+#[derive(Default)]
+pub(crate) struct Waiting(BTreeMap<u64, Caller>);
+
+impl Waiting {
+    pub fn holds(&self, caller: Caller) -> bool {
+        self.0.contains_key(&caller.call.number)
+    }
+
+    pub fn hold(&mut self, caller: Caller) {
+        self.0.insert(caller.call.number, caller);
+    }
+
+    pub fn answer(
+        &mut self,
+        caller: Caller,
+        answer: Result<Vec<Bytes>, Denial>,
+        out: &mut dyn Outbox,
+    ) {
+        self.0.remove(&caller.call.number);
+        let (response, body) = match answer {
+            Ok(body) => (Response::Done, body),
+            Err(Denial(why)) => (Response::Denied(why), Vec::new()),
+        };
+        caller.respond(response, body, out);
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.0.into_values()
+    }
+}
+
+/// A leader's calls to other groups. At most one of each is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Errand {
+    Health,
+    Note,
+    Forward,
+}
+
+/// What a leading machine can do.
+pub(crate) struct Context<'a> {
+    pub now: Now,
+    pub view: &'a View,
+    /// When this leader's term began.
+    pub since: Duration,
+    /// The answer to the last [`Errand::Forward`], a count or time that is now safe downstream.
+    pub forwarded: u64,
+    /// Whether all that this leader has proposed is applied.
+    pub settled: bool,
+    pub(crate) proposed: &'a mut u64,
+    pub(crate) replica: &'a mut Replica,
+    pub(crate) waiting: &'a mut Waiting,
+    pub(crate) calls: &'a mut Calls<Errand>,
+    pub(crate) out: &'a mut dyn Outbox,
+}
+
+impl Context<'_> {
+    pub fn propose(&mut self, command: &impl Serialize) {
+        *self.proposed = self.replica.propose(wire::pack(command)).unwrap_or(*self.proposed);
+    }
+
+    pub fn answer(&mut self, caller: Caller, value: &impl Serialize, bulk: Vec<Bytes>) {
+        let body = std::iter::once(wire::pack(value)).chain(bulk).collect();
+        self.waiting.answer(caller, Ok(body), self.out);
+    }
+
+    /// An applied command and its bulk bytes.
+    pub fn read<C: DeserializeOwned>(&mut self, index: u64) -> Result<(C, Bytes), Denial> {
+        Ok(wire::unpack(&self.replica.read(index)?)?)
+    }
+
+    /// The last `len` bytes of an applied entry.
+    pub fn read_tail(&mut self, index: u64, len: usize) -> Result<Bytes, Denial> {
+        let entry = self.replica.read(index)?;
+        Ok(entry.slice(entry.len().checked_sub(len).ok_or(WireError::Malformed)?..))
+    }
+
+    pub fn is_running(&self, errand: Errand) -> bool {
+        self.calls.any(|open| *open == errand)
+    }
+
+    pub fn forward(&mut self, group: GroupId, body: Vec<Bytes>) {
+        self.calls.command(group, body, Errand::Forward);
+    }
+}
+
+/// Tells control something whenever it changes, and again now and then for a new leader.
+#[derive(Default)]
+pub(crate) struct Notifier {
+    last: Option<Note>,
+    again_at: Duration,
+}
+
+impl Notifier {
+    const AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+    pub fn tell(&mut self, context: &mut Context, note: Note) -> Duration {
+        if context.is_running(Errand::Note) {
+            return Duration::MAX;
+        }
+        if self.last.as_ref() != Some(&note) || self.again_at <= context.now.uptime {
+            let query = wire::pack(&Query::Note(note.clone()));
+            context.calls.query(GroupId::Control, query, Errand::Note);
+            (self.last, self.again_at) = (Some(note), context.now.uptime + Self::AGAIN_AFTER);
+        }
+        self.again_at
+    }
+}

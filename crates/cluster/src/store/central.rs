@@ -1,0 +1,95 @@
+//! The central partition: rule state that no one key can place, and the last word on alerts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_model::Alert;
+use seine_net::Role;
+
+use super::merge::{Merge, tier};
+use super::{Command, Releaser};
+use crate::alert_log::Append;
+use crate::control::Note;
+use crate::machine::{Caller, Context, Denial, Errand, Machine, Notifier};
+use crate::wire::pack;
+use crate::{GroupId, Shape};
+
+const APPEND_ALERTS: usize = 2_048;
+
+tier!(seine_rules::Central => Vec<Alert>);
+
+pub(crate) struct Central {
+    merge: Merge<seine_rules::Central>,
+    /// Alerts that the log may not have yet, from `offset` on.
+    held: Vec<Alert>,
+    offset: u64,
+}
+
+impl Central {
+    pub fn new(shape: &Shape) -> Self {
+        Self { merge: Merge::new(shape.partitions), held: Vec::new(), offset: 0 }
+    }
+
+    fn held_before(&self, offset: u64) -> usize {
+        (offset.saturating_sub(self.offset) as usize).min(self.held.len())
+    }
+}
+
+impl Machine for Central {
+    type Command = Command;
+    type Query = ();
+    type Leader = (Releaser, Notifier);
+
+    fn permits_command(role: Role, command: &Command) -> bool {
+        command.is_report_from(role, Role::Keeper)
+    }
+
+    fn permits_query(_: Role, (): &()) -> bool {
+        false
+    }
+
+    fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Denial> {
+        match command {
+            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk, &mut self.held)?)),
+            Command::Forwarded(offset) => {
+                let done = self.held_before(offset);
+                self.held.drain(..done);
+                self.offset += done as u64;
+                self.merge.forget_rules_before(self.merge.applied());
+                Ok(pack(&()))
+            }
+        }
+    }
+
+    fn query(
+        &mut self,
+        _: &mut Self::Leader,
+        _: &mut Context,
+        _: Caller,
+        (): (),
+    ) -> Result<(), Denial> {
+        Ok(())
+    }
+
+    fn lead(&mut self, (releaser, notifier): &mut Self::Leader, context: &mut Context) -> Duration {
+        let saved = self.held_before(context.forwarded);
+        let (offset, unsaved) = (self.offset + saved as u64, &self.held[saved..]);
+        if !unsaved.is_empty() && !context.is_running(Errand::Forward) {
+            let alerts = unsaved.iter().take(APPEND_ALERTS).cloned().collect();
+            let append = Append { offset, saved_at: context.now.wall, alerts };
+            context.forward(GroupId::AlertLog, vec![pack(&append)]);
+        }
+        releaser.release(context, (saved > 0).then_some(self.offset));
+        let until = unsaved.first().map_or(self.merge.applied(), |alert| alert.time);
+        notifier.tell(context, Note::Saved { until, alerts: offset, tally: self.merge.tally() })
+    }
+
+    fn snapshot(&self) -> Bytes {
+        self.merge.snapshot(&(self.offset, &self.held))
+    }
+
+    fn restore(&mut self, snapshot: Bytes) -> Result<(), Denial> {
+        (self.offset, self.held) = self.merge.restore(&snapshot)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,219 @@
+//! Takes each span of each input once, and applies the updates in order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seine_model::{Order, Time};
+use seine_rules::{Program, RuleSet};
+use serde::{Deserialize, Serialize};
+
+use super::report::{Report, Tally, read_update};
+use crate::machine::Denial;
+use crate::map::in_force;
+use crate::wire::{self, WireError};
+
+/// The rule state that a merge feeds.
+pub(super) trait Tier: Sized {
+    type Output;
+
+    fn new(program: Arc<Program>) -> Self;
+    fn load(program: Arc<Program>, saved: &[u8]) -> Result<Self, Denial>;
+    fn save(&self, out: &mut Vec<u8>);
+    fn set_program(&mut self, program: Arc<Program>);
+    fn apply(&mut self, order: Order, update: &[u8], out: &mut Self::Output) -> Result<(), Denial>;
+    fn expire(&mut self, now: Time);
+    fn memory_bytes(&self) -> usize;
+}
+
+/// The part of a merge that serde can save.
+#[derive(Serialize, Deserialize)]
+struct Inbox {
+    /// Each input has reported all before its frontier.
+    frontiers: Vec<Time>,
+    tallies: Vec<Tally>,
+    pending: Vec<(Order, Bytes)>,
+    schedule: BTreeMap<Time, Arc<RuleSet>>,
+    /// Everything before this is applied.
+    applied: Time,
+    updates: u64,
+}
+
+pub(super) struct Merge<T> {
+    inbox: Inbox,
+    /// `None` until the first rules have started.
+    tier: Option<T>,
+}
+
+impl<T: Tier> Merge<T> {
+    pub fn new(inputs: u16) -> Self {
+        let inbox = Inbox {
+            frontiers: vec![0; inputs.into()],
+            tallies: vec![Tally::default(); inputs.into()],
+            pending: Vec::new(),
+            schedule: BTreeMap::new(),
+            applied: 0,
+            updates: 0,
+        };
+        Self { inbox, tier: None }
+    }
+
+    pub fn applied(&self) -> Time {
+        self.inbox.applied
+    }
+
+    pub fn schedule(&self) -> &BTreeMap<Time, Arc<RuleSet>> {
+        &self.inbox.schedule
+    }
+
+    pub fn forget_rules_before(&mut self, time: Time) {
+        if let Some((from, _)) = in_force(&self.inbox.schedule, time.saturating_sub(1)) {
+            self.inbox.schedule = self.inbox.schedule.split_off(&from);
+        }
+    }
+
+    pub fn tally(&self) -> Tally {
+        let store_bytes = self.tier.as_ref().map_or(0, T::memory_bytes) as u64;
+        let own = Tally { store_bytes, updates: self.inbox.updates, ..Tally::default() };
+        self.inbox.tallies.iter().copied().chain([own]).sum()
+    }
+
+    /// Returns the time that the report's last input has reached.
+    pub fn take(
+        &mut self,
+        report: Report,
+        mut bulk: Bytes,
+        out: &mut T::Output,
+    ) -> Result<Time, Denial> {
+        let inbox = &mut self.inbox;
+        let mut reached = 0;
+        for span in report.spans {
+            for (input, tally) in span.tallies {
+                if inbox.frontiers.get(usize::from(input)).is_some_and(|&at| at <= span.to) {
+                    inbox.tallies[usize::from(input)] = tally;
+                }
+            }
+            let unseen = span.rules.into_iter().filter(|(from, _)| *from >= inbox.frontiers[0]);
+            inbox.schedule.extend(unseen);
+            for (input, len) in span.inputs {
+                let frontier =
+                    inbox.frontiers.get_mut(usize::from(input)).ok_or(WireError::Malformed)?;
+                if span.from > *frontier {
+                    return Err(Denial(format!(
+                        "input {input} skips from {frontier} to {}",
+                        span.from
+                    )));
+                }
+                let mut updates = wire::take(&mut bulk, len as usize)?;
+                while !updates.is_empty() {
+                    let (order, update) = read_update(&mut updates, span.from)?;
+                    // Two owners of a shard may report overlapping spans. Their output is the same.
+                    if order.moment.time >= *frontier {
+                        inbox.pending.push((order, update));
+                    }
+                }
+                *frontier = span.to.max(*frontier);
+                reached = *frontier;
+            }
+        }
+        self.advance(out)?;
+        Ok(reached)
+    }
+
+    fn advance(&mut self, out: &mut T::Output) -> Result<(), Denial> {
+        let inbox = &mut self.inbox;
+        let until = inbox.frontiers.iter().copied().min().unwrap_or(0);
+        if inbox.applied < until {
+            inbox.pending.sort_by_key(|(order, _)| *order);
+        }
+        while inbox.applied < until {
+            if let Some(rules) = inbox.schedule.get(&inbox.applied) {
+                let program = compile(rules)?;
+                match &mut self.tier {
+                    Some(tier) => tier.set_program(program),
+                    None => self.tier = Some(T::new(program)),
+                }
+            }
+            let tier = self.tier.as_mut().ok_or(WireError::Malformed)?;
+            let next_rules = inbox.schedule.range(inbox.applied + 1..until).next();
+            inbox.applied = next_rules.map_or(until, |(from, _)| *from);
+            let due = inbox.pending.partition_point(|(order, _)| order.moment.time < inbox.applied);
+            inbox.updates += due as u64;
+            for (order, update) in inbox.pending.drain(..due) {
+                if let Err(Denial(error)) = tier.apply(order, &update, out) {
+                    tracing::error!(error, "a worker sent an update that the rules do not know");
+                }
+            }
+            tier.expire(inbox.applied - 1);
+        }
+        Ok(())
+    }
+
+    pub fn snapshot(&self, held: &impl Serialize) -> Bytes {
+        let mut snapshot = wire::pack_to_vec(&(&self.inbox, held));
+        self.tier.iter().for_each(|tier| tier.save(&mut snapshot));
+        snapshot.into()
+    }
+
+    /// Returns what was `held` with the snapshot.
+    pub fn restore<H: serde::de::DeserializeOwned>(
+        &mut self,
+        snapshot: &Bytes,
+    ) -> Result<H, Denial> {
+        let ((inbox, held), saved): ((Inbox, H), _) = wire::unpack(snapshot)?;
+        let rules = inbox.applied.checked_sub(1).and_then(|last| in_force(&inbox.schedule, last));
+        self.tier = rules.map(|(_, rules)| T::load(compile(rules)?, &saved)).transpose()?;
+        self.inbox = inbox;
+        Ok(held)
+    }
+}
+
+fn compile(rules: &RuleSet) -> Result<Arc<Program>, Denial> {
+    Program::compile(rules).map(Arc::new).map_err(|errors| Denial(errors.to_string()))
+}
+
+/// Implements [`Tier`] for one of the rule runtime's tiers, which share these methods.
+macro_rules! tier {
+    ($tier:ty => $output:ty) => {
+        impl $crate::store::merge::Tier for $tier {
+            type Output = $output;
+
+            fn new(program: std::sync::Arc<seine_rules::Program>) -> Self {
+                Self::new(program)
+            }
+
+            fn load(
+                program: std::sync::Arc<seine_rules::Program>,
+                saved: &[u8],
+            ) -> Result<Self, Denial> {
+                Ok(Self::load(program, saved)?)
+            }
+
+            fn save(&self, out: &mut Vec<u8>) {
+                self.save(out)
+            }
+
+            fn set_program(&mut self, program: std::sync::Arc<seine_rules::Program>) {
+                self.set_program(program)
+            }
+
+            fn apply(
+                &mut self,
+                order: seine_model::Order,
+                update: &[u8],
+                out: &mut $output,
+            ) -> Result<(), Denial> {
+                Ok(self.apply(order, update, out)?)
+            }
+
+            fn expire(&mut self, now: seine_model::Time) {
+                self.expire(now)
+            }
+
+            fn memory_bytes(&self) -> usize {
+                self.memory_bytes()
+            }
+        }
+    };
+}
+pub(super) use tier;

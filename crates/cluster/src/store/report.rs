@@ -1,0 +1,73 @@
+//! What an input of a store partition has produced over spans of packet time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seine_model::{Moment, Order, Stamp, Time};
+use seine_rules::RuleSet;
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{self, WireError};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub spans: Vec<Span>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub from: Time,
+    pub to: Time,
+    /// Each input, and how many bytes of the updates that follow the report are its.
+    pub inputs: Vec<(u16, u32)>,
+    /// Inputs' totals at `to`, where they have changed.
+    pub tallies: Vec<(u16, Tally)>,
+    /// Rules that start in this span. They travel with input 0, so they arrive exactly once and
+    /// in order.
+    pub rules: Vec<(Time, Arc<RuleSet>)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub packets: u64,
+    pub checksum: u64,
+    pub flows: u64,
+    pub worker_bytes: u64,
+    pub store_bytes: u64,
+    pub updates: u64,
+    pub ignored: u64,
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        tallies.fold(Self::default(), |a, b| Self {
+            packets: a.packets + b.packets,
+            checksum: a.checksum.wrapping_add(b.checksum),
+            flows: a.flows + b.flows,
+            worker_bytes: a.worker_bytes + b.worker_bytes,
+            store_bytes: a.store_bytes + b.store_bytes,
+            updates: a.updates + b.updates,
+            ignored: a.ignored + b.ignored,
+        })
+    }
+}
+
+/// Time after the span's start, the cause's age, its source and tie, the step, and the length.
+type UpdateHead = (u64, u64, u16, u32, u32, usize);
+
+pub(crate) fn write_update(out: &mut Vec<u8>, from: Time, order: Order, update: &[u8]) {
+    let Moment { time, cause } = order.moment;
+    let head: UpdateHead =
+        (time - from, time - cause.time, cause.source, cause.tie, order.step, update.len());
+    postcard::to_io(&head, &mut *out).expect("a Vec takes any length");
+    out.extend_from_slice(update);
+}
+
+pub(super) fn read_update(bytes: &mut Bytes, from: Time) -> Result<(Order, Bytes), WireError> {
+    let ((after, age, source, tie, step, len), rest): (UpdateHead, _) =
+        postcard::take_from_bytes(bytes).or(Err(WireError::Malformed))?;
+    bytes::Buf::advance(bytes, bytes.len() - rest.len());
+    let time = from.checked_add(after).ok_or(WireError::Malformed)?;
+    let cause = Stamp { time: time.checked_sub(age).ok_or(WireError::Malformed)?, source, tie };
+    Ok((Order { moment: Moment { time, cause }, step }, wire::take(bytes, len)?))
+}

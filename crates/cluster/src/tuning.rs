@@ -1,0 +1,53 @@
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+
+/// Sizes and intervals. None of them changes an answer; the simulator shrinks them so that
+/// short runs reach every path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The packet time that one batch of a paced or live source covers.
+    pub batch_ms: u64,
+    pub batch_bytes: u64,
+    /// How much of a file may be accepted ahead of the saved alerts.
+    pub file_credit_bytes: u64,
+    /// The same for a source that cannot wait, which must ride out a recovery.
+    pub live_credit_bytes: u64,
+    /// How much a worker node fetches at once, for each source and worker.
+    pub pull_bytes: u64,
+    /// The least journal between two rounds of checkpoints.
+    pub checkpoint_after_bytes: u64,
+    /// The most time between them.
+    pub checkpoint_after_ms: u64,
+    /// The least log between two snapshots of a group.
+    pub snapshot_after_bytes: u64,
+    /// How much of its newest log each journal keeps in memory.
+    pub journal_cache_bytes: u64,
+    pub suspect_worker_after_ms: u64,
+    pub replace_keeper_after_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            batch_ms: 100,
+            batch_bytes: 2 * MIB,
+            file_credit_bytes: 48 * MIB,
+            live_credit_bytes: 1024 * MIB,
+            pull_bytes: MIB,
+            checkpoint_after_bytes: 512 * MIB,
+            checkpoint_after_ms: 30_000,
+            snapshot_after_bytes: 8 * MIB,
+            journal_cache_bytes: 256 * MIB,
+            suspect_worker_after_ms: 1_500,
+            replace_keeper_after_ms: 60_000,
+        }
+    }
+}
+
+pub(crate) const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}

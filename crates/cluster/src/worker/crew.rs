@@ -1,0 +1,40 @@
+//! A node's workers. They share its shards round by round, so one busy shard delays no other.
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use crate::machine::Denial;
+
+/// Below this much work, waking other threads costs more than it saves.
+const SHARE_FROM_BYTES: usize = 512 << 10;
+
+pub(super) struct Crew {
+    threads: bool,
+    pool: Option<ThreadPool>,
+}
+
+impl Crew {
+    pub fn new(threads: bool) -> Self {
+        Self { threads, pool: None }
+    }
+
+    pub fn run<T: Send, E: std::error::Error + Send>(
+        &mut self,
+        workers: u32,
+        bytes: usize,
+        jobs: &mut [T],
+        work: impl Fn(&mut T) -> Result<(), E> + Send + Sync,
+    ) -> Result<(), Denial> {
+        if !self.threads || workers < 2 || bytes < SHARE_FROM_BYTES {
+            return Ok(jobs.iter_mut().try_for_each(work)?);
+        }
+        let pool = match self.pool.take() {
+            Some(pool) if pool.current_num_threads() == workers as usize => pool,
+            _ => ThreadPoolBuilder::new()
+                .num_threads(workers as usize)
+                .thread_name(|index| format!("worker-{index}"))
+                .build()?,
+        };
+        Ok(self.pool.insert(pool).install(|| jobs.par_iter_mut().try_for_each(work))?)
+    }
+}

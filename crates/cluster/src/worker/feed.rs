@@ -1,0 +1,129 @@
+//! Pulls the node's slices from the journals, by one path in normal running and in recovery.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use seine_batch::Cursor;
+use seine_detect::Lane;
+use seine_model::Time;
+
+use super::{Errand, Slots};
+use crate::calls::Calls;
+use crate::journal::{Pull, PulledSource, Query};
+use crate::map::{Clock, SourceId};
+use crate::wire::{self, WireError, pack};
+use crate::{GroupId, View};
+
+/// How far one source has been fetched.
+#[derive(Default)]
+struct Reach {
+    next_batch: u64,
+    /// Every frame before this is in the lanes, or applied.
+    covered: Time,
+    /// The promise and size of each fetch that is not used up.
+    unused: VecDeque<(Time, usize)>,
+}
+
+#[derive(Default)]
+pub(super) struct Feed {
+    sources: BTreeMap<SourceId, Reach>,
+    /// The source of each lane.
+    lanes: Vec<SourceId>,
+    rewound: bool,
+}
+
+impl Feed {
+    /// Forgets what was fetched, because a shard has come that did not get it.
+    pub fn rewind(&mut self, calls: &mut Calls<Errand>) {
+        calls.cancel(|errand| matches!(errand, Errand::Pull { .. }));
+        *self = Self { rewound: true, ..Self::default() };
+    }
+
+    /// The time up to which the lanes hold every frame.
+    pub fn covered(&mut self, clock: &Clock) -> Time {
+        let covered = clock.batches.iter().map(|(source, &batches)| {
+            let reach = self.sources.entry(*source).or_default();
+            if reach.next_batch >= batches {
+                reach.covered = reach.covered.max(clock.horizon);
+            }
+            reach.covered
+        });
+        covered.fold(clock.horizon, Time::min)
+    }
+
+    /// Roughly how much of what was fetched comes before `time`.
+    pub fn bytes_before(&self, time: Time) -> usize {
+        let due = |reach: &Reach| {
+            let whole = reach.unused.partition_point(|(promised, _)| *promised < time);
+            reach.unused.iter().take(whole + 1).map(|(_, bytes)| bytes).sum::<usize>()
+        };
+        self.sources.values().map(due).sum()
+    }
+
+    /// Each lane's rank. A source that is not yet ranked has no frames yet.
+    pub fn ranks(&self, ranking: &[SourceId]) -> Vec<u16> {
+        let rank = |source| ranking.iter().position(|ranked| ranked == source);
+        self.lanes.iter().map(|source| rank(source).map_or(u16::MAX, |rank| rank as u16)).collect()
+    }
+
+    pub fn pull(
+        &mut self,
+        view: &View,
+        base: Time,
+        workers: u32,
+        slots: &mut Slots,
+        calls: &mut Calls<Errand>,
+    ) {
+        if std::mem::take(&mut self.rewound) {
+            slots.values_mut().for_each(|slot| slot.lanes.clear());
+        }
+        let (until, bytes) =
+            (view.clock.horizon, view.map.shape.tuning.pull_bytes * u64::from(workers.max(1)));
+        let mut journals = BTreeMap::<_, Vec<_>>::new();
+        for (&source, &batches) in &view.clock.batches {
+            let reach = self.sources.entry(source).or_default();
+            reach.unused.retain(|(promised, _)| *promised > base);
+            let unused: usize = reach.unused.iter().map(|(_, bytes)| bytes).sum();
+            if reach.next_batch < batches
+                && reach.covered.max(base) < until
+                && (unused as u64) < 2 * bytes
+            {
+                let journal = view.map.sources[&source].journal;
+                journals.entry(journal).or_default().push((source, reach.next_batch..batches));
+            }
+        }
+        for (journal, sources) in journals {
+            if !calls.any(|errand| *errand == Errand::Pull { journal }) {
+                let shards = slots.iter().map(|(id, slot)| (*id, slot.time - base)).collect();
+                let pull = Query::Pull(Pull { shards, base, sources, until, bytes });
+                calls.query(GroupId::Journal(journal), pack(&pull), Errand::Pull { journal });
+            }
+        }
+    }
+
+    pub fn take(
+        &mut self,
+        sources: Vec<PulledSource>,
+        mut data: Bytes,
+        slots: &mut Slots,
+    ) -> Result<(), WireError> {
+        for PulledSource { source, next_batch, promised, slices } in sources {
+            let before = data.len();
+            if !slices.is_empty() && !self.lanes.contains(&source) {
+                self.lanes.push(source);
+            }
+            let lane = self.lanes.iter().position(|fed| *fed == source).unwrap_or(0);
+            for (shard, len) in slices {
+                let slice = wire::take(&mut data, len as usize)?;
+                if let Some(slot) = slots.get_mut(&shard) {
+                    slot.lanes.resize_with(self.lanes.len(), Lane::default);
+                    slot.lanes[lane].slices.push_back(Cursor::new(slice));
+                }
+            }
+            let reach = self.sources.entry(source).or_default();
+            (reach.next_batch, reach.covered) = (next_batch, reach.covered.max(promised));
+            reach.unused.push_back((promised, before - data.len()));
+        }
+        Ok(())
+    }
+}

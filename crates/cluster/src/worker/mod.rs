@@ -1,0 +1,330 @@
+//! A worker node. It holds nothing that cannot be recomputed: it loads its shards' checkpoints,
+//! runs them on the journals' slices up to the horizon, and reports their updates to the store.
+
+mod checkpoints;
+mod crew;
+mod feed;
+mod reports;
+mod slot;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_detect::Detector;
+use seine_model::Time;
+
+use self::checkpoints::Checkpointer;
+use self::crew::Crew;
+use self::feed::Feed;
+use self::reports::Reports;
+use self::slot::{Round, Slot};
+use crate::calls::{Answer, Calls};
+use crate::journal::Pulled;
+use crate::machine::Denial;
+use crate::map::{RulesVersion, ShardId, in_force};
+use crate::tuning::ms;
+use crate::vault::Checkpoints;
+use crate::watch::{Duty, Follower, Heartbeat, Load, Watcher};
+use crate::wire::{self, WireError, pack};
+use crate::{Actor, Address, GroupId, Input, Now, Outbox, Port, View};
+
+const MEASURE_EVERY: Duration = ms(1_000);
+const RETRY_AFTER: Duration = ms(200);
+
+pub struct WorkerOptions {
+    pub name: String,
+    /// The most workers that it runs.
+    pub capacity: u32,
+    pub seeds: Vec<Address>,
+    /// Random, and new at each start.
+    pub nonce: u64,
+    /// Whether workers get threads of their own. The simulator says no.
+    pub threads: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Errand {
+    Watch,
+    Load { vault: u16 },
+    Pull { journal: u16 },
+    Report { partition: u16 },
+    Checkpoint { vault: u16 },
+}
+
+type Slots = BTreeMap<ShardId, Slot>;
+
+pub struct WorkerNode {
+    calls: Calls<Errand>,
+    control: Follower,
+    duty: Duty,
+    /// What control was last told, and will next be.
+    told: Heartbeat,
+    slots: Slots,
+    detectors: BTreeMap<u32, Arc<Detector>>,
+    feed: Feed,
+    reports: Reports,
+    checkpointer: Checkpointer,
+    crew: Crew,
+    draining: bool,
+    meter: Meter,
+    resting_until: Duration,
+}
+
+/// Measures the share of the time that goes to packets.
+#[derive(Default)]
+struct Meter {
+    since: Duration,
+    busy: Duration,
+    round_began: Option<Duration>,
+}
+
+impl WorkerNode {
+    pub fn new(options: WorkerOptions) -> Self {
+        let WorkerOptions { name, capacity, seeds, nonce, threads } = options;
+        let told = Heartbeat { id: nonce, name, capacity, ..Heartbeat::default() };
+        Self {
+            calls: Calls::new(Port::Node, seeds, nonce),
+            control: Follower::default(),
+            duty: Duty::default(),
+            told,
+            slots: Slots::new(),
+            detectors: BTreeMap::new(),
+            feed: Feed::default(),
+            reports: Reports::default(),
+            checkpointer: Checkpointer::default(),
+            crew: Crew::new(threads),
+            draining: false,
+            meter: Meter::default(),
+            resting_until: Duration::ZERO,
+        }
+    }
+
+    /// After [`Input::Stop`]: whether its shards have been handed over.
+    pub fn may_stop(&self) -> bool {
+        self.draining && (self.duty.dismissed || self.control.view.is_none())
+    }
+
+    fn take_answer(&mut self, errand: Errand, answer: Answer) -> Result<(), Denial> {
+        match errand {
+            Errand::Watch => {
+                if let Some(duty) = self.control.hear(answer, &mut self.calls).map_err(Denial)? {
+                    self.take_duty(duty);
+                }
+            }
+            Errand::Load { .. } => self.load(answer.read().map_err(Denial)?)?,
+            Errand::Pull { .. } => match answer.read().map_err(Denial)? {
+                (Pulled::Sources(sources), slices) => {
+                    self.feed.take(sources, slices, &mut self.slots)?
+                }
+                (Pulled::Trimmed, _) => {
+                    let slowest = self.time();
+                    self.drop_slots(|_, slot| Some(slot.time) == slowest);
+                }
+            },
+            Errand::Report { partition } => {
+                answer.value::<Time>().map_err(Denial)?;
+                self.reports.acknowledge(partition);
+            }
+            Errand::Checkpoint { vault } => {
+                answer.value::<()>().map_err(Denial)?;
+                self.checkpointer.acknowledge(vault, &mut self.slots);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_duty(&mut self, duty: Duty) {
+        let trim = self.control.view.as_ref().map_or(0, |view| view.clock.trim);
+        self.drop_slots(|shard, slot| {
+            duty.shards.binary_search(&shard).is_err() || slot.time < trim
+        });
+        for (shard, slot) in &mut self.slots {
+            let leaving = duty.leaving.binary_search(shard).is_ok();
+            slot.leaves_at = leaving.then(|| slot.leaves_at.unwrap_or(slot.time));
+        }
+        self.duty = duty;
+    }
+
+    fn drop_slots(&mut self, goes: impl Fn(ShardId, &Slot) -> bool) {
+        self.slots.retain(|shard, slot| !goes(*shard, slot));
+    }
+
+    fn load(
+        &mut self,
+        (Checkpoints(checkpoints), mut blobs): (Checkpoints, Bytes),
+    ) -> Result<(), Denial> {
+        let Some(view) = self.control.view.clone() else { return Ok(()) };
+        for checkpoint in checkpoints {
+            let blob = wire::take(&mut blobs, checkpoint.len)?;
+            // A checkpoint can be ahead of this node's view, whose rules may then be out of date.
+            let usable = (view.clock.trim..=view.clock.horizon).contains(&checkpoint.time);
+            if usable && self.lacks(checkpoint.shard) {
+                let (_, rules) = in_force(&view.map.rules, checkpoint.time.saturating_sub(1))
+                    .ok_or(WireError::Malformed)?;
+                let slot = Slot::load(
+                    checkpoint,
+                    &blob,
+                    rules.number,
+                    self.detector(&view, rules)?,
+                    &view.map.shape,
+                )?;
+                self.slots.insert(checkpoint.shard, slot);
+                self.feed.rewind(&mut self.calls);
+            }
+        }
+        Ok(())
+    }
+
+    fn lacks(&self, shard: ShardId) -> bool {
+        self.duty.shards.binary_search(&shard).is_ok() && !self.slots.contains_key(&shard)
+    }
+
+    fn fetch_missing(&mut self, view: &View) {
+        if self.slots.len() == self.duty.shards.len() {
+            return;
+        }
+        let mut missing = BTreeMap::<_, Vec<_>>::new();
+        for &shard in self.duty.shards.iter().filter(|shard| !self.slots.contains_key(shard)) {
+            missing.entry(view.map.shape.vault_of(shard)).or_default().push(shard);
+        }
+        for (vault, shards) in missing {
+            if !self.calls.any(|errand| *errand == Errand::Load { vault }) {
+                self.calls.query(GroupId::Vault(vault), pack(&shards), Errand::Load { vault });
+            }
+        }
+    }
+
+    fn detector(&mut self, view: &View, rules: &RulesVersion) -> Result<Arc<Detector>, Denial> {
+        if !self.detectors.contains_key(&rules.number) {
+            self.detectors
+                .retain(|number, _| view.map.rules.values().any(|kept| kept.number == *number));
+            self.detectors.insert(rules.number, Arc::new(Detector::compile(&rules.rules)?));
+        }
+        Ok(self.detectors[&rules.number].clone())
+    }
+
+    /// The time that the slowest shard has reached.
+    fn time(&self) -> Option<Time> {
+        self.slots.values().map(|slot| slot.time).min()
+    }
+
+    /// Runs every shard as far as the slices at hand allow, under one ranking and one rule set.
+    fn run_round(&mut self, view: &View, from: Time) -> Result<bool, Denial> {
+        let map = &view.map;
+        let changes = map.rankings.range(from + 1..).map(|(at, _)| *at).take(1);
+        let changes = changes.chain(map.rules.range(from + 1..).map(|(at, _)| *at).take(1));
+        let to = changes.fold(self.feed.covered(&view.clock), Time::min);
+        if to <= from {
+            return Ok(false);
+        }
+        let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
+        let (_, ranking) = in_force(&map.rankings, from).ok_or(WireError::Malformed)?;
+        let round = Round {
+            to,
+            ranks: self.feed.ranks(ranking),
+            rules: rules.number,
+            detector: self.detector(view, rules)?,
+        };
+        let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
+        self.crew.run(self.duty.workers, self.feed.bytes_before(to), &mut due, |slot| {
+            slot.run(&round)
+        })?;
+        self.reports.add(&mut due, to, (rules_from, &rules.rules), map.shape.partitions);
+        Ok(true)
+    }
+
+    /// Returns whether it ran a round.
+    fn work(&mut self, now: Now, out: &mut dyn Outbox) -> Result<bool, Denial> {
+        let Some(view) = self.control.view.clone() else { return Ok(false) };
+        self.fetch_missing(&view);
+        let mut ran = false;
+        if let Some(from) = self.time() {
+            self.feed.pull(&view, from, self.duty.workers, &mut self.slots, &mut self.calls);
+            // The next slices travel while these are worked on.
+            self.calls.drive(now, out);
+            ran = self.run_round(&view, from)?;
+        }
+        self.reports.send(&mut self.calls);
+        self.checkpointer.tend(now, &view, &mut self.slots, &self.reports, &mut self.calls);
+        Ok(ran)
+    }
+
+    /// Renews the watch, early if control is waiting for something that has happened.
+    fn report_to_control(&mut self, now: Now) {
+        let watching = self.calls.any(|errand| *errand == Errand::Watch);
+        let released = self
+            .slots
+            .iter()
+            .filter(|(_, slot)| slot.leaves_at.is_some_and(|at| slot.checkpointed >= at));
+        let released: Vec<_> = released.map(|(shard, _)| *shard).collect();
+        let told = &self.told;
+        let loaded = self.slots.len() == self.duty.shards.len();
+        let settled_at = if loaded { self.duty.given_at } else { told.settled_at };
+        if watching
+            && (&released, settled_at, self.draining)
+                == (&told.released, told.settled_at, told.draining)
+        {
+            return;
+        }
+        let time = self.time().filter(|_| loaded);
+        self.told =
+            Heartbeat { released, settled_at, time, draining: self.draining, ..told.clone() };
+        let beat = Heartbeat { load: self.measure(now), ..self.told.clone() };
+        self.calls.cancel(|errand| *errand == Errand::Watch);
+        self.control.watch(Watcher::Worker(beat), &mut self.calls, Errand::Watch);
+    }
+
+    fn measure(&mut self, now: Now) -> Option<Load> {
+        let elapsed = now.uptime - self.meter.since;
+        (elapsed >= MEASURE_EVERY).then(|| {
+            let busy = std::mem::take(&mut self.meter.busy).div_duration_f32(elapsed);
+            self.meter.since = now.uptime;
+            let rate = |slot: &mut Slot| {
+                (slot.take_recent_packets() as f64 / elapsed.as_secs_f64()) as u32
+            };
+            Load {
+                busy,
+                packets_per_s: self.slots.iter_mut().map(|(id, slot)| (*id, rate(slot))).collect(),
+            }
+        })
+    }
+
+    /// Starts again from the checkpoints, which is always safe.
+    fn start_over(&mut self, now: Now, Denial(error): Denial) {
+        tracing::error!(error, "reloading all shards");
+        self.calls.cancel(|_| true);
+        self.slots.clear();
+        (self.feed, self.reports, self.checkpointer) = Default::default();
+        self.resting_until = now.uptime + RETRY_AFTER;
+    }
+}
+
+impl Actor for WorkerNode {
+    fn handle(&mut self, now: Now, input: Input, _: &mut dyn Outbox) {
+        self.draining |= matches!(input, Input::Stop);
+        self.calls.handle(now, input);
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        if let Some(began) = self.meter.round_began.take() {
+            self.meter.busy += now.uptime - began;
+        }
+        while let Some((errand, answer)) = self.calls.poll_answer() {
+            if let Err(denial) = self.take_answer(errand, answer) {
+                self.start_over(now, denial);
+            }
+        }
+        if now.uptime < self.resting_until {
+            return self.resting_until;
+        }
+        self.report_to_control(now);
+        match self.work(now, out) {
+            Ok(ran) => self.meter.round_began = ran.then_some(now.uptime),
+            Err(denial) => self.start_over(now, denial),
+        }
+        let due = self.calls.drive(now, out).min(self.checkpointer.due(now));
+        self.meter.round_began.unwrap_or(due)
+    }
+}

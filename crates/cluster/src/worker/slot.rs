@@ -1,0 +1,102 @@
+//! One shard on its worker node.
+
+use std::sync::Arc;
+
+use seine_detect::{Detector, Lane, Shard, ShardError};
+use seine_model::{Order, Time};
+use seine_rules::Updates;
+
+use crate::Shape;
+use crate::map::ShardId;
+use crate::store::{Tally, write_update};
+use crate::vault::Checkpoint;
+
+/// What all shards share in one round.
+pub(super) struct Round {
+    pub to: Time,
+    /// By lane.
+    pub ranks: Vec<u16>,
+    pub rules: u32,
+    pub detector: Arc<Detector>,
+}
+
+/// The updates of a shard's last round, by partition.
+pub(super) struct Output {
+    pub from: Time,
+    pub partitions: Vec<Vec<u8>>,
+}
+
+impl Updates for Output {
+    fn push(&mut self, route: u64, order: Order, update: &[u8]) {
+        let partition = (route % self.partitions.len() as u64) as usize;
+        write_update(&mut self.partitions[partition], self.from, order, update);
+    }
+}
+
+pub(super) struct Slot {
+    pub id: ShardId,
+    pub shard: Shard,
+    rules: u32,
+    /// All before this is applied.
+    pub time: Time,
+    pub lanes: Vec<Lane>,
+    pub output: Output,
+    pub tally: Tally,
+    pub tally_reported: Option<Tally>,
+    packets_measured: u64,
+    /// The time of the newest checkpoint that is known to be committed.
+    pub checkpointed: Time,
+    /// Once it has a checkpoint from this time on, it can move.
+    pub leaves_at: Option<Time>,
+}
+
+impl Slot {
+    pub fn load(
+        checkpoint: Checkpoint,
+        blob: &[u8],
+        rules: u32,
+        detector: Arc<Detector>,
+        shape: &Shape,
+    ) -> Result<Self, ShardError> {
+        let shard = match blob {
+            [] => Shard::new(detector, shape.secret),
+            blob => Shard::load(detector, shape.secret, blob)?,
+        };
+        let (time, tally) = (checkpoint.time, tally(&shard));
+        Ok(Self {
+            id: checkpoint.shard,
+            shard,
+            rules,
+            time,
+            lanes: Vec::new(),
+            output: Output { from: time, partitions: vec![Vec::new(); shape.partitions.into()] },
+            tally,
+            tally_reported: None,
+            packets_measured: tally.packets,
+            checkpointed: time,
+            leaves_at: None,
+        })
+    }
+
+    pub fn run(&mut self, round: &Round) -> Result<(), ShardError> {
+        if self.rules != round.rules {
+            self.rules = round.rules;
+            self.shard.set_detector(round.detector.clone());
+        }
+        self.lanes.iter_mut().zip(&round.ranks).for_each(|(lane, rank)| lane.rank = *rank);
+        self.output.from = self.time;
+        self.shard.run(&mut self.lanes, self.time..round.to, &mut self.output)?;
+        (self.time, self.tally) = (round.to, tally(&self.shard));
+        Ok(())
+    }
+
+    /// The packets applied since the last call.
+    pub fn take_recent_packets(&mut self) -> u64 {
+        self.tally.packets - std::mem::replace(&mut self.packets_measured, self.tally.packets)
+    }
+}
+
+fn tally(shard: &Shard) -> Tally {
+    let seine_detect::Tally { packets, checksum, flows, memory_bytes, ignored } = shard.tally();
+    Tally { packets, checksum, flows, worker_bytes: memory_bytes, ignored, ..Tally::default() }
+}
