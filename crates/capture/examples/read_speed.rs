@@ -11,7 +11,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args_os().nth(1).ok_or("usage: read_speed FILE")?;
     let path = Path::new(&path);
     for _ in 0..3 {
-        let read = ns_per_frame(path, |_, frame| _ = black_box(frame))?;
+        let read = ns_per_frame(path, |_, frame| _ = black_box(frame.data.len()))?;
         let decoded = ns_per_frame(path, decode)?;
         let mut sum = 0;
         let digested = ns_per_frame(path, |source, frame| {
@@ -25,8 +25,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 #[inline(always)]
 fn decode(source: &mut Source, frame: &Frame) {
-    if let Ok(time) = source.admit(frame, 0) {
-        black_box(&source.accept(frame, time));
+    if let Ok(time) = source.admit(frame, 0)
+        && let (_, Some(packet)) = &source.accept(frame, time)
+    {
+        black_box(packet);
     }
 }
 

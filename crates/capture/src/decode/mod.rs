@@ -29,11 +29,11 @@ pub fn plain<'a>(frame: &Frame<'a>, zones: Zones) -> Option<Packet<'a>> {
         (ether::IPV6, 6) => ip::v6(rest).ok()?,
         _ => return None,
     };
-    match (packet.fragment, packet.proto) {
-        (None, proto::TCP) => transport::parse(packet).ok(),
-        (None, proto::UDP) => transport::parse(packet).ok().filter(|udp| !tunnel::has_port(udp)),
-        _ => None,
+    if packet.fragment.is_some() || !matches!(packet.proto, proto::TCP | proto::UDP) {
+        return None;
     }
+    let packet = transport::parse(Packet { fragment: None, ..packet }).ok()?;
+    if packet.proto == proto::UDP && tunnel::has_port(&packet) { None } else { Some(packet) }
 }
 
 /// The rest of a frame.

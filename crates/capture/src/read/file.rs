@@ -34,10 +34,10 @@ pub enum Step {
 impl CaptureFile {
     pub fn open(path: &Path) -> Result<Self, ReadError> {
         let tap = Tap::open(path).map_err(|error| Fault::Io(error).of(path.display()))?;
-        let is_pipe = tap.is_pipe();
+        let (is_pipe, mapper) = (tap.is_pipe(), tap.mapper());
         let mut file = Self {
             path: path.into(),
-            input: Input::new(tap),
+            input: Input::new(tap, mapper),
             format: Format::Unknown,
             is_cut: false,
         };

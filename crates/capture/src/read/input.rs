@@ -1,6 +1,10 @@
-//! A buffer over a stream of bytes.
+//! The bytes of a capture, a stretch at a time.
 
-use std::io::{self, BufReader, Cursor, Read};
+use std::io::{self, BufReader, Cursor, Read, Seek, SeekFrom};
+
+use memmap2::Mmap;
+
+use super::mapped::{self, Mapper, Window};
 
 /// Small enough to stay in a core's cache between the kernel's copy and the decoder's reads.
 const READ_BYTES: usize = 256 << 10;
@@ -9,8 +13,12 @@ const PAGE_BYTES: usize = 4096;
 pub struct Input {
     stream: Box<dyn Read + Send>,
     is_decompressed: bool,
+    /// Set if the stream is a whole regular file.
+    mapper: Option<Mapper>,
+    /// Takes the place of `buffer` while it is set.
+    map: Option<Mmap>,
     buffer: Vec<u8>,
-    /// The unread part of `buffer`.
+    /// The unread part of `map` or `buffer`.
     start: usize,
     end: usize,
     /// The stream's offset at `end`.
@@ -18,26 +26,42 @@ pub struct Input {
 }
 
 impl Input {
-    pub fn new(stream: impl Read + Send + 'static) -> Self {
-        let stream = Box::new(stream);
-        Self { stream, is_decompressed: false, buffer: Vec::new(), start: 0, end: 0, end_offset: 0 }
+    pub fn new(stream: impl Read + Send + 'static, mapper: Option<Mapper>) -> Self {
+        Self {
+            stream: Box::new(stream),
+            is_decompressed: false,
+            mapper,
+            map: None,
+            buffer: Vec::new(),
+            start: 0,
+            end: 0,
+            end_offset: 0,
+        }
+    }
+
+    #[inline(always)]
+    fn bytes(&self) -> &[u8] {
+        self.map.as_deref().unwrap_or(&self.buffer)
     }
 
     #[inline(always)]
     pub fn unread(&self) -> &[u8] {
-        &self.buffer[self.start..self.end]
+        &self.bytes()[self.start..self.end]
     }
 
     /// Returns where the bytes are for [`Self::taken`], until the next [`Self::refill`].
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> usize {
+        if let Some(map) = &self.map {
+            mapped::prefetch(&map[self.start..][..bytes]);
+        }
         self.start += bytes;
         self.start - bytes
     }
 
     #[inline(always)]
     pub fn taken(&self, at: usize, bytes: usize) -> &[u8] {
-        &self.buffer[at..at + bytes]
+        &self.bytes()[at..at + bytes]
     }
 
     /// The stream's offset at the first unread byte.
@@ -45,19 +69,38 @@ impl Input {
         self.end_offset - (self.end - self.start) as u64
     }
 
-    /// Adds to the unread bytes. Returns false at the stream's end.
+    /// Moves on in the stream, keeping the unread bytes. Returns false at its end.
     pub fn refill(&mut self) -> io::Result<bool> {
-        let kept = self.end - self.start;
-        // A file's first read is short, so that a look at its first frames is cheap.
-        let wanted = if self.end_offset == 0 { PAGE_BYTES } else { READ_BYTES };
-        if self.buffer.len() < kept + PAGE_BYTES + wanted {
-            self.buffer.resize(kept + 2 * PAGE_BYTES + wanted, 0);
+        let start_offset = self.offset();
+        if let Some(mapper) = &mut self.mapper {
+            let was_mapped = self.map.take().is_some();
+            if let Some(Window { map, offset, len }) = mapper.window(start_offset, self.end_offset)
+            {
+                (self.start, self.end) = ((start_offset - offset) as usize, len);
+                (self.map, self.end_offset) = (Some(map), offset + len as u64);
+                return Ok(true);
+            }
+            if was_mapped {
+                (self.start, self.end, self.end_offset) = (0, 0, start_offset);
+                mapper.file.seek(SeekFrom::Start(start_offset))?;
+            }
         }
-        // The kernel copies fastest between page boundaries.
-        let start = self.buffer[kept..].as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        self.read()
+    }
+
+    fn read(&mut self) -> io::Result<bool> {
+        let kept = self.end - self.start;
+        // The first read is short, so that a look at a file's first frames is cheap.
+        let most = if self.end_offset == 0 { PAGE_BYTES } else { READ_BYTES };
+        if self.buffer.len() < kept + PAGE_BYTES + most {
+            self.buffer.resize(kept + 2 * PAGE_BYTES + most, 0);
+        }
+        // Pages of the file land on pages of the buffer, which keeps the kernel's copies aligned.
+        let lead = self.end_offset as usize % PAGE_BYTES;
+        let start = lead.wrapping_sub(self.buffer[kept..].as_ptr().addr()) % PAGE_BYTES;
         self.buffer.copy_within(self.start..self.end, start);
         (self.start, self.end) = (start, start + kept);
-        let bytes = self.stream.read(&mut self.buffer[self.end..][..wanted])?;
+        let bytes = self.stream.read(&mut self.buffer[self.end..][..most - lead])?;
         self.end += bytes;
         self.end_offset += bytes as u64;
         Ok(bytes > 0)
@@ -75,8 +118,8 @@ impl Input {
         let whole = Cursor::new(self.unread().to_vec()).chain(rest);
         let whole = BufReader::with_capacity(READ_BYTES / 4, whole);
         *self = match is_gzip {
-            true => Self::new(flate2::bufread::MultiGzDecoder::new(whole)),
-            false => Self::new(zstd::Decoder::with_buffer(whole)?),
+            true => Self::new(flate2::bufread::MultiGzDecoder::new(whole), None),
+            false => Self::new(zstd::Decoder::with_buffer(whole)?, None),
         };
         self.is_decompressed = true;
         Ok(true)

@@ -3,6 +3,7 @@
 mod directory;
 mod file;
 mod input;
+mod mapped;
 mod pcap;
 mod pcapng;
 mod record;

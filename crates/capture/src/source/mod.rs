@@ -53,7 +53,8 @@ impl Source {
     pub fn accept<'a>(&'a mut self, frame: &Frame<'a>, time: Time) -> (Stamp, Option<Packet<'a>>) {
         let stamp = self.clock.stamp(time);
         let Some(mut packet) = decode::plain(frame, self.zones) else {
-            return (stamp, self.accept_any(frame, stamp));
+            // Passing the parts lets the caller keep a frame in registers.
+            return (stamp, self.accept_any(frame.link, frame.data, frame.wire_len, stamp));
         };
         self.counts.ip_frames += 1;
         packet.stamp = stamp;
@@ -71,9 +72,16 @@ impl Source {
     }
 
     #[inline(never)]
-    fn accept_any<'a>(&'a mut self, frame: &Frame<'a>, stamp: Stamp) -> Option<Packet<'a>> {
+    fn accept_any<'a>(
+        &'a mut self,
+        link: u16,
+        data: &'a [u8],
+        wire_len: u32,
+        stamp: Stamp,
+    ) -> Option<Packet<'a>> {
+        let frame = Frame { time: stamp.time, link, data, wire_len, next_time: None };
         let Self { zones, counts, held, ssh, .. } = self;
-        let packet = link::find_ip(frame, *zones).and_then(|rest| {
+        let packet = link::find_ip(&frame, *zones).and_then(|rest| {
             counts.ip_frames += 1;
             held.innermost(ip::parse(rest)?, stamp, *zones, counts)
         });

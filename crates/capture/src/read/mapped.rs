@@ -1,0 +1,188 @@
+//! Maps windows of a file, where that costs less than copying them.
+//!
+//! It does where the page cache holds the file in large folios, since one fault then maps a whole
+//! folio. With small pages, mapping costs up to twice what copying does. Nothing tells a folio's
+//! size, so faults are counted.
+
+use std::fs::File;
+use std::sync::Once;
+use std::{mem, ptr};
+
+use memmap2::{Mmap, MmapOptions};
+
+const WINDOW_BYTES: u64 = 16 << 20;
+/// Windows start at a multiple of this, so that huge pages can map them.
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
+/// What one fault maps at least.
+const FAULT_BYTES: usize = 64 << 10;
+/// A window ends early once its steps have taken too many faults on average.
+const STEP_BYTES: usize = 1 << 20;
+const MAX_FAULTS_PER_STEP: i64 = 5;
+const SPARE_FAULTS: i64 = 24;
+/// How much is then copied before mapping is tried again.
+const PAUSE_BYTES: u64 = 64 << 20;
+/// Each record's place depends on the one before, so all cache lines are fetched this far ahead.
+const PREFETCH_BYTES: usize = 8192;
+
+pub struct Mapper {
+    /// Shares its position with the file that is read.
+    pub file: File,
+    resume_offset: u64,
+    max_faults_per_step: i64,
+}
+
+pub struct Window {
+    pub map: Mmap,
+    /// The file's offset at the start of `map`.
+    pub offset: u64,
+    /// How much of `map` to use.
+    pub len: usize,
+}
+
+impl Mapper {
+    /// Small files are never mapped, and no file is without [`prefetch`].
+    pub fn new(file: File) -> Self {
+        let resume_offset = if cfg!(target_arch = "x86_64") { HUGE_PAGE_BYTES } else { u64::MAX };
+        Self { file, resume_offset, max_faults_per_step: MAX_FAULTS_PER_STEP }
+    }
+
+    /// A window that holds the bytes from `start` to beyond `end`, unless copying is better.
+    pub fn window(&mut self, start: u64, end: u64) -> Option<Window> {
+        if end < self.resume_offset {
+            return None;
+        }
+        self.resume_offset = end + PAUSE_BYTES;
+        let offset = start - start % HUGE_PAGE_BYTES;
+        let limit =
+            (end - end % HUGE_PAGE_BYTES + WINDOW_BYTES).min(self.file.metadata().ok()?.len());
+        if limit <= end {
+            return None;
+        }
+        exit_if_a_mapped_file_fails();
+        let mut options = MmapOptions::new();
+        // SAFETY: should another program write to the file, these bytes change, but they are only
+        // ever read through checked slices. Should it cut the file, the process exits.
+        let map = unsafe { options.offset(offset).len((limit - offset) as usize).map(&self.file) }
+            .ok()?;
+        let mut len = (end - offset) as usize;
+        let mut faults_left = SPARE_FAULTS;
+        for step in map[len..].chunks(STEP_BYTES) {
+            len += step.len();
+            faults_left += self.max_faults_per_step - faults_to_touch(step);
+            if faults_left < 0 {
+                return Some(Window { map, offset, len });
+            }
+        }
+        self.resume_offset = 0;
+        Some(Window { map, offset, len })
+    }
+}
+
+/// Fetches the cache lines some way past these bytes, marked as read once so that they do not
+/// push flow tables out of the cache.
+#[inline(always)]
+pub fn prefetch(taken: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for at in (0..taken.len()).step_by(256) {
+        use std::arch::x86_64::{_MM_HINT_NTA, _mm_prefetch};
+        for line in 0..4 {
+            let address = taken.as_ptr().wrapping_add(PREFETCH_BYTES + at + line * 64);
+            // SAFETY: a prefetch is a hint, and never faults.
+            unsafe { _mm_prefetch::<_MM_HINT_NTA>(address.cast()) };
+        }
+    }
+}
+
+/// A fault that reads the disk counts as very many: only `read` reads ahead well.
+fn faults_to_touch(bytes: &[u8]) -> i64 {
+    let faults = || {
+        // SAFETY: an `rusage` is plain data, and the pointer is to one.
+        let usage = unsafe {
+            let mut usage: libc::rusage = mem::zeroed();
+            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+            usage
+        };
+        usage.ru_minflt + 1000 * usage.ru_majflt
+    };
+    let before = faults();
+    for byte in bytes.iter().step_by(FAULT_BYTES) {
+        // SAFETY: the pointer comes from a reference.
+        unsafe { ptr::read_volatile(byte) };
+    }
+    faults() - before
+}
+
+/// Touching a page that a file no longer has raises `SIGBUS`, from which no error can be returned.
+fn exit_if_a_mapped_file_fails() {
+    extern "C" fn exit(_signal: libc::c_int) {
+        const MESSAGE: &str =
+            "error: a capture file shrank, or its disk failed, while it was being read\n";
+        // SAFETY: both calls are allowed in a signal handler.
+        unsafe {
+            libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());
+            libc::_exit(1);
+        }
+    }
+    static INSTALLED: Once = Once::new();
+    // SAFETY: the handler has the type that `signal` expects.
+    INSTALLED.call_once(|| unsafe {
+        libc::signal(libc::SIGBUS, exit as extern "C" fn(_) as libc::sighandler_t);
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Seek, Write};
+    use std::process::Command;
+
+    use super::*;
+    use crate::read::input::Input;
+
+    /// A file of 80 MB whose words count up, and an input for which mapping is always or never
+    /// cheap, whatever the file system.
+    fn counting(max_faults_per_step: i64) -> (File, Input) {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(Vec::from_iter((0..10_000_000).map(u64::to_le_bytes)).as_flattened())
+            .unwrap();
+        file.rewind().unwrap();
+        let clone = || file.try_clone().unwrap();
+        let mapper = Mapper { file: clone(), resume_offset: 1, max_faults_per_step };
+        let input = Input::new(clone(), Some(mapper));
+        (file, input)
+    }
+
+    #[test]
+    fn no_byte_is_lost_between_windows_and_copies() {
+        for max_faults_per_step in [1 << 40, -100] {
+            let (_, mut input) = counting(max_faults_per_step);
+            let (mut word, mut largest) = (0u64, 0);
+            while input.refill().unwrap() {
+                largest = largest.max(input.unread().len());
+                while input.unread().len() >= 1000 {
+                    assert_eq!(
+                        (input.offset(), &input.unread()[..8]),
+                        (word * 8, &word.to_le_bytes()[..])
+                    );
+                    input.take(1000);
+                    word += 125;
+                }
+            }
+            assert_eq!(word, 10_000_000);
+            assert_eq!(largest > 2 * STEP_BYTES, max_faults_per_step > 0);
+        }
+    }
+
+    #[test]
+    fn a_file_cut_under_a_window_ends_the_process_with_a_message() {
+        if std::env::var_os("CUT_THE_FILE").is_some() {
+            let (file, mut input) = counting(1 << 40);
+            assert!(input.refill().unwrap() && input.refill().unwrap());
+            file.set_len(0).unwrap();
+            panic!("read {:?} from a cut file", input.unread().last());
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let output = child.arg("a_file_cut_under").env("CUT_THE_FILE", "1").output().unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("shrank"));
+    }
+}
