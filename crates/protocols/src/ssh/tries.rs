@@ -143,11 +143,12 @@ impl Tries {
     }
 
     fn succeed(&mut self, request: Option<u32>, emit: Emit) {
-        // A padded password can be as long as an offer. Refused requests as long as the password
-        // that got in were passwords too.
+        // A padded password can be as long as an offer. Keys come first, so the last refused
+        // requests were passwords too if they were as long as the one that got in.
         let password =
             request.filter(|size| size.saturating_sub(self.opening) < SIGNATURE_OVER_OPENING);
-        fail(self.held_back.iter().filter(|&&size| Some(size) == password).count(), emit);
+        let passwords = self.held_back.iter().rev().take_while(|&&size| Some(size) == password);
+        fail(passwords.count(), emit);
         emit(Finding::login(Service::Ssh, true, &[]));
         self.is_over = true;
     }

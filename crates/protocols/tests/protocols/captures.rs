@@ -1,0 +1,66 @@
+//! Public captures, read through real flows.
+
+use std::path::{Path, PathBuf};
+
+use seine_capture::{Next, Source, Zones};
+use seine_flow::{Config, Flows};
+use seine_model::EventKind::{self, *};
+use seine_model::{Event, Needs};
+
+fn folder() -> Option<PathBuf> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/captures");
+    if !folder.is_dir() {
+        eprintln!("skipped: no public captures in {}", folder.display());
+    }
+    folder.is_dir().then_some(folder)
+}
+
+/// The text or name of each event of this kind.
+fn events(path: &Path, kind: EventKind) -> Vec<String> {
+    let config = Config::new(&Needs { events: [kind].into(), ..Needs::default() }).unwrap();
+    let (mut source, mut flows) = (Source::new(Zones::default()), Flows::default());
+    let (mut frames, mut found) = (seine_capture::open(path).unwrap(), Vec::new());
+    let mut emit = |event: &Event| {
+        let text = if event.name.is_empty() { event.text } else { event.name };
+        found.push(text.escape_ascii().to_string());
+    };
+    while let Next::Frame(frame) = frames.next().unwrap() {
+        let Ok(time) = source.admit(&frame, 0) else { continue };
+        if let (_, Some(packet)) = source.accept(&frame, time) {
+            flows.packet(&config, &packet, flows.prefetch(&packet), &mut emit);
+        }
+    }
+    found
+}
+
+#[test]
+fn logins_are_counted_as_the_manifest_says() {
+    let Some(folder) = folder() else { return };
+    let expected = [
+        ("attack-ftp-guess.pcap", 30, false),
+        ("attack-ssh-guess.pcap", 28, false),
+        ("attack-ssh-hydra.pcapng", 360, false),
+        ("auth-http-basic-401.pcap", 3, true),
+        ("auth-imap-ok.pcap", 0, true),
+        ("auth-pop3-fail.pcap", 1, true),
+        ("auth-smtp-ok.pcap", 0, true),
+        ("benign-http-ntlm-401.pcapng", 0, false),
+        ("oneway-ssh-client.pcap", 0, false),
+    ];
+    let found = expected.map(|(file, ..)| {
+        let count = |kind| events(&folder.join(file), kind).len();
+        (file, count(LoginFailed), count(LoginSucceeded) > 0)
+    });
+    assert_eq!(found, expected);
+}
+
+#[test]
+fn names_are_read() {
+    let Some(folder) = folder() else { return };
+    let mut names = events(&folder.join("dns-nxdomain-run.pcap"), Nxdomain);
+    assert_eq!(names.len(), 117);
+    names.sort();
+    names.dedup();
+    assert_eq!(names.len(), 109);
+    assert_eq!(events(&folder.join("tls-hello-split.pcap"), TlsHello).len(), 1);
+}

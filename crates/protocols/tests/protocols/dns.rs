@@ -1,0 +1,109 @@
+use fastrand::Rng;
+use seine_model::{Packet, proto};
+use seine_protocols::Readers;
+
+use crate::harness::*;
+
+const QUERY: u16 = 0x0100;
+const ANSWER: u16 = 0x8180;
+const NXDOMAIN: u16 = 0x8183;
+
+fn message(flags: u16, labels: &[&str]) -> Vec<u8> {
+    let mut bytes = [[7, 7], flags.to_be_bytes(), [0, 1], [0, 0], [0, 0], [0, 0]].concat();
+    for label in labels {
+        bytes.push(label.len() as u8);
+        bytes.extend(label.as_bytes());
+    }
+    bytes.extend([0, 0, 16, 0, 1]);
+    bytes.extend([9; 400]);
+    bytes
+}
+
+fn framed(flags: u16, labels: &[&str]) -> Vec<u8> {
+    let message = message(flags, labels);
+    [&(message.len() as u16).to_be_bytes()[..], &message].concat()
+}
+
+/// Reads a datagram, and checks that it reads the same when thinned.
+fn read(readers: &Readers, from_client: bool, payload: &[u8]) -> Vec<String> {
+    let whole = Packet { proto: proto::UDP, ..segment(53, from_client, payload) };
+    let thinned = readers.thin(&whole, &mut Vec::new()).to_vec();
+    let [whole, thinned] = [whole, Packet { payload: &thinned, ..whole }].map(|packet| {
+        let mut found = Vec::new();
+        readers.datagram(&packet, &mut |finding| found.push(describe(finding)));
+        found
+    });
+    assert_eq!(whole, thinned);
+    whole
+}
+
+#[test]
+fn the_domain_is_the_last_two_labels() {
+    let readers = readers(&[]);
+    let nxdomain = |labels| read(&readers, false, &message(NXDOMAIN, labels));
+    assert_eq!(nxdomain(&["A", "Ex", "COM"]), ["no a.ex.com [ex.com]"]);
+    assert_eq!(nxdomain(&["a", "b.c", "É"]), [r"no a.b.c.\xc3\x89 [b.c.\xc3\x89]"]);
+    assert_eq!(nxdomain(&["wpad"]), ["no wpad []"]);
+    assert_eq!(nxdomain(&[]), ["no  []"]);
+    assert_eq!(read(&readers, true, &message(QUERY, &["a", "b"])), ["ask a.b [a.b] 16"]);
+    for (from_client, flags) in [(false, ANSWER), (true, NXDOMAIN), (false, QUERY | 3)] {
+        assert!(read(&readers, from_client, &message(flags, &["a", "b"])).is_empty());
+    }
+}
+
+#[test]
+fn pointers_are_followed_but_not_for_ever() {
+    let readers = readers(&[]);
+    let header = &message(NXDOMAIN, &[])[..12];
+    let with = |question: &[u8]| read(&readers, false, &[header, question].concat());
+    assert_eq!(with(b"\x01a\xc0\x14\0\x01\0\x01\x02io\0"), ["no a.io [a.io]"]);
+    assert_eq!(with(b"\xc0\x0c"), ["no  []"]);
+    assert_eq!(with(b"\x01a\xc0\x0c"), ["no  []"]);
+}
+
+#[test]
+fn only_the_flags_and_first_question_are_shipped() {
+    let mut ranges = Vec::new();
+    let mut kept = |flags| {
+        let payload = message(flags, &["ex", "com"]);
+        readers(&[])
+            .kept(&Packet { proto: proto::UDP, ..segment(53, false, &payload) }, &mut ranges);
+        ranges.clone()
+    };
+    assert_eq!(kept(NXDOMAIN), [2..6, 12..20]);
+    assert_eq!(kept(ANSWER), []);
+}
+
+#[test]
+fn damaged_datagrams_read_the_same_when_thinned() {
+    let (readers, mut rng) = (readers(&[]), Rng::with_seed(1));
+    let long = "x".repeat(62);
+    let mut found = 0;
+    for _ in 0..100_000 {
+        let from_client = rng.bool();
+        let labels: Vec<_> =
+            (0..rng.u8(..6)).map(|_| if rng.bool() { "ab" } else { &long }).collect();
+        let mut bytes = message(if from_client { QUERY } else { NXDOMAIN }, &labels);
+        for _ in 0..rng.u8(..4) {
+            bytes[rng.usize(..24)] = [0, 0xc0, 12, rng.u8(..)][rng.usize(..4)];
+        }
+        bytes.truncate(rng.usize(..400));
+        found += read(&readers, from_client, &bytes).len();
+    }
+    assert!(found > 30_000);
+}
+
+#[test]
+fn over_tcp_a_message_counts_at_its_end_and_a_gap_stops_it() {
+    let last = framed(NXDOMAIN, &["c", "d"]);
+    let script = [
+        up(framed(QUERY, &["a", "b"])),
+        down([framed(ANSWER, &["x", "y"]), vec![0, 0], framed(NXDOMAIN, &["a", "b"])].concat()),
+        down(&last[..400]),
+        down(&last[400..]),
+        gap_down(3),
+        down(&last),
+    ];
+    check(53, &script, &["ask a.b [a.b] 16", "no a.b [a.b]", "no c.d [c.d]"]);
+    assert_eq!(Player::plain().play(&readers(&[]), 53, &script)[2].0, 3);
+}

@@ -1,0 +1,76 @@
+use seine_model::{EventKind, Needs};
+use seine_protocols::Readers;
+
+use crate::harness::*;
+
+#[test]
+fn replies_answer_pipelined_commands_in_order() {
+    let script = [
+        up("USER ann\r\npass a\r\nuser Bob \r\nNOOP\r\nPASS b\r\nPASS\r\nUSER\r\nPASS c\n"),
+        down("220 hi\r\n331 x\r\n530 no\r\n331 x\r\n530 log in first\r\n150 wait\r\n530\r\n"),
+        down("230 in\r\n331 x\r\n530 no\n530 answers nothing\r\n"),
+    ];
+    check(21, &script, &["-ann", "-Bob ", "+Bob ", "-"]);
+    check_forgets(21, &[up("USER ann\r\nPASS hunter2\r\n")], "hu");
+}
+
+#[test]
+fn only_the_last_line_of_a_reply_counts() {
+    let script = [
+        down("220-hi\r\n530 not a reply\r\n220 there\r\n"),
+        up("USER ann\r\nPASS a\r\nPASS b\r\n"),
+        down("331 x\r\n530-no\r\n230 inside\r\n 530 indented\r\n530-more\r\n5301\r\n"),
+        down("530 end\r\n"),
+    ];
+    check(21, &script, &["-ann"]);
+    assert_eq!(Player::plain().play(&readers(&[]), 21, &script)[0].0, 3);
+}
+
+#[test]
+fn only_a_first_220_is_a_greeting() {
+    let script = [down("220 hi\r\n"), up("REIN\r\nPASS a\r\n"), down("220 again\r\n530 no\r\n")];
+    check(21, &script, &["-"]);
+    check(21, &[up("PASS a\r\n"), down("530 picked up late\r\n")], &["-"]);
+}
+
+#[test]
+fn long_lines_are_read_and_users_cut() {
+    let long = "x".repeat(5000);
+    for len in [255, 256, 257, 5000] {
+        let login = up(format!("USER {}\r\nPASS {long}\r\n", &long[..len]));
+        let script = [login, down(format!("331 {long}\r\n530 {long}\r\n"))];
+        check(21, &script, &[&format!("-{}", &long[..len.min(256)])]);
+    }
+}
+
+#[test]
+fn a_gap_drops_commands_but_not_the_user() {
+    let before = up("USER ann\r\nPASS a\r\nUS");
+    let after = [up("word\r\nPASS b\r\n"), down("230 in\r\n530 no\r\n")];
+    check(21, &[&[before, gap_up(9)], &after[..]].concat(), &["+ann"]);
+    let script = [
+        up("USER ann\r\nPASS a\r\n"),
+        down("331-open"),
+        gap_down(9),
+        down("530 for a dropped command\r\n"),
+        up("PASS b\r\n"),
+        down("230 in\r\n"),
+    ];
+    check(21, &script, &["+ann"]);
+}
+
+#[test]
+fn a_false_ssh_banner_hides_nothing() {
+    let script = [up("SSH-2.0-x\r\nPASS a\r\n"), down("220 hi\r\n500 what\r\n530 no\r\n")];
+    check(21, &script, &["-"]);
+}
+
+#[test]
+fn only_what_rules_need_is_read() {
+    let only = |kind| Readers::new(&Needs { events: [kind].into(), ..Needs::default() }).unwrap();
+    let script = [up("PASS a\r\nPASS b\r\n"), down("530 no\r\n230 in\r\n")];
+    check_with(&only(EventKind::LoginSucceeded), 21, &script, &["+"]);
+    assert!(only(EventKind::Nxdomain).open(21, true).is_none());
+    assert!(!only(EventKind::Nxdomain).reads(&segment(21, true, b"PASS a\r\n")));
+    assert!(!only(EventKind::LoginFailed).reads(&segment(443, true, b"\x16")));
+}

@@ -1,0 +1,165 @@
+//! Plays a scripted connection to the readers, in every way that must give the same findings.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use fastrand::Rng;
+use seine_model::EventKind::*;
+use seine_model::{Needs, Packet, Pattern, proto};
+use seine_protocols::{Conversation, Finding, Readers};
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Data { from_client: bool, bytes: Vec<u8> },
+    Gap { from_client: bool, len: u32 },
+    Close,
+}
+
+pub fn up(bytes: impl AsRef<[u8]>) -> Step {
+    Step::Data { from_client: true, bytes: bytes.as_ref().to_vec() }
+}
+
+pub fn down(bytes: impl AsRef<[u8]>) -> Step {
+    Step::Data { from_client: false, bytes: bytes.as_ref().to_vec() }
+}
+
+pub fn gap_up(len: u32) -> Step {
+    Step::Gap { from_client: true, len }
+}
+
+pub fn gap_down(len: u32) -> Step {
+    Step::Gap { from_client: false, len }
+}
+
+pub fn base64(text: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(text)
+}
+
+pub fn readers(patterns: &[Pattern]) -> Readers {
+    let events = [LoginFailed, LoginSucceeded, Nxdomain, DnsQuery, TlsHello, StreamMatch].into();
+    Readers::new(&Needs { events, patterns: patterns.to_vec(), ..Needs::default() }).unwrap()
+}
+
+pub fn segment(server_port: u16, from_client: bool, payload: &[u8]) -> Packet<'_> {
+    let (src_port, dst_port) =
+        if from_client { (50_000, server_port) } else { (server_port, 50_000) };
+    let len = payload.len() as u32;
+    Packet { proto: proto::TCP, src_port, dst_port, len, payload, ..Packet::default() }
+}
+
+/// `-user` and `+user` for logins, and words for the rest.
+pub fn describe(finding: Finding) -> String {
+    let (text, name) = (finding.text.escape_ascii(), finding.name.escape_ascii());
+    let Finding { number, from_client, .. } = finding;
+    match finding.kind {
+        LoginFailed => format!("-{text}"),
+        LoginSucceeded => format!("+{text}"),
+        Nxdomain => format!("no {name} [{text}]"),
+        DnsQuery => format!("ask {name} [{text}] {number}"),
+        TlsHello => format!("hello {name}"),
+        _ => format!("{number} {}", if from_client { "up" } else { "down" }),
+    }
+}
+
+pub fn saved(conversation: &Conversation) -> Vec<u8> {
+    postcard::to_stdvec(conversation).unwrap()
+}
+
+/// One way to play a script.
+pub struct Player {
+    /// Segments are 1 to this many bytes long. With `None`, each step is one segment.
+    pub max_segment: Option<usize>,
+    pub thins: bool,
+    pub reloads: bool,
+    pub rng: Rng,
+}
+
+impl Player {
+    pub fn plain() -> Self {
+        Self { max_segment: None, thins: false, reloads: false, rng: Rng::with_seed(0) }
+    }
+
+    pub fn varied(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let max_segment = [None, Some(1), Some(7), Some(200), Some(1500)][seed as usize % 5];
+        Self { max_segment, thins: rng.u8(..4) > 0, reloads: rng.bool(), rng }
+    }
+
+    /// Gives each finding with the index of the step that completed it.
+    pub fn play(&mut self, readers: &Readers, port: u16, script: &[Step]) -> Vec<(usize, String)> {
+        let mut conversation = readers.open(port, true).unwrap();
+        self.resume(readers, &mut conversation, port, script)
+    }
+
+    pub fn resume(
+        &mut self,
+        readers: &Readers,
+        conversation: &mut Conversation,
+        port: u16,
+        script: &[Step],
+    ) -> Vec<(usize, String)> {
+        let mut found = Vec::new();
+        for (index, step) in script.iter().enumerate() {
+            let emit = &mut |finding: Finding| found.push((index, describe(finding)));
+            match *step {
+                Step::Close => conversation.end(readers, emit),
+                Step::Gap { from_client, len } => conversation.gap(from_client, len),
+                Step::Data { from_client, ref bytes } => {
+                    let mut rest = &bytes[..];
+                    while !rest.is_empty() {
+                        let len =
+                            self.max_segment.map_or(usize::MAX, |max| self.rng.usize(1..=max));
+                        let piece = rest.split_off(..len.min(rest.len())).unwrap();
+                        let bytes = self.as_shipped(readers, segment(port, from_client, piece));
+                        conversation.data(readers, from_client, &bytes, emit);
+                        if self.reloads {
+                            *conversation = postcard::from_bytes(&saved(conversation)).unwrap();
+                        }
+                    }
+                }
+            }
+        }
+        found
+    }
+
+    fn as_shipped(&self, readers: &Readers, packet: Packet) -> Vec<u8> {
+        if !self.thins {
+            return packet.payload.to_vec();
+        }
+        let once = readers.thin(&packet, &mut Vec::new()).to_vec();
+        let twice = readers.thin(&Packet { payload: &once, ..packet }, &mut Vec::new()).to_vec();
+        assert!(once == twice, "thinned again: {}", packet.payload.escape_ascii());
+        once
+    }
+}
+
+pub fn names(found: &[(usize, String)]) -> Vec<&str> {
+    found.iter().map(|(_, name)| name.as_str()).collect()
+}
+
+#[track_caller]
+pub fn check_with(readers: &Readers, port: u16, script: &[Step], expected: &[&str]) {
+    let plain = Player::plain().play(readers, port, script);
+    assert_eq!(names(&plain), expected);
+    for seed in 0..40 {
+        assert_eq!(Player::varied(seed).play(readers, port, script), plain, "seed {seed}");
+    }
+}
+
+#[track_caller]
+pub fn check(port: u16, script: &[Step], expected: &[&str]) {
+    check_with(&readers(&[]), port, script, expected);
+}
+
+/// Checks that no state on the way through `script` holds `secret`.
+#[track_caller]
+pub fn check_forgets(port: u16, script: &[Step], secret: &str) {
+    let readers = readers(&[]);
+    let mut conversation = readers.open(port, false).unwrap();
+    for step in script {
+        let Step::Data { from_client, bytes } = step else { continue };
+        for byte in bytes.chunks(1) {
+            conversation.data(&readers, *from_client, byte, &mut |_| {});
+            let state = saved(&conversation);
+            assert!(memchr::memmem::find(&state, secret.as_bytes()).is_none(), "at {step:?}");
+        }
+    }
+}

@@ -1,0 +1,12 @@
+mod captures;
+mod dns;
+mod ftp;
+mod fuzz;
+mod harness;
+mod http;
+mod http_random;
+mod mail;
+mod patterns;
+mod ssh;
+mod telnet;
+mod tls;
