@@ -12,7 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut tap: Box<dyn Frames> = black_box(Box::new(spec.merged()));
         let mut frames = 0_u64;
         while let Next::Frame(frame) = tap.next()? {
-            black_box(frame);
+            black_box(frame.time + frame.data.len() as u64);
             frames += 1;
         }
         let took = start.elapsed();

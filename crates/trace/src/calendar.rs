@@ -2,22 +2,24 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 
-use seine_model::{Addr, SECOND, Time};
+use seine_model::{SECOND, Time};
 
-use crate::Spec;
+use crate::wire::{Heads, Shot, Stored};
+use crate::{Encap, Spec};
 
 pub const MAX_TAPS: u16 = 1 << TAP_BITS;
 /// The tap of a direction that no tap sees.
 pub const NO_TAP: u16 = u16::MAX;
 
-/// A sort key is a shot's time within its slice, then its tap, then its place in its page.
-const TIME_BITS: u32 = 27;
+/// A sort key is a packet's time within its slice, then its tap, then its place in its page.
+pub const TIME_BITS: u32 = 27;
 const TAP_BITS: u32 = 10;
 const PLACE_BITS: u32 = 27;
 
 /// Most packets are planned at most this many slices ahead, in pages that stay in the cache.
-const NEAR_SLICES: u64 = 4;
+const NEAR_SLICES: u64 = 2;
 
 /// Whose packets are kept.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,48 +40,39 @@ impl Sight {
     }
 }
 
-/// A packet, described in one cache line. Its payload is its text and then its body.
-#[derive(Clone, Copy, Default)]
-pub struct Shot {
-    pub src: Addr,
-    pub dst: Addr,
-    pub src_port: u16,
-    pub dst_port: u16,
-    /// In a fragment: the datagram's id.
-    pub seq: u32,
-    /// In a fragment: the offset in bytes, plus 1 if more follow.
-    pub ack: u32,
-    /// Where the body lies in the corpus, or `corpus::OPAQUE`.
-    pub body_at: u32,
-    pub len: u16,
-    pub tap: u16,
-    pub proto: u8,
-    /// TCP's flags, ICMP's type, or [`FRAGMENT`] on UDP.
-    pub flags: u8,
-    /// These three are set by the calendar.
-    pub text_len: u16,
-    pub text_at: u32,
-    pub slice_ns: u32,
-}
-
-pub const FRAGMENT: u8 = 1;
-
 #[derive(Default)]
 struct Page {
-    shots: Vec<Shot>,
-    text: Vec<u8>,
+    keys: Vec<u64>,
+    packets: Vec<Stored>,
+    heads: Heads,
+}
+
+/// A packet whose head later ones may share, until the end of its slice.
+#[derive(Clone, Copy, Default)]
+pub struct Pattern {
+    pub packet: Stored,
+    pub until: Time,
+}
+
+/// Packets that are far off, in less memory than a page takes.
+#[derive(Default)]
+struct Notes {
+    /// Each with its time and its text's length.
+    shots: Vec<(Shot, Time, usize)>,
+    texts: Vec<u8>,
 }
 
 /// Times count from the trace's start.
 pub struct Calendar {
+    encap: Encap,
     sight: Sight,
     end: Time,
     slice_bits: u32,
     /// The slice that is being planned.
     slice: u64,
     near: [Page; NEAR_SLICES as usize],
-    /// From `slice` on. No script plans more than a minute ahead, which bounds it.
-    far: VecDeque<Page>,
+    /// From `slice` on. No script plans more than about a minute ahead, which bounds it.
+    far: VecDeque<Notes>,
 }
 
 /// The packets of one slice, in order.
@@ -87,8 +80,8 @@ pub struct Calendar {
 pub struct Due {
     start: Time,
     page: Page,
-    keys: Vec<u64>,
     taken: usize,
+    spare_keys: Vec<u64>,
 }
 
 impl Calendar {
@@ -96,9 +89,10 @@ impl Calendar {
         // About a thousand packets of each tap, but between 1 ms and 134 ms.
         let slice_ns = SECOND * 1024 * u64::from(spec.taps) / spec.rate.max(1);
         Self {
+            encap: spec.encap,
             sight,
             end: spec.duration(),
-            slice_bits: slice_ns.max(1).ilog2().clamp(20, TIME_BITS),
+            slice_bits: slice_ns.max(1).ilog2().clamp(2 * DIGIT_BITS, TIME_BITS),
             slice: 0,
             near: Default::default(),
             far: VecDeque::new(),
@@ -106,57 +100,65 @@ impl Calendar {
     }
 
     /// The slice that is being planned, unless the trace is over.
-    pub fn planning(&self) -> Option<std::ops::Range<Time>> {
+    pub fn planning(&self) -> Option<Range<Time>> {
         let start = self.slice << self.slice_bits;
         (start < self.end).then(|| start..start + (1 << self.slice_bits))
     }
 
-    /// `time` must not be before the slice that is being planned.
     #[inline]
-    pub fn add(&mut self, time: Time, mut shot: Shot, text: &[u8]) {
-        if !self.sight.sees(shot.tap) || time >= self.end {
-            return;
-        }
-        shot.slice_ns = (time & ((1 << self.slice_bits) - 1)) as u32;
-        let page = self.page(time >> self.slice_bits);
-        if !text.is_empty() {
-            (shot.text_at, shot.text_len) = (page.text.len() as u32, text.len() as u16);
-            page.text.extend_from_slice(text);
-        }
-        page.shots.push(shot);
+    pub fn wants(&self, time: Time, tap: u16) -> bool {
+        self.sight.sees(tap) && time < self.end
     }
 
-    #[inline]
-    fn page(&mut self, slice: u64) -> &mut Page {
-        let ahead = slice - self.slice;
-        if ahead < NEAR_SLICES {
-            return &mut self.near[(slice % NEAR_SLICES) as usize];
+    /// Adds a wanted packet, at a time that is not before the slice being planned. Gives a pattern
+    /// for more packets like it, where it can.
+    #[inline(always)]
+    pub fn add(&mut self, time: Time, shot: Shot, text: &[u8]) -> Option<Pattern> {
+        let slice = time >> self.slice_bits;
+        if slice - self.slice >= NEAR_SLICES {
+            self.note((slice - self.slice) as usize, time, shot, text);
+            return None;
         }
-        if self.far.len() <= ahead as usize {
-            self.far.resize_with(ahead as usize + 1, Page::default);
+        let page = &mut self.near[(slice % NEAR_SLICES) as usize];
+        let packet = page.heads.write(self.encap, time, &shot, text);
+        self.file(time, shot.tap, packet);
+        Some(Pattern { packet, until: (slice + 1) << self.slice_bits })
+    }
+
+    /// Adds a wanted packet whose head is in the page of its time.
+    #[inline(always)]
+    pub fn file(&mut self, time: Time, tap: u16, packet: Stored) {
+        let page = &mut self.near[((time >> self.slice_bits) % NEAR_SLICES) as usize];
+        let order = (time & ((1 << self.slice_bits) - 1)) << TAP_BITS | u64::from(tap);
+        page.keys.push(order << PLACE_BITS | page.packets.len() as u64);
+        page.packets.push(packet);
+    }
+
+    fn note(&mut self, ahead: usize, time: Time, shot: Shot, text: &[u8]) {
+        if self.far.len() <= ahead {
+            self.far.resize_with(ahead + 1, Notes::default);
         }
-        &mut self.far[ahead as usize]
+        let notes = &mut self.far[ahead];
+        notes.shots.push((shot, time, text.len()));
+        notes.texts.extend_from_slice(text);
     }
 
     /// Closes the slice that was being planned and puts its packets in `due`.
     pub fn turn(&mut self, due: &mut Due) {
-        let Due { start, page, keys, taken } = due;
-        page.shots.clear();
-        page.text.clear();
-        mem::swap(page, &mut self.near[(self.slice % NEAR_SLICES) as usize]);
-        if let Some(far) = self.far.pop_front() {
-            let shift = page.text.len() as u32;
-            page.text.extend_from_slice(&far.text);
-            page.shots.extend(
-                far.shots.iter().map(|shot| Shot { text_at: shot.text_at + shift, ..*shot }),
-            );
+        let notes = self.far.pop_front().unwrap_or_default();
+        let mut texts = &notes.texts[..];
+        for (shot, time, text_len) in &notes.shots {
+            let text;
+            (text, texts) = texts.split_at(*text_len);
+            self.add(*time, *shot, text);
         }
-        keys.clear();
-        keys.extend(page.shots.iter().zip(0..).map(|(shot, place)| {
-            (u64::from(shot.slice_ns) << TAP_BITS | u64::from(shot.tap)) << PLACE_BITS | place
-        }));
-        keys.sort_unstable();
-        (*start, *taken) = (self.slice << self.slice_bits, 0);
+        let page = &mut due.page;
+        page.keys.clear();
+        page.packets.clear();
+        page.heads.clear();
+        mem::swap(page, &mut self.near[(self.slice % NEAR_SLICES) as usize]);
+        sort(&mut page.keys, &mut due.spare_keys, self.slice_bits + TAP_BITS + PLACE_BITS);
+        (due.start, due.taken) = (self.slice << self.slice_bits, 0);
         self.slice += 1;
     }
 }
@@ -164,15 +166,53 @@ impl Calendar {
 impl Due {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.taken == self.keys.len()
+        self.taken == self.page.keys.len()
     }
 
-    /// The next packet's time, description and text. There must be one.
+    /// The next packet and its time. There must be one.
     #[inline]
-    pub fn take(&mut self) -> (Time, &Shot, &[u8]) {
-        let shot = &self.page.shots[(self.keys[self.taken] & ((1 << PLACE_BITS) - 1)) as usize];
+    pub fn take(&mut self) -> (Time, Stored, &Heads) {
+        let key = self.page.keys[self.taken];
         self.taken += 1;
-        let text = &self.page.text[shot.text_at as usize..][..shot.text_len.into()];
-        (self.start + Time::from(shot.slice_ns), shot, text)
+        let packet = self.page.packets[(key & ((1 << PLACE_BITS) - 1)) as usize];
+        (self.start + (key >> (TAP_BITS + PLACE_BITS)), packet, &self.page.heads)
+    }
+}
+
+const DIGIT_BITS: u32 = 10;
+
+/// Sorts keys that are spread evenly over `key_bits`: by their two leading digits, which leaves
+/// almost nothing for the last, general pass.
+fn sort(keys: &mut Vec<u64>, spare: &mut Vec<u64>, key_bits: u32) {
+    const DIGITS: usize = 1 << DIGIT_BITS;
+    if keys.len() < DIGITS / 4 {
+        return keys.sort_unstable();
+    }
+    spare.resize(keys.len(), 0);
+    let digit = |key: u64, pass: usize| {
+        (key >> (key_bits - (2 - pass as u32) * DIGIT_BITS)) as usize % DIGITS
+    };
+    let mut counts = [[0_u32; DIGITS]; 2];
+    for &key in keys.iter() {
+        counts[0][digit(key, 0)] += 1;
+        counts[1][digit(key, 1)] += 1;
+    }
+    for (pass, places) in counts.iter_mut().enumerate() {
+        places.iter_mut().fold(0, |sum, place| sum + mem::replace(place, sum));
+        let sorted = &mut spare[..];
+        for &key in keys.iter() {
+            let place = &mut places[digit(key, pass)];
+            sorted[*place as usize] = key;
+            *place += 1;
+        }
+        mem::swap(keys, spare);
+    }
+    let keys = &mut keys[..];
+    for sorted in 1..keys.len() {
+        let mut at = sorted;
+        while at > 0 && keys[at - 1] > keys[at] {
+            keys.swap(at - 1, at);
+            at -= 1;
+        }
     }
 }

@@ -4,10 +4,11 @@ use fastrand::Rng;
 use seine_model::tcp::{ACK, FIN, PSH, RST, SYN};
 use seine_model::{Endpoints, Time, proto};
 
-use crate::calendar::{Calendar, FRAGMENT, Shot};
+use crate::calendar::{Calendar, Pattern};
 use crate::chance::Chance;
 use crate::scene::{MILLISECOND, Route};
 use crate::wire::corpus::{Body, OPAQUE};
+use crate::wire::{FRAGMENT, Shot, UDP_CHECKSUM};
 
 /// Of 1,024 data segments, how many are overtaken by the next, and how many are sent twice.
 const REORDERED: u32 = 4;
@@ -31,6 +32,17 @@ impl Side {
     }
 }
 
+/// What one packet of a flow has of its own. [`Shot`] explains the fields.
+#[derive(Clone, Copy)]
+struct Piece {
+    side: Side,
+    flags: u8,
+    len: u16,
+    seq: u32,
+    ack: u32,
+    body_at: u32,
+}
+
 pub struct Flow {
     pub ends: Endpoints,
     pub route: Route,
@@ -46,6 +58,8 @@ pub struct Flow {
     /// Counts the packets of both directions.
     pub packets: u32,
     next_seq: [u32; 2],
+    /// Each side's latest flags and length, and the packet that had them.
+    latest: [((u8, u16), Pattern); 2],
     speaker: Side,
     tiny: bool,
 }
@@ -63,6 +77,7 @@ impl Flow {
             segments_per_ack: rng.pick(&[1, 2, 2]),
             packets: 0,
             next_seq: [rng.u32(..), rng.u32(..)],
+            latest: Default::default(),
             speaker: Side::Client,
             tiny,
             rng,
@@ -83,35 +98,52 @@ impl Flow {
         self.next_seq[side as usize] = self.next_seq[side as usize].wrapping_add(bytes as u32);
     }
 
-    /// Describes the next packet of `side`.
-    #[inline]
-    fn shot(&mut self, side: Side, flags: u8, len: usize, body_at: u32) -> Shot {
+    /// Numbers the next packet of `side`.
+    #[inline(always)]
+    fn next(&mut self, side: Side, flags: u8, len: usize, body_at: u32) -> Piece {
+        let seq = self.next_seq[side as usize];
+        let ack = if flags & ACK != 0 { self.next_seq[side.other() as usize] } else { 0 };
+        self.skip(side, len + usize::from(flags & (SYN | FIN) != 0));
+        Piece { side, flags, len: len as u16, seq, ack, body_at }
+    }
+
+    /// Sends a packet after the latest one.
+    #[inline(always)]
+    fn emit(&mut self, out: &mut Calendar, piece: Piece, text: &[u8]) {
+        self.now += self.spacing_ns + ((self.spacing_ns * u64::from(self.rng.u8(..))) >> 8);
+        self.packets += 1;
+        let Piece { side, flags, len, seq, ack, body_at } = piece;
+        let tap = self.route[side as usize];
+        if !out.wants(self.now, tap) {
+            return;
+        }
+        let (like, pattern) = self.latest[side as usize];
+        if like == (flags, len) && self.now < pattern.until && text.is_empty() {
+            out.file(self.now, tap, pattern.packet.again([seq, ack], body_at));
+        } else {
+            let pattern = self.add(out, self.now, piece, text).filter(|_| text.is_empty());
+            self.latest[side as usize] = ((flags, len), pattern.unwrap_or_default());
+        }
+    }
+
+    #[inline(never)]
+    fn add(&self, out: &mut Calendar, time: Time, piece: Piece, text: &[u8]) -> Option<Pattern> {
         let Endpoints { client, server, client_port, server_port, proto, .. } = self.ends;
+        let Piece { side, flags, len, seq, ack, body_at } = piece;
         let (src, dst, src_port, dst_port) = match side {
             Side::Client => (client, server, client_port, server_port),
             Side::Server => (server, client, server_port, client_port),
         };
-        let seq = self.next_seq[side as usize];
-        let ack = if flags & ACK != 0 { self.next_seq[side.other() as usize] } else { 0 };
-        self.skip(side, len + usize::from(flags & (SYN | FIN) != 0));
-        let (len, tap) = (len as u16, self.route[side as usize]);
-        let blank = Shot::default();
-        Shot { src, dst, src_port, dst_port, seq, ack, body_at, len, tap, proto, flags, ..blank }
-    }
-
-    #[inline]
-    fn emit(&mut self, out: &mut Calendar, shot: Shot, text: &[u8]) {
-        self.now += self.spacing_ns + ((self.spacing_ns * u64::from(self.rng.u8(..))) >> 8);
-        self.packets += 1;
-        out.add(self.now, shot, text);
+        let tap = self.route[side as usize];
+        let shot = Shot { src, dst, src_port, dst_port, seq, ack, body_at, len, tap, proto, flags };
+        out.add(time, shot, text)
     }
 
     /// A TCP segment without data.
-    #[inline]
     pub fn signal(&mut self, out: &mut Calendar, side: Side, flags: u8) {
         self.turn_to(side);
-        let shot = self.shot(side, flags, 0, OPAQUE);
-        self.emit(out, shot, &[]);
+        let piece = self.next(side, flags, 0, OPAQUE);
+        self.emit(out, piece, &[]);
     }
 
     pub fn connect(&mut self, out: &mut Calendar) {
@@ -149,29 +181,32 @@ impl Flow {
             let head;
             (head, text) = text.split_at(text.len().min(len));
             left -= len;
-            let flags = if left == 0 { PSH | ACK } else { ACK };
-            let shot = self.shot(side, flags, self.on_wire(len, head, body_at), body_at);
+            let flags = if len < self.segment_bytes { PSH | ACK } else { ACK };
+            let piece = self.next(side, flags, self.on_wire(len, head, body_at), body_at);
             body_at = body.after(body_at, len - head.len());
             segments += 1;
             unacknowledged += 1;
 
             let luck = self.rng.u32(..) % 1_024;
             if luck < REORDERED && left > 0 && overtaken.is_none() {
-                overtaken = Some((shot, head));
+                overtaken = Some((piece, head));
                 continue;
             }
-            self.emit(out, shot, head);
+            self.emit(out, piece, head);
             if luck >= 1_024 - RETRANSMITTED {
                 self.packets += 1;
-                out.add(self.now + 3 * self.delay_ns, shot, head);
+                let time = self.now + 3 * self.delay_ns;
+                if out.wants(time, self.route[side as usize]) {
+                    self.add(out, time, piece, head);
+                }
             }
-            if let Some((shot, head)) = overtaken.take() {
-                self.emit(out, shot, head);
+            if let Some((piece, head)) = overtaken.take() {
+                self.emit(out, piece, head);
             }
             complete = self.now;
             if unacknowledged >= self.segments_per_ack {
                 unacknowledged = 0;
-                let ack = self.shot(side.other(), ACK, 0, OPAQUE);
+                let ack = self.next(side.other(), ACK, 0, OPAQUE);
                 self.emit(out, ack, &[]);
             }
             if segments % WINDOW_SEGMENTS == 0 {
@@ -185,15 +220,15 @@ impl Flow {
     pub fn say_backwards(&mut self, out: &mut Calendar, side: Side, text: &[u8], hole_ns: Time) {
         self.turn_to(side);
         let (first, second) = text.split_at(text.len() / 2);
-        let early = self.shot(side, ACK, first.len(), OPAQUE);
-        let late = self.shot(side, PSH | ACK, second.len(), OPAQUE);
+        let early = self.next(side, ACK, first.len(), OPAQUE);
+        let late = self.next(side, PSH | ACK, second.len(), OPAQUE);
         self.emit(out, late, second);
         self.now += hole_ns;
         self.emit(out, early, first);
     }
 
     /// One packet that is never acknowledged: `text` and then `opaque_bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn packet(&mut self, out: &mut Calendar, side: Side, text: &[u8], opaque_bytes: usize) {
         let len = self.on_wire(text.len() + opaque_bytes, text, OPAQUE);
         let flags = match (self.ends.proto, side) {
@@ -203,8 +238,8 @@ impl Flow {
             (proto::ICMPV6, Side::Server) => 129,
             _ => 0,
         };
-        let shot = self.shot(side, flags, len, OPAQUE);
-        self.emit(out, shot, text);
+        let piece = self.next(side, flags, len, OPAQUE);
+        self.emit(out, piece, text);
     }
 
     /// A UDP datagram in answer to the other side, in fragments if it is long.
@@ -213,17 +248,20 @@ impl Flow {
         if text.len() <= FRAGMENT_BYTES {
             return self.packet(out, side, text, 0);
         }
-        let whole = self.shot(side, FRAGMENT, text.len(), OPAQUE);
-        let header = [whole.src_port, whole.dst_port, whole.len + 8, 0].map(u16::to_be_bytes);
+        let whole = self.next(side, FRAGMENT, text.len(), OPAQUE);
+        let mut header =
+            [self.ends.client_port, self.ends.server_port, whole.len + 8, UDP_CHECKSUM];
+        header.swap(0, side as usize);
+        let header = header.map(u16::to_be_bytes);
         let bytes = [header.as_flattened(), text].concat();
-        let mut pieces: Vec<_> = bytes.chunks(FRAGMENT_BYTES).enumerate().collect();
+        let mut parts: Vec<_> = bytes.chunks(FRAGMENT_BYTES).enumerate().collect();
         if self.rng.chance(0.2) {
-            pieces.reverse();
+            parts.reverse();
         }
-        for (index, piece) in pieces {
+        for (index, part) in parts {
             let offset = index * FRAGMENT_BYTES;
-            let ack = offset as u32 + u32::from(offset + piece.len() < bytes.len());
-            self.emit(out, Shot { ack, len: piece.len() as u16, ..whole }, piece);
+            let ack = offset as u32 + u32::from(offset + part.len() < bytes.len());
+            self.emit(out, Piece { ack, len: part.len() as u16, ..whole }, part);
         }
     }
 

@@ -2,7 +2,7 @@ use seine_capture::{Frame, Frames, Next, ReadError, link};
 
 use crate::calendar::{Calendar, Due, Sight};
 use crate::scene::{Actor, Slice};
-use crate::wire::Renderer;
+use crate::wire::Joiner;
 use crate::{Spec, attacks, load, traffic};
 
 /// The frames of one tap, or of all taps merged, made as they are asked for.
@@ -11,7 +11,7 @@ pub struct Tap {
     actors: Vec<Box<dyn Actor>>,
     calendar: Calendar,
     due: Due,
-    renderer: Renderer,
+    joiner: Joiner,
 }
 
 impl Tap {
@@ -23,7 +23,7 @@ impl Tap {
             actors,
             calendar: Calendar::new(spec, sight),
             due: Due::default(),
-            renderer: Renderer::new(spec),
+            joiner: Joiner::new(spec.cut),
         }
     }
 
@@ -49,9 +49,9 @@ impl Frames for Tap {
         if self.due.is_empty() && !self.refill() {
             return Ok(Next::End);
         }
-        let (elapsed, shot, text) = self.due.take();
+        let (elapsed, packet, heads) = self.due.take();
         let time = self.spec.start_time() + elapsed;
-        let (data, wire_len) = self.renderer.render(time, shot, text);
+        let (data, wire_len) = self.joiner.join(packet, heads);
         Ok(Next::Frame(Frame { time, link: link::ETHERNET, data, wire_len, next_time: None }))
     }
 }

@@ -4,6 +4,8 @@
 //! transfer when one ends. So the rate is right from the first millisecond, however short the
 //! trace, and every transfer has its handshake.
 
+use std::hint::black_box;
+
 use fastrand::Rng;
 use seine_model::{SECOND, Time};
 
@@ -51,6 +53,8 @@ pub struct Transfers {
     /// When each slot's next burst is. Apart from the slots, because every slice scans it.
     due: Vec<Time>,
     slots: Vec<Slot>,
+    /// The slots that are due in this slice.
+    ready: Vec<usize>,
     elephant: bool,
 }
 
@@ -73,14 +77,21 @@ impl Transfers {
         };
         let slots: Vec<_> = paces.iter().map(slot).collect();
         let due = slots.iter().map(|slot| (rng.f64() * 12.0 * slot.packet_ns) as Time).collect();
-        Self { lane, rng, due, slots, elephant: false }
+        Self { lane, rng, due, slots, ready: Vec::new(), elephant: false }
     }
 
     /// One download at the spec's `elephant` rate, which never ends.
     pub fn elephant(spec: &Spec, lane: Lane) -> Self {
         let packet_ns = SECOND as f64 / spec.elephant as f64;
         let slots = vec![Slot { packet_ns, cleartext: false, transfer: None, first: true }];
-        Self { lane, rng: lane.rng(spec, "elephant"), due: vec![0], slots, elephant: true }
+        Self {
+            lane,
+            rng: lane.rng(spec, "elephant"),
+            due: vec![0],
+            slots,
+            ready: Vec::new(),
+            elephant: true,
+        }
     }
 
     /// Plans a slot's next burst, and says when the one after it is.
@@ -110,7 +121,15 @@ impl Transfers {
 
 impl Actor for Transfers {
     fn play(&mut self, slice: &Slice, out: &mut Calendar) {
-        for index in 0..self.due.len() {
+        self.ready.clear();
+        self.ready.extend((0..self.due.len()).filter(|&index| self.due[index] < slice.until));
+        // Touching them all first lets their cache misses overlap.
+        let touch = |slot: &Slot| slot.transfer.as_ref().map(|transfer| transfer.flow.ends.client);
+        for &index in &self.ready {
+            black_box((self.slots[index].packet_ns, touch(&self.slots[index])));
+        }
+        for place in 0..self.ready.len() {
+            let index = self.ready[place];
             while self.due[index] < slice.until {
                 self.due[index] = self.step(index, slice, out);
             }

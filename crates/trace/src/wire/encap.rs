@@ -2,9 +2,9 @@
 
 use seine_model::proto;
 
+use super::Shot;
 use super::headers::{Draft, IPV4, halves};
 use crate::Encap;
-use crate::calendar::Shot;
 
 const VLAN: u16 = 0x8100;
 const GRE: u8 = 47;
@@ -16,21 +16,21 @@ const TUNNEL_ENDS: [u32; 2] = [0xc000_0201, 0xc000_0202];
 
 impl Draft<'_> {
     /// Completes the frame of an IP packet.
-    #[inline]
+    #[inline(always)]
     pub fn link(&mut self, encap: Encap, ether_type: u16, shot: &Shot) {
         let outer =
             if encap == Encap::None { ether_type } else { self.wrap(encap, ether_type, shot) };
         self.ethernet(outer, shot.tap);
     }
 
-    #[inline]
+    #[inline(always)]
     fn ethernet(&mut self, ether_type: u16, tap: u16) {
         let ([high, low], [tap_high, tap_low]) = (ether_type.to_be_bytes(), tap.to_be_bytes());
         self.prepend(&[2, 0, 0, 0, 0, 1, 2, 0, 0, 1, tap_high, tap_low, high, low]);
     }
 
     /// Gives the outer EtherType.
-    #[inline]
+    #[inline(never)]
     fn wrap(&mut self, encap: Encap, inner: u16, shot: &Shot) -> u16 {
         let (id, v4) = (u32::from(ID), inner == IPV4);
         let outer_proto = match encap {
@@ -47,7 +47,7 @@ impl Draft<'_> {
             Encap::Gre => self.tag([halves(0, inner)], GRE),
             Encap::Erspan => {
                 self.ethernet(inner, shot.tap);
-                self.tag([halves(0x1000, 0x88be), shot.slice_ns, halves(0x1000, ID), 0], GRE)
+                self.tag([halves(0x1000, 0x88be), 0, halves(0x1000, ID), 0], GRE)
             }
             Encap::Vxlan => {
                 self.ethernet(inner, shot.tap);
@@ -64,13 +64,13 @@ impl Draft<'_> {
     }
 
     /// Adds a header, and gives the number by which the next one names it.
-    #[inline]
+    #[inline(always)]
     fn tag<const N: usize, T>(&mut self, header: [u32; N], number: T) -> T {
         self.words(header);
         number
     }
 
-    #[inline]
+    #[inline(always)]
     fn over_udp(&mut self, header: [u32; 2], port: u16, shot: &Shot) -> u8 {
         self.words(header);
         self.udp(0xc000 | (shot.src_port ^ shot.dst_port), port);
