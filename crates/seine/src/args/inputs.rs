@@ -4,6 +4,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use seine_capture::Frames;
+use seine_trace::Spec;
 
 use crate::exit::usage;
 
@@ -11,10 +12,11 @@ use crate::exit::usage;
 #[group(id = "sources", required = true, multiple = true)]
 #[command(about = None, long_about = None)]
 pub struct InputArgs {
-    /// A source: a capture, a directory of rotated captures, or - for standard input
+    /// A source: a capture, a directory of rotated captures, - for standard input, or gen:SPEC
     ///
     /// Captures are pcap or pcapng, plain or compressed with gzip or zstd. A source is named after
     /// its file unless NAME= comes first. Repeat the flag to merge several taps by time.
+    /// gen:SPEC is the trace that `seine gen SPEC` would write, with one source for each tap.
     #[arg(short = 'r', long = "read", value_name = "[NAME=]FILE")]
     pub read: Vec<PathBuf>,
 
@@ -24,25 +26,28 @@ pub struct InputArgs {
 }
 
 /// One source, not yet opened.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Input {
     pub name: String,
     pub live: bool,
     origin: Origin,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 enum Origin {
     Path(PathBuf),
     Interface(String),
+    Generator(Spec),
 }
 
 impl InputArgs {
     /// The sources, sorted by name, which is their order in the merge.
     pub fn inputs(&self) -> anyhow::Result<Vec<Input>> {
-        let files = self.read.iter().map(|argument| Input::file(argument));
-        let interfaces = self.interfaces.iter().map(|argument| Input::interface(argument));
-        let mut inputs: Vec<_> = files.chain(interfaces).collect();
+        let mut inputs: Vec<_> =
+            self.interfaces.iter().map(|text| Input::interface(text)).collect();
+        for argument in &self.read {
+            inputs.extend(Input::read(argument)?);
+        }
         inputs.sort_by(|a, b| a.name.cmp(&b.name));
 
         let mut names = BTreeSet::new();
@@ -61,13 +66,26 @@ impl InputArgs {
 }
 
 impl Input {
-    /// A file whose own name holds `=` is that file, if it exists.
-    pub fn file(argument: &Path) -> Self {
-        let (name, path) = match split_name(argument).filter(|_| !argument.exists()) {
-            Some((name, path)) => (name.to_owned(), path),
-            None => (base_name(argument), argument),
+    /// The sources of one `-r`: a generated trace has one for each tap, unless it is named. A file
+    /// whose own name holds `=` is that file, if it exists.
+    pub fn read(argument: &Path) -> anyhow::Result<Vec<Self>> {
+        let is_whole = generator(argument).is_some() || argument.exists();
+        let (name, path) = match split_name(argument).filter(|_| !is_whole) {
+            Some((name, path)) => (Some(name.to_owned()), path),
+            None => (None, argument),
         };
-        Self { name, live: false, origin: Origin::Path(path.into()) }
+        let input = |name, origin| Self { name, live: false, origin };
+        let Some(text) = generator(path) else {
+            let name = name.unwrap_or_else(|| base_name(path));
+            return Ok(vec![input(name, Origin::Path(path.into()))]);
+        };
+        let spec: Spec = text.parse().map_err(usage)?;
+        if let Some(name) = name {
+            return Ok(vec![input(name, Origin::Generator(spec))]);
+        }
+        let taps = (spec.tap.unwrap_or(0)..).zip(spec.taps());
+        let only = |tap| Origin::Generator(Spec { tap: Some(tap), ..spec.clone() });
+        Ok(taps.map(|(tap, (name, _))| input(name, only(tap))).collect())
     }
 
     fn interface(argument: &str) -> Self {
@@ -79,6 +97,7 @@ impl Input {
         Ok(match &self.origin {
             Origin::Path(path) => seine_capture::open(path)?,
             Origin::Interface(interface) => seine_capture::open_live(interface)?,
+            Origin::Generator(spec) => Box::new(spec.merged()),
         })
     }
 
@@ -92,6 +111,7 @@ impl Input {
         match &self.origin {
             Origin::Path(path) => !self.is_standard_input() && (path.is_file() || path.is_dir()),
             Origin::Interface(_) => false,
+            Origin::Generator(_) => true,
         }
     }
 
@@ -106,6 +126,10 @@ impl Input {
     fn is_standard_input(&self) -> bool {
         matches!(&self.origin, Origin::Path(path) if path.as_os_str() == "-")
     }
+}
+
+fn generator(argument: &Path) -> Option<&str> {
+    argument.to_str()?.strip_prefix("gen:")
 }
 
 fn split_name(argument: &Path) -> Option<(&str, &Path)> {

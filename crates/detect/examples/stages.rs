@@ -1,0 +1,142 @@
+//! Measures what a packet costs between ingress and the store, stage by stage, on one thread.
+//!
+//! `cargo run --release -p seine-detect --example stages -- [SPEC [SHARDS [BATCH_MS]]]`
+
+use std::error::Error;
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use seine_batch::{Cursor, Encoder, Record, Sharder};
+use seine_capture::{Frames, Next, Source};
+use seine_detect::{Detector, Lane, Shard};
+use seine_model::{Order, Packet, SECOND, Time};
+use seine_rules::{RuleSet, Updates};
+use seine_trace::Spec;
+
+/// Packets are timed in runs that stay in the cache, as they are when a decoder has just made them.
+const RUN: usize = 256;
+
+#[derive(Default)]
+struct Totals {
+    packets: u64,
+    journal_bytes: u64,
+    payload_bytes: u64,
+    slices: u64,
+    updates: u64,
+    update_bytes: u64,
+    encoding: Duration,
+    decoding: Duration,
+    running: Duration,
+}
+
+impl Updates for Totals {
+    fn push(&mut self, _: u64, _: Order, bytes: &[u8]) {
+        self.updates += 1;
+        self.update_bytes += bytes.len() as u64;
+    }
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let argument = |n, default: &str| std::env::args().nth(n).unwrap_or(default.into());
+    let spec: Spec = argument(1, "rate=2M,seconds=5").parse()?;
+    let sharder = Sharder::new(1, argument(2, "1024").parse()?);
+    let interval = argument(3, "100").parse::<Time>()? * SECOND / 1000;
+    let detector = Arc::new(Detector::compile(&RuleSet::builtin())?);
+    let readers = seine_protocols::Readers::new(detector.needs())?;
+
+    // Taps take turns, so one encoder serves them all, as warm as each of their own would be.
+    let mut encoder = Encoder::new(sharder, detector.needs())?;
+    let lanes: Vec<_> = (0..spec.taps).map(|rank| Lane { rank, ..Lane::default() }).collect();
+    let mut lanes = vec![lanes; sharder.shards().into()];
+    let (mut totals, mut kept) = (Totals::default(), Vec::new());
+    for rank in 0..spec.taps {
+        let (mut tap, mut source) = (spec.tap(rank), Source::default());
+        let (mut run, mut batch_end) = (Vec::new(), spec.start_time() + interval);
+        while let Next::Frame(frame) = tap.next()? {
+            if run.len() == RUN || frame.time >= batch_end {
+                totals.encode(&mut encoder, &mut run);
+            }
+            if frame.time >= batch_end {
+                totals.finish(&mut encoder, &mut lanes, rank)?;
+                batch_end += interval;
+            }
+            if let (_, Some(packet)) = source.accept(&frame, frame.time) {
+                readers.kept(&packet, &mut kept);
+                totals.payload_bytes += kept.iter().map(|range| range.len() as u64).sum::<u64>();
+                let payload = if readers.reads(&packet) { packet.payload } else { &[] };
+                run.push((Packet { payload: &[], ..packet }, payload.to_vec()));
+            }
+        }
+        totals.encode(&mut encoder, &mut run);
+        totals.finish(&mut encoder, &mut lanes, rank)?;
+    }
+
+    let mut shards: Vec<_> = lanes.iter().map(|_| Shard::new(detector.clone(), 1)).collect();
+    let started = Instant::now();
+    for start in (spec.start_time()..spec.start_time() + spec.duration()).step_by(interval as usize)
+    {
+        for (shard, lanes) in shards.iter_mut().zip(&mut lanes) {
+            shard.run(lanes, start..start + interval, &mut totals)?;
+        }
+    }
+    totals.running = started.elapsed();
+    totals.print();
+    Ok(())
+}
+
+impl Totals {
+    fn encode(&mut self, encoder: &mut Encoder, run: &mut Vec<(Packet<'static>, Vec<u8>)>) {
+        let packets: Vec<_> =
+            run.iter().map(|(head, payload)| Packet { payload, ..*head }).collect();
+        let started = Instant::now();
+        packets.iter().for_each(|packet| encoder.push(packet.stamp, Some(packet)));
+        self.encoding += started.elapsed();
+        run.clear();
+    }
+
+    fn finish(
+        &mut self,
+        encoder: &mut Encoder,
+        lanes: &mut [Vec<Lane>],
+        rank: u16,
+    ) -> Result<(), Box<dyn Error>> {
+        self.packets += encoder.frames();
+        let started = Instant::now();
+        let batch = encoder.finish();
+        self.encoding += started.elapsed();
+        self.journal_bytes += batch.data.len() as u64;
+        self.slices += batch.slices.len() as u64;
+
+        let (mut data, mut record) = (Bytes::from(batch.data), Record::default());
+        let started = Instant::now();
+        for (shard, len) in batch.slices {
+            let mut cursor = Cursor::new(data.split_to(len as usize));
+            lanes[usize::from(shard)][usize::from(rank)].slices.push_back(cursor.clone());
+            while !cursor.is_empty() {
+                cursor.read(black_box(&mut record))?;
+            }
+        }
+        self.decoding += started.elapsed();
+        Ok(())
+    }
+
+    fn print(&self) {
+        let each = |total: u64| total as f64 / self.packets as f64;
+        let ns = |total: Duration| each(total.as_nanos() as u64);
+        println!(
+            "{} packets, {:.0} to a slice. For each packet:",
+            self.packets,
+            1.0 / each(self.slices)
+        );
+        let (journal, payload) = (each(self.journal_bytes), each(self.payload_bytes));
+        println!(
+            "  journal {journal:.2} B: headers {:.2}, payload {payload:.2}",
+            journal - payload
+        );
+        println!("  updates {:.4}, {:.2} B", each(self.updates), each(self.update_bytes));
+        let [encoding, decoding, running] = [self.encoding, self.decoding, self.running].map(ns);
+        println!("  encode {encoding:.1} ns, decode {decoding:.1} ns, whole shard {running:.1} ns");
+    }
+}
