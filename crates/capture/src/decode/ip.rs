@@ -11,6 +11,7 @@ const FRAGMENT: u8 = 44;
 const AUTHENTICATION: u8 = 51;
 const DESTINATION: u8 = 60;
 
+#[inline(always)]
 pub fn parse(rest: Rest) -> Result<Packet, Undecoded> {
     let packet = match rest.peek::<1>()?[0] >> 4 {
         4 => v4(rest)?,
@@ -64,6 +65,7 @@ fn fragment(id: u32, offset_bytes: u16, more: bool) -> Option<Fragment> {
     (offset_bytes != 0 || more).then_some(Fragment { id, offset_bytes, more })
 }
 
+#[inline(always)]
 pub fn is_extension(packet: &Packet) -> bool {
     match packet.proto {
         AUTHENTICATION => true,
@@ -73,6 +75,7 @@ pub fn is_extension(packet: &Packet) -> bool {
 }
 
 /// Skips to the transport header, or to the data of a fragment.
+#[inline(always)]
 pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
     while packet.fragment.is_none() && is_extension(&packet) {
         let mut rest = Rest::of(&packet);

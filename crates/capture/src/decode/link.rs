@@ -26,6 +26,7 @@ pub mod ether {
 }
 
 /// The part of a frame from its outermost IP header on.
+#[inline(always)]
 pub fn find_ip<'a>(frame: &Frame<'a>, zones: Zones) -> Result<Rest<'a>, Undecoded> {
     let mut rest = Rest::whole(frame);
     let kind = match frame.link {
@@ -54,6 +55,7 @@ pub fn find_ip<'a>(frame: &Frame<'a>, zones: Zones) -> Result<Rest<'a>, Undecode
 }
 
 /// Skips every header that only wraps another, and returns the EtherType of what is left.
+#[inline(always)]
 pub fn skip_links(mut kind: u16, rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     loop {
         kind = match kind {
@@ -86,6 +88,7 @@ pub fn vlan(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     Ok(be16(tag, 2))
 }
 
+#[inline(always)]
 pub fn ip_version(rest: &Rest) -> Result<u16, Undecoded> {
     match rest.peek::<1>()?[0] >> 4 {
         4 => Ok(ether::IPV4),
@@ -95,6 +98,7 @@ pub fn ip_version(rest: &Rest) -> Result<u16, Undecoded> {
 }
 
 /// MPLS does not say what it carries: IP, or Ethernet with or without a control word.
+#[inline(always)]
 fn mpls(rest: &mut Rest) -> Result<u16, Undecoded> {
     while rest.take::<4>()?[2] & 1 == 0 {}
     let ethernet_at = |at: usize| {
@@ -108,6 +112,7 @@ fn mpls(rest: &mut Rest) -> Result<u16, Undecoded> {
     }
 }
 
+#[inline(always)]
 fn ppp(rest: &mut Rest) -> Result<u16, Undecoded> {
     if rest.peek()? == &[0xff, 0x03] {
         rest.skip(2)?;

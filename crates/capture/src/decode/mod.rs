@@ -1,6 +1,7 @@
 //! Finds the innermost IP packet of a frame.
 //!
 //! Between [`ip`] and [`transport`], a [`Packet`]'s payload is all that follows its IP headers.
+//! Nearly everything is inlined: passing a packet through memory costs more than decoding it.
 
 pub mod ip;
 pub mod link;
@@ -12,8 +13,22 @@ use seine_model::{Packet, proto};
 use crate::{Frame, Undecoded, Zones};
 use link::ether;
 
+/// The innermost packet or fragment of any frame. Counts the frame if it has an IP header, and
+/// the tunnels that were opened.
+#[inline(always)]
+pub fn any<'a>(
+    frame: &Frame<'a>,
+    zones: Zones,
+    ip_frames: &mut u64,
+    depth: &mut u8,
+) -> Result<Packet<'a>, Undecoded> {
+    let rest = link::find_ip(frame, zones)?;
+    *ip_frames += 1;
+    tunnel::innermost(ip::parse(rest)?, zones, depth)
+}
+
 /// A short cut for nearly every frame: unfragmented TCP or UDP on Ethernet, with at most one VLAN
-/// tag and no tunnel. It is inlined whole, so that the packet stays in registers.
+/// tag and no tunnel.
 #[inline(always)]
 pub fn plain<'a>(frame: &Frame<'a>, zones: Zones) -> Option<Packet<'a>> {
     if frame.link != crate::link::ETHERNET {

@@ -53,6 +53,7 @@ pub fn has_port(udp: &Packet) -> bool {
 }
 
 /// Opens tunnels, counting them in `depth`, down to a fragment or a packet that is no tunnel.
+#[inline(always)]
 pub fn innermost<'a>(
     mut packet: Packet<'a>,
     zones: Zones,
@@ -72,6 +73,7 @@ pub fn innermost<'a>(
 
 /// What a packet carries, if it is a tunnel. A port or protocol number is not enough for that:
 /// inside must be a well-formed IP header, or ARP or LLDP.
+#[inline(always)]
 fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<Packet<'a>, Undecoded>> {
     let mut rest = Rest::of(outer);
     let kind = skip_header(outer, &mut rest, zones).ok()?;
@@ -83,6 +85,7 @@ fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<Packet<'a>, Undec
 }
 
 /// Returns the EtherType of what follows the tunnel's own header.
+#[inline(always)]
 fn skip_header(outer: &Packet, rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     match (outer.proto, outer.src_port, outer.dst_port) {
         (IPV4_IN_IP | IPV6_IN_IP, ..) => link::ip_version(rest),
@@ -99,6 +102,7 @@ fn skip_header(outer: &Packet, rest: &mut Rest, zones: Zones) -> Result<u16, Und
     }
 }
 
+#[inline(always)]
 fn gre(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     const CHECKSUM: u16 = 0x8000;
     const ROUTING: u16 = 0x4000;
@@ -142,6 +146,7 @@ fn gre(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     }
 }
 
+#[inline(always)]
 fn erspan_3(rest: &mut Rest) -> Result<u16, Undecoded> {
     let header = rest.take::<12>()?;
     let has_platform_header = header[11] & 1 != 0;
@@ -154,6 +159,7 @@ fn erspan_3(rest: &mut Rest) -> Result<u16, Undecoded> {
     }
 }
 
+#[inline(always)]
 fn vxlan(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     const HAS_ID: u8 = 0x08;
     const HAS_PROTOCOL: u8 = 0x04;
@@ -169,6 +175,7 @@ fn vxlan(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     }
 }
 
+#[inline(always)]
 fn geneve(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     let header = rest.take::<8>()?;
     rest.skip(usize::from(header[0] & 0x3f) * 4)?;
@@ -180,6 +187,7 @@ fn geneve(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
 }
 
 /// The tunnel id differs by direction, so it is never part of a zone.
+#[inline(always)]
 fn gtp_u(rest: &mut Rest) -> Result<u16, Undecoded> {
     const HAS_EXTENSION: u8 = 0x04;
     const HAS_ANY_OPTION: u8 = 0x07;

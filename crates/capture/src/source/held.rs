@@ -3,7 +3,7 @@
 //! Only a datagram's start shows whether it is a tunnel, and a plain datagram's fragments may
 //! come over different taps. So a fragment is both held and passed on, until a tunnel shows.
 
-use seine_model::{Packet, Stamp, Time};
+use seine_model::{Packet, Time};
 
 use super::saved::Changed;
 use crate::decode::tunnel;
@@ -22,16 +22,16 @@ pub struct HeldFragments {
 }
 
 impl HeldFragments {
-    /// The innermost packet or fragment, or `None` while a tunnel's datagram is incomplete.
-    pub fn innermost<'a>(
+    /// Takes a fragment that was found `depth` tunnels deep. Returns it, or what the tunnel that
+    /// it completes carries, or `None` if it belongs to an incomplete tunnel.
+    pub fn take<'a>(
         &'a mut self,
-        outer: Packet<'a>,
-        stamp: Stamp,
+        mut packet: Packet<'a>,
+        mut depth: u8,
         zones: Zones,
         counts: &mut Counts,
     ) -> Result<Option<Packet<'a>>, Undecoded> {
-        let mut depth = 0;
-        let mut packet = Packet { stamp, ..tunnel::innermost(outer, zones, &mut depth)? };
+        let stamp = packet.stamp;
         let mut is_reassembled = false;
         while let Some(fragment) = packet.fragment.filter(|_| tunnel::is_possible(&packet)) {
             let key = Key::of(&packet, fragment);

@@ -7,7 +7,7 @@ mod ssh;
 use seine_model::{Addr, Packet, Stamp, Time, proto};
 
 use crate::clock::Clock;
-use crate::decode::{self, ip, link, tunnel};
+use crate::decode;
 use crate::{Counts, Frame, Refusal, Zones};
 use held::HeldFragments;
 use ssh::SshMarks;
@@ -52,22 +52,17 @@ impl Source {
     #[inline(always)]
     pub fn accept<'a>(&'a mut self, frame: &Frame<'a>, time: Time) -> (Stamp, Option<Packet<'a>>) {
         let stamp = self.clock.stamp(time);
-        let Some(mut packet) = decode::plain(frame, self.zones) else {
+        let Some(packet) = decode::plain(frame, self.zones) else {
             // Passing the parts lets the caller keep a frame in registers.
             return (stamp, self.accept_any(frame.link, frame.data, frame.wire_len, stamp));
         };
         self.counts.ip_frames += 1;
-        packet.stamp = stamp;
-        packet.ssh = self.ssh.covers(&packet, &mut self.counts);
-        (stamp, Some(packet))
+        (stamp, Some(self.finish(packet, stamp)))
     }
 
     /// The addresses of the packet that a frame holds. For a tunnel's fragment, the outer ones.
     pub fn peek_pair(&self, frame: &Frame) -> Option<(Addr, Addr)> {
-        let packet = decode::plain(frame, self.zones).or_else(|| {
-            let outer = link::find_ip(frame, self.zones).and_then(ip::parse).ok()?;
-            tunnel::innermost(outer, self.zones, &mut 0).ok()
-        })?;
+        let packet = decode::any(frame, self.zones, &mut 0, &mut 0).ok()?;
         Some((packet.src, packet.dst))
     }
 
@@ -80,13 +75,28 @@ impl Source {
         stamp: Stamp,
     ) -> Option<Packet<'a>> {
         let frame = Frame { time: stamp.time, link, data, wire_len, next_time: None };
+        let mut depth = 0;
+        match decode::any(&frame, self.zones, &mut self.counts.ip_frames, &mut depth) {
+            Ok(packet @ Packet { fragment: None, .. }) => Some(self.finish(packet, stamp)),
+            Ok(fragment) => self.accept_fragment(Packet { stamp, ..fragment }, depth),
+            Err(reason) => {
+                self.counts.add(reason);
+                None
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn finish<'a>(&mut self, packet: Packet<'a>, stamp: Stamp) -> Packet<'a> {
+        let packet = Packet { stamp, ..packet };
+        Packet { ssh: self.ssh.covers(&packet, &mut self.counts), ..packet }
+    }
+
+    #[inline(never)]
+    fn accept_fragment<'a>(&'a mut self, fragment: Packet<'a>, depth: u8) -> Option<Packet<'a>> {
         let Self { zones, counts, held, ssh, .. } = self;
-        let packet = link::find_ip(&frame, *zones).and_then(|rest| {
-            counts.ip_frames += 1;
-            held.innermost(ip::parse(rest)?, stamp, *zones, counts)
-        });
-        let mut packet = packet.map_err(|reason| counts.add(reason)).ok()??;
-        packet.stamp = stamp;
+        let taken = held.take(fragment, depth, *zones, counts);
+        let mut packet = taken.map_err(|reason| counts.add(reason)).ok()??;
         packet.ssh = match packet.fragment {
             None => ssh.covers(&packet, counts),
             // The datagram takes its mark from the fragment with the TCP header.
