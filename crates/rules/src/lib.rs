@@ -1,7 +1,33 @@
 //! The rule language: compiler, scope analysis and evaluator.
+//!
+//! Text goes through `syntax` (a tree), `check` (types; each handler becomes a data-flow `graph`),
+//! `analysis` (where each table lives, and how much it keeps) and `slice` (`code` for each tier).
+//! `run` executes that code against the state in `table`: unsliced in [`Whole`], and sliced in
+//! [`Local`], [`Keyed`] and [`Central`], which together raise the same alerts.
 
+mod analysis;
+mod check;
+mod code;
+mod constant;
+mod diagnostics;
+#[cfg(test)]
+mod equivalence;
 mod explain;
-mod pending;
+mod graph;
+mod lookup;
+mod operators;
+mod program;
+mod rule_set;
+mod run;
+mod slice;
+mod syntax;
+mod table;
+mod types;
+mod wire;
 
+pub use diagnostics::Diagnostics;
 pub use explain::{Explanation, Line, Placement, RuleInfo, Scope, Setting, Tier};
-pub use pending::*;
+pub use program::Program;
+pub use rule_set::{FILE_EXTENSION, LoadError, RuleSet};
+pub use run::{Central, Ignored, Keyed, Local, Updates, Whole};
+pub use wire::StateError;

@@ -1,0 +1,99 @@
+//! How much a set or a counter must keep.
+//!
+//! A window holds at least N values exactly when the N-th newest is in it. So a table whose count
+//! is only compared with numbers up to N keeps its newest N values, and no answer changes.
+
+use super::{feeding, live, uses};
+use crate::check::{Handler, Rule};
+use crate::graph::{Access, Action, Effect, Graph, Node, Value};
+use crate::operators::Binary;
+use crate::table::{Kind, MAX_SAMPLES};
+use crate::wire::int;
+
+/// For each table, the most that one key keeps, or `None` for everything in the window.
+pub fn keeps(rule: &Rule) -> Vec<Option<u64>> {
+    let facts: Vec<Facts> = rule.handlers.iter().map(Facts::of).collect();
+    let keep = |table: usize| {
+        if !matches!(rule.tables[table].kind, Kind::Set | Kind::Counter) {
+            return None;
+        }
+        let (mut most, mut only_samples) = (None, true);
+        for used in uses(rule, table) {
+            let facts = &facts[used.at];
+            let result = used.effect.results.first().map(|&result| usize::from(result));
+            match (used.how, result) {
+                // A removal would uncover older members.
+                (Access::Remove, _) => return None,
+                (Access::Add | Access::Count, Some(count)) if facts.decides[count] => {
+                    most = most.max(Some(facts.needed[count]?));
+                }
+                (_, Some(result)) if facts.decides[result] => return None,
+                (Access::Contains, Some(result)) if facts.live[result] => return None,
+                (how, Some(result)) => {
+                    only_samples &= how == Access::Samples || !facts.live[result]
+                }
+                (_, None) => {}
+            }
+        }
+        most.or(only_samples.then_some(MAX_SAMPLES as u64)).map(|most| most.max(1))
+    };
+    (0..rule.tables.len()).map(keep).collect()
+}
+
+/// About each of a handler's values.
+struct Facts {
+    live: Vec<bool>,
+    /// Whether it matters to anything but evidence.
+    decides: Vec<bool>,
+    /// A number above which no decision can tell its values apart.
+    needed: Vec<Option<u64>>,
+}
+
+impl Facts {
+    fn of(handler: &Handler) -> Self {
+        let graph = &handler.graph;
+        let changes = handler.effects.iter().filter(|effect| !effect.is_read());
+        let decides = feeding(handler, changes.flat_map(deciding_inputs));
+        let most = upper_bounds(graph);
+        let mut needed = vec![Some(0); decides.len()];
+        let mut need = |value: Value, bound: Option<i64>, extra: u64| {
+            let so_far = &mut needed[usize::from(value)];
+            *so_far = so_far.zip(bound).map(|(a, b)| a.max(b.max(0) as u64 + extra));
+        };
+        for value in graph.values().filter(|&value| decides[usize::from(value)]) {
+            match *graph.node(value) {
+                Node::Binary(operator @ (Binary::Less | Binary::Equal), a, b) => {
+                    need(a, most[usize::from(b)], (operator == Binary::Equal).into());
+                    need(b, most[usize::from(a)], 1);
+                }
+                ref node => node.operands().for_each(|operand| need(operand, None, 0)),
+            }
+        }
+        handler.effects.iter().flat_map(deciding_inputs).for_each(|input| need(input, None, 0));
+        Self { live: live(handler), decides, needed }
+    }
+}
+
+fn deciding_inputs(effect: &Effect) -> impl Iterator<Item = Value> {
+    let operands = match &effect.action {
+        Action::Raise { subject, .. } => subject.words.clone(),
+        _ => effect.operands(),
+    };
+    effect.conditions().chain(operands)
+}
+
+/// The most that each value can be, where that is known.
+fn upper_bounds(graph: &Graph) -> Vec<Option<i64>> {
+    let mut bounds: Vec<Option<i64>> = Vec::new();
+    for value in graph.values() {
+        let both = |a: Value, b: Value| bounds[usize::from(a)].zip(bounds[usize::from(b)]);
+        bounds.push(match *graph.node(value) {
+            Node::Constant(word) => Some(int(word)),
+            Node::Lookup(lookup, _) => Some(graph.lookups[lookup].max()),
+            Node::Select([_, a, b]) => both(a, b).map(|(a, b)| a.max(b)),
+            Node::Binary(Binary::Add, a, b) => both(a, b).map(|(a, b)| a.saturating_add(b)),
+            _ => None,
+        });
+    }
+    bounds
+}

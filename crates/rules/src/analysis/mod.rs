@@ -1,0 +1,56 @@
+//! What the compiler works out about a rule: authors declare none of it.
+
+mod bounds;
+mod chains;
+mod placement;
+mod ports;
+mod report;
+mod scope;
+
+pub use self::bounds::keeps;
+pub use self::chains::{chained, check_cycles};
+pub use self::placement::{Layout, ROUTE_V4_BITS, ROUTE_V6_BITS};
+pub use self::ports::server_ports;
+pub use self::report::explain;
+use crate::check::{Handler, Rule};
+use crate::graph::{Access, Effect, Entry, Value};
+
+/// One place where a handler reads or changes a table.
+struct Use<'a> {
+    /// The handler's index.
+    at: usize,
+    handler: &'a Handler,
+    effect: &'a Effect,
+    entry: &'a Entry,
+    how: Access,
+}
+
+fn uses(rule: &Rule, table: usize) -> impl Iterator<Item = Use<'_>> {
+    rule.handlers.iter().enumerate().flat_map(move |(at, handler)| {
+        handler.effects.iter().filter_map(move |effect| {
+            let (entry, how) = effect.access().filter(|(entry, _)| entry.table == table)?;
+            Some(Use { at, handler, effect, entry, how })
+        })
+    })
+}
+
+/// For each value, whether it is among `roots` or goes into one, perhaps through a read.
+fn feeding(handler: &Handler, roots: impl Iterator<Item = Value>) -> Vec<bool> {
+    let mut marked = vec![false; handler.graph.values().len()];
+    let mut pending: Vec<Value> = roots.collect();
+    while let Some(value) = pending.pop() {
+        if !std::mem::replace(&mut marked[usize::from(value)], true) {
+            pending.extend(handler.graph.node(value).operands());
+            if let Some(effect) = handler.source_of(value) {
+                pending.extend(effect.conditions().chain(effect.operands()));
+            }
+        }
+    }
+    marked
+}
+
+/// For each value, whether anything that the handler changes or raises depends on it.
+pub fn live(handler: &Handler) -> Vec<bool> {
+    let changes = handler.effects.iter().filter(|effect| !effect.is_read());
+    feeding(handler, changes.flat_map(|effect| effect.conditions().chain(effect.operands())))
+}

@@ -1,0 +1,146 @@
+//! One change to a setting, from `set` in a file or from `--set`.
+
+use seine_model::Limits;
+
+use super::constants::Constants;
+use super::settings::Settings;
+use crate::constant::Constant;
+use crate::diagnostics::{Checked, Error, Sources, Span};
+use crate::syntax::ast::{self, Name};
+use crate::types::Type;
+
+/// In place of a rule's name: every rule that has the setting.
+pub const EVERY_RULE: &str = "all";
+/// In place of a rule's name: the timeouts of flows.
+pub const FLOW_LIMITS: &str = "flow";
+
+pub struct Change {
+    rule: Name,
+    pub name: Name,
+    pub prefixes: Option<Given>,
+    pub value: Given,
+}
+
+/// A value that is still to be checked against its setting's type.
+pub struct Given {
+    /// A flag gives bare text, with commas between a list's members.
+    form: Result<Constant, String>,
+    pub span: Span,
+}
+
+impl Change {
+    pub fn of_file(set: &ast::Set, constants: &Constants) -> Checked<Self> {
+        let given = |expr| Ok(Given { form: Ok(constants.evaluate(expr)?), span: expr.span });
+        Ok(Self {
+            rule: set.rule.clone(),
+            name: set.name.clone(),
+            prefixes: set.prefixes.as_ref().map(given).transpose()?,
+            value: given(&set.value)?,
+        })
+    }
+
+    /// `key` is `RULE.NAME`, or `RULE.NAME@PREFIXES`.
+    pub fn of_flag(key: &str, value: &str, sources: &mut Sources) -> Checked<Self> {
+        let whole = sources.add("--set", &format!("{key}={value}"));
+        let split = |span: Span, separator: char| match sources.text(span).find(separator) {
+            Some(at) => {
+                let end = span.start + at;
+                (Span { end, ..span }, Some(Span { start: end + 1, ..span }))
+            }
+            None => (span, None),
+        };
+        let (key, value) = split(whole, '=');
+        let (path, prefixes) = split(key, '@');
+        let ((rule, Some(name)), Some(value)) = (split(path, '.'), value) else {
+            return Err(
+                Error::new(key, "expected RULE.NAME").help("such as address_scan.threshold")
+            );
+        };
+        let named = |span| Name { text: sources.text(span).to_owned(), span };
+        let given = |span| Given { form: Err(sources.text(span).to_owned()), span };
+        Ok(Self {
+            rule: named(rule),
+            name: named(name),
+            prefixes: prefixes.map(given),
+            value: given(value),
+        })
+    }
+
+    /// `rules` and `settings` are in one order.
+    pub fn apply(
+        &self,
+        rules: &[&Name],
+        settings: &mut [Settings],
+        limits: &mut Limits,
+    ) -> Checked<()> {
+        let Self { rule, name, .. } = self;
+        let chosen = match rules.iter().position(|known| known.text == rule.text) {
+            Some(at) => &mut settings[at..=at],
+            None if rule.text == EVERY_RULE => settings,
+            None if rule.text == FLOW_LIMITS => return self.apply_to_flows(limits),
+            None => {
+                let known = rules.iter().map(|rule| rule.text.as_str());
+                let known = known.chain([EVERY_RULE, FLOW_LIMITS]);
+                return Err(Error::unknown(rule.span, "rule", &rule.text, known));
+            }
+        };
+        let has_it = |settings: &Settings| settings.names().any(|known| known == name.text);
+        if !chosen.iter().any(has_it) {
+            let known: std::collections::BTreeSet<_> =
+                chosen.iter().flat_map(Settings::names).collect();
+            return Err(Error::unknown(name.span, "setting", &name.text, known));
+        }
+        chosen.iter_mut().filter(|rule| has_it(rule)).try_for_each(|rule| rule.change(self))
+    }
+
+    fn apply_to_flows(&self, limits: &mut Limits) -> Checked<()> {
+        let Self { name, prefixes, value, .. } = self;
+        if !Limits::NAMES.contains(&name.text.as_str()) {
+            return Err(Error::unknown(name.span, "setting", &name.text, Limits::NAMES));
+        }
+        if let Some(prefixes) = prefixes {
+            return Err(Error::new(prefixes.span, "flow settings hold for every address"));
+        }
+        let text = value.form.as_ref().map_or_else(String::clone, Constant::to_string);
+        limits.set(&name.text, &text).map_err(|error| Error::new(value.span, error.to_string()))
+    }
+}
+
+impl Given {
+    pub fn one(&self, ty: &Type) -> Checked<Constant> {
+        match &self.form {
+            Ok(constant) => self.convert(constant, ty),
+            Err(text) => self.convert(&bare(text, Some(ty)), ty),
+        }
+    }
+
+    /// A list of `ty`, or of its first member's type.
+    pub fn list(&self, ty: Option<Type>) -> Checked<Vec<Constant>> {
+        let list = self.form.clone().unwrap_or_else(|text| {
+            let members = text.split(',').map(str::trim).filter(|member| !member.is_empty());
+            Constant::List(members.map(|member| bare(member, ty.as_ref())).collect())
+        });
+        let ty = ty.or(list.member_type()).unwrap_or(Type::Text);
+        list.members().iter().map(|member| self.convert(member, &ty)).collect()
+    }
+
+    fn convert(&self, constant: &Constant, ty: &Type) -> Checked<Constant> {
+        constant.to(ty).ok_or_else(|| {
+            let expected = match ty {
+                Type::Int => "a whole number",
+                Type::Bool => "`true` or `false`",
+                Type::Duration => "a duration such as `60`, `60s` or `5m`",
+                Type::Addr => "an address",
+                Type::Prefix => "an address or a prefix such as `10.0.0.0/8`",
+                _ => "text",
+            };
+            Error::new(self.span, format!("expected {expected}, found `{constant}`"))
+        })
+    }
+}
+
+/// Reads a flag's value, in which text has no quotes.
+fn bare(text: &str, ty: Option<&Type>) -> Constant {
+    let parsed = text.parse().ok().map(Constant::Bool).or_else(|| Constant::parse(text));
+    parsed.filter(|_| ty != Some(&Type::Text)).unwrap_or_else(|| Constant::Text(text.into()))
+}

@@ -1,0 +1,79 @@
+//! From rule files and settings to typed rules whose handlers are data-flow graphs.
+
+mod change;
+mod constants;
+mod events;
+mod members;
+mod rule;
+mod settings;
+mod statements;
+mod values;
+
+use std::collections::HashMap;
+
+use seine_model::Limits;
+
+use self::change::{Change, EVERY_RULE, FLOW_LIMITS};
+use self::constants::Constants;
+pub use self::rule::{Facts, Handler, Rule, Table, Trigger};
+use self::settings::Settings;
+use crate::RuleSet;
+use crate::diagnostics::{Checked, Error, Sources};
+use crate::syntax::{self, ast};
+
+/// Checks every rule, the disabled ones too. Each text goes into `sources`.
+pub fn check(rule_set: &RuleSet, sources: &mut Sources) -> Result<(Vec<Rule>, Limits), Vec<Error>> {
+    let files = all(rule_set.files.iter().map(|(name, text)| {
+        let whole = sources.add(name, text);
+        let file = syntax::parse(sources, whole)?;
+        let constants = Constants::default().with(&file.constants)?;
+        Ok((file, constants))
+    }))?;
+    let declared: Vec<(&ast::Rule, &Constants)> = files
+        .iter()
+        .flat_map(|(file, constants)| file.rules.iter().map(move |rule| (rule, constants)))
+        .collect();
+    let names: Vec<&ast::Name> = declared.iter().map(|(rule, _)| &rule.name).collect();
+    check_names(&names)?;
+
+    let mut settings = all(declared.iter().map(|(rule, outer)| Settings::declared(rule, outer)))?;
+    let in_files = files
+        .iter()
+        .flat_map(|(file, constants)| file.sets.iter().map(|set| Change::of_file(set, constants)));
+    let of_flags =
+        rule_set.settings.iter().map(|(key, value)| Change::of_flag(key, value, sources));
+    let mut limits = Limits::default();
+    all(in_files.chain(of_flags).map(|change| change?.apply(&names, &mut settings, &mut limits)))?;
+
+    let rules = declared.iter().zip(&settings);
+    let rules = all(rules.map(|((rule, _), settings)| Rule::check(rule, settings, &names)))?;
+    check_ids(&rules)?;
+    Ok((rules, limits))
+}
+
+/// Every value, or every error.
+pub fn all<T>(results: impl Iterator<Item = Checked<T>>) -> Result<Vec<T>, Vec<Error>> {
+    let mut errors = Vec::new();
+    let values = results.filter_map(|result| result.map_err(|e| errors.push(e)).ok()).collect();
+    if errors.is_empty() { Ok(values) } else { Err(errors) }
+}
+
+fn check_names(names: &[&ast::Name]) -> Result<Vec<()>, Vec<Error>> {
+    let mut seen = HashMap::new();
+    all(names.iter().map(|ast::Name { text, span }| match seen.insert(text, *span) {
+        Some(first) => Err(Error::twice("the rule", text, first, *span)),
+        None if [EVERY_RULE, FLOW_LIMITS].contains(&text.as_str()) => {
+            Err(Error::new(*span, format!("`{text}` is kept for settings and cannot name a rule")))
+        }
+        None => Ok(()),
+    }))
+}
+
+fn check_ids(rules: &[Rule]) -> Result<Vec<()>, Vec<Error>> {
+    let mut seen = HashMap::new();
+    let given = rules.iter().filter_map(|rule| Some((rule.facts.id, rule.id_span?)));
+    all(given.map(|(id, span)| match seen.insert(id, span) {
+        Some(first) => Err(Error::twice("the id", &id.to_string(), first, span)),
+        None => Ok(()),
+    }))
+}

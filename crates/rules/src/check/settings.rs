@@ -1,0 +1,182 @@
+//! What can be changed about a rule without editing it, by `set` in a file or by `--set`.
+
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use seine_model::SECOND;
+
+use super::change::Change;
+use super::constants::{Constants, in_range};
+use crate::Setting;
+use crate::constant::Constant;
+use crate::diagnostics::{Checked, Error, Span};
+use crate::graph::{Value, field};
+use crate::lookup::Lookup;
+use crate::syntax::ast::{self, Name};
+use crate::types::Type;
+
+const ENABLED: &str = "enabled";
+const THRESHOLD: &str = "threshold";
+const WINDOW: &str = "window";
+const DEFAULT_WINDOW_NS: u64 = 60 * SECOND;
+
+const IGNORE_LISTS: [(&str, Type); 4] = [
+    ("ignore_clients", Type::Prefix),
+    ("ignore_servers", Type::Prefix),
+    ("ignore_users", Type::Text),
+    ("ignore_domains", Type::Text),
+];
+
+pub struct Settings {
+    pub enabled: bool,
+    /// The file's constants, the rule's own, and its params as they are set.
+    pub constants: Constants,
+    params: Vec<Param>,
+    /// In the order of [`IGNORE_LISTS`].
+    ignored: [Vec<Constant>; 4],
+}
+
+struct Param {
+    name: String,
+    value: Constant,
+    by_prefix: Vec<(IpNet, i64)>,
+    /// The address that `by_prefix` is searched for.
+    address: Value,
+}
+
+/// Each list that is not empty.
+pub struct IgnoreLists {
+    pub clients: Option<Arc<Lookup>>,
+    pub servers: Option<Arc<Lookup>>,
+    pub users: Option<Arc<Lookup>>,
+    pub domains: Option<Arc<Lookup>>,
+}
+
+impl Settings {
+    pub fn declared(rule: &ast::Rule, outer: &Constants) -> Checked<Self> {
+        let constants = outer.clone().with(&rule.constants)?;
+        let mut settings =
+            Self { enabled: true, constants, params: vec![], ignored: <_>::default() };
+        for ast::Param { name, value, by_server } in &rule.params {
+            if name.text == ENABLED || IGNORE_LISTS.iter().any(|list| list.0 == name.text) {
+                return Err(Error::new(name.span, format!("every rule has `{}`", name.text)).help(
+                    format!("write `set {}.{} = ...` after the rule", rule.name.text, name.text),
+                ));
+            }
+            let value = validated(&name.text, settings.constants.evaluate(value)?, value.span)?;
+            settings.declare(
+                name,
+                value,
+                if *by_server { field::SERVER } else { field::CLIENT },
+            )?;
+        }
+        if !settings.params.iter().any(|param| param.name == WINDOW) {
+            let name = Name { text: WINDOW.into(), span: rule.name.span };
+            settings.constants.check_unused(&name).map_err(|error| {
+                error.help("every rule has a `window`: declare it as `param window = 60s`")
+            })?;
+            settings.declare(&name, Constant::Duration(DEFAULT_WINDOW_NS as i64), field::CLIENT)?;
+        }
+        Ok(settings)
+    }
+
+    fn declare(&mut self, name: &Name, value: Constant, address: Value) -> Checked<()> {
+        self.constants.declare(name, value.clone())?;
+        self.params.push(Param { name: name.text.clone(), value, by_prefix: Vec::new(), address });
+        Ok(())
+    }
+
+    pub fn window_ns(&self) -> u64 {
+        match self.constants.get(WINDOW) {
+            Some(Constant::Duration(ns)) => *ns as u64,
+            _ => DEFAULT_WINDOW_NS,
+        }
+    }
+
+    /// For each param with values for named prefixes: its name, the search, and what to search.
+    pub fn by_prefix(&self) -> Vec<(&str, Arc<Lookup>, Value)> {
+        let varying = self.params.iter().filter(|param| !param.by_prefix.is_empty());
+        let lookups = varying.filter_map(|Param { name, value, by_prefix, address }| {
+            let Constant::Int(otherwise) = value else { return None };
+            Some((name.as_str(), Arc::new(Lookup::by_prefix(by_prefix, *otherwise)), *address))
+        });
+        lookups.collect()
+    }
+
+    pub fn ignore_lists(&self) -> IgnoreLists {
+        let build = |list: &[Constant], lookup: fn(&[Constant]) -> Lookup| {
+            (!list.is_empty()).then(|| Arc::new(lookup(list)))
+        };
+        let [clients, servers, users, domains] = &self.ignored;
+        IgnoreLists {
+            clients: build(clients, Lookup::any_of),
+            servers: build(servers, Lookup::any_of),
+            users: build(users, Lookup::any_of),
+            domains: build(domains, Lookup::domains),
+        }
+    }
+
+    pub fn in_force(&self) -> Vec<Setting> {
+        let mut settings = Vec::new();
+        let mut add = |name, value: &dyn ToString| {
+            settings.push(Setting { name, value: value.to_string() });
+        };
+        for Param { name, value, by_prefix, .. } in &self.params {
+            add(name.clone(), value);
+            by_prefix.iter().for_each(|(prefix, int)| add(format!("{name}@{prefix}"), int));
+        }
+        for ((name, _), list) in IGNORE_LISTS.iter().zip(&self.ignored) {
+            add((*name).to_owned(), &Constant::List(list[..].into()));
+        }
+        settings
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        let params = self.params.iter().map(|param| param.name.as_str());
+        params.chain(IGNORE_LISTS.map(|list| list.0)).chain([ENABLED])
+    }
+
+    /// The setting must be one of [`Self::names`].
+    pub fn change(&mut self, Change { name, prefixes, value, .. }: &Change) -> Checked<()> {
+        let param = self.params.iter_mut().find(|param| param.name == name.text);
+        match (param, prefixes) {
+            (Some(Param { value: Constant::Int(_), by_prefix, .. }), Some(prefixes)) => {
+                let number = validated(&name.text, value.one(&Type::Int)?, value.span)?;
+                for prefix in prefixes.list(Some(Type::Prefix))? {
+                    if let (Constant::Prefix(prefix), Constant::Int(number)) = (prefix, &number) {
+                        by_prefix.push((prefix, *number));
+                    }
+                }
+            }
+            (_, Some(prefixes)) => {
+                return Err(Error::new(prefixes.span, "only a number can be set for a prefix"));
+            }
+            (Some(param), None) => {
+                let new = match param.value.ty() {
+                    Some(ty) => value.one(&ty)?,
+                    None => Constant::List(value.list(param.value.member_type())?.into()),
+                };
+                param.value = validated(&name.text, new, value.span)?;
+                self.constants.replace(&name.text, param.value.clone());
+            }
+            (None, None) => match IGNORE_LISTS.iter().position(|list| list.0 == name.text) {
+                Some(at) => self.ignored[at].extend(value.list(Some(IGNORE_LISTS[at].1.clone()))?),
+                None => self.enabled = value.one(&Type::Bool)? == Constant::Bool(true),
+            },
+        }
+        Ok(())
+    }
+}
+
+/// Holds `threshold` and `window` to what alerts need.
+fn validated(name: &str, value: Constant, span: Span) -> Checked<Constant> {
+    match (name, value.to(&Type::Duration)) {
+        (THRESHOLD, _) => in_range(&value, 1..=u32::MAX.into(), span).map(Constant::Int),
+        (WINDOW, Some(window @ Constant::Duration(ns @ 1..))) if ns % SECOND as i64 == 0 => {
+            Ok(window)
+        }
+        (WINDOW, _) => Err(Error::new(span, "a window is a whole number of seconds above zero")
+            .help("write `60`, `60s` or `5m`")),
+        _ => Ok(value),
+    }
+}

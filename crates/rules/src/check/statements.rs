@@ -1,0 +1,280 @@
+//! Turns a handler's statements into guarded effects.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::events::{self, Field};
+use super::settings::{IgnoreLists, Settings};
+use super::{Handler, Table, Trigger};
+use crate::diagnostics::{Checked, Error, Span};
+use crate::graph::{
+    Access, Action, Condition, Effect, Entry, FALSE, Graph, MAX_VALUES, Node, TRUE, Typed, Value,
+    field,
+};
+use crate::lookup::Lookup;
+use crate::operators::Binary;
+use crate::syntax::ast::{Expr, ExprKind, Name, Statement};
+use crate::table::Kind;
+use crate::types::Type;
+use crate::wire::Repr;
+
+/// The most words in one tuple, key or subject.
+pub const MAX_WORDS: usize = 24;
+const MAX_EVIDENCE: usize = 16;
+
+/// A handler that is being checked.
+pub struct Body<'a> {
+    pub settings: &'a Settings,
+    pub by_prefix: Vec<(&'a str, Arc<Lookup>, Value)>,
+    pub tables: &'a mut Vec<Table>,
+    pub fields: Vec<Field>,
+    pub graph: Graph,
+    pub effects: Vec<Effect>,
+    /// What holds wherever the code that is being checked runs.
+    pub guard: Vec<Condition>,
+    /// Innermost last.
+    pub variables: Vec<(Name, Variable)>,
+    /// Gathers the trails of the variables that an expression reads.
+    pub trail: BTreeSet<Span>,
+}
+
+#[derive(Clone)]
+pub enum Variable {
+    /// With the assignments and branches that it came through.
+    Value(Typed, BTreeSet<Span>),
+    /// Another name for one key's set or counter.
+    Entry(Entry),
+}
+
+impl<'a> Body<'a> {
+    pub fn check(
+        trigger: Trigger,
+        span: Span,
+        statements: &[Statement],
+        settings: &'a Settings,
+        tables: &'a mut Vec<Table>,
+    ) -> Checked<Handler> {
+        let mut body = Self {
+            settings,
+            by_prefix: settings.by_prefix(),
+            tables,
+            fields: events::fields(&trigger),
+            graph: Graph::default(),
+            effects: Vec::new(),
+            guard: Vec::new(),
+            variables: Vec::new(),
+            trail: BTreeSet::new(),
+        };
+        let ignored = body.is_ignored(settings.ignore_lists());
+        body.given(ignored, true, |body| body.effect(Action::CountIgnored, &[], span));
+        body.given(ignored, false, |body| body.block(statements))?;
+        let handler = Handler { trigger, span, graph: body.graph, effects: body.effects };
+        handler.check_size().map(|()| handler)
+    }
+
+    fn is_ignored(&mut self, lists: IgnoreLists) -> Value {
+        let has = |name| self.fields.iter().any(|field| field.0 == name);
+        let searches = [
+            (lists.clients, field::CLIENT),
+            (lists.servers, field::SERVER),
+            (lists.users.filter(|_| has("user")), field::TEXT),
+            (lists.domains.clone().filter(|_| has("domain")), field::TEXT),
+            (lists.domains.filter(|_| has("name")), field::NAME),
+        ];
+        let mut ignored = FALSE;
+        for (list, field) in searches {
+            let listed = list.map_or(FALSE, |list| self.graph.look_up(&list, field));
+            ignored = self.graph.binary(Binary::Or, ignored, listed);
+        }
+        ignored
+    }
+
+    /// Checks code that runs only when `condition` is `holds`.
+    pub fn given<T>(
+        &mut self,
+        condition: Value,
+        holds: bool,
+        check: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let outer = self.guard.len();
+        self.graph.assume(condition, holds, &mut self.guard);
+        let checked = check(self);
+        self.guard.truncate(outer);
+        checked
+    }
+
+    /// Returns the effect's results. One that can never run is left out.
+    pub fn effect(&mut self, action: Action, results: &[Repr], span: Span) -> Vec<Value> {
+        let never =
+            self.guard.iter().any(|condition| self.graph.constant(condition.value).is_some());
+        let node = if never { Node::Constant(0) } else { Node::Result(self.effects.len()) };
+        let results: Vec<Value> =
+            results.iter().map(|&r| self.graph.add(node.clone(), r)).collect();
+        if !never {
+            let guard = self.guard.clone();
+            self.effects.push(Effect { guard, action, results: results.clone(), span });
+        }
+        results
+    }
+
+    /// Returns whether the block's end is reached, which `return` can make depend on values.
+    fn block(&mut self, statements: &[Statement]) -> Checked<Value> {
+        let (outer_guard, outer_variables) = (self.guard.len(), self.variables.len());
+        let mut reached = TRUE;
+        for statement in statements {
+            if self.is_full() {
+                break;
+            }
+            self.trail.clear();
+            let goes_on = self.statement(statement)?;
+            self.graph.assume(goes_on, true, &mut self.guard);
+            reached = self.graph.binary(Binary::And, reached, goes_on);
+        }
+        self.guard.truncate(outer_guard);
+        self.variables.truncate(outer_variables);
+        Ok(reached)
+    }
+
+    fn is_full(&mut self) -> bool {
+        self.graph.overflowed |= self.effects.len().max(self.variables.len()) > MAX_VALUES;
+        self.graph.overflowed
+    }
+
+    /// Returns whether the next statement runs.
+    fn statement(&mut self, statement: &Statement) -> Checked<Value> {
+        match statement {
+            Statement::Let(name, value) => self.declare(name, value)?,
+            Statement::Assign(target, value) => self.assign(target, value)?,
+            Statement::Call(call) => self.change_table(call)?,
+            Statement::Alert { span, subject, evidence } => self.alert(*span, subject, evidence)?,
+            Statement::If { condition, then, otherwise } => {
+                return self.branch(condition, then, otherwise);
+            }
+            Statement::Return => return Ok(FALSE),
+        }
+        Ok(TRUE)
+    }
+
+    fn declare(&mut self, name: &Name, value: &Expr) -> Checked<()> {
+        self.settings.constants.check_unused(name)?;
+        if self.fields.iter().any(|field| field.0 == name.text) {
+            return Err(Error::new(name.span, format!("`{}` is a field of the event", name.text)));
+        }
+        let variable = if self.names_a_collection(value) {
+            let mut entry = self.entry(value)?;
+            entry.trail.insert(entry.span);
+            Variable::Entry(entry)
+        } else {
+            let value = self.value(value)?;
+            self.trail.insert(name.span);
+            Variable::Value(value, self.trail.clone())
+        };
+        self.variables.push((name.clone(), variable));
+        Ok(())
+    }
+
+    fn assign(&mut self, target: &Expr, value: &Expr) -> Checked<()> {
+        if self.names_a_collection(target) {
+            return Err(Error::new(target.span, "a set or a counter cannot be assigned")
+                .help("change it with `.add(...)` or `.clear()`"));
+        }
+        if self.table_of(target).is_some() {
+            let entry = self.entry(target)?;
+            let item = self.expect(value, &self.tables[entry.table].item.clone())?;
+            self.access(entry, Access::Put, item, &[], target.span);
+            return Ok(());
+        }
+        let ty = self.value(target)?.ty;
+        let variable = match &target.kind {
+            ExprKind::Name(name) => self.variables.iter().rposition(|v| v.0.text == name.text),
+            _ => None,
+        };
+        let variable = variable.ok_or_else(|| {
+            Error::new(target.span, "only a variable or a value in a table can be assigned")
+        })?;
+        self.trail = BTreeSet::from([target.span]);
+        let words = self.expect(value, &ty)?;
+        self.variables[variable].1 = Variable::Value(Typed { ty, words }, self.trail.clone());
+        Ok(())
+    }
+
+    fn branch(
+        &mut self,
+        test: &Expr,
+        then: &[Statement],
+        otherwise: &[Statement],
+    ) -> Checked<Value> {
+        let condition = self.expect(test, &Type::Bool)?[0];
+        self.trail.insert(test.span);
+        let (deciding, before) = (self.trail.clone(), self.variables.clone());
+        let then_goes_on = self.given(condition, true, |body| body.block(then))?;
+        let after_then = std::mem::replace(&mut self.variables, before);
+        let otherwise_goes_on = self.given(condition, false, |body| body.block(otherwise))?;
+
+        let took_then = match (then_goes_on, otherwise_goes_on) {
+            (FALSE, _) => FALSE,
+            (_, FALSE) => TRUE,
+            _ => condition,
+        };
+        for ((_, merged), (_, then)) in self.variables.iter_mut().zip(after_then) {
+            if let (Variable::Value(merged, trail), Variable::Value(then, then_trail)) =
+                (merged, then)
+                && *merged != then
+            {
+                for (word, then) in merged.words.iter_mut().zip(then.words) {
+                    *word = self.graph.select(took_then, then, *word);
+                }
+                trail.extend(then_trail.union(&deciding));
+            }
+        }
+        Ok(self.graph.select(condition, then_goes_on, otherwise_goes_on))
+    }
+
+    /// The subject is claimed before the evidence is read, so that a campaign which stays over
+    /// its threshold costs one look-up an event, and sends nothing further.
+    fn alert(&mut self, span: Span, subject: &[Expr], evidence: &[(Name, Expr)]) -> Checked<()> {
+        let subject = self.tuple(subject, span)?;
+        if let Some(ty) = [Type::Flow, Type::Samples].iter().find(|ty| subject.ty.holds(ty)) {
+            return Err(Error::new(span, format!("a subject cannot hold `{ty}`"))
+                .help("use addresses, prefixes, numbers and text"));
+        }
+        let (table, trail) = (self.tables.len(), self.trail.clone());
+        self.tables.push(Table {
+            name: "fired".into(),
+            span,
+            kind: Kind::Fired,
+            key: vec![subject.ty.clone()],
+            item: Type::Bool,
+            window_ns: self.settings.window_ns(),
+        });
+        let entry = Entry { table, key: subject.words.clone(), span, trail };
+        let first = self.access(entry, Access::Claim, Vec::new(), &[Repr::Int], span)[0];
+        self.given(first, true, |body| {
+            let evidence = body.evidence(evidence)?;
+            body.effect(Action::Raise { subject, evidence }, &[], span);
+            Ok(())
+        })
+    }
+
+    fn evidence(&mut self, evidence: &[(Name, Expr)]) -> Checked<Vec<(String, Typed)>> {
+        let mut checked = Vec::new();
+        for (index, (Name { text, span }, expr)) in evidence.iter().enumerate() {
+            if let Some((first, _)) = evidence[..index].iter().find(|first| first.0.text == *text) {
+                return Err(Error::twice("the evidence", text, first.span, *span));
+            }
+            if index == MAX_EVIDENCE {
+                return Err(Error::new(
+                    *span,
+                    format!("evidence has at most {MAX_EVIDENCE} parts"),
+                ));
+            }
+            let value = self.value(expr)?;
+            if value.ty.holds(&Type::Flow) {
+                return Err(Error::new(expr.span, "a flow cannot be printed")
+                    .help("every alert already names its flow's addresses and ports"));
+            }
+            checked.push((text.clone(), value));
+        }
+        Ok(checked)
+    }
+}

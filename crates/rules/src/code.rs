@@ -1,0 +1,120 @@
+//! What the evaluator runs: short register programs without loops.
+
+use std::sync::Arc;
+
+use crate::graph::{Access, Typed, Value, field};
+use crate::lookup::Lookup;
+use crate::operators::{Binary, Unary};
+use crate::types::Type;
+use crate::wire::{Repr, Word};
+
+/// A register, and how its value is encoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot {
+    pub register: Value,
+    pub repr: Repr,
+}
+
+#[derive(Debug)]
+pub enum Op {
+    Constant {
+        to: Value,
+        word: Word,
+    },
+    Text {
+        to: Value,
+        text: Arc<[u8]>,
+    },
+    Unary {
+        to: Value,
+        operator: Unary,
+        operand: Value,
+    },
+    Binary {
+        to: Value,
+        operator: Binary,
+        a: Value,
+        b: Value,
+    },
+    Select {
+        to: Value,
+        condition: Value,
+        then: Value,
+        otherwise: Value,
+    },
+    Lookup {
+        to: Value,
+        lookup: Arc<Lookup>,
+        operand: Value,
+    },
+    /// Goes on at `end`, unless the condition is `holds`.
+    Guard {
+        condition: Value,
+        holds: bool,
+        end: usize,
+    },
+    Access(Box<TableOp>),
+    Raise(Box<RaiseOp>),
+    CountIgnored {
+        rule: usize,
+    },
+    /// Ends the code, and sends the handler on to the next tier.
+    Send,
+}
+
+#[derive(Debug)]
+pub struct TableOp {
+    /// Its index among all of the program's tables.
+    pub table: usize,
+    pub how: Access,
+    pub key: Vec<Slot>,
+    pub item: Vec<Slot>,
+    pub item_type: Type,
+    pub results: Vec<Slot>,
+}
+
+#[derive(Debug)]
+pub struct RaiseOp {
+    pub rule: usize,
+    pub subject: Typed,
+    pub evidence: Vec<(String, Typed)>,
+}
+
+/// The part of a handler that runs in a tier of the store.
+#[derive(Debug, Default)]
+pub struct Stage {
+    /// The event's fields that it needs, one bit each. An update carries a field only once.
+    pub fields: u16,
+    /// The other values that it needs from the tier before.
+    pub inputs: Vec<Slot>,
+    pub code: Vec<Op>,
+}
+
+impl Stage {
+    /// What an update carries for this stage, after earlier parts have given `fields`.
+    #[inline]
+    pub fn carried(&self, fields: &mut u16) -> impl Iterator<Item = Slot> + use<'_> {
+        let mut missing = self.fields & !*fields;
+        *fields |= missing;
+        let fields = std::iter::from_fn(move || {
+            let register = Some(missing.trailing_zeros() as Value).filter(|_| missing != 0)?;
+            missing &= missing - 1;
+            Some(Slot { register, repr: field::repr(register) })
+        });
+        fields.chain(self.inputs.iter().copied())
+    }
+}
+
+/// One handler, unsliced and sliced.
+#[derive(Debug)]
+pub struct Compiled {
+    /// Whether it matters that it runs after the handlers before it. Rules share nothing but
+    /// alerts, so that is only for a rule that handles alerts, or whose alerts are handled.
+    pub in_order: bool,
+    pub whole: Vec<Op>,
+    pub shard: Vec<Op>,
+    /// Chooses the partition in which `keyed` runs.
+    pub route: Slot,
+    pub keyed: Stage,
+    pub central: Stage,
+}

@@ -1,0 +1,245 @@
+//! The property that the cluster rests on: for any rules and any events, the sliced program,
+//! spread over shards and partitions, raises what the unsliced one does.
+
+mod programs;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use seine_model::{Addr, Alert, Endpoints, Event, EventKind, Moment, SECOND, Service, Stamp, Time};
+
+use crate::analysis::Layout;
+use crate::check::Rule;
+use crate::table::stable_hash;
+use crate::{Central, Ignored, Keyed, Local, Program, RuleSet, Tier, Whole};
+
+const SECRET: u64 = 7;
+const RULES: usize = 4;
+
+/// Set `SEINE_SEEDS` for a longer search.
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SEINE_SEEDS").map_or(400, |seeds| seeds.parse().unwrap())
+}
+
+fn rule_set(seeds: &[u64; RULES], threshold: Option<u8>) -> RuleSet {
+    let text = seeds.iter().enumerate().map(|(index, &seed)| programs::rule(index, seed)).collect();
+    let settings = threshold.map(|threshold| ("all.threshold".into(), threshold.to_string()));
+    RuleSet { files: vec![("random".into(), text)], settings: settings.into_iter().collect() }
+}
+
+/// Few addresses, ports and users, so that keys meet often. Some events share a moment.
+fn events(rng: &mut Rng, count: u32, moment: &mut Moment) -> Vec<Event<'static>> {
+    let users: [&[u8]; 6] = [b"", b"al", b"AL", b"bo", b"x.\xff", &[b'u'; 60]];
+    let address = |rng: &mut Rng| match rng.u32(..12) {
+        host @ 0..10 => Addr::v4(0x0a00_0000 | (host % 4) << 8 | (host / 4)),
+        host => Addr(0x2001_0db8 << 96 | u128::from(host)),
+    };
+    let mut endpoints = Endpoints { proto: 6, ..Endpoints::default() };
+    let events = (0..count).map(|index| {
+        if index == 0 || rng.u8(..8) > 0 {
+            let time = moment.time + [0, 1, SECOND / 50, SECOND / 10][rng.usize(..4)];
+            *moment = Moment::of_packet(Stamp { time, source: 0, tie: moment.cause.tie + 1 });
+            (endpoints.client, endpoints.server) = (address(rng), address(rng));
+            (endpoints.client_port, endpoints.server_port) = (rng.u16(1..4), rng.u16(21..24));
+        }
+        Event {
+            kind: if rng.u8(..4) == 0 { EventKind::LoginSucceeded } else { EventKind::LoginFailed },
+            moment: *moment,
+            endpoints,
+            flow_serial: rng.u32(..2),
+            service: if rng.bool() { Service::Ftp } else { Service::Ssh },
+            from_client: true,
+            text: users[rng.usize(..users.len())],
+            name: b"",
+            number: 0,
+            length: 0,
+        }
+    });
+    events.collect()
+}
+
+struct Cluster {
+    shards: Vec<Local>,
+    partitions: Vec<Keyed>,
+    central: Central,
+}
+
+impl Cluster {
+    fn new(program: &Arc<Program>, rng: &mut Rng) -> Self {
+        Self {
+            shards: (0..rng.u8(2..9)).map(|_| Local::new(program.clone(), SECRET)).collect(),
+            partitions: (0..rng.u8(2..6)).map(|_| Keyed::new(program.clone())).collect(),
+            central: Central::new(program.clone()),
+        }
+    }
+
+    /// Each owner takes its whole share at once, as it would a batch.
+    fn run(&mut self, events: &[Event], alerts: &mut Vec<Alert>) {
+        let (shards, partitions) = (self.shards.len() as u64, self.partitions.len() as u64);
+        let (mut routed, mut onward) = (Vec::new(), Vec::new());
+        for (shard, local) in (0..).zip(&mut self.shards) {
+            for event in events {
+                let pair = event.endpoints.client.0 ^ event.endpoints.server.0;
+                if stable_hash(SECRET, &pair.to_le_bytes()) % shards == shard {
+                    local.event(event, &mut routed);
+                }
+            }
+        }
+        routed.sort_by_key(|update| update.1);
+        assert!(routed.is_sorted_by(|a, b| a.1 < b.1), "two updates have one order");
+        for (partition, keyed) in (0..).zip(&mut self.partitions) {
+            for (_, order, bytes) in
+                routed.iter().filter(|update| update.0 % partitions == partition)
+            {
+                keyed.apply(*order, bytes, &mut onward).unwrap();
+            }
+        }
+        onward.sort_by_key(|update| update.1);
+        onward
+            .iter()
+            .for_each(|(_, order, bytes)| self.central.apply(*order, bytes, alerts).unwrap());
+    }
+
+    fn set_program(&mut self, program: &Arc<Program>) {
+        self.shards.iter_mut().for_each(|local| local.set_program(program.clone()));
+        self.partitions.iter_mut().for_each(|keyed| keyed.set_program(program.clone()));
+        self.central.set_program(program.clone());
+    }
+
+    /// Expires some owners' state, and saves and loads some.
+    fn disturb(&mut self, program: &Arc<Program>, now: Time, rng: &mut Rng) {
+        macro_rules! disturb {
+            ($owner:expr, $load:expr) => {
+                if rng.bool() {
+                    $owner.expire(now);
+                }
+                if rng.bool() {
+                    let mut saved = Vec::new();
+                    $owner.save(&mut saved);
+                    $owner = $load(program.clone(), &saved[..]).unwrap();
+                }
+            };
+        }
+        for local in &mut self.shards {
+            disturb!(*local, |program, saved| Local::load(program, SECRET, saved));
+        }
+        for keyed in &mut self.partitions {
+            disturb!(*keyed, Keyed::load);
+        }
+        disturb!(self.central, Central::load);
+    }
+
+    fn ignored(&self) -> Ignored {
+        let mut sum = Ignored::new();
+        for (rule, count) in
+            self.shards.iter().map(Local::ignored).chain([self.central.ignored()]).flatten()
+        {
+            *sum.entry(rule.clone()).or_default() += count;
+        }
+        sum
+    }
+}
+
+/// The unsliced program's alerts, and whether the cluster's were the same.
+fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
+    let rng = &mut Rng::with_seed(seed);
+    let compile = |rules| Arc::new(Program::compile_with(&rules, lay_out).unwrap());
+    let mut rules = [(); RULES].map(|()| rng.u64(..));
+    let mut program = compile(rule_set(&rules, None));
+    let (mut whole, mut cluster) = (Whole::new(program.clone()), Cluster::new(&program, rng));
+    let (mut expected, mut found, mut moment) = (Vec::new(), Vec::new(), Moment::default());
+    for _ in 0..12 {
+        let count = rng.u32(1..120);
+        let events = events(rng, count, &mut moment);
+        events.iter().for_each(|event| whole.event(event, &mut expected));
+        cluster.run(&events, &mut found);
+        cluster.disturb(&program, moment.time, rng);
+        if rng.u8(..5) == 0 {
+            rules[rng.usize(..RULES)] = rng.u64(..);
+            program = compile(rule_set(&rules, rng.bool().then(|| rng.u8(1..12))));
+            whole.set_program(program.clone());
+            cluster.set_program(&program);
+        }
+    }
+    // Only each rule's own alerts have a fixed order.
+    for alerts in [&mut expected, &mut found] {
+        alerts.sort_by(|a, b| a.rule.cmp(&b.rule));
+    }
+    let equal = expected == found && *whole.ignored() == cluster.ignored();
+    (expected, equal)
+}
+
+#[test]
+fn sliced_and_sharded_equals_unsliced() {
+    let mut alerts = 0;
+    for seed in seeds() {
+        let (expected, equal) = compare(seed, Layout::of);
+        assert!(equal, "seed {seed}");
+        let mut keys: Vec<_> =
+            expected.iter().map(|a| (&a.rule, &a.subject, a.window_start_s)).collect();
+        keys.sort();
+        assert!(keys.is_sorted_by(|a, b| a < b), "seed {seed} raised a key twice");
+        alerts += keys.len();
+    }
+    assert!(alerts > 50 * seeds().count(), "too few alerts to prove much: {alerts}");
+}
+
+#[test]
+fn the_random_programs_use_every_tier() {
+    let mut tables = BTreeMap::<Tier, usize>::new();
+    for seed in 0..100 {
+        let program =
+            Program::compile(&rule_set(&[0, 1, 2, 3].map(|rule| 4 * seed + rule), None)).unwrap();
+        for table in program.explain().iter().filter(|table| table.state != "fired") {
+            *tables.entry(table.tier).or_default() += 1;
+        }
+    }
+    assert!(tables.len() == 3 && tables.values().all(|&count| count > 100), "{tables:?}");
+}
+
+/// Whether, with the tables of tier `from` forced into tier `to`, many seeds show a difference.
+macro_rules! noticed {
+    ($from:expr, $to:expr) => {{
+        let force = |rule: &Rule| {
+            let mut layout = Layout::of(rule);
+            if rule.handlers.len() == 1 {
+                layout
+                    .tables
+                    .iter_mut()
+                    .filter(|table| table.tier == $from)
+                    .for_each(|table| table.tier = $to);
+            }
+            layout
+        };
+        (0..100).filter(|&seed| !compare(seed, force).1).count() > 20
+    }};
+}
+
+#[test]
+fn forcing_a_shared_table_to_be_local_is_noticed() {
+    assert!(noticed!(Tier::Keyed, Tier::Shard));
+}
+
+#[test]
+fn forcing_a_central_table_into_partitions_is_noticed() {
+    assert!(noticed!(Tier::Central, Tier::Keyed));
+}
+
+#[test]
+fn keeping_only_the_newest_values_changes_nothing_but_evidence() {
+    for seed in seeds() {
+        let rng = &mut Rng::with_seed(seed);
+        let rules = rule_set(&[(); RULES].map(|()| rng.u64(..)), None);
+        let events = events(rng, 500, &mut Moment::default());
+        let [pruned, unpruned] = [false, true].map(|keep_all| {
+            let mut program = Program::compile(&rules).unwrap();
+            program.tables.iter_mut().filter(|_| keep_all).for_each(|table| table.keep = u64::MAX);
+            let (mut whole, mut alerts) = (Whole::new(Arc::new(program)), Vec::new());
+            events.iter().for_each(|event| whole.event(event, &mut alerts));
+            alerts.iter_mut().for_each(|alert| alert.evidence.clear());
+            alerts
+        });
+        assert!(pruned == unpruned, "seed {seed}");
+    }
+}

@@ -1,0 +1,111 @@
+//! Constant lists, arranged for searching: `in`, ignore lists and values for named prefixes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+use seine_model::Addr;
+
+use crate::constant::Constant;
+use crate::operators::mask;
+use crate::wire::{Texts, Word, int, word};
+
+#[derive(Debug)]
+pub enum Lookup {
+    /// Whether a number is one of these, which are sorted.
+    Ints(Vec<i64>),
+    Texts(BTreeSet<Vec<u8>>),
+    /// Whether a name is one of these, or under one, in either case.
+    Domains(BTreeSet<Vec<u8>>),
+    /// The number of the longest prefix that holds an address, or `otherwise`.
+    Prefixes {
+        longest_first: Vec<Level>,
+        otherwise: i64,
+    },
+}
+
+/// The prefixes of one family and length, sorted, each with its number.
+#[derive(Debug)]
+pub struct Level {
+    v4: bool,
+    bits: u8,
+    numbers: Vec<(Word, i64)>,
+}
+
+impl Lookup {
+    /// Tests membership. The members have one type, and addresses are given as prefixes.
+    pub fn any_of(members: &[Constant]) -> Self {
+        let (mut ints, mut texts, mut prefixes) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for member in members {
+            match member {
+                Constant::Int(int) | Constant::Duration(int) => _ = ints.insert(*int),
+                Constant::Bool(bool) => _ = ints.insert(i64::from(*bool)),
+                Constant::Text(text) => _ = texts.insert(text.clone()),
+                Constant::Prefix(prefix) => prefixes.push((*prefix, 1)),
+                Constant::Addr(_) | Constant::List(_) => {}
+            }
+        }
+        match members.first() {
+            Some(Constant::Text(_)) => Self::Texts(texts),
+            Some(Constant::Prefix(_)) => Self::by_prefix(&prefixes, 0),
+            _ => Self::Ints(ints.into_iter().collect()),
+        }
+    }
+
+    pub fn domains(members: &[Constant]) -> Self {
+        let names = members.iter().filter_map(|member| match member {
+            Constant::Text(name) => {
+                let name = name.strip_prefix(b".").unwrap_or(name);
+                Some(name.strip_suffix(b".").unwrap_or(name).to_ascii_lowercase())
+            }
+            _ => None,
+        });
+        Self::Domains(names.collect())
+    }
+
+    /// Of two numbers for one prefix, the later counts.
+    pub fn by_prefix(numbers: &[(IpNet, i64)], otherwise: i64) -> Self {
+        let mut levels = BTreeMap::<_, BTreeMap<Word, i64>>::new();
+        for (prefix, number) in numbers {
+            let level = levels.entry((prefix.prefix_len(), prefix.addr().is_ipv4())).or_default();
+            level.insert(Addr::from(prefix.addr()).0, *number);
+        }
+        let levels = levels.into_iter().rev().map(|((bits, v4), numbers)| Level {
+            v4,
+            bits,
+            numbers: numbers.into_iter().collect(),
+        });
+        Self::Prefixes { longest_first: levels.collect(), otherwise }
+    }
+
+    /// The most that [`Self::find`] can give.
+    pub fn max(&self) -> i64 {
+        match self {
+            Self::Prefixes { longest_first, otherwise } => longest_first
+                .iter()
+                .flat_map(|level| &level.numbers)
+                .fold(*otherwise, |max, (_, number)| max.max(*number)),
+            _ => 1,
+        }
+    }
+
+    pub fn find(&self, value: Word, texts: &mut Texts) -> Word {
+        match self {
+            Self::Ints(ints) => ints.binary_search(&int(value)).is_ok().into(),
+            Self::Texts(members) => members.contains(texts.get(value)).into(),
+            Self::Domains(domains) => {
+                let name = texts.lowercase(value);
+                let name = texts.get(name);
+                let mut parents = memchr::memchr_iter(b'.', name).map(|dot| &name[dot + 1..]);
+                (domains.contains(name) || parents.any(|parent| domains.contains(parent))).into()
+            }
+            Self::Prefixes { longest_first, otherwise } => {
+                let mut levels = longest_first.iter().filter(|l| l.v4 == Addr(value).is_v4());
+                let number = levels.find_map(|Level { bits, numbers, .. }| {
+                    let network = mask(value, *bits, *bits);
+                    numbers.binary_search_by_key(&network, |n| n.0).ok().map(|at| numbers[at].1)
+                });
+                word(number.unwrap_or(*otherwise))
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Pure operations on words. All are total, so they can run earlier or later than written.
+
+use seine_model::Addr;
+
+use crate::wire::{Texts, Word, int, word};
+
+/// Indexed by [`seine_model::Service`].
+const SERVICE_NAMES: [&str; 10] =
+    ["", "ftp", "http", "ssh", "telnet", "smtp", "pop3", "imap", "dns", "tls"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Unary {
+    Not,
+    IsV6,
+    /// The first address of the prefix, of these lengths, that holds an address.
+    Network {
+        v4_bits: u8,
+        v6_bits: u8,
+    },
+    /// The length of that prefix.
+    NetworkBits {
+        v4_bits: u8,
+        v6_bits: u8,
+    },
+    Length,
+    Lower,
+    LongestLabel,
+    ServiceName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Binary {
+    And,
+    Or,
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    BitAnd,
+    BitOr,
+    Equal,
+    Less,
+    AddrLess,
+    TextEqual,
+    StartsWith,
+    EndsWith,
+    Contains,
+    LastLabels,
+}
+
+impl Unary {
+    #[inline]
+    pub fn apply(self, value: Word, texts: &mut Texts) -> Word {
+        match self {
+            Self::Not => (value == 0).into(),
+            Self::IsV6 => (!Addr(value).is_v4()).into(),
+            Self::Network { v4_bits, v6_bits } => mask(value, v4_bits, v6_bits),
+            Self::NetworkBits { v4_bits, v6_bits } => {
+                if Addr(value).is_v4() { v4_bits } else { v6_bits }.into()
+            }
+            Self::Length => texts.get(value).len() as Word,
+            Self::Lower => texts.lowercase(value),
+            Self::LongestLabel => {
+                let labels = texts.get(value).split(|&byte| byte == b'.');
+                labels.map(<[u8]>::len).max().unwrap_or(0) as Word
+            }
+            Self::ServiceName => {
+                texts.add(SERVICE_NAMES.get(value as usize).unwrap_or(&"").as_bytes())
+            }
+        }
+    }
+}
+
+impl Binary {
+    /// Arithmetic saturates, and division by zero gives zero.
+    #[inline]
+    pub fn apply(self, a: Word, b: Word, texts: &Texts) -> Word {
+        match self {
+            Self::And | Self::BitAnd => a & b,
+            Self::Or | Self::BitOr => a | b,
+            Self::Add => word(int(a).saturating_add(int(b))),
+            Self::Subtract => word(int(a).saturating_sub(int(b))),
+            Self::Multiply => word(int(a).saturating_mul(int(b))),
+            Self::Divide if int(b) == 0 => 0,
+            Self::Divide => word(int(a).saturating_div(int(b))),
+            Self::Remainder => word(int(a).checked_rem(int(b)).unwrap_or(0)),
+            Self::Equal => (a == b).into(),
+            Self::Less => (int(a) < int(b)).into(),
+            Self::AddrLess => (a < b).into(),
+            Self::TextEqual => (texts.get(a) == texts.get(b)).into(),
+            Self::StartsWith => texts.get(a).starts_with(texts.get(b)).into(),
+            Self::EndsWith => texts.get(a).ends_with(texts.get(b)).into(),
+            Self::Contains => memchr::memmem::find(texts.get(a), texts.get(b)).is_some().into(),
+            Self::LastLabels if int(b) <= 0 => 0,
+            Self::LastLabels => {
+                let name = texts.get(a);
+                let dot = memchr::memrchr_iter(b'.', name).nth(int(b) as usize - 1);
+                dot.map_or(a, |dot| Texts::suffix(a, name.len() - dot - 1))
+            }
+        }
+    }
+}
+
+/// Keeps the first bits of an address: at most 32 for IPv4, and 128 for IPv6.
+#[inline]
+pub fn mask(addr: Word, v4_bits: u8, v6_bits: u8) -> Word {
+    let bits = if Addr(addr).is_v4() { 96 + v4_bits } else { v6_bits };
+    addr & !Word::MAX.checked_shr(bits.into()).unwrap_or(0)
+}

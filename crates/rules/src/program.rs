@@ -1,0 +1,190 @@
+//! A compiled rule set.
+
+use std::fmt;
+
+use seine_model::{Event, EventKind, Needs};
+
+use crate::analysis::{self, Layout};
+use crate::check::{self, Facts, Handler, Rule, Trigger};
+use crate::code::Compiled;
+use crate::diagnostics::{Checked, Diagnostics, Sources};
+use crate::graph::field;
+use crate::slice::{Context, slice};
+use crate::table::{Spec, stable_hash};
+use crate::{Explanation, Line, RuleInfo, RuleSet};
+
+/// Immutable, and shared by all that run it.
+#[derive(Default)]
+pub struct Program {
+    needs: Needs,
+    explanations: Vec<Explanation>,
+    infos: Vec<RuleInfo>,
+    pub(crate) rules: Vec<Facts>,
+    pub(crate) tables: Vec<Spec>,
+    pub(crate) handlers: Vec<Compiled>,
+    /// The handlers of each kind of event, of each pattern, and of each rule's alerts.
+    on_event: Vec<ByPort>,
+    on_pattern: Vec<ByPort>,
+    pub(crate) on_alert: Vec<Vec<usize>>,
+}
+
+/// Handlers, ascending, by the server ports on which they can have an effect.
+#[derive(Default)]
+struct ByPort {
+    any: Vec<usize>,
+    listed: foldhash::HashMap<u16, Vec<usize>>,
+}
+
+impl Program {
+    pub fn compile(rules: &RuleSet) -> Result<Self, Diagnostics> {
+        Self::compile_with(rules, Layout::of)
+    }
+
+    /// Tests pass a `lay_out` that is wrong on purpose, to show that they notice.
+    pub(crate) fn compile_with(
+        rule_set: &RuleSet,
+        lay_out: impl Fn(&Rule) -> Layout,
+    ) -> Result<Self, Diagnostics> {
+        let mut sources = Sources::default();
+        let compiled = check::check(rule_set, &mut sources).and_then(|(rules, limits)| {
+            analysis::check_cycles(&rules).map_err(|error| vec![error])?;
+            let mut program = Self { on_alert: vec![Vec::new(); rules.len()], ..Self::default() };
+            program.needs.limits = limits;
+            let chained = analysis::chained(&rules);
+            let rules = rules.into_iter().zip(chained);
+            check::all(
+                rules.map(|(rule, in_order)| program.add(rule, in_order, &lay_out, &sources)),
+            )?;
+            Ok(program)
+        });
+        compiled.map_err(|errors| Diagnostics::new(sources, errors))
+    }
+
+    pub fn needs(&self) -> &Needs {
+        &self.needs
+    }
+
+    /// Each piece of state of each enabled rule.
+    pub fn explain(&self) -> Vec<Explanation> {
+        self.explanations.clone()
+    }
+
+    /// Every rule, the disabled ones too.
+    pub fn rules(&self) -> Vec<RuleInfo> {
+        self.infos.clone()
+    }
+
+    /// Each handler that can act on the event, in the rules' order.
+    #[inline]
+    pub(crate) fn handlers_of(&self, event: &Event) -> impl Iterator<Item = usize> {
+        let handlers = match event.kind {
+            EventKind::StreamMatch => self.on_pattern.get(event.number as usize),
+            kind => self.on_event.get(kind as usize),
+        };
+        let mut any = handlers.map_or(&[][..], |handlers| &handlers.any);
+        let listed =
+            handlers.and_then(|handlers| handlers.listed.get(&event.endpoints.server_port));
+        let mut listed = listed.map_or(&[][..], Vec::as_slice);
+        std::iter::from_fn(move || {
+            let listed_first = listed.first().is_some_and(|b| any.first().is_none_or(|a| b < a));
+            if listed_first { &mut listed } else { &mut any }.split_off_first().copied()
+        })
+    }
+
+    fn add(
+        &mut self,
+        mut rule: Rule,
+        in_order: bool,
+        lay_out: impl Fn(&Rule) -> Layout,
+        sources: &Sources,
+    ) -> Checked<()> {
+        self.infos.push(info(&rule, sources));
+        self.rules.push(rule.facts.clone());
+        if !rule.enabled {
+            return Ok(());
+        }
+        let (layout, keeps) = (lay_out(&rule), analysis::keeps(&rule));
+        self.explanations.extend(analysis::explain(&rule, &layout, &keeps, sources));
+        let first_table = self.tables.len();
+        self.tables.extend(keeps.iter().enumerate().map(|(at, keep)| Spec {
+            identity: identity(&rule, at, &layout),
+            kind: rule.tables[at].kind,
+            window_ns: rule.tables[at].window_ns,
+            keep: keep.unwrap_or(u64::MAX),
+        }));
+        let context = Context {
+            rule: self.rules.len() - 1,
+            tables: &rule.tables,
+            first_table,
+            layout: &layout,
+            in_order,
+        };
+        for (handler, route) in rule.handlers.iter_mut().zip(&layout.routes) {
+            self.index(handler);
+            self.handlers.push(slice(handler, *route, &context));
+            handler.check_size()?;
+        }
+        Ok(())
+    }
+
+    /// Files the handler that is about to be added under its trigger, and notes what it needs.
+    fn index(&mut self, handler: &Handler) {
+        let index = self.handlers.len();
+        let (kind, lists, at) = match &handler.trigger {
+            Trigger::Alert(rule) => return self.on_alert[*rule].push(index),
+            Trigger::Event(kind) => (*kind, &mut self.on_event, *kind as usize),
+            Trigger::Stream(pattern) => {
+                let patterns = &mut self.needs.patterns;
+                let at = patterns.iter().position(|known| known == pattern).unwrap_or_else(|| {
+                    patterns.push(pattern.clone());
+                    patterns.len() - 1
+                });
+                (EventKind::StreamMatch, &mut self.on_pattern, at)
+            }
+        };
+        lists.resize_with(lists.len().max(at + 1), ByPort::default);
+        match analysis::server_ports(handler) {
+            Some(ports) => ports
+                .into_iter()
+                .for_each(|port| lists[at].listed.entry(port).or_default().push(index)),
+            None => lists[at].any.push(index),
+        }
+        self.needs.events.insert(kind);
+        self.needs.lengths |= analysis::live(handler)[usize::from(field::LENGTH)];
+    }
+}
+
+/// A table keeps its state from one program to the next, and through a save, if this is equal.
+/// It leaves out how much the table keeps, so that counts outlive a change of threshold.
+fn identity(rule: &Rule, table: usize, layout: &Layout) -> u64 {
+    let check::Table { name, kind, key, item, window_ns, .. } = &rule.tables[table];
+    let namesakes = rule.tables[..table].iter().filter(|other| other.name == *name).count();
+    let key: Vec<String> = key.iter().map(ToString::to_string).collect();
+    let (rule, kind, key, home) =
+        (&rule.facts.name, *kind as u8, key.join(","), layout.home(table));
+    stable_hash(
+        0,
+        format!("{rule}.{name} {namesakes} {kind} [{key}] {item} {window_ns} {home}").as_bytes(),
+    )
+}
+
+fn info(rule: &Rule, sources: &Sources) -> RuleInfo {
+    let Line { file, line, .. } = sources.line(rule.span, "");
+    RuleInfo {
+        name: rule.facts.name.clone(),
+        title: rule.facts.title.clone(),
+        signature_id: rule.facts.id,
+        technique: rule.facts.technique.clone(),
+        enabled: rule.enabled,
+        file,
+        first_line: line,
+        source: sources.text(rule.span).to_owned(),
+        settings: rule.settings.clone(),
+    }
+}
+
+impl fmt::Debug for Program {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.rules.iter().map(|rule| &rule.name)).finish()
+    }
+}

@@ -1,0 +1,96 @@
+//! Rules as text: what users write, and what a cluster stores and replicates.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use crate::diagnostics::Sources;
+use crate::syntax;
+
+pub const FILE_EXTENSION: &str = "seine";
+
+const BUILTIN: [(&str, &str); 4] = [
+    ("builtin/scans.seine", include_str!("../builtin/scans.seine")),
+    ("builtin/probes.seine", include_str!("../builtin/probes.seine")),
+    ("builtin/logins.seine", include_str!("../builtin/logins.seine")),
+    ("builtin/dns.seine", include_str!("../builtin/dns.seine")),
+];
+
+/// Everything that decides what is detected. It holds the built-in rules' text too, so that
+/// every node runs the same rules whatever its build.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleSet {
+    /// Each file's name and text.
+    pub files: Vec<(String, String)>,
+    /// `RULE.NAME` and its value. They apply in order, after the files' own settings.
+    pub settings: Vec<(String, String)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("cannot read rules from {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("{} holds no *.{FILE_EXTENSION} file", .0.display())]
+    NoFiles(PathBuf),
+    #[error("--set takes RULE.NAME=VALUE, such as address_scan.threshold=50, not `{0}`")]
+    Setting(String),
+}
+
+impl RuleSet {
+    pub fn builtin() -> Self {
+        let files = BUILTIN.iter().map(|&(name, text)| (name.to_owned(), text.to_owned()));
+        Self { files: files.collect(), settings: Vec::new() }
+    }
+
+    /// These files, after the built-in ones if any of them says `use builtin`.
+    pub fn from_files(files: Vec<(String, String)>) -> Self {
+        let uses_builtin = files.iter().any(|(name, text)| {
+            let mut sources = Sources::default();
+            let whole = sources.add(name, text);
+            syntax::parse(&sources, whole).is_ok_and(|file| file.uses_builtin)
+        });
+        let mut rules = if uses_builtin { Self::builtin() } else { Self::default() };
+        rules.files.extend(files);
+        rules
+    }
+
+    /// `path` is a file or a directory of `*.seine` files, and `None` means the built-in rules.
+    /// Each of `sets` is `RULE.NAME=VALUE`.
+    pub fn load(path: Option<&Path>, sets: &[String]) -> Result<Self, LoadError> {
+        let mut rules = match path {
+            Some(path) => Self::from_files(read_files(path)?),
+            None => Self::builtin(),
+        };
+        for set in sets {
+            let (name, value) = set.split_once('=').ok_or(LoadError::Setting(set.clone()))?;
+            rules.settings.push((name.trim().to_owned(), value.trim().to_owned()));
+        }
+        Ok(rules)
+    }
+}
+
+fn read_files(path: &Path) -> Result<Vec<(String, String)>, LoadError> {
+    let failed = |path: &Path, cause| LoadError::Read { path: path.to_owned(), cause };
+    let paths = match path.is_dir() {
+        true => rule_files_in(path).map_err(|cause| failed(path, cause))?,
+        false => vec![path.to_owned()],
+    };
+    if paths.is_empty() {
+        return Err(LoadError::NoFiles(path.to_owned()));
+    }
+    let read = |path: &PathBuf| {
+        let bytes = fs::read(path).map_err(|cause| failed(path, cause))?;
+        // A comment in Latin-1 is no reason to refuse a file.
+        Ok((path.display().to_string(), String::from_utf8_lossy(&bytes).into_owned()))
+    };
+    paths.iter().map(read).collect()
+}
+
+fn rule_files_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+    let mut paths = entries.collect::<io::Result<Vec<PathBuf>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == FILE_EXTENSION));
+    paths.sort();
+    Ok(paths)
+}

@@ -1,0 +1,195 @@
+//! The four ways to run a program.
+//!
+//! [`Whole`] runs handlers as written. [`Local`], [`Keyed`] and [`Central`] each run one tier's
+//! slice of them, and pass updates down that line. An update is one or more parts, each a
+//! handler's index, the event's fields that no earlier part gave, and the handler's own inputs.
+//! It must be applied under the program that made it.
+
+mod machine;
+mod outbox;
+mod state;
+
+use std::sync::Arc;
+
+use seine_model::{Alert, Event, Order, Time};
+
+use self::machine::Machine;
+pub use self::state::Ignored;
+use self::state::State;
+use crate::wire::Reader;
+use crate::{Program, StateError};
+
+/// Takes the updates for the next tier.
+pub trait Updates {
+    /// Updates with equal `route` must go to one partition.
+    fn push(&mut self, route: u64, order: Order, bytes: &[u8]);
+}
+
+impl Updates for Vec<(u64, Order, Vec<u8>)> {
+    fn push(&mut self, route: u64, order: Order, bytes: &[u8]) {
+        Vec::push(self, (route, order, bytes.to_vec()));
+    }
+}
+
+/// The unsliced program with all of its state, as one big box would run it.
+pub struct Whole {
+    state: State,
+}
+
+/// One shard's tier. It allocates nothing until a rule stores something.
+pub struct Local {
+    state: State,
+    secret: u64,
+}
+
+/// One store partition's tier.
+pub struct Keyed {
+    state: State,
+}
+
+/// The tier that sees all of its input in order, and raises the alerts.
+pub struct Central {
+    state: State,
+}
+
+impl Whole {
+    /// Events must come in order of time.
+    pub fn event(&mut self, event: &Event, out: &mut Vec<Alert>) {
+        if self.state.program.handlers_of(event).next().is_none() {
+            return;
+        }
+        let State { program, tables, .. } = &mut self.state;
+        Machine::with(event.moment.time, |machine, _| {
+            machine.load_event(event);
+            for handler in program.handlers_of(event) {
+                machine.run(&program.handlers[handler].whole, program, tables);
+                machine.deliver_alerts(program, tables, out);
+            }
+        });
+    }
+}
+
+impl Local {
+    /// `secret` keys the routes, and must be the same on every shard.
+    pub fn new(program: Arc<Program>, secret: u64) -> Self {
+        Self { state: State::new(program), secret }
+    }
+
+    pub fn load(program: Arc<Program>, secret: u64, bytes: &[u8]) -> Result<Self, StateError> {
+        Ok(Self { state: State::load(program, bytes)?, secret })
+    }
+
+    /// Events must come in order of time.
+    pub fn event(&mut self, event: &Event, out: &mut impl Updates) {
+        if self.state.program.handlers_of(event).next().is_none() {
+            return;
+        }
+        let State { program, tables, next_order, .. } = &mut self.state;
+        Machine::with(event.moment.time, |machine, outbox| {
+            machine.load_event(event);
+            for index in program.handlers_of(event) {
+                let handler = &program.handlers[index];
+                if machine.run(&handler.shard, program, tables) {
+                    let update = outbox.routed(machine, handler.route, handler.in_order);
+                    update.add_part(machine, index, &handler.keyed);
+                }
+            }
+            for update in outbox.updates() {
+                let step = if next_order.moment == event.moment { next_order.step } else { 0 };
+                *next_order = Order { moment: event.moment, step: step.wrapping_add(1) };
+                out.push(update.route(self.secret), Order { step, ..*next_order }, update.bytes());
+            }
+        });
+    }
+}
+
+impl Keyed {
+    /// Updates must come sorted by `order`. Each gives at most one, with the same order.
+    pub fn apply(
+        &mut self,
+        order: Order,
+        bytes: &[u8],
+        out: &mut impl Updates,
+    ) -> Result<(), StateError> {
+        let State { program, tables, .. } = &mut self.state;
+        Machine::with(order.moment.time, |machine, outbox| {
+            let mut parts = Reader(bytes);
+            while let Some((index, handler)) =
+                machine.load_part(&mut parts, program, |h| &h.keyed)?
+            {
+                if machine.run(&handler.keyed.code, program, tables) {
+                    outbox.only().add_part(machine, index, &handler.central);
+                }
+            }
+            outbox.updates().iter().for_each(|update| out.push(0, order, update.bytes()));
+            Ok(())
+        })
+    }
+}
+
+impl Central {
+    /// Updates must come sorted by `order`.
+    pub fn apply(
+        &mut self,
+        order: Order,
+        bytes: &[u8],
+        out: &mut Vec<Alert>,
+    ) -> Result<(), StateError> {
+        let State { program, tables, .. } = &mut self.state;
+        Machine::with(order.moment.time, |machine, _| {
+            let mut parts = Reader(bytes);
+            while let Some((_, handler)) = machine.load_part(&mut parts, program, |h| &h.central)? {
+                machine.run(&handler.central.code, program, tables);
+                machine.deliver_alerts(program, tables, out);
+            }
+            Ok(())
+        })
+    }
+}
+
+macro_rules! constructors {
+    ($($runtime:ty),*) => {$(
+        impl $runtime {
+            pub fn new(program: Arc<Program>) -> Self {
+                Self { state: State::new(program) }
+            }
+
+            /// Reads exactly what `save` wrote. Tables that `program` lacks are dropped.
+            pub fn load(program: Arc<Program>, bytes: &[u8]) -> Result<Self, StateError> {
+                Ok(Self { state: State::load(program, bytes)? })
+            }
+        }
+    )*};
+}
+constructors!(Whole, Keyed, Central);
+
+macro_rules! upkeep {
+    ($($runtime:ty),*) => {$(
+        impl $runtime {
+            /// Unchanged tables keep their state, and keys that have fired stay fired.
+            pub fn set_program(&mut self, program: Arc<Program>) {
+                self.state.set_program(program);
+            }
+
+            /// Frees some expired state, at a bounded cost. It changes no answer, provided that
+            /// nothing older than `now` is still to come.
+            #[inline]
+            pub fn expire(&mut self, now: Time) {
+                self.state.expire(now);
+            }
+
+            pub fn memory_bytes(&self) -> usize {
+                self.state.tables.memory_bytes()
+            }
+
+            pub fn ignored(&self) -> &Ignored {
+                &self.state.tables.ignored
+            }
+
+            pub fn save(&self, out: &mut Vec<u8>) {
+                self.state.save(out);
+            }
+        }
+    )*};
+}
+upkeep!(Whole, Local, Keyed, Central);

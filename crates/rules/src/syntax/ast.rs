@@ -1,0 +1,126 @@
+//! The syntax tree.
+
+use seine_model::Direction;
+
+use crate::constant::Constant;
+use crate::diagnostics::Span;
+
+#[derive(Clone, Debug)]
+pub struct Name {
+    pub text: String,
+    pub span: Span,
+}
+
+#[derive(Default)]
+pub struct File {
+    pub uses_builtin: bool,
+    pub constants: Vec<(Name, Expr)>,
+    pub sets: Vec<Set>,
+    pub rules: Vec<Rule>,
+}
+
+/// `set RULE.NAME for PREFIXES = VALUE`
+pub struct Set {
+    pub rule: Name,
+    pub name: Name,
+    pub prefixes: Option<Expr>,
+    pub value: Expr,
+}
+
+pub struct Rule {
+    pub name: Name,
+    pub span: Span,
+    /// `title "..."` and the like.
+    pub facts: Vec<(Name, Expr)>,
+    pub constants: Vec<(Name, Expr)>,
+    pub params: Vec<Param>,
+    pub tables: Vec<Table>,
+    pub handlers: Vec<Handler>,
+}
+
+pub struct Param {
+    pub name: Name,
+    pub value: Expr,
+    /// Whether values for named prefixes go by the server's address, not the client's.
+    pub by_server: bool,
+}
+
+/// `table NAME[KEY]: KIND<ITEM> within WINDOW`
+pub struct Table {
+    pub name: Name,
+    pub key: Vec<Type>,
+    pub kind: Name,
+    pub item: Option<Type>,
+    pub window: Expr,
+}
+
+pub enum Type {
+    Named(Name),
+    Tuple(Vec<Type>),
+}
+
+pub struct Handler {
+    /// Each with its span.
+    pub triggers: Vec<(Trigger, Span)>,
+    pub body: Vec<Statement>,
+}
+
+pub enum Trigger {
+    Event(Name),
+    Alert(Name),
+    Stream { regex: Expr, direction: Direction, ports: Expr },
+}
+
+pub enum Statement {
+    Let(Name, Expr),
+    Assign(Expr, Expr),
+    Call(Expr),
+    If { condition: Expr, then: Vec<Statement>, otherwise: Vec<Statement> },
+    Alert { span: Span, subject: Vec<Expr>, evidence: Vec<(Name, Expr)> },
+    Return,
+}
+
+pub struct Expr {
+    pub kind: ExprKind,
+    pub span: Span,
+    /// Of the tree under this node. The parser bounds it, so that recursion is safe.
+    pub height: usize,
+}
+
+pub enum ExprKind {
+    Literal(Constant),
+    Name(Name),
+    List(Vec<Expr>),
+    Tuple(Vec<Expr>),
+    /// `table[key]`
+    Entry(Name, Vec<Expr>),
+    /// `function(arguments)`
+    Call(Name, Vec<Expr>),
+    /// `receiver.name`, or `receiver.name(arguments)`
+    Member(Box<Expr>, Name, Vec<Expr>),
+    Not(Box<Expr>),
+    Negative(Box<Expr>),
+    Binary(Operator, Box<[Expr; 2]>),
+    /// The condition, then the two values.
+    If(Box<[Expr; 3]>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operator {
+    Or,
+    And,
+    Equal,
+    NotEqual,
+    Less,
+    AtMost,
+    Greater,
+    AtLeast,
+    In,
+    BitOr,
+    BitAnd,
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+}

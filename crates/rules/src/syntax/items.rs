@@ -1,0 +1,210 @@
+//! The grammar of files, rules and statements.
+
+use seine_model::Direction;
+
+use super::ast::{
+    Expr, ExprKind, File, Handler, Name, Param, Rule, Set, Statement, Table, Trigger, Type,
+};
+use super::lexer::Kind;
+use super::parser::Parser;
+use crate::constant::Constant;
+use crate::diagnostics::{Checked, Error, Span};
+
+const FACTS: [&str; 6] = ["title", "id", "revision", "category", "severity", "technique"];
+
+impl Parser<'_> {
+    pub fn file(mut self) -> Checked<File> {
+        let mut file = File::default();
+        while self.peek().kind != Kind::End {
+            let start = self.peek().span;
+            if self.eat("rule") {
+                file.rules.push(self.rule(start)?);
+            } else if self.eat("const") {
+                file.constants.push(self.binding()?);
+            } else if self.eat("set") {
+                file.sets.push(self.set()?);
+            } else if self.eat("disable") {
+                let rule = self.name("a rule's name")?;
+                let name = Name { text: "enabled".into(), span: start };
+                let no = ExprKind::Literal(Constant::Bool(false));
+                let value = Expr { kind: no, span: start, height: 1 };
+                file.sets.push(Set { rule, name, prefixes: None, value });
+            } else if self.eat("use") {
+                self.expect("builtin")?;
+                file.uses_builtin = true;
+            } else {
+                return Err(self.none_of("keyword", &["rule", "const", "set", "disable", "use"]));
+            }
+        }
+        Ok(file)
+    }
+
+    fn binding(&mut self) -> Checked<(Name, Expr)> {
+        let name = self.name("a name")?;
+        self.expect("=")?;
+        Ok((name, self.expression()?))
+    }
+
+    fn set(&mut self) -> Checked<Set> {
+        let rule = self.name("a rule's name")?;
+        self.expect(".")?;
+        let name = self.name("a setting's name")?;
+        let prefixes = self.eat("for").then(|| self.expression()).transpose()?;
+        self.expect("=")?;
+        Ok(Set { rule, name, prefixes, value: self.expression()? })
+    }
+
+    fn rule(&mut self, start: Span) -> Checked<Rule> {
+        let name = self.name("a rule's name")?;
+        self.expect("{")?;
+        let (mut facts, mut constants, mut params) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut tables, mut handlers) = (Vec::new(), Vec::new());
+        while !self.eat("}") {
+            if self.eat("on") {
+                handlers.push(self.handler()?);
+            } else if self.eat("table") {
+                tables.push(self.table()?);
+            } else if self.eat("const") {
+                constants.push(self.binding()?);
+            } else if self.eat("param") {
+                let (name, value) = self.binding()?;
+                let by_server = self.eat("by") && self.side()? == Direction::FromServer;
+                params.push(Param { name, value, by_server });
+            } else if FACTS.contains(&self.peek().text) {
+                facts.push((self.name("a name")?, self.expression()?));
+            } else if self.peek().kind == Kind::End || self.peek().text == "rule" {
+                return Err(self.expected("`}`").also(name.span, "this rule is not closed"));
+            } else {
+                let words = [&["on", "table", "param", "const"], &FACTS[..]].concat();
+                return Err(self.none_of("keyword", &words));
+            }
+        }
+        Ok(Rule { name, span: self.since(start), facts, constants, params, tables, handlers })
+    }
+
+    fn side(&mut self) -> Checked<Direction> {
+        if self.eat("client") {
+            Ok(Direction::FromClient)
+        } else if self.eat("server") {
+            Ok(Direction::FromServer)
+        } else {
+            Err(self.none_of("side", &["client", "server"]))
+        }
+    }
+
+    fn table(&mut self) -> Checked<Table> {
+        let name = self.name("a table's name")?;
+        let key = if self.eat("[") { self.list("]", Self::ty)? } else { Vec::new() };
+        self.expect(":")?;
+        let kind = self.name("`set`, `counter` or `value`")?;
+        let item = self.eat("<").then(|| self.types(">")).transpose()?;
+        self.expect("within")
+            .map_err(|error| error.help("every table forgets: end it with `within window`"))?;
+        Ok(Table { name, key, kind, item, window: self.expression()? })
+    }
+
+    fn ty(&mut self) -> Checked<Type> {
+        if self.eat("(") { self.types(")") } else { self.name("a type").map(Type::Named) }
+    }
+
+    /// One type, or a tuple of several, up to and including `close`.
+    fn types(&mut self, close: &str) -> Checked<Type> {
+        if self.peek().text == close {
+            return Err(self.expected("a type"));
+        }
+        let mut parts = self.nested(|parser| parser.list(close, Self::ty))?;
+        Ok(if parts.len() == 1 { parts.remove(0) } else { Type::Tuple(parts) })
+    }
+
+    fn handler(&mut self) -> Checked<Handler> {
+        let mut triggers = Vec::new();
+        while triggers.is_empty() || self.eat(",") {
+            let start = self.peek().span;
+            triggers.push((self.trigger()?, self.since(start)));
+        }
+        Ok(Handler { triggers, body: self.block()? })
+    }
+
+    fn trigger(&mut self) -> Checked<Trigger> {
+        if self.eat("alert") {
+            return self.name("a rule's name").map(Trigger::Alert);
+        }
+        if !self.eat("stream") {
+            return self.name("an event's name").map(Trigger::Event);
+        }
+        let regex = self.expression()?;
+        let direction = if self.eat("from") { self.side()? } else { Direction::Either };
+        self.expect("port").map_err(|error| {
+            error.help("name the server ports to search: `port 80` or `port [80, 8080]`")
+        })?;
+        Ok(Trigger::Stream { regex, direction, ports: self.expression()? })
+    }
+
+    fn block(&mut self) -> Checked<Vec<Statement>> {
+        let open = self.peek().span;
+        self.expect("{")?;
+        let mut statements = Vec::new();
+        while !self.eat("}") {
+            if ["", "on", "rule", "table"].contains(&self.peek().text) {
+                return Err(self.expected("`}`").also(open, "this block is not closed"));
+            }
+            statements.push(self.nested(Self::statement)?);
+        }
+        Ok(statements)
+    }
+
+    fn statement(&mut self) -> Checked<Statement> {
+        let start = self.peek().span;
+        if self.eat("let") {
+            return self.binding().map(|(name, value)| Statement::Let(name, value));
+        }
+        if self.eat("return") {
+            return Ok(Statement::Return);
+        }
+        if self.eat("alert") {
+            return self.alert(start);
+        }
+        if self.eat("if") {
+            let (condition, then) = (self.condition()?, self.block()?);
+            let otherwise = match self.eat("else") {
+                true if self.peek().text == "if" => vec![self.nested(Self::statement)?],
+                true => self.block()?,
+                false => Vec::new(),
+            };
+            return Ok(Statement::If { condition, then, otherwise });
+        }
+        let target = self.expression()?;
+        match &target.kind {
+            _ if self.eat("=") => Ok(Statement::Assign(target, self.expression()?)),
+            ExprKind::Member(..) => Ok(Statement::Call(target)),
+            ExprKind::Name(name) => {
+                let words = ["let", "if", "alert", "return"];
+                Err(Error::unknown(name.span, "statement", &name.text, words))
+            }
+            _ => Err(Error::new(target.span, "this value is not used")),
+        }
+    }
+
+    fn alert(&mut self, start: Span) -> Checked<Statement> {
+        let mut subject = Vec::new();
+        while subject.is_empty() || self.eat(",") {
+            subject.push(self.expression()?);
+        }
+        let span = self.since(start);
+        let mut evidence = Vec::new();
+        if self.eat("with") {
+            self.expect("{")?;
+            evidence = self.list("}", |parser| {
+                let name = parser.name("a name for the evidence")?;
+                let value = match parser.eat(":") {
+                    true => parser.expression()?,
+                    false => {
+                        Expr { kind: ExprKind::Name(name.clone()), span: name.span, height: 1 }
+                    }
+                };
+                Ok((name, value))
+            })?;
+        }
+        Ok(Statement::Alert { span, subject, evidence })
+    }
+}

@@ -1,0 +1,220 @@
+//! One key and what it holds.
+//!
+//! Most keys are seen once: a spoofed source, a mistyped password. So a key with one item is
+//! stored flat, in 24 bytes for IPv4, and only a second item brings a collection.
+
+use seine_model::Time;
+
+use super::members::Members;
+use super::tally::{self, Tally};
+use super::{Kind, Spec};
+
+/// Fits the keys and items of the built-in scan rules, for IPv4 and for IPv6.
+const SMALL_BYTES: usize = 14;
+const MEDIUM_BYTES: usize = 40;
+const BLOB_BYTES: usize = 22;
+
+/// The times from `first` on.
+#[derive(Clone, Copy)]
+pub struct Window {
+    pub first: Time,
+}
+
+impl Window {
+    #[inline]
+    pub fn holds(self, time: Time) -> bool {
+        time >= self.first
+    }
+}
+
+pub struct Entry {
+    /// Nothing in the entry is newer.
+    pub time: Time,
+    body: Body,
+}
+
+/// In the flat forms, the item follows the key.
+enum Body {
+    /// The key's length is in the high half of `lens`, and the item's in the low half.
+    Small {
+        lens: u8,
+        bytes: [u8; SMALL_BYTES],
+    },
+    Medium {
+        key_len: u8,
+        item_len: u8,
+        bytes: Box<[u8; MEDIUM_BYTES]>,
+    },
+    Large(Box<Large>),
+}
+
+struct Large {
+    key: Blob,
+    contents: Contents,
+}
+
+pub enum Contents {
+    One(Blob),
+    Members(Members),
+    Tally(Tally),
+}
+
+pub enum Items<'a> {
+    One(&'a [u8]),
+    Members(&'a Members),
+    Tally(&'a Tally),
+}
+
+const _: () = assert!(size_of::<Entry>() == 24);
+
+impl Entry {
+    #[inline]
+    pub fn new(time: Time, key: &[u8], item: &[u8]) -> Self {
+        let (key_len, item_len) = (key.len() as u8, item.len() as u8);
+        let body = match key.len() + item.len() {
+            0..=SMALL_BYTES => {
+                Body::Small { lens: key_len << 4 | item_len, bytes: joined(key, item) }
+            }
+            len if len <= MEDIUM_BYTES => {
+                Body::Medium { key_len, item_len, bytes: Box::new(joined(key, item)) }
+            }
+            _ => return Self::large(time, key, Contents::One(Blob::new(item))),
+        };
+        Self { time, body }
+    }
+
+    pub fn large(time: Time, key: &[u8], contents: Contents) -> Self {
+        Self { time, body: Body::Large(Box::new(Large { key: Blob::new(key), contents })) }
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        match &self.body {
+            Body::Small { lens, bytes } => &bytes[..usize::from(lens >> 4)],
+            Body::Medium { key_len, bytes, .. } => &bytes[..usize::from(*key_len)],
+            Body::Large(large) => &large.key,
+        }
+    }
+
+    #[inline]
+    pub fn items(&self) -> Items<'_> {
+        match &self.body {
+            Body::Small { lens, bytes } => {
+                Items::One(&bytes[usize::from(lens >> 4)..][..usize::from(lens & 15)])
+            }
+            Body::Medium { key_len, item_len, bytes } => {
+                Items::One(&bytes[usize::from(*key_len)..][..usize::from(*item_len)])
+            }
+            Body::Large(large) => match &large.contents {
+                Contents::One(item) => Items::One(item),
+                Contents::Members(members) => Items::Members(members),
+                Contents::Tally(tally) => Items::Tally(tally),
+            },
+        }
+    }
+
+    #[inline]
+    fn contents(&mut self) -> Option<&mut Contents> {
+        if let Body::Large(large) = &mut self.body { Some(&mut large.contents) } else { None }
+    }
+
+    /// Adds to a set or a counter that is not wholly expired. Returns the new count.
+    #[inline]
+    pub fn add(&mut self, spec: &Spec, window: Window, now: Time, item: &[u8]) -> u64 {
+        if let Items::One(only) = self.items() {
+            let contents = match spec.kind {
+                Kind::Counter => {
+                    Contents::Tally([(self.time, tally::amount(only))].into_iter().collect())
+                }
+                _ if only == item => {
+                    self.time = now;
+                    return 1;
+                }
+                _ => Contents::Members([(self.time, only)].into_iter().collect()),
+            };
+            *self = Self::large(now, self.key(), contents);
+        }
+        self.time = now;
+        self.trim(window);
+        match self.contents() {
+            Some(Contents::Members(members)) => members.add(now, item, spec.keep) as u64,
+            Some(Contents::Tally(tally)) => tally.add(now, tally::amount(item), spec.keep),
+            _ => 1,
+        }
+    }
+
+    /// Returns whether that leaves the set empty.
+    pub fn remove(&mut self, member: &[u8]) -> bool {
+        match self.contents() {
+            Some(Contents::Members(members)) => members.remove(member) == 0,
+            _ => matches!(self.items(), Items::One(only) if only == member),
+        }
+    }
+
+    /// Drops the part of a collection that has left the window.
+    #[inline]
+    pub fn trim(&mut self, window: Window) {
+        match self.contents() {
+            Some(Contents::Members(members)) => members.trim(window),
+            Some(Contents::Tally(tally)) => tally.trim(window),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        match &self.body {
+            Body::Small { .. } => 0,
+            Body::Medium { .. } => MEDIUM_BYTES,
+            Body::Large(large) => {
+                let contents = match &large.contents {
+                    Contents::One(item) => item.heap_bytes(),
+                    Contents::Members(members) => members.heap_bytes(),
+                    Contents::Tally(tally) => tally.heap_bytes(),
+                };
+                size_of::<Large>() + large.key.heap_bytes() + contents
+            }
+        }
+    }
+}
+
+#[inline]
+fn joined<const N: usize>(first: &[u8], second: &[u8]) -> [u8; N] {
+    let mut bytes = [0; N];
+    bytes[..first.len()].copy_from_slice(first);
+    bytes[first.len()..][..second.len()].copy_from_slice(second);
+    bytes
+}
+
+/// Bytes that need no allocation when they are few.
+pub enum Blob {
+    Inline { len: u8, bytes: [u8; BLOB_BYTES] },
+    Heap(Box<[u8]>),
+}
+
+impl Blob {
+    #[inline]
+    pub fn new(bytes: &[u8]) -> Self {
+        match bytes.len() {
+            len @ 0..=BLOB_BYTES => Self::Inline { len: len as u8, bytes: joined(bytes, &[]) },
+            _ => Self::Heap(bytes.into()),
+        }
+    }
+
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        if let Self::Heap(bytes) = self { bytes.len() } else { 0 }
+    }
+}
+
+impl std::ops::Deref for Blob {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Inline { len, bytes } => &bytes[..usize::from(*len)],
+            Self::Heap(bytes) => bytes,
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! A set that knows when it last saw each member, with every operation in constant time.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashTable;
+use seine_model::Time;
+
+use super::entry::{Blob, Window};
+use super::hash;
+
+/// A log up to this long is searched from end to end, and has no index.
+const MAX_UNINDEXED: usize = 8;
+
+#[derive(Default)]
+pub struct Members {
+    /// Oldest first. A member that is seen again moves to the back and leaves a hole, which is
+    /// never at the front.
+    log: VecDeque<(Time, Option<Blob>)>,
+    /// The serial number of the log's first slot. It wraps.
+    first: u32,
+    len: u32,
+    /// Each member's serial number.
+    index: Option<Box<HashTable<u32>>>,
+    blob_bytes: usize,
+}
+
+impl Members {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len as usize
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Time, &[u8])> {
+        self.log.iter().filter_map(|(time, member)| Some((*time, member.as_deref()?)))
+    }
+
+    pub fn contains(&self, member: &[u8]) -> bool {
+        self.position(member, hash(member)).is_some()
+    }
+
+    /// Keeps the newest `keep` members, and returns how many there are.
+    #[inline]
+    pub fn add(&mut self, now: Time, member: &[u8], keep: u64) -> usize {
+        let hash = hash(member);
+        match self.position(member, hash) {
+            Some(at) if at + 1 == self.log.len() => self.log[at].0 = now,
+            found => {
+                if let Some(at) = found {
+                    self.take(at);
+                }
+                while u64::from(self.len) >= keep {
+                    self.take(0);
+                }
+                self.push(now, member, hash);
+            }
+        }
+        self.len()
+    }
+
+    /// Returns how many members are left.
+    pub fn remove(&mut self, member: &[u8]) -> usize {
+        if let Some(at) = self.position(member, hash(member)) {
+            self.take(at);
+        }
+        self.len()
+    }
+
+    #[inline]
+    pub fn trim(&mut self, window: Window) {
+        while self.log.front().is_some_and(|(time, _)| !window.holds(*time)) {
+            self.take(0);
+        }
+    }
+
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        let index = self.index.as_ref().map_or(0, |index| index.allocation_size());
+        self.log.capacity() * size_of::<(Time, Option<Blob>)>() + index + self.blob_bytes
+    }
+
+    #[inline]
+    fn position(&self, member: &[u8], hash: u64) -> Option<usize> {
+        let is_at = |at: &usize| self.log[*at].1.as_deref() == Some(member);
+        let offset = |serial: &u32| serial.wrapping_sub(self.first) as usize;
+        match &self.index {
+            Some(index) => index.find(hash, |serial| is_at(&offset(serial))).map(offset),
+            None => (0..self.log.len()).find(is_at),
+        }
+    }
+
+    #[inline]
+    fn take(&mut self, at: usize) {
+        let Some(member) = self.log[at].1.take() else { return };
+        self.len -= 1;
+        self.blob_bytes -= member.heap_bytes();
+        let serial = self.first.wrapping_add(at as u32);
+        if let Some(index) = &mut self.index
+            && let Ok(slot) = index.find_entry(hash(&member), |&other| other == serial)
+        {
+            slot.remove();
+        }
+        while self.log.front().is_some_and(|(_, member)| member.is_none()) {
+            self.log.pop_front();
+            self.first = self.first.wrapping_add(1);
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, time: Time, member: &[u8], hash: u64) {
+        let serial = self.first.wrapping_add(self.log.len() as u32);
+        let member = Blob::new(member);
+        self.len += 1;
+        self.blob_bytes += member.heap_bytes();
+        self.log.push_back((time, Some(member)));
+        let (log, first) = (&self.log, self.first);
+        match &mut self.index {
+            _ if log.len() > 2 * self.len as usize + 1 => self.rebuild(),
+            Some(index) => {
+                _ = index
+                    .insert_unique(hash, serial, |&serial| hash_of(log, serial.wrapping_sub(first)))
+            }
+            None if log.len() > MAX_UNINDEXED => self.rebuild(),
+            None => {}
+        }
+    }
+
+    /// Closes the holes. Its cost is less than that of the operations which made them.
+    #[cold]
+    fn rebuild(&mut self) {
+        self.log.retain(|(_, member)| member.is_some());
+        self.log.shrink_to(4 * self.log.len());
+        self.first = 0;
+        self.index = (self.log.len() > MAX_UNINDEXED).then(|| {
+            let mut index = HashTable::with_capacity(self.log.len());
+            for at in 0..self.len {
+                index.insert_unique(hash_of(&self.log, at), at, |&at| hash_of(&self.log, at));
+            }
+            Box::new(index)
+        });
+    }
+}
+
+fn hash_of(log: &VecDeque<(Time, Option<Blob>)>, at: u32) -> u64 {
+    hash(log[at as usize].1.as_deref().unwrap_or_default())
+}
+
+impl<'a> FromIterator<(Time, &'a [u8])> for Members {
+    fn from_iter<I: IntoIterator<Item = (Time, &'a [u8])>>(oldest_first: I) -> Self {
+        let mut members = Self::default();
+        oldest_first.into_iter().for_each(|(time, member)| _ = members.add(time, member, u64::MAX));
+        members
+    }
+}

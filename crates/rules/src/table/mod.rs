@@ -1,0 +1,240 @@
+//! Rule state: keyed sets, counters and values over sliding windows.
+//!
+//! Keys and items are encoded bytes. Time never goes back, and every operation first discounts
+//! what has left the window, so no answer depends on when memory is freed.
+
+mod entries;
+mod entry;
+mod members;
+mod saved;
+mod tally;
+
+use std::hash::{BuildHasher, Hasher};
+use std::sync::LazyLock;
+
+use seine_model::{SECOND, Time};
+
+use self::entries::Entries;
+use self::entry::{Entry, Items, Window};
+
+/// How many of a set's newest members evidence shows.
+pub const MAX_SAMPLES: usize = 10;
+
+/// A sweep goes round a table this many times in a window, or in [`MAX_SWEEP_WINDOW_NS`].
+const SWEEPS_PER_WINDOW: u64 = 8;
+const MAX_SWEEP_WINDOW_NS: u64 = 600 * SECOND;
+/// What one call may visit beyond what was lately added, which bounds its pause.
+const SWEEP_ALLOWANCE: usize = 1 << 15;
+
+/// Its numbers are part of the saved format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Set = 0,
+    Counter = 1,
+    Value = 2,
+    /// The subjects that have fired, each with its time.
+    Fired = 3,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Spec {
+    /// Equal in two programs when the table can keep its state from one to the other.
+    pub identity: u64,
+    pub kind: Kind,
+    pub window_ns: u64,
+    /// A key keeps its newest values up to this count, and reports no higher count.
+    pub keep: u64,
+}
+
+impl Spec {
+    #[inline]
+    fn window(&self, now: Time) -> Window {
+        Window { first: now.saturating_add(1).saturating_sub(self.window_ns) }
+    }
+}
+
+#[derive(Default)]
+pub struct Table {
+    entries: Entries,
+    /// No entry is newer.
+    newest: Time,
+    /// Where the next sweep starts.
+    cursor: usize,
+    added_since_sweep: usize,
+}
+
+impl Table {
+    /// Adds a member to a set, or an encoded amount to a counter. Returns the new count.
+    #[inline]
+    pub fn add(&mut self, spec: &Spec, now: Time, key: &[u8], item: &[u8]) -> u64 {
+        let amount = if spec.kind == Kind::Counter { tally::amount(item) } else { 1 };
+        if amount == 0 {
+            return self.count(spec, now, key);
+        }
+        let window = spec.window(now);
+        let count = self.write(now, key, item, |entry| {
+            if spec.keep == 1 || !window.holds(entry.time) {
+                *entry = Entry::new(now, key, item);
+                return amount;
+            }
+            entry.add(spec, window, now, item)
+        });
+        count.unwrap_or(amount).min(spec.keep)
+    }
+
+    pub fn put(&mut self, now: Time, key: &[u8], item: &[u8]) {
+        self.write(now, key, item, |entry| *entry = Entry::new(now, key, item));
+    }
+
+    /// Whether this is the key's first claim in the fixed window that holds `now`.
+    #[inline]
+    pub fn claim(&mut self, spec: &Spec, now: Time, key: &[u8]) -> bool {
+        let start = now - now % spec.window_ns;
+        self.write(start, key, &[], |entry| std::mem::replace(&mut entry.time, start) != start)
+            != Some(false)
+    }
+
+    /// Has the key last until a window after `time`, at least. Returns whether it is new at `now`.
+    pub fn hold(&mut self, spec: &Spec, now: Time, key: &[u8], time: Time) -> bool {
+        let held = self.write(time, key, &[], |entry| {
+            let held = spec.window(now).holds(entry.time);
+            entry.time = entry.time.max(time);
+            held
+        });
+        held != Some(true)
+    }
+
+    pub fn remove(&mut self, spec: &Spec, now: Time, key: &[u8], member: &[u8]) {
+        if self.read(spec, now, key, |entry| entry.remove(member)) {
+            self.clear(key);
+        }
+    }
+
+    pub fn clear(&mut self, key: &[u8]) {
+        if let Some(at) = self.entries.find(key) {
+            self.entries.remove(at);
+        }
+    }
+
+    pub fn count(&mut self, spec: &Spec, now: Time, key: &[u8]) -> u64 {
+        let count = self.read(spec, now, key, |entry| match entry.items() {
+            Items::One(item) if spec.kind == Kind::Counter => tally::amount(item),
+            Items::One(_) => 1,
+            Items::Members(members) => members.len() as u64,
+            Items::Tally(tally) => tally.sum(),
+        });
+        count.min(spec.keep)
+    }
+
+    pub fn contains(&mut self, spec: &Spec, now: Time, key: &[u8], member: &[u8]) -> bool {
+        self.read(spec, now, key, |entry| match entry.items() {
+            Items::One(only) => only == member,
+            Items::Members(members) => members.contains(member),
+            Items::Tally(_) => false,
+        })
+    }
+
+    /// The time of the oldest value that the key keeps, or 0.
+    pub fn first_seen(&mut self, spec: &Spec, now: Time, key: &[u8]) -> Time {
+        self.read(spec, now, key, |entry| match (entry.time, entry.items()) {
+            (time, Items::One(_)) => time,
+            (_, Items::Members(members)) => members.iter().next().map_or(0, |(time, _)| time),
+            (_, Items::Tally(tally)) => tally.iter().next().map_or(0, |(time, _)| time),
+        })
+    }
+
+    /// Visits the key's value, or its set's newest members, oldest first.
+    pub fn newest(&mut self, spec: &Spec, now: Time, key: &[u8], mut visit: impl FnMut(&[u8])) {
+        self.read(spec, now, key, |entry| match entry.items() {
+            Items::One(item) => visit(item),
+            Items::Members(members) => {
+                let newest: Vec<_> = members.iter().rev().take(MAX_SAMPLES).collect();
+                newest.into_iter().rev().for_each(|(_, member)| visit(member));
+            }
+            Items::Tally(_) => {}
+        });
+    }
+
+    /// Frees a share of the expired entries, in proportion to the time since the last sweep.
+    /// Returns whether any entry is left.
+    pub fn sweep(&mut self, spec: &Spec, now: Time, elapsed_ns: u64) -> bool {
+        let window = spec.window(now);
+        let len = self.entries.len();
+        if !window.holds(self.newest) && len <= SWEEP_ALLOWANCE {
+            return false;
+        }
+        let round_ns = (spec.window_ns.min(MAX_SWEEP_WINDOW_NS) / SWEEPS_PER_WINDOW).max(1);
+        let due = (len as u128 * u128::from(elapsed_ns.min(round_ns))).div_ceil(round_ns.into());
+        let allowed = SWEEP_ALLOWANCE + 2 * SWEEPS_PER_WINDOW as usize * self.added_since_sweep;
+        self.added_since_sweep = 0;
+        for _ in 0..allowed.min(due as usize) {
+            // Downwards, so that the entry which fills a hole has already been visited.
+            let len = self.entries.len();
+            self.cursor = if (1..=len).contains(&self.cursor) { self.cursor - 1 } else { len - 1 };
+            if !window.holds(self.entries.get(self.cursor).time) {
+                self.entries.remove(self.cursor);
+            }
+        }
+        self.entries.shrink();
+        self.entries.len() > 0
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.entries.heap_bytes()
+    }
+
+    /// Changes the key's entry, or else starts one with `item` and returns `None`.
+    #[inline]
+    fn write<T>(
+        &mut self,
+        time: Time,
+        key: &[u8],
+        item: &[u8],
+        change: impl FnOnce(&mut Entry) -> T,
+    ) -> Option<T> {
+        self.newest = self.newest.max(time);
+        match self.entries.find_or_add(key, || Entry::new(time, key, item)) {
+            Some(at) => Some(self.entries.change(at, change)),
+            None => {
+                self.added_since_sweep += 1;
+                None
+            }
+        }
+    }
+
+    /// Looks at what the key has in the window. With nothing there, it gives the default.
+    #[inline]
+    fn read<T: Default>(
+        &mut self,
+        spec: &Spec,
+        now: Time,
+        key: &[u8],
+        look: impl FnOnce(&mut Entry) -> T,
+    ) -> T {
+        let window = spec.window(now);
+        match self.entries.find(key).filter(|&at| window.holds(self.entries.get(at).time)) {
+            Some(at) => self.entries.change(at, |entry| {
+                entry.trim(window);
+                look(entry)
+            }),
+            None => T::default(),
+        }
+    }
+}
+
+/// Seeded afresh in each process, since attackers choose the keys. It never reaches an output.
+#[inline]
+fn hash(bytes: &[u8]) -> u64 {
+    static SEEDED: LazyLock<foldhash::fast::SeedableRandomState> = LazyLock::new(|| {
+        let seed = std::hash::RandomState::new().hash_one(0);
+        foldhash::fast::SeedableRandomState::with_seed(seed, foldhash::SharedSeed::global_random())
+    });
+    let mut hasher = SEEDED.build_hasher();
+    hasher.write(bytes);
+    hasher.finish()
+}
+
+/// The same on every machine and in every version.
+pub fn stable_hash(secret: u64, bytes: &[u8]) -> u64 {
+    siphasher::sip::SipHasher13::new_with_keys(secret, 0).hash(bytes)
+}

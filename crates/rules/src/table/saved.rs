@@ -1,0 +1,77 @@
+//! A table as bytes. Times are written as ages, which are shorter.
+
+use super::Table;
+use super::entry::{Contents, Entry, Items};
+use crate::wire::{Reader, StateError, put_bytes, put_varint};
+
+const ONE: u8 = 0;
+const MEMBERS: u8 = 1;
+const TALLY: u8 = 2;
+
+/// No entry is saved in fewer bytes.
+const MIN_ENTRY_BYTES: usize = 4;
+
+impl Table {
+    pub fn save(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.newest);
+        put_varint(out, self.entries.len() as u64);
+        for entry in self.entries.iter() {
+            put_varint(out, self.newest.wrapping_sub(entry.time));
+            put_bytes(out, entry.key());
+            match entry.items() {
+                Items::One(item) => {
+                    out.push(ONE);
+                    put_bytes(out, item);
+                }
+                Items::Members(members) => {
+                    out.push(MEMBERS);
+                    put_varint(out, members.len() as u64);
+                    for (time, member) in members.iter() {
+                        put_varint(out, entry.time.wrapping_sub(time));
+                        put_bytes(out, member);
+                    }
+                }
+                Items::Tally(tally) => {
+                    out.push(TALLY);
+                    put_varint(out, tally.iter().count() as u64);
+                    for (time, amount) in tally.iter() {
+                        put_varint(out, entry.time.wrapping_sub(time));
+                        put_varint(out, amount);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn load(saved: &mut Reader) -> Result<Self, StateError> {
+        let mut table = Self { newest: saved.varint()?, ..Self::default() };
+        let len = saved.varint()?;
+        table.entries.reserve((len as usize).min(saved.0.len() / MIN_ENTRY_BYTES));
+        for _ in 0..len {
+            let (time, key) = (table.newest.wrapping_sub(saved.varint()?), saved.bytes()?);
+            let entry = match saved.array()? {
+                [ONE] => Entry::new(time, key, saved.bytes()?),
+                [MEMBERS] => {
+                    Entry::large(time, key, Contents::Members(aged(saved, time, Reader::bytes)?))
+                }
+                [TALLY] => {
+                    Entry::large(time, key, Contents::Tally(aged(saved, time, Reader::varint)?))
+                }
+                _ => return Err(StateError::Malformed),
+            };
+            if table.entries.find_or_add(key, || entry).is_some() {
+                return Err(StateError::Malformed);
+            }
+        }
+        Ok(table)
+    }
+}
+
+/// A count, then that many items, each after its age at `time`.
+fn aged<'a, T, C: FromIterator<(u64, T)>>(
+    saved: &mut Reader<'a>,
+    time: u64,
+    item: impl Fn(&mut Reader<'a>) -> Result<T, StateError>,
+) -> Result<C, StateError> {
+    (0..saved.varint()?).map(|_| Ok((time.wrapping_sub(saved.varint()?), item(saved)?))).collect()
+}

@@ -1,0 +1,70 @@
+//! A counter over a sliding window.
+
+use std::collections::VecDeque;
+
+use seine_model::Time;
+
+use super::entry::Window;
+use crate::wire::Reader;
+
+/// What an encoded number adds to a counter: nothing, unless it is above zero.
+#[inline]
+pub fn amount(item: &[u8]) -> u64 {
+    Reader(item).int().map_or(0, |int| int.max(0) as u64)
+}
+
+#[derive(Default)]
+pub struct Tally {
+    /// Oldest first.
+    amounts: VecDeque<(Time, u64)>,
+    sum: u128,
+}
+
+impl Tally {
+    #[inline]
+    pub fn sum(&self) -> u64 {
+        self.sum.min(i64::MAX as u128) as u64
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (Time, u64)> {
+        self.amounts.iter().copied()
+    }
+
+    /// Keeps the fewest amounts, from the newest back, that reach `keep`. Returns the sum.
+    #[inline]
+    pub fn add(&mut self, now: Time, amount: u64, keep: u64) -> u64 {
+        self.sum += u128::from(amount);
+        self.drop_while(|_, rest| rest >= keep.into());
+        self.amounts.push_back((now, amount));
+        self.sum()
+    }
+
+    #[inline]
+    pub fn trim(&mut self, window: Window) {
+        self.drop_while(|time, _| !window.holds(time));
+    }
+
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        self.amounts.capacity() * size_of::<(Time, u64)>()
+    }
+
+    /// `goes` is given the oldest amount's time, and the sum without it.
+    #[inline]
+    fn drop_while(&mut self, goes: impl Fn(Time, u128) -> bool) {
+        while let Some(&(time, amount)) = self.amounts.front()
+            && goes(time, self.sum - u128::from(amount))
+        {
+            self.sum -= u128::from(amount);
+            self.amounts.pop_front();
+        }
+    }
+}
+
+impl FromIterator<(Time, u64)> for Tally {
+    fn from_iter<I: IntoIterator<Item = (Time, u64)>>(oldest_first: I) -> Self {
+        let amounts: VecDeque<_> = oldest_first.into_iter().collect();
+        Self { sum: amounts.iter().map(|&(_, amount)| u128::from(amount)).sum(), amounts }
+    }
+}

@@ -1,0 +1,117 @@
+//! The language's types, and how their values are laid out and printed.
+
+use std::fmt::{self, Write};
+
+use seine_model::{Addr, SECOND};
+
+use crate::wire::{Repr, Texts, Word, int};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Type {
+    Int,
+    Bool,
+    Duration,
+    Time,
+    Addr,
+    Prefix,
+    Text,
+    /// Opaque: equal only for events of one flow, and never printed.
+    Flow,
+    /// A few of a set's members, printed one to a line. Only evidence takes it.
+    Samples,
+    Tuple(Vec<Type>),
+}
+
+impl Type {
+    /// The types that a rule can write by name.
+    pub const NAMED: [(&str, Self); 8] = [
+        ("int", Self::Int),
+        ("bool", Self::Bool),
+        ("duration", Self::Duration),
+        ("time", Self::Time),
+        ("addr", Self::Addr),
+        ("prefix", Self::Prefix),
+        ("text", Self::Text),
+        ("flow", Self::Flow),
+    ];
+
+    /// One representation for each word that a value of this type takes.
+    pub fn reprs(&self) -> Vec<Repr> {
+        match self {
+            Self::Int | Self::Bool | Self::Duration | Self::Time => vec![Repr::Int],
+            Self::Addr => vec![Repr::Addr],
+            Self::Prefix => vec![Repr::Addr, Repr::Int],
+            Self::Text | Self::Samples => vec![Repr::Text],
+            Self::Flow => vec![Repr::Addr, Repr::Addr, Repr::Int, Repr::Int],
+            Self::Tuple(parts) => parts.iter().flat_map(Self::reprs).collect(),
+        }
+    }
+
+    /// Whether this is `other`, or a tuple with `other` somewhere inside.
+    pub fn holds(&self, other: &Self) -> bool {
+        match self {
+            Self::Tuple(parts) => parts.iter().any(|part| part.holds(other)),
+            _ => self == other,
+        }
+    }
+
+    /// Prints the value at the front of `words`. A tuple's parts are joined by one space.
+    pub fn print(&self, words: &mut impl Iterator<Item = Word>, texts: &Texts, out: &mut String) {
+        if let Self::Tuple(parts) = self {
+            for (index, part) in parts.iter().enumerate() {
+                out.push_str(if index == 0 { "" } else { " " });
+                part.print(words, texts, out);
+            }
+            return;
+        }
+        let word = words.next().unwrap_or_default();
+        // Writing to a string cannot fail.
+        let _ = match self {
+            Self::Int => write!(out, "{}", int(word)),
+            Self::Bool => write!(out, "{}", word != 0),
+            Self::Duration => write!(out, "{}", Seconds(int(word))),
+            Self::Time => {
+                let time = jiff::Timestamp::from_nanosecond(int(word).into()).unwrap_or_default();
+                write!(out, "{}", time.strftime("%Y-%m-%dT%H:%M:%S%.6f+0000"))
+            }
+            Self::Addr => write!(out, "{}", Addr(word)),
+            Self::Prefix => write!(out, "{}/{}", Addr(word), int(words.next().unwrap_or_default())),
+            Self::Text => write!(out, "{}", Escaped(texts.get(word))),
+            Self::Samples => out.write_str(&String::from_utf8_lossy(texts.get(word))),
+            Self::Flow | Self::Tuple(_) => Ok(()),
+        };
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Self::Tuple(parts) = self {
+            let parts: Vec<String> = parts.iter().map(Self::to_string).collect();
+            return write!(f, "({})", parts.join(", "));
+        }
+        f.write_str(Self::NAMED.iter().find(|named| named.1 == *self).map_or("samples", |n| n.0))
+    }
+}
+
+/// Bytes as printable ASCII: `\` and whatever is outside 0x20-0x7e become `\xnn`.
+pub struct Escaped<'a>(pub &'a [u8]);
+
+impl fmt::Display for Escaped<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|&byte| match byte {
+            0x20..=0x7e if byte != b'\\' => f.write_char(byte.into()),
+            _ => write!(f, "\\x{byte:02x}"),
+        })
+    }
+}
+
+/// Nanoseconds, printed as seconds.
+pub struct Seconds(pub i64);
+
+impl fmt::Display for Seconds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (sign, ns) = (if self.0 < 0 { "-" } else { "" }, self.0.unsigned_abs());
+        let number = format!("{}.{:09}", ns / SECOND, ns % SECOND);
+        write!(f, "{sign}{}s", number.trim_end_matches('0').trim_end_matches('.'))
+    }
+}

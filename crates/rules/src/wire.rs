@@ -1,0 +1,157 @@
+//! Values as the evaluator holds them, and the one encoding that keys, members and updates share.
+
+use seine_model::Addr;
+
+/// An address, an `i64` in the low half, or a range of [`Texts`]. Zero is each type's default.
+pub type Word = u128;
+
+#[inline]
+pub fn int(word: Word) -> i64 {
+    word as i64
+}
+
+#[inline]
+pub fn word(int: i64) -> Word {
+    (int as u64).into()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Repr {
+    Addr,
+    Text,
+    Int,
+}
+
+/// Saved rule state, or an update, that cannot be read.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error("rule state or an update is malformed, or was made under other rules")]
+    Malformed,
+    #[error("rule state has format version {0}, which this build cannot read")]
+    Version(u8),
+}
+
+/// The bytes of all texts that one event's handlers use.
+#[derive(Default)]
+pub struct Texts(Vec<u8>);
+
+impl Texts {
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    #[inline]
+    pub fn add(&mut self, text: &[u8]) -> Word {
+        if text.is_empty() {
+            return 0;
+        }
+        let start = self.0.len();
+        self.0.extend_from_slice(text);
+        Self::range(start, self.0.len())
+    }
+
+    #[inline]
+    pub fn get(&self, text: Word) -> &[u8] {
+        &self.0[text as usize..(text >> 64) as usize]
+    }
+
+    /// The last `len` bytes of `text`.
+    pub fn suffix(text: Word, len: usize) -> Word {
+        let end = (text >> 64) as usize;
+        Self::range(end - len, end)
+    }
+
+    pub fn lowercase(&mut self, text: Word) -> Word {
+        let start = self.0.len();
+        self.0.extend_from_within(text as usize..(text >> 64) as usize);
+        self.0[start..].make_ascii_lowercase();
+        Self::range(start, self.0.len())
+    }
+
+    fn range(start: usize, end: usize) -> Word {
+        (end as Word) << 64 | start as Word
+    }
+}
+
+const IPV4: u8 = 4;
+const IPV6: u8 = 6;
+
+/// Equal values, and only those, have equal encodings.
+#[inline]
+pub fn put(out: &mut Vec<u8>, repr: Repr, value: Word, texts: &Texts) {
+    match repr {
+        Repr::Addr if Addr(value).is_v4() => {
+            let [a, b, c, d] = (value as u32).to_be_bytes();
+            out.extend_from_slice(&[IPV4, a, b, c, d]);
+        }
+        Repr::Addr => {
+            out.push(IPV6);
+            out.extend_from_slice(&value.to_be_bytes());
+        }
+        Repr::Text => put_bytes(out, texts.get(value)),
+        Repr::Int => put_varint(out, (int(value) << 1 ^ int(value) >> 63) as u64),
+    }
+}
+
+#[inline]
+pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+/// The bytes that are still to be decoded.
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn value(&mut self, repr: Repr, texts: &mut Texts) -> Result<Word, StateError> {
+        match repr {
+            Repr::Addr => match self.array()? {
+                [IPV4] => Ok(Addr::v4(u32::from_be_bytes(self.array()?)).0),
+                [IPV6] => Ok(Word::from_be_bytes(self.array()?)),
+                _ => Err(StateError::Malformed),
+            },
+            Repr::Text => Ok(texts.add(self.bytes()?)),
+            Repr::Int => self.int().map(word),
+        }
+    }
+
+    #[inline]
+    pub fn int(&mut self) -> Result<i64, StateError> {
+        self.varint().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> Result<u64, StateError> {
+        let mut number = 0;
+        for shift in (0..64).step_by(7) {
+            let [byte] = self.array()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(number);
+            }
+        }
+        Err(StateError::Malformed)
+    }
+
+    #[inline]
+    pub fn bytes(&mut self) -> Result<&'a [u8], StateError> {
+        let len = self.varint()?;
+        self.0.split_off(..len as usize).ok_or(StateError::Malformed)
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], StateError> {
+        let (array, rest) = self.0.split_first_chunk().ok_or(StateError::Malformed)?;
+        self.0 = rest;
+        Ok(*array)
+    }
+}
