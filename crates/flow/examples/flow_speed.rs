@@ -8,6 +8,10 @@ use seine_flow::{Config, Flows};
 use seine_model::tcp::{ACK, SYN};
 use seine_model::{Addr, EventKind, Needs, Packet, SECOND, Stamp, Time, proto};
 
+/// As in the binary. It puts small tables on huge pages too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// How many packets a shard takes at a turn, and prefetches at once.
 const TURN: usize = 128;
 const BURST: usize = 32;
