@@ -72,7 +72,7 @@ the program that rotates it. Mapping zeros over the hole would hand out wrong fr
 message and exits with 1. A cut that is seen between windows, or while copying, is an ordinary error.
 
 Files in small pages stay expensive, and unsteady: one tmpfs file cost 75-83 ns to read and decode, and a later
-one 148-151.
+one 148-151, and 165-271 minutes later with more builds running. Mapping was no better there.
 
 ## The decoder
 It was expected to take 5 ns and took 20 (36 against 16 for reading alone, on 66-byte frames). The profile showed
