@@ -39,7 +39,12 @@ impl ElectionTimer {
     }
 
     pub fn heard_leader(&mut self, now: Duration) {
-        (self.hurry_until, self.loyal_until) = (now, now + self.election);
+        self.loyal_until = now + self.election;
+        self.wait_in_full(now);
+    }
+
+    pub fn wait_in_full(&mut self, now: Duration) {
+        self.hurry_until = now;
         self.restart(now);
     }
 

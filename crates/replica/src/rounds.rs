@@ -35,12 +35,12 @@ pub struct Stamp {
 }
 
 /// What a stamp says about its sender.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum News {
     None,
-    /// It has seen another member start. A new round has begun.
+    /// It has seen another member start.
     SawStart,
-    /// It is not the run that was last heard from. A new round has begun.
+    /// It is not the run that was last heard from.
     Started,
 }
 
@@ -75,24 +75,28 @@ impl Rounds {
         Stamp { round: self.round, starts_seen: self.starts_seen, echo }
     }
 
+    pub fn news(&self, from: MemberId, stamp: &Stamp) -> News {
+        match self.peers.get(&from).filter(|peer| peer.round.nonce == stamp.round.nonce) {
+            Some(peer) if stamp.starts_seen <= peer.starts_seen => News::None,
+            Some(_) => News::SawStart,
+            None => News::Started,
+        }
+    }
+
+    /// Takes the stamp of a message. Any news starts a new round.
     pub fn observe(&mut self, from: MemberId, stamp: &Stamp) -> News {
-        let known = self.peers.get_mut(&from).filter(|peer| peer.round.nonce == stamp.round.nonce);
-        let news = if let Some(peer) = known {
-            peer.round.number = peer.round.number.max(stamp.round.number);
-            if stamp.starts_seen <= peer.starts_seen {
-                return News::None;
-            }
-            peer.starts_seen = stamp.starts_seen;
-            News::SawStart
-        } else {
+        let news = self.news(from, stamp);
+        if news == News::Started {
+            self.starts_seen += 1;
+            self.peers.remove(&from);
             if self.peers.len() == MAX_PEERS {
                 self.peers.pop_first();
             }
-            self.peers.insert(from, Peer { round: stamp.round, starts_seen: stamp.starts_seen });
-            self.starts_seen += 1;
-            News::Started
-        };
-        self.round.number += 1;
+        }
+        let peer = self.peers.entry(from).or_insert(Peer { round: stamp.round, starts_seen: 0 });
+        peer.round.number = peer.round.number.max(stamp.round.number);
+        peer.starts_seen = peer.starts_seen.max(stamp.starts_seen);
+        self.round.number += u64::from(news != News::None);
         news
     }
 }

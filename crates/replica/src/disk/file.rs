@@ -1,25 +1,41 @@
 //! A directory of real files.
 
 use std::{
-    collections::BTreeMap,
+    collections::VecDeque,
     fs::{self, File},
-    io::{self, IoSlice, Read, Seek, SeekFrom, Write},
+    io::{self, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 
-use super::Disk;
+use super::{
+    Disk,
+    direct::{Appender, Buffer},
+};
 
-/// A log segment and a snapshot are written at a time.
-const MAX_OPEN_FILES: usize = 3;
+const SPARE_SUFFIX: &str = ".spare";
+const MAX_SPARES: usize = 32;
+const SPARE_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct FileDisk {
     path: PathBuf,
     directory: File,
     directory_changed: bool,
-    writing: BTreeMap<String, File>,
+    buffer: Buffer,
+    /// Spent since the last sync.
+    append_time: Duration,
+    /// The newest file of each kind.
+    appenders: Vec<(String, Appender)>,
+    /// Retired files, oldest first. Writing over one needs no new blocks, so its syncs are cheaper.
+    spares: VecDeque<Spare>,
+}
+
+struct Spare {
+    old_name: String,
+    path: PathBuf,
+    retired_at: Instant,
 }
 
 impl FileDisk {
@@ -31,25 +47,57 @@ impl FileDisk {
         for parent in path.ancestors().skip(1).take(missing) {
             File::open(parent)?.sync_all()?;
         }
-        Ok(Self {
+        let mut disk = Self {
             directory: File::open(&path)?,
             path,
             directory_changed: true,
-            writing: BTreeMap::new(),
-        })
+            buffer: Buffer::new()?,
+            append_time: Duration::ZERO,
+            appenders: Vec::new(),
+            spares: VecDeque::new(),
+        };
+        for name in disk.list()?.iter().filter(|name| name.ends_with(SPARE_SUFFIX)) {
+            disk.remove(name)?;
+        }
+        Ok(disk)
     }
 
-    fn writer(&mut self, name: &str) -> io::Result<&mut File> {
-        if !self.writing.contains_key(name) {
-            if self.writing.len() == MAX_OPEN_FILES {
-                self.writing.pop_first();
-            }
-            let file = File::options().append(true).create(true).open(self.path.join(name))?;
-            self.directory_changed = true;
-            self.writing.insert(name.to_owned(), file);
-        }
-        Ok(self.writing.get_mut(name).expect("just opened"))
+    fn find(&self, name: &str) -> Option<usize> {
+        self.appenders.iter().position(|(open, _)| open == name)
     }
+
+    fn start_appending(&mut self, name: &str, len: u64) -> io::Result<usize> {
+        self.appenders.retain(|(open, _)| !same_kind(open, name));
+        self.appenders.push((name.to_owned(), Appender::open(&self.path.join(name), len)?));
+        Ok(self.appenders.len() - 1)
+    }
+
+    fn create(&mut self, name: &str) -> io::Result<usize> {
+        let path = self.path.join(name);
+        if path.try_exists()? {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        self.directory_changed = true;
+        if self.spares.back().is_some_and(|spare| same_kind(&spare.old_name, name))
+            && let Some(spare) = self.spares.pop_back()
+        {
+            fs::rename(spare.path, path)?;
+        }
+        self.start_appending(name, 0)
+    }
+
+    fn drop_old_spare(&mut self) -> io::Result<()> {
+        if self.spares.front().is_some_and(|spare| spare.retired_at.elapsed() > SPARE_LIFETIME)
+            && let Some(spare) = self.spares.pop_front()
+        {
+            fs::remove_file(spare.path)?;
+        }
+        Ok(())
+    }
+}
+
+fn same_kind(one: &str, other: &str) -> bool {
+    Path::new(one).extension() == Path::new(other).extension()
 }
 
 impl Disk for FileDisk {
@@ -69,34 +117,50 @@ impl Disk for FileDisk {
     }
 
     fn append(&mut self, name: &str, parts: &[Bytes]) -> io::Result<()> {
-        let file = self.writer(name)?;
-        let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
-        let mut left = &mut slices[..];
-        while !left.is_empty() {
-            match file.write_vectored(left)? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => IoSlice::advance_slices(&mut left, written),
-            }
-        }
+        let start = Instant::now();
+        self.drop_old_spare()?;
+        let slot = self.find(name).map_or_else(|| self.create(name), Ok)?;
+        self.appenders[slot].1.append(&mut self.buffer, parts)?;
+        self.append_time += start.elapsed();
         Ok(())
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> io::Result<()> {
-        self.writer(name)?.set_len(len)
+        let slot = self.start_appending(name, len)?;
+        self.appenders[slot].1.file().set_len(len)
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        self.writing.remove(name);
+        self.appenders.retain(|(open, _)| open != name);
         self.directory_changed = true;
         fs::remove_file(self.path.join(name))
     }
 
+    fn retire(&mut self, name: &str, len: u64) -> io::Result<()> {
+        let path = self.path.join(name);
+        // A group that has gone quiet lets go of its large files.
+        if self.spares.len() == MAX_SPARES || fs::metadata(&path)?.len() > len * 2 {
+            return self.remove(name);
+        }
+        let spare = self.path.join(format!("{name}{SPARE_SUFFIX}"));
+        fs::rename(path, &spare)?;
+        self.spares.push_back(Spare {
+            old_name: name.to_owned(),
+            path: spare,
+            retired_at: Instant::now(),
+        });
+        Ok(())
+    }
+
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
         let start = Instant::now();
-        self.writer(name)?.sync_data()?;
+        match self.find(name) {
+            Some(slot) => self.appenders[slot].1.file().sync_data()?,
+            None => File::open(self.path.join(name))?.sync_data()?,
+        }
         if std::mem::take(&mut self.directory_changed) {
             self.directory.sync_all()?;
         }
-        Ok(start.elapsed())
+        Ok(start.elapsed() + std::mem::take(&mut self.append_time))
     }
 }

@@ -1,5 +1,6 @@
 //! Where a replica keeps its files.
 
+mod direct;
 mod file;
 mod memory;
 
@@ -14,18 +15,24 @@ pub use memory::MemoryDisk;
 pub trait Disk: Send {
     fn list(&mut self) -> io::Result<Vec<String>>;
 
-    /// Reads `len` bytes, or as many as there are. A file that was written before this disk was
-    /// opened may have junk after its end.
+    /// Reads `len` bytes, or as many as there are. A file may have junk after its end.
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
 
-    /// Adds the parts to the end of a file, which is created if need be. A file that was written
-    /// before this disk was opened must be truncated first.
+    /// Adds the parts to the end of a file, which is created if need be. Of the files with one
+    /// extension, only the one that was last created or truncated takes appends.
     fn append(&mut self, name: &str, parts: &[Bytes]) -> io::Result<()>;
 
     fn truncate(&mut self, name: &str, len: u64) -> io::Result<()>;
 
     fn remove(&mut self, name: &str) -> io::Result<()>;
 
-    /// Makes durable this file's content, and which files exist. Returns how long that took.
+    /// Removes a file of `len` bytes that would do no harm if it came back, whole after a power loss
+    /// or as the junk of a later file with the same extension.
+    fn retire(&mut self, name: &str, _len: u64) -> io::Result<()> {
+        self.remove(name)
+    }
+
+    /// Makes durable this file's content, and which files were created and removed. Returns how long
+    /// that took, with the appends to it.
     fn sync(&mut self, name: &str) -> io::Result<Duration>;
 }

@@ -78,6 +78,7 @@ impl Replica {
 
     fn step(&mut self, from: MemberId, term: u64, step: Step, in_round: bool) {
         let is_append = matches!(step, Step::Append { .. });
+        let is_ballot = matches!(step, Step::Campaign { .. } | Step::Vote { granted: true, .. });
         match step {
             Step::Appended { .. } | Step::Vote { trial: false, granted: true, .. }
                 if !in_round && term == self.consensus.term() =>
@@ -102,8 +103,9 @@ impl Replica {
         }
         if is_append && term == self.consensus.term() {
             self.election.heard_leader(self.now);
-        } else if self.consensus.term() != term_before {
-            self.election.restart(self.now);
+        } else if is_ballot && self.consensus.term() != term_before {
+            // A real election takes two syncs in a row, and a new attempt would spoil it.
+            self.election.wait_in_full(self.now);
         }
         self.track_role();
     }

@@ -124,7 +124,7 @@ impl Wal {
         }
         let first = self.segments.iter().rposition(|segment| segment.previous.index <= base);
         for segment in self.segments.drain(..first.unwrap_or(0)) {
-            disk.remove(&segment.file.name)?;
+            disk.retire(&segment.file.name, segment.len)?;
         }
         Ok(())
     }

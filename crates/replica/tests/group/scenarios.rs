@@ -94,7 +94,6 @@ fn an_acknowledgement_from_before_a_restart_is_not_counted_after_it() {
     group.network.cut_both_ways(1, &[2]);
     wipe(&mut group, 2);
     group.run(ms(5));
-    assert_eq!(group.status(2).waiting_for, [1]);
     group.network.cut.retain(|&pair| pair != (1, 3) && pair != (3, 1));
     assert!(group.run_until(ms(600), |group| group.status(3).last_index == index));
     group.run(ms(10));
@@ -196,7 +195,7 @@ fn a_large_snapshot_arrives_though_the_leader_keeps_compacting() {
         if group.propose(1, 10).is_some_and(|index| index % 20 == 0) {
             group.compact(1, 200_000);
         }
-        group.member(3).machine.index + 10 > group.member(1).machine.index
+        group.now > ms(4000) && group.member(3).machine.index + 10 > group.member(1).machine.index
     });
     assert!(caught_up && group.status(3).snapshot_index > 0);
     assert_recovers(group);
@@ -233,11 +232,11 @@ fn a_group_that_compacts_stays_small_on_disk() {
     let mut group = running(3);
     group.config.segment_bytes = 320_000;
     group.stop(1, ms(0));
-    assert!(group.converges(ms(5000)));
+    group.run(ms(5000));
     for _ in 0..1000 {
         commit(&mut group, 1000);
         group.compact(1, 100);
-        assert!(group.member(1).disk.used_bytes() < 30_000 || group.now < ms(3000));
+        assert!(group.member(1).disk.used_bytes() < 30_000);
     }
     group.run(ms(500));
     assert_eq!(group.status(1).disk_bytes, group.member(1).disk.used_bytes());

@@ -12,6 +12,9 @@ use crate::{
     store::SnapshotHead,
 };
 
+#[cfg(test)]
+mod tests;
+
 const VERSION: u8 = 1;
 /// No real term or index comes near this, so sums of them cannot overflow.
 const MAX_NUMBER: u64 = 1 << 60;

@@ -4,6 +4,9 @@
 //! all that it may have promised in earlier runs. It then casts no vote in their highest term, and
 //! backs no candidate, itself included, whose log ends below their best, the *floor*.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -109,7 +112,7 @@ impl Rejoin {
     }
 
     /// Settles on no evidence.
-    #[cfg(feature = "planted-bugs")]
+    #[cfg(any(test, feature = "planted-bugs"))]
     pub fn trust_disk(&mut self) {
         self.floor = Some(Position::default());
     }
