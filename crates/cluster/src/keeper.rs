@@ -58,7 +58,10 @@ impl Keeper {
         nonce: u64,
         mut premises: Box<dyn Premises>,
     ) -> Self {
-        let saved = premises.load_map().and_then(|map| wire::unpack(&map).ok());
+        let saved = premises.load_map().and_then(|saved| {
+            let (map, checksum) = saved.split_last_chunk()?;
+            (crc32fast::hash(map).to_le_bytes() == *checksum).then(|| wire::unpack(&saved).ok())?
+        });
         let map = saved.map_or_else(|| Map::founding(&charter), |(map, _)| map);
         let mut calls = Calls::new(Port::Node, seeds, nonce);
         calls.set_map(map.clone().into());
@@ -90,7 +93,9 @@ impl Keeper {
             }
         }
         if confirmed {
-            self.premises.save_map(&wire::pack(&view.map));
+            let mut saved = wire::pack_to_vec(&view.map);
+            saved.extend(crc32fast::hash(&saved).to_le_bytes());
+            self.premises.save_map(&saved);
         }
         self.arranged = Some(view.map.version);
     }

@@ -93,6 +93,8 @@ impl FromStr for PoolSize {
 /// Everything that the first keepers need to found a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Charter {
+    /// Random. It keeps one cluster's keeper off another's data.
+    pub id: u64,
     pub shape: Shape,
     pub founders: Vec<KeeperInfo>,
     pub rules: RuleSet,

@@ -1,1 +1,19 @@
 //! Runs the cluster's logic on threads, sockets and disks.
+
+mod access;
+mod client;
+mod driver;
+mod error;
+mod files;
+mod ingest;
+mod keeper;
+pub mod local;
+mod worker;
+
+pub use access::{Access, found};
+pub use client::{Alerts, Client, Patience};
+pub use driver::random;
+pub use error::Error;
+pub use ingest::{IngestEvent, IngestOptions, Ingested, Schedule, ingest};
+pub use keeper::run_keeper;
+pub use worker::run_worker;

@@ -3,6 +3,10 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 const WRONG_USAGE: u8 = 2;
 
@@ -32,4 +36,14 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         if message.starts_with("error") || message.starts_with('\x1b') { "" } else { "error: " };
     let _ = writeln!(io::stderr(), "{heading}{}", message.trim_end());
     if error.is::<Usage>() { ExitCode::from(WRONG_USAGE) } else { ExitCode::FAILURE }
+}
+
+/// A flag that the first SIGINT or SIGTERM sets, to finish in good order. A second exits at once.
+pub fn stop_on_signal() -> io::Result<Arc<AtomicBool>> {
+    let stop = Arc::<AtomicBool>::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, stop.clone())?;
+        signal_hook::flag::register(signal, stop.clone())?;
+    }
+    Ok(stop)
 }

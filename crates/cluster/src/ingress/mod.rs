@@ -12,7 +12,7 @@ use seine_model::{SECOND, Time};
 
 use self::intake::Intake;
 use self::outgoing::Outgoing;
-pub use self::reading::{Opener, Tap};
+pub use self::reading::{Cut, Opener, Tap};
 use self::reading::{Reading, Recognition};
 use crate::calls::{Answer, Calls};
 use crate::control::Command;
@@ -61,7 +61,7 @@ pub enum Phase {
     Running,
     /// Every frame is settled. A file that could not be read to its end says why.
     Done {
-        cut: Option<String>,
+        cut: Option<Cut>,
     },
     Failed(IngressError),
 }
@@ -139,6 +139,10 @@ impl Ingress {
 
     pub fn start(&mut self, pace: Pace) {
         self.pace = Some(if self.live { Pace::Max } else { pace });
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping
     }
 
     pub fn phase(&self) -> Phase {

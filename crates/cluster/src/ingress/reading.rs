@@ -10,7 +10,21 @@ use crate::journal::{FileMark, Ledger};
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 16_384;
 
-pub type Opener = Box<dyn FnMut() -> Result<Box<dyn Frames>, ReadError> + Send>;
+pub type Opener = Box<dyn FnMut() -> Result<Box<dyn Frames>, String> + Send>;
+
+/// Why a file could not be read to its end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cut {
+    pub message: String,
+    /// It only ended in the middle of a frame.
+    pub mid_frame: bool,
+}
+
+impl From<ReadError> for Cut {
+    fn from(error: ReadError) -> Self {
+        Self { message: error.to_string(), mid_frame: error.is_cut() }
+    }
+}
 
 pub struct Tap {
     pub name: String,
@@ -77,7 +91,7 @@ pub(super) struct Reading {
     /// Covers the frames that have been accepted or refused.
     pub mark: FileMark,
     pub bytes: u64,
-    pub cut: Option<String>,
+    pub cut: Option<Cut>,
 }
 
 impl Reading {
@@ -112,7 +126,7 @@ impl Reading {
                     }
                     Ok(Next::Idle) => return Stop::Idle,
                     end => {
-                        (self.ended, self.cut) = (true, end.err().map(|error| error.to_string()));
+                        (self.ended, self.cut) = (true, end.err().map(Cut::from));
                         return Stop::Ended;
                     }
                 },
@@ -196,7 +210,7 @@ impl Reading {
         } else if alike.is_some() {
             let spent = "this pipe begins like an earlier file and then differs; name it otherwise with -r NAME=FILE";
             let reopen = self.tap.reopen.as_mut().ok_or(spent.to_owned())?;
-            self.tap.frames = reopen().map_err(|error| error.to_string())?;
+            self.tap.frames = reopen()?;
             (self.mark, self.held, self.ended, self.cut, self.bytes) = Default::default();
         }
         Ok(Some(Recognition::New))

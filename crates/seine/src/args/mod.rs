@@ -1,7 +1,9 @@
 //! Arguments that several commands share.
 
+mod cluster;
 mod inputs;
 mod rules;
 
+pub use cluster::{ClusterArgs, ShapeArgs, patience};
 pub use inputs::{Input, InputArgs};
 pub use rules::{RuleArgs, compile};

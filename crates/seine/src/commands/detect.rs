@@ -2,15 +2,13 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::Context;
 use indicatif::HumanCount;
 use seine_capture::{Refusal, Zones};
 use seine_detect::{Options, Receipt, Reference, Refused, Summary, eve_json};
-use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::args::{self, Input, InputArgs, RuleArgs};
 use crate::exit::{self, usage};
@@ -58,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let create = |path| File::create(path).with_context(|| cannot("write the summary", path));
     let summary_file = args.summary.as_deref().map(create).transpose()?;
     if !options.live.is_empty() {
-        stop_on_signal(&options.stop)?;
+        options.stop = exit::stop_on_signal()?;
         eprintln!("Listening on {}. Ctrl-C stops.", options.live.join(", "));
     }
 
@@ -115,15 +113,6 @@ fn cannot(action: &str, path: &Path) -> String {
     format!("cannot {action} {}", path.display())
 }
 
-/// The first signal ends the sources, so that the last timers fire. A second exits at once.
-fn stop_on_signal(stop: &Arc<AtomicBool>) -> io::Result<()> {
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_default(signal, stop.clone())?;
-        signal_hook::flag::register(signal, stop.clone())?;
-    }
-    Ok(())
-}
-
 fn report(summary: &Summary, seconds: f64) -> io::Result<()> {
     let mut out = io::stderr().lock();
     for source in &summary.sources {
@@ -160,17 +149,24 @@ fn report(summary: &Summary, seconds: f64) -> io::Result<()> {
     Ok(())
 }
 
-fn explain(refused: &Refused) -> String {
-    let why = match refused.reason {
-        _ if refused.by_receipt => "the receipt lists them",
+fn explain(&Refused { reason, frames, first_frame, by_receipt, .. }: &Refused) -> String {
+    match by_receipt {
+        true => format!("skipped {} that the receipt lists as {reason}", count(frames, "frame")),
+        false => explain_refusal(reason, frames, first_frame),
+    }
+}
+
+pub fn explain_refusal(reason: Refusal, frames: u64, first_frame: u64) -> String {
+    let why = match reason {
         Refusal::OutOfOrder => {
             "it is stamped over 1 s before an earlier frame. \
              Sort the file with `reordercap IN OUT`, or give each tap its own -r"
         }
         Refusal::Future => "it is stamped over 60 s after the frames around it",
-        _ => "it came after its source's time had moved on",
+        Refusal::Late => "it came after the merged time had passed it",
+        Refusal::Overload => "the cluster was behind; `seine status` says why",
+        Refusal::NoMemory => "the cluster's memory for state was full",
     };
-    let Refused { reason, frames, first_frame, .. } = *refused;
     format!("refused {} as {reason}, first frame {first_frame}: {why}", count(frames, "frame"))
 }
 

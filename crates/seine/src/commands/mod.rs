@@ -1,9 +1,20 @@
 //! One file for each command. Each has `Args`, whose doc comment is its help, and `run`.
 
+mod alerts;
 mod completions;
 mod detect;
+mod down;
 mod generate;
+mod grant;
+mod ingest;
+mod init;
+mod keepers;
+mod node;
 mod rules;
+mod scale;
+mod seal;
+mod status;
+mod up;
 
 use std::process::ExitCode;
 
@@ -12,6 +23,17 @@ pub enum Command {
     Detect(detect::Args),
     Gen(generate::Args),
     Rules(rules::Args),
+    Up(up::Args),
+    Down(down::Args),
+    Ingest(ingest::Args),
+    Alerts(alerts::Args),
+    Status(status::Args),
+    Scale(scale::Args),
+    Seal(seal::Args),
+    Keepers(keepers::Args),
+    Init(init::Args),
+    Grant(grant::Args),
+    Node(node::Args),
     Completions(completions::Args),
 }
 
@@ -21,6 +43,17 @@ impl Command {
             Self::Detect(args) => detect::run(args),
             Self::Gen(args) => generate::run(args),
             Self::Rules(args) => rules::run(args),
+            Self::Up(args) => up::run(args),
+            Self::Down(args) => down::run(args),
+            Self::Ingest(args) => ingest::run(args),
+            Self::Alerts(args) => alerts::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Scale(args) => scale::run(args),
+            Self::Seal(args) => seal::run(args),
+            Self::Keepers(args) => keepers::run(args),
+            Self::Init(args) => init::run(args),
+            Self::Grant(args) => grant::run(args),
+            Self::Node(args) => node::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

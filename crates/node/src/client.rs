@@ -1,0 +1,175 @@
+//! Blocking clients of a cluster.
+
+use std::time::{Duration, Instant};
+
+use seine_cluster::status::Status;
+use seine_cluster::{AlertReader, Operator, Reply, Request, SavedAlert};
+use seine_detect::ScheduledRules;
+
+use crate::driver::{Driver, TURN, Wire, random};
+use crate::{Access, Error};
+
+const ASK_EVERY: Duration = Duration::from_millis(25);
+const SAY_AFTER: Duration = Duration::from_secs(2);
+
+/// What a client does while the cluster keeps it waiting.
+pub struct Patience {
+    /// `None` waits for ever.
+    pub limit: Option<Duration>,
+    /// Called with the reason, after two seconds and whenever the reason changes.
+    pub say: Box<dyn FnMut(&str) + Send>,
+    said: String,
+}
+
+impl Patience {
+    pub fn new(limit: Option<Duration>, say: impl FnMut(&str) + Send + 'static) -> Self {
+        Self { limit, say: Box::new(say), said: String::new() }
+    }
+
+    pub fn silent(limit: Duration) -> Self {
+        Self::new(Some(limit), |_| {})
+    }
+
+    /// Returns the reason once the limit has passed.
+    pub(crate) fn bear(
+        &mut self,
+        waited: Duration,
+        why: impl FnOnce() -> String,
+    ) -> Result<(), String> {
+        if self.limit.is_some_and(|limit| waited > limit) {
+            return Err(why());
+        } else if waited < SAY_AFTER {
+            return Ok(());
+        }
+        let why = why();
+        // Figures in a reason change all the time, and are no news.
+        let gist = why.replace(|c: char| c.is_ascii_digit(), "");
+        if std::mem::replace(&mut self.said, gist) != self.said {
+            (self.say)(&why);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn why_silent(wire: &Wire) -> String {
+    let troubles =
+        wire.troubles().iter().map(|trouble| format!("\n  {trouble}")).collect::<String>();
+    format!("it is down, recovering, or has no quorum of its keepers{troubles}")
+}
+
+/// Asks control for the status and for changes.
+pub struct Client {
+    driver: Driver<Operator>,
+    pub patience: Patience,
+}
+
+impl Client {
+    pub fn connect(access: &Access, patience: Patience) -> Result<Self, Error> {
+        let operator = Operator::new(access.seeds.clone(), random());
+        Ok(Self { driver: Driver::dialing(Box::new(operator), access)?, patience })
+    }
+
+    fn ask(&mut self, ask: impl FnOnce(&mut Operator)) -> Result<Reply, Error> {
+        ask(&mut self.driver.actor);
+        self.driver.wake();
+        let began = Instant::now();
+        loop {
+            self.driver.turn(TURN);
+            if let Some(reply) = self.driver.actor.poll() {
+                return reply.map_err(Error::Denied);
+            }
+            let why = || why_silent(&self.driver.wire);
+            self.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+        }
+    }
+
+    pub fn request(&mut self, request: Request) -> Result<Reply, Error> {
+        self.ask(|operator| operator.request(request))
+    }
+
+    /// Makes a change, and waits until it shows and `done` holds.
+    pub fn change(
+        &mut self,
+        request: Request,
+        mut done: impl FnMut(&Status) -> bool,
+    ) -> Result<Status, Error> {
+        let index = match self.request(request)? {
+            Reply::Done { index } => index,
+            _ => 0,
+        };
+        self.wait_until(|status| status.index >= index && done(status))
+    }
+
+    pub fn status(&mut self) -> Result<Status, Error> {
+        match self.ask(Operator::ask_status)? {
+            Reply::Status(status) => Ok(*status),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The rule sets that have been in force, oldest first.
+    pub fn rules(&mut self) -> Result<Vec<ScheduledRules>, Error> {
+        match self.ask(Operator::ask_rules)? {
+            Reply::Rules(schedule) => Ok(schedule),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub fn wait_until(&mut self, mut done: impl FnMut(&Status) -> bool) -> Result<Status, Error> {
+        let began = Instant::now();
+        loop {
+            let status = self.status()?;
+            if done(&status) {
+                return Ok(status);
+            }
+            let why = || match status.problems.is_empty() {
+                true => "it is still at work".into(),
+                false => status.problems.join("; "),
+            };
+            self.patience
+                .bear(began.elapsed(), why)
+                .map_err(|why| Error::Other(format!("gave up waiting: {why}")))?;
+            std::thread::sleep(ASK_EVERY.max(began.elapsed().min(SAY_AFTER) / 20));
+        }
+    }
+}
+
+pub(crate) fn unexpected() -> Error {
+    Error::Other(
+        "the cluster gave an answer of the wrong kind; do its version and ours agree?".into(),
+    )
+}
+
+/// Saved alerts in log order, a page at a time.
+pub struct Alerts {
+    driver: Driver<AlertReader>,
+    patience: Patience,
+}
+
+impl Alerts {
+    pub fn open(
+        access: &Access,
+        from: u64,
+        follow: bool,
+        patience: Patience,
+    ) -> Result<Self, Error> {
+        let reader = AlertReader::new(access.seeds.clone(), random(), from, follow);
+        Ok(Self { driver: Driver::dialing(Box::new(reader), access)?, patience })
+    }
+
+    /// `None` at the end of the log, unless it follows; then it gives an empty page a few times
+    /// a second.
+    pub fn next_page(&mut self) -> Result<Option<Vec<SavedAlert>>, Error> {
+        let began = Instant::now();
+        self.driver.wake();
+        while !self.driver.actor.is_done() {
+            if let Some(page) = self.driver.actor.poll() {
+                return page.map(Some).map_err(Error::Denied);
+            }
+            self.driver.turn(TURN);
+            let why = || why_silent(&self.driver.wire);
+            self.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,154 @@
+//! Runs one actor on the calling thread, with real time and real connections.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::RwLock;
+use seine_cluster::{Actor, Address, Input, Message, Now, Outbox, Peer};
+use seine_net::{ConnectionId, Endpoint, Incoming};
+
+use crate::{Access, Error};
+
+/// Frames beyond this are dropped, like any that the network loses.
+const INBOX_FRAMES: usize = 65_536;
+
+pub fn random() -> u64 {
+    getrandom::u64().expect("the system gives random numbers")
+}
+
+pub(crate) fn now() -> Now {
+    static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { uptime: STARTED.elapsed(), wall: wall.as_nanos() as u64 }
+}
+
+#[derive(Clone)]
+pub(crate) struct Inbox(Sender<Input>);
+
+impl Inbox {
+    pub fn new() -> (Self, Receiver<Input>) {
+        let (sender, receiver) = crossbeam_channel::unbounded();
+        (Self(sender), receiver)
+    }
+
+    pub fn put(&self, input: Input) {
+        if self.0.len() < INBOX_FRAMES || !matches!(input, Input::Message { .. }) {
+            // An actor that has stopped needs nothing more.
+            let _ = self.0.send(input);
+        }
+    }
+}
+
+/// A process's connections, which its actors share.
+#[derive(Clone)]
+pub(crate) struct Wire {
+    endpoint: Endpoint,
+    dialed: Arc<RwLock<HashMap<Address, ConnectionId>>>,
+}
+
+impl Wire {
+    pub fn start(
+        access: &Access,
+        listen: Option<&str>,
+        deliver: impl Fn(Input) + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
+        let dialed = Arc::new(RwLock::new(HashMap::<Address, ConnectionId>::new()));
+        let known = dialed.clone();
+        let endpoint =
+            Endpoint::start(&access.credential_path(), listen, move |incoming| match incoming {
+                Incoming::Frame { connection, role, frame } => match Message::decode(&frame) {
+                    Ok(message) => deliver(Input::Message { connection, role, message }),
+                    Err(error) => tracing::debug!(%error, ?role, "ignored a frame"),
+                },
+                Incoming::Closed { connection } => {
+                    let keeper = known
+                        .read()
+                        .iter()
+                        .find(|(_, id)| **id == connection)
+                        .map(|(at, _)| at.clone());
+                    deliver(Input::Lost(keeper.map_or(Peer::Caller(connection), Peer::Keeper)));
+                }
+            })?;
+        Ok(Self { endpoint, dialed })
+    }
+
+    /// What has last gone wrong with each keeper.
+    pub fn troubles(&self) -> Vec<String> {
+        let dialed = self.dialed.read().clone();
+        let trouble = |(address, id)| Some(format!("{address}: {}", self.endpoint.last_error(id)?));
+        let mut troubles: Vec<_> = dialed.into_iter().filter_map(trouble).collect();
+        troubles.sort();
+        troubles
+    }
+}
+
+impl Outbox for Wire {
+    fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
+        let connection = match to {
+            Peer::Caller(connection) => connection,
+            Peer::Keeper(address) => {
+                let known = self.dialed.read().get(&address).copied();
+                known.unwrap_or_else(|| {
+                    *self
+                        .dialed
+                        .write()
+                        .entry(address)
+                        .or_insert_with_key(|at| self.endpoint.dial(at))
+                })
+            }
+        };
+        self.endpoint.send(connection, parts);
+    }
+}
+
+pub(crate) struct Driver<A: ?Sized> {
+    pub actor: Box<A>,
+    pub wire: Wire,
+    inputs: Receiver<Input>,
+    due: Duration,
+}
+
+impl<A: Actor + ?Sized> Driver<A> {
+    pub fn new(actor: Box<A>, wire: Wire, inputs: Receiver<Input>) -> Self {
+        Self { actor, wire, inputs, due: Duration::ZERO }
+    }
+
+    /// For an actor that only dials, with connections of its own.
+    pub fn dialing(actor: Box<A>, access: &Access) -> Result<Self, Error> {
+        let (inbox, inputs) = Inbox::new();
+        Ok(Self::new(actor, Wire::start(access, None, move |input| inbox.put(input))?, inputs))
+    }
+
+    /// Makes the next turn start at once, after the actor was changed from outside.
+    pub fn wake(&mut self) {
+        self.due = Duration::ZERO;
+    }
+
+    pub fn stop_actor(&mut self) {
+        self.actor.handle(now(), Input::Stop, &mut self.wire);
+        self.wake();
+    }
+
+    /// Waits at most `limit` for input or the actor's deadline, and lets the actor work. All that
+    /// has queued up is handled first, so that one sync covers it. Returns whether input can
+    /// still come.
+    pub fn turn(&mut self, limit: Duration) -> bool {
+        let wait = self.due.saturating_sub(now().uptime).min(limit);
+        let first = match self.inputs.recv_timeout(wait) {
+            Err(error) if error.is_disconnected() => return false,
+            first => first.ok(),
+        };
+        let now = now();
+        for input in first.into_iter().chain(self.inputs.try_iter().take(self.inputs.len())) {
+            self.actor.handle(now, input, &mut self.wire);
+        }
+        self.due = self.actor.drive(now, &mut self.wire);
+        true
+    }
+}
+
+/// How soon a loop notices a signal.
+pub(crate) const TURN: Duration = Duration::from_millis(200);

@@ -1,0 +1,31 @@
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {error}", path.display())]
+    File { path: PathBuf, error: io::Error },
+    #[error(
+        "{0} holds no cluster; start one with `seine up --dir {0}`, or make one with `seine init`"
+    )]
+    NoCluster(PathBuf),
+    #[error(transparent)]
+    Net(#[from] seine_net::Error),
+    #[error("the cluster refused: {0}")]
+    Denied(String),
+    #[error("the cluster does not answer: {0}")]
+    Unreachable(String),
+    #[error("{0}")]
+    Other(String),
+}
+
+/// Adds the path to an I/O error.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|error| Error::File { path: path.into(), error: error.into() })
+    }
+}

@@ -1,0 +1,66 @@
+//! Small files that are replaced in one step, and locks that last as long as their process.
+
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{At, Error};
+
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format: u32,
+    #[serde(flatten)]
+    content: T,
+}
+
+/// The file is readable by its owner only.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let folder = path.parent().unwrap_or(Path::new("."));
+    let mut file = tempfile::NamedTempFile::new_in(folder).at(path)?;
+    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at(path)?;
+    file.persist(path).at(path)?;
+    File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
+}
+
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    replace(path, (serde_json::to_string_pretty(value).at(path)? + "\n").as_bytes())
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let text = fs::read_to_string(path).at(path)?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}')).at(path)
+}
+
+pub(crate) fn write_versioned(path: &Path, content: &impl Serialize) -> Result<(), Error> {
+    write_json(path, &Versioned { format: FORMAT, content })
+}
+
+pub(crate) fn read_versioned<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let Versioned::<serde_json::Value> { format, content } = read_json(path)?;
+    if format != FORMAT {
+        let path = path.display();
+        return Err(Error::Other(format!(
+            "{path} is in format {format}; this version reads format {FORMAT}"
+        )));
+    }
+    serde_json::from_value(content).at(path)
+}
+
+pub(crate) fn open_lock(path: &Path) -> Result<File, Error> {
+    File::options().create(true).append(true).open(path).at(path)
+}
+
+/// `None` if another process holds it.
+pub(crate) fn try_lock(path: &Path) -> Result<Option<File>, Error> {
+    let file = open_lock(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error).at(path),
+    }
+}

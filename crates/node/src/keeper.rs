@@ -1,0 +1,132 @@
+//! A keeper process: one thread for each replica, each with a folder of its own.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use seine_cluster::{
+    Actor, Charter, DiskOpener, GroupId, Input, Keeper, KeeperInfo, Message, Port, Premises,
+};
+use seine_replica::FileDisk;
+use serde::{Deserialize, Serialize};
+
+use crate::driver::{Driver, Inbox, TURN, Wire, random};
+use crate::error::{At, Error};
+use crate::{Access, files};
+
+const MAP: &str = "map";
+
+/// Whose data a folder holds.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Identity {
+    cluster: u64,
+    keeper: String,
+}
+
+/// Runs until `stop` is set. Everything that it has confirmed is synced, so it can end at any time.
+pub fn run_keeper(
+    access: &Access,
+    me: KeeperInfo,
+    listen: &str,
+    data: &Path,
+    stop: &AtomicBool,
+) -> Result<(), Error> {
+    let charter = access.charter()?;
+    let _lock = claim(data, &charter, &me)?;
+    let (inbox, inputs) = Inbox::new();
+    let routes = Routes::default();
+    let router = routes.clone();
+    let wire = Wire::start(access, Some(listen), move |input| {
+        let routes = router.read();
+        let group = match &input {
+            Input::Message { message: Message { to: Port::Group(group), .. }, .. } => {
+                routes.get(group)
+            }
+            _ => None,
+        };
+        group.unwrap_or(&inbox).put(input);
+    })?;
+    tracing::info!(name = me.name, address = &*me.address, "keeper started");
+    let premises =
+        Machine { data: data.into(), wire: wire.clone(), routes, threads: HashMap::new() };
+    let keeper = Keeper::new(me, charter, access.seeds.clone(), random(), Box::new(premises));
+    let mut driver = Driver::new(Box::new(keeper), wire, inputs);
+    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {}
+    Ok(())
+}
+
+fn claim(data: &Path, charter: &Charter, me: &KeeperInfo) -> Result<fs::File, Error> {
+    fs::create_dir_all(data).at(data)?;
+    let taken =
+        |by: &str| Error::Other(format!("the data folder {} belongs to {by}", data.display()));
+    let lock =
+        files::try_lock(&data.join("lock"))?.ok_or_else(|| taken("a keeper that is running"))?;
+    let (path, mine) =
+        (data.join("identity.json"), Identity { cluster: charter.id, keeper: me.name.clone() });
+    match files::read_versioned::<Identity>(&path) {
+        Ok(owner) if owner.cluster != mine.cluster => return Err(taken("another cluster")),
+        Ok(owner) if owner != mine => return Err(taken(&owner.keeper)),
+        Ok(_) => {}
+        // A damaged file must not keep the replicas from being repaired.
+        Err(Error::File { .. }) => files::write_versioned(&path, &mine)?,
+        Err(newer_format) => return Err(newer_format),
+    }
+    Ok(lock)
+}
+
+type Routes = Arc<RwLock<HashMap<GroupId, Inbox>>>;
+
+struct Machine {
+    data: PathBuf,
+    wire: Wire,
+    routes: Routes,
+    threads: HashMap<GroupId, JoinHandle<()>>,
+}
+
+impl Premises for Machine {
+    fn disk(&mut self, group: GroupId) -> DiskOpener {
+        let folder = self.data.join(group.to_string());
+        Box::new(move || Ok(Box::new(FileDisk::open(&folder)?)))
+    }
+
+    fn start(&mut self, group: GroupId, replica: Box<dyn Actor>) {
+        let (inbox, inputs) = Inbox::new();
+        let mut driver = Driver::new(replica, self.wire.clone(), inputs);
+        let run = move || while driver.turn(Duration::from_secs(60)) {};
+        let thread = thread::Builder::new().name(group.to_string()).spawn(run);
+        self.threads.insert(group, thread.expect("a keeper cannot run without threads"));
+        self.routes.write().insert(group, inbox);
+    }
+
+    fn tell(&mut self, group: GroupId, input: Input) {
+        if let Some(inbox) = self.routes.read().get(&group) {
+            inbox.put(input);
+        }
+    }
+
+    fn remove(&mut self, group: GroupId) {
+        self.routes.write().remove(&group);
+        self.threads.remove(&group).map(JoinHandle::join);
+        let folder = self.data.join(group.to_string());
+        if folder.exists() {
+            let error = fs::remove_dir_all(&folder).err().map(|error| error.to_string());
+            tracing::info!(%group, error, "deleting a replica that has moved to another keeper");
+        }
+    }
+
+    fn load_map(&mut self) -> Option<Bytes> {
+        fs::read(self.data.join(MAP)).ok().map(Bytes::from)
+    }
+
+    fn save_map(&mut self, map: &[u8]) {
+        if let Err(error) = files::replace(&self.data.join(MAP), map) {
+            tracing::warn!(%error, "cannot save the cluster's map");
+        }
+    }
+}

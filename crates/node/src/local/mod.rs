@@ -1,0 +1,294 @@
+//! A cluster on this machine, each node its own process.
+
+mod roster;
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use seine_cluster::status::Status;
+use seine_cluster::{Charter, KeeperInfo, PoolSize, Request};
+use seine_net::Role;
+use serde::{Deserialize, Serialize};
+
+pub use self::roster::{Node, Roster};
+use crate::error::{At, Error};
+use crate::{Access, Client, files, found, random};
+
+const SETTINGS: &str = "local.json";
+const POLL: Duration = Duration::from_millis(10);
+const START_WITHIN: Duration = Duration::from_secs(60);
+const STOP_WITHIN: Duration = Duration::from_secs(40);
+
+#[derive(Serialize, Deserialize)]
+struct Settings {
+    workers_per_node: u32,
+    /// Names are never used twice, so a node that is started again by hand meets no namesake.
+    worker_nodes_named: u32,
+}
+
+pub struct Local {
+    pub access: Access,
+    pub roster: Roster,
+}
+
+/// A loopback address that nothing listens on, below the ports that outgoing connections take.
+pub fn free_address() -> String {
+    let candidates = std::iter::repeat_with(|| format!("127.0.0.1:{}", 10_000 + random() % 22_000));
+    candidates
+        .take(10_000)
+        .find(|address| TcpListener::bind(address).is_ok())
+        .expect("some port is free")
+}
+
+/// The first keepers of a local cluster.
+pub fn founders(keepers: u16) -> Vec<KeeperInfo> {
+    let keeper =
+        |number| KeeperInfo { name: format!("keeper-{number}"), address: free_address().into() };
+    (1..=keepers).map(keeper).collect()
+}
+
+impl Local {
+    /// `None` if `dir` is the folder of a cluster that runs elsewhere.
+    pub fn open(dir: &Path) -> Result<Option<Self>, Error> {
+        let access = Access::open(dir)?;
+        let access = Access { dir: fs::canonicalize(dir).at(dir)?, ..access };
+        let roster = Roster::new(&access.dir);
+        Ok(dir.join(SETTINGS).exists().then_some(Self { access, roster }))
+    }
+
+    /// Makes the cluster's files, with worker nodes of these sizes. Nothing runs yet.
+    pub fn create(
+        dir: &Path,
+        charter: &Charter,
+        node_workers: &[u32],
+        workers_per_node: u32,
+    ) -> Result<Self, Error> {
+        let access = found(dir, charter)?;
+        let access = Access { dir: fs::canonicalize(dir).at(dir)?, ..access };
+        let local = Self { roster: Roster::new(&access.dir), access };
+        files::write_versioned(
+            &local.path(SETTINGS),
+            &Settings { workers_per_node, worker_nodes_named: 0 },
+        )?;
+        local.access.grant(Role::Worker, "worker", &local.path("access/worker"))?;
+        charter.founders.iter().try_for_each(|keeper| local.add_keeper(keeper).map(drop))?;
+        node_workers
+            .iter()
+            .try_for_each(|&workers| local.add_worker_node(Some(workers)).map(drop))?;
+        Ok(local)
+    }
+
+    fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.access.dir.join(name)
+    }
+
+    pub fn add_keeper(&self, keeper: &KeeperInfo) -> Result<Node, Error> {
+        let KeeperInfo { name, address } = keeper;
+        let access = self.access.grant(Role::Keeper, name, &self.path("access").join(name))?;
+        self.add(name, Role::Keeper, &access.dir, &["--address", address], address)
+    }
+
+    fn add_worker_node(&self, workers: Option<u32>) -> Result<Node, Error> {
+        let mut settings: Settings = files::read_versioned(&self.path(SETTINGS))?;
+        settings.worker_nodes_named += 1;
+        files::write_versioned(&self.path(SETTINGS), &settings)?;
+        let name = format!("worker-{}", settings.worker_nodes_named);
+        let workers = workers.unwrap_or(settings.workers_per_node).to_string();
+        self.add(
+            &name,
+            Role::Worker,
+            &self.path("access/worker"),
+            &["--name", &name, "--workers", &workers],
+            "",
+        )
+    }
+
+    fn add(
+        &self,
+        name: &str,
+        role: Role,
+        access: &Path,
+        flags: &[&str],
+        address: &str,
+    ) -> Result<Node, Error> {
+        let (program, data_dir) =
+            (std::env::current_exe().at(Path::new("seine"))?, self.path("data").join(name));
+        fs::create_dir_all(&data_dir).at(&data_dir)?;
+        let text = |path: &Path| path.display().to_string();
+        let mut command = vec![text(&program), "node".into(), "--dir".into(), text(access)];
+        command.extend([
+            "--data".into(),
+            text(&data_dir),
+            "--local".into(),
+            text(&self.access.dir),
+        ]);
+        command.extend(flags.iter().map(|flag| flag.to_string()));
+        let node =
+            Node { name: name.into(), role, pid: 0, address: address.into(), data_dir, command };
+        self.roster.edit(|nodes| nodes.push(node.clone()))?;
+        Ok(node)
+    }
+
+    /// Starts those that are not running, and returns once each has said that it is.
+    pub fn start(&self, nodes: &[Node]) -> Result<(), Error> {
+        let (logs, program) = (self.path("logs"), std::env::current_exe().at(Path::new("seine"))?);
+        fs::create_dir_all(&logs).at(&logs)?;
+        let mut starting = Vec::new();
+        for node in nodes {
+            if !self.roster.is_running(&node.name)? {
+                let path = self.log_path(&node.name);
+                let log = File::options().create(true).append(true).open(&path).at(&path)?;
+                let mut command = Command::new(&program);
+                command
+                    .args(&node.command[1..])
+                    .process_group(0)
+                    .stdin(Stdio::null())
+                    .stdout(Stdio::null());
+                starting.push((node, command.stderr(log).spawn().at(&program)?));
+            }
+        }
+        let began = Instant::now();
+        for (node, mut child) in starting {
+            while !self.roster.nodes()?.iter().any(|listed| listed.pid == child.id()) {
+                if child.try_wait().at(&program)?.is_some() || began.elapsed() > START_WITHIN {
+                    return Err(self.stopped(node));
+                }
+                thread::sleep(POLL);
+            }
+            // A caller that lives on must not keep dead nodes as zombies.
+            thread::spawn(move || child.wait());
+        }
+        Ok(())
+    }
+
+    fn log_path(&self, name: &str) -> PathBuf {
+        self.path("logs").join(format!("{name}.log"))
+    }
+
+    fn stopped(&self, node: &Node) -> Error {
+        let path = self.log_path(&node.name);
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        let last = log.lines().next_back().unwrap_or_default();
+        Error::Other(format!("{} has stopped; {} ends: {last}", node.name, path.display()))
+    }
+
+    /// Waits until `done` holds, and fails as soon as one of `nodes` is no longer running.
+    fn wait_for(
+        &self,
+        client: &mut Client,
+        nodes: &[Node],
+        done: impl Fn(&Status) -> bool,
+    ) -> Result<Status, Error> {
+        let stopped =
+            || nodes.iter().find(|node| matches!(self.roster.is_running(&node.name), Ok(false)));
+        let status = client.wait_until(|status| done(status) || stopped().is_some());
+        stopped().map_or(status, |node| Err(self.stopped(node)))
+    }
+
+    /// Starts every node that is not running, and returns when the cluster is ready.
+    pub fn up(&self, client: &mut Client) -> Result<Status, Error> {
+        let nodes = self.roster.nodes()?;
+        self.start(&nodes)?;
+        self.wait_for(client, &nodes, |status| {
+            let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
+            nodes.iter().all(joined)
+                && status.settled
+                && status.groups.iter().all(|group| group.leader.is_some())
+        })
+    }
+
+    /// All that a node has confirmed is on disk, so each can simply be killed.
+    pub fn down(&self) -> Result<usize, Error> {
+        self.signal(&self.roster.nodes()?, Signal::KILL)
+    }
+
+    /// Returns how many were running, once none is.
+    pub fn signal(&self, nodes: &[Node], signal: Signal) -> Result<usize, Error> {
+        let (began, mut signalled) = (Instant::now(), 0);
+        for node in nodes {
+            if let Some(pid) =
+                self.roster.pid(&node.name)?.and_then(|pid| Pid::from_raw(pid as i32))
+            {
+                signalled += usize::from(kill_process(pid, signal).is_ok());
+            }
+        }
+        for node in nodes {
+            while self.roster.is_running(&node.name)? {
+                if began.elapsed() > STOP_WITHIN {
+                    return Err(Error::Other(format!("{} does not stop", node.name)));
+                }
+                thread::sleep(POLL);
+            }
+        }
+        Ok(signalled)
+    }
+
+    /// Sets the pool's size, with worker nodes to match, and returns when its state has moved.
+    pub fn scale(&self, client: &mut Client, size: PoolSize) -> Result<Status, Error> {
+        let workers = client.status()?.workers.clamp(size.min, size.max);
+        self.provide(client, workers)?;
+        let status = client.change(Request::Scale(size), |status| status.settled)?;
+        self.stop_idle(&status)?;
+        Ok(status)
+    }
+
+    /// Starts worker nodes until those that have joined can run this many workers.
+    pub fn provide(&self, client: &mut Client, workers: u32) -> Result<(), Error> {
+        let Settings { workers_per_node, .. } = files::read_versioned(&self.path(SETTINGS))?;
+        let status = client.status()?;
+        let capacity: u32 = status
+            .worker_nodes
+            .iter()
+            .filter(|node| !node.draining)
+            .map(|node| node.capacity)
+            .sum();
+        let missing = workers.saturating_sub(capacity).div_ceil(workers_per_node);
+        let nodes =
+            (0..missing).map(|_| self.add_worker_node(None)).collect::<Result<Vec<_>, _>>()?;
+        self.start(&nodes)?;
+        self.wait_for(client, &nodes, |status| nodes.iter().all(|node| has_joined(status, node)))
+            .map(drop)
+    }
+
+    /// Stops the worker nodes that a settled pool has no work for, and forgets them and the dead.
+    pub fn stop_idle(&self, status: &Status) -> Result<(), Error> {
+        let is_idle = |node: &Node| match status
+            .worker_nodes
+            .iter()
+            .find(|joined| joined.name == node.name)
+        {
+            Some(joined) => joined.workers == 0 && joined.shards.is_empty(),
+            None => {
+                node.role == Role::Worker && matches!(self.roster.is_running(&node.name), Ok(false))
+            }
+        };
+        self.remove(is_idle)
+    }
+
+    /// Stops nodes that hold nothing, and takes them off the roster.
+    pub fn remove(&self, goes: impl Fn(&Node) -> bool) -> Result<(), Error> {
+        let gone: Vec<_> = self.roster.nodes()?.into_iter().filter(goes).collect();
+        self.signal(&gone, Signal::KILL)?;
+        self.roster
+            .edit(|nodes| nodes.retain(|node| gone.iter().all(|gone| gone.name != node.name)))
+    }
+
+    /// Gives every node's folder the seeds that this one has.
+    pub fn share_seeds(&self) -> Result<(), Error> {
+        let folders = self.path("access");
+        for folder in fs::read_dir(&folders).at(&folders)? {
+            Access { dir: folder.at(&folders)?.path(), ..self.access.clone() }.save_seeds()?;
+        }
+        self.access.save_seeds()
+    }
+}
+
+fn has_joined(status: &Status, node: &Node) -> bool {
+    status.worker_nodes.iter().any(|joined| joined.name == node.name)
+}

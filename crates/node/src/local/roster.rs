@@ -1,0 +1,94 @@
+//! `nodes.json`, and which of its nodes are running, whoever started them.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use seine_net::Role;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{At, Error};
+use crate::files;
+
+/// Another process may hold a node's lock for a moment, to see whether the node runs.
+const LOCK_TRIES: u32 = 50;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub pid: u32,
+    pub address: String,
+    pub data_dir: PathBuf,
+    /// Runs the node in the foreground.
+    pub command: Vec<String>,
+}
+
+pub struct Roster {
+    dir: PathBuf,
+}
+
+impl Roster {
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.into() }
+    }
+
+    pub fn nodes(&self) -> Result<Vec<Node>, Error> {
+        let path = self.dir.join("nodes.json");
+        if path.exists() { files::read_json(&path) } else { Ok(Vec::new()) }
+    }
+
+    pub fn edit(&self, edit: impl FnOnce(&mut Vec<Node>)) -> Result<(), Error> {
+        let path = self.run_file("nodes.lock")?;
+        let lock = files::open_lock(&path)?;
+        lock.lock().at(&path)?;
+        let mut nodes = self.nodes()?;
+        edit(&mut nodes);
+        files::write_json(&self.dir.join("nodes.json"), &nodes)
+    }
+
+    fn run_file(&self, name: &str) -> Result<PathBuf, Error> {
+        let run = self.dir.join("run");
+        fs::create_dir_all(&run).at(&run)?;
+        Ok(run.join(name))
+    }
+
+    fn pid_file(&self, name: &str) -> Result<PathBuf, Error> {
+        self.run_file(&format!("{name}.pid"))
+    }
+
+    /// Marks this process as running under `name` for as long as the result lives.
+    pub fn hold(&self, name: &str) -> Result<File, Error> {
+        let path = self.pid_file(name)?;
+        for _ in 0..LOCK_TRIES {
+            if let Some(mut lock) = files::try_lock(&path)? {
+                lock.set_len(0).and_then(|()| write!(lock, "{}", std::process::id())).at(&path)?;
+                return Ok(lock);
+            }
+            std::thread::sleep(Duration::from_millis(40));
+        }
+        Err(Error::Other(format!("{name} is already running")))
+    }
+
+    /// Lists this process as `node`, and holds its name.
+    pub fn enter(&self, node: Node) -> Result<File, Error> {
+        let lock = self.hold(&node.name)?;
+        self.edit(|nodes| match nodes.iter_mut().find(|listed| listed.name == node.name) {
+            Some(listed) => *listed = node,
+            None => nodes.push(node),
+        })?;
+        Ok(lock)
+    }
+
+    pub fn is_running(&self, name: &str) -> Result<bool, Error> {
+        let path = self.pid_file(name)?;
+        Ok(files::open_lock(&path)?.try_lock_shared().is_err())
+    }
+
+    /// `None` unless it is running.
+    pub fn pid(&self, name: &str) -> Result<Option<u32>, Error> {
+        let (running, path) = (self.is_running(name)?, self.pid_file(name)?);
+        Ok(fs::read_to_string(&path).at(&path)?.parse().ok().filter(|_| running))
+    }
+}

@@ -1,0 +1,128 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use seine_capture::Zones;
+use seine_cluster::{Charter, KeeperInfo, PoolSize, Shape, Tuning};
+use seine_node::{Access, Client, Patience, random};
+use seine_rules::RuleSet;
+
+use crate::exit::usage;
+
+/// Long enough for any election, and short enough for a person.
+const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct ClusterArgs {
+    /// The cluster's folder: its addresses and your credential
+    #[arg(long, value_name = "D", env = "SEINE_DIR")]
+    pub dir: PathBuf,
+}
+
+impl ClusterArgs {
+    pub fn access(&self) -> anyhow::Result<Access> {
+        Ok(Access::open(&self.dir)?)
+    }
+
+    /// A client that gives up on a cluster that does not answer.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::connect(&self.access()?, patience(Some(ANSWER_WITHIN)))?)
+    }
+
+    /// A client for changes that take their time, once the cluster has shown that it is there.
+    pub fn patient_client(&self) -> anyhow::Result<Client> {
+        let mut client = self.client()?;
+        client.status()?;
+        client.patience.limit = None;
+        Ok(client)
+    }
+}
+
+/// Says on standard error what it is waiting for.
+pub fn patience(limit: Option<Duration>) -> Patience {
+    Patience::new(limit, |why| eprintln!("Waiting for the cluster: {why}"))
+}
+
+/// What is fixed when a cluster is founded.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(about = None, long_about = None, next_help_heading = "Fixed when the cluster is made")]
+pub struct ShapeArgs {
+    /// Copies of all replicated data: 3 survive one failed keeper, 5 survive two [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
+    pub replicas: Option<u8>,
+
+    /// Units of work that move between worker nodes; give about five for each worker at the peak [default: 1024]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=16_384))]
+    pub shards: Option<u16>,
+
+    /// Groups that hold packets; each source writes to one [default: one for each keeper]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
+    pub journals: Option<u16>,
+
+    /// Groups that hold shared rule state [default: two for every three keepers]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
+    pub partitions: Option<u16>,
+
+    /// Keep flows apart by these ids, where addresses are reused: none, vlan, tunnel or both
+    #[arg(long)]
+    pub zones: Option<Zones>,
+
+    /// Let the log drop all but this many of the newest alerts [default: keep every alert]
+    #[arg(long, value_name = "ALERTS")]
+    pub retain_alerts: Option<u64>,
+
+    /// Change a size or an interval, such as batch_ms=50; docs/operations.md lists them
+    #[arg(long, value_name = "NAME=NUMBER")]
+    pub tune: Vec<String>,
+}
+
+impl ShapeArgs {
+    pub fn charter(
+        &self,
+        founders: Vec<KeeperInfo>,
+        rules: RuleSet,
+        workers: Option<PoolSize>,
+    ) -> anyhow::Result<Charter> {
+        let keepers = founders.len() as u16;
+        let replicas = self.replicas.unwrap_or(keepers.min(3) as u8);
+        if u16::from(replicas) > keepers {
+            return Err(usage(format!("{replicas} replicas need at least {replicas} keepers")));
+        }
+        let shape = Shape {
+            secret: random(),
+            shards: self.shards.unwrap_or(1_024),
+            journals: self.journals.unwrap_or(keepers),
+            partitions: self.partitions.unwrap_or((2 * keepers).div_ceil(3)),
+            vaults: keepers.div_ceil(3),
+            replicas,
+            zones: self.zones.unwrap_or_default(),
+            retain_alerts: self.retain_alerts,
+            tuning: self.tuning()?,
+        };
+        Ok(Charter { id: random(), shape, founders, rules, workers })
+    }
+
+    pub fn given(&self) -> bool {
+        let Self { replicas, shards, journals, partitions, zones, retain_alerts, tune } = self;
+        let counts = shards.or(*journals).or(*partitions);
+        replicas.is_some()
+            || counts.is_some()
+            || zones.is_some()
+            || retain_alerts.is_some()
+            || !tune.is_empty()
+    }
+
+    fn tuning(&self) -> anyhow::Result<Tuning> {
+        let mut settings = serde_json::Map::new();
+        for setting in &self.tune {
+            let parsed = setting
+                .split_once('=')
+                .and_then(|(name, value)| Some((name, value.parse::<u64>().ok()?)));
+            let wrong = || usage(format!("--tune {setting}: give NAME=NUMBER, from 1 up"));
+            let (name, value) =
+                parsed.filter(|(_, value)| (1..1 << 40).contains(value)).ok_or_else(wrong)?;
+            settings.insert(name.into(), value.into());
+        }
+        serde_json::from_value(settings.into()).map_err(|error| usage(format!("--tune: {error}")))
+    }
+}

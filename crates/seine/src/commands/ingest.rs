@@ -1,0 +1,190 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use anyhow::Context;
+use indicatif::HumanCount;
+use seine_capture::Refusal;
+use seine_cluster::{Opener, Tap};
+use seine_detect::Receipt;
+use seine_node::{Client, IngestEvent, IngestOptions, Ingested, Schedule};
+
+use crate::args::{ClusterArgs, Input, InputArgs, patience};
+use crate::exit;
+use crate::progress::{self, Progress};
+
+const EXAMPLES: &str = "\
+Examples:
+  seine ingest --dir cluster -r east.pcap -r west.pcap --wait
+  seine ingest --dir cluster -r east=monday.pcap --more
+  seine ingest --dir cluster -r gen:rate=2M,seconds=60 --pace realtime --shed --receipt receipt.json
+  seine ingest --dir cluster -i eth1";
+
+/// Feed captures or live traffic to a cluster
+///
+/// Each frame is either accepted, once a majority of its journal's replicas has it on disk, or
+/// refused and counted. Run again after a crash, it resumes where the journal stands.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+
+    #[command(flatten)]
+    inputs: InputArgs,
+
+    /// Replay files as fast as the cluster takes them, or at the pace of their timestamps
+    #[arg(long, value_enum, default_value_t = Pace::Max)]
+    pace: Pace,
+
+    /// Keep step with other machines: a frame stamped TRACE is due at WALL, both in Unix seconds
+    #[arg(long, value_name = "TRACE=WALL", value_parser = schedule)]
+    pace_from: Option<Schedule>,
+
+    /// Refuse frames when the cluster is behind, as live capture does, instead of waiting
+    #[arg(long)]
+    shed: bool,
+
+    /// Keep the sources open for their next files, which come under the same names
+    #[arg(long)]
+    more: bool,
+
+    /// Wait until the sources' present ingress goes quiet, then take over from it
+    #[arg(long)]
+    standby: bool,
+
+    /// Write which frames were accepted and refused, as JSON
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+
+    /// Return only once every alert that the input causes is saved
+    #[arg(long)]
+    wait: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Pace {
+    Max,
+    Realtime,
+}
+
+fn schedule(text: &str) -> Result<Schedule, &'static str> {
+    let time = |seconds: &str| {
+        Some((seconds.parse::<f64>().ok().filter(|s| (0.0..9e9).contains(s))? * 1e9) as u64)
+    };
+    let times = text.split_once('=').and_then(|(trace, wall)| Some((time(trace)?, time(wall)?)));
+    let (trace_start, wall_start) =
+        times.ok_or("give two Unix times, such as 1799064000=1799100000.5")?;
+    Ok(Schedule::At { wall_start, trace_start })
+}
+
+pub fn tap(input: &Input) -> anyhow::Result<Tap> {
+    let again = input.clone();
+    let reopen: Opener = Box::new(move || again.open().map_err(|error| format!("{error:#}")));
+    let (name, reopen) = (input.name.clone(), input.can_reopen().then_some(reopen));
+    Ok(Tap { name, live: input.live, frames: input.open()?, reopen })
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (access, inputs) = (args.cluster.access()?, args.inputs.inputs()?);
+    let taps = inputs.iter().map(tap).collect::<anyhow::Result<_>>()?;
+    // Written before the run too, so that a wrong path costs no frames.
+    write_receipt(args.receipt.as_deref(), &Receipt::default())?;
+    let stop = if inputs.iter().any(|input| input.live) {
+        exit::stop_on_signal()?
+    } else {
+        Arc::default()
+    };
+    let schedule = args.pace_from.unwrap_or(match args.pace {
+        Pace::Max => Schedule::Max,
+        Pace::Realtime => Schedule::Realtime,
+    });
+    let options = IngestOptions {
+        schedule,
+        shed: args.shed,
+        more: args.more,
+        standby: args.standby,
+        wait: args.wait,
+    };
+    let mut client = Client::connect(&access, patience(None))?;
+
+    let (began, progress) = (Instant::now(), Progress::new(&inputs));
+    let ingested =
+        seine_node::ingest(
+            &access,
+            &mut client,
+            taps,
+            &options,
+            &stop,
+            &mut |event| match event {
+                IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
+                IngestEvent::Started(_) => {}
+                IngestEvent::Settled(receipt) => {
+                    progress.finish();
+                    // The wait that follows may be cut short. A failure shows at the last write.
+                    let _ = write_receipt(args.receipt.as_deref(), receipt);
+                }
+            },
+        )?;
+    write_receipt(args.receipt.as_deref(), &ingested.receipt)?;
+    report(&ingested, began.elapsed().as_secs_f64());
+    let interrupted = stop.load(Ordering::Relaxed) && inputs.iter().any(|input| !input.live);
+    Ok(if interrupted { ExitCode::FAILURE } else { exit_code(&ingested) })
+}
+
+fn write_receipt(path: Option<&Path>, receipt: &Receipt) -> anyhow::Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    fs::write(path, serde_json::to_string(receipt)? + "\n")
+        .with_context(|| format!("cannot write the receipt {}", path.display()))
+}
+
+fn report(Ingested { receipt, cuts, failures }: &Ingested, seconds: f64) {
+    for source in &receipt.sources {
+        let mut reasons = std::collections::BTreeMap::<Refusal, (u64, u64)>::new();
+        for range in &source.refusals {
+            reasons.entry(range.reason).or_insert((range.first, 0)).1 +=
+                range.last - range.first + 1;
+        }
+        for (reason, (first_frame, frames)) in reasons {
+            eprintln!(
+                "warning: {}: {}",
+                source.name,
+                super::detect::explain_refusal(reason, frames, first_frame)
+            );
+        }
+        if source.kernel_drops > 0 {
+            eprintln!(
+                "warning: {}: the kernel dropped {} frames",
+                source.name,
+                HumanCount(source.kernel_drops)
+            );
+        }
+    }
+    for (_, cut) in cuts {
+        eprintln!("{}: {}", if cut.mid_frame { "warning" } else { "error" }, cut.message);
+    }
+    for (name, failure) in failures {
+        eprintln!("error: {name}: {failure}");
+    }
+    let (accepted, refused) =
+        receipt.sources.iter().fold((0, 0), |sum, s| (sum.0 + s.accepted, sum.1 + s.refused));
+    let rate = progress::rate(accepted + refused, seconds);
+    eprintln!(
+        "{} frames accepted and {} refused in {seconds:.2} s, {rate}",
+        HumanCount(accepted),
+        HumanCount(refused)
+    );
+}
+
+fn exit_code(Ingested { receipt, cuts, failures }: &Ingested) -> ExitCode {
+    if !failures.is_empty() || cuts.iter().any(|(_, cut)| !cut.mid_frame) {
+        ExitCode::FAILURE
+    } else if !cuts.is_empty() || receipt.sources.iter().any(|source| source.refused > 0) {
+        exit::incomplete()
+    } else {
+        ExitCode::SUCCESS
+    }
+}

@@ -1,0 +1,81 @@
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use seine_cluster::{KeeperInfo, PoolSize};
+use seine_net::Role;
+
+use crate::args::{RuleArgs, ShapeArgs};
+use crate::exit::usage;
+
+const EXAMPLES: &str = "\
+Examples:
+  seine init --dir harbor --keeper k1=10.0.0.1:7400 --keeper k2=10.0.0.2:7400 --keeper k3=10.0.0.3:7400";
+
+/// Make the identity and credentials of a cluster that runs across machines
+///
+/// D is then the operator's folder, and holds the key that signs credentials. D/access gets a
+/// folder for each keeper, and one each for worker nodes, ingress and readers: copy it to the
+/// machine, and pass it there as --dir.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The folder to make
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+
+    /// One of the first keepers, with the address at which all others reach it
+    #[arg(long = "keeper", value_name = "NAME=HOST:PORT", required = true, value_parser = keeper)]
+    keepers: Vec<KeeperInfo>,
+
+    /// How many workers to run, or MIN..MAX to follow the traffic [default: all that join]
+    #[arg(long, value_name = "W")]
+    workers: Option<PoolSize>,
+
+    #[command(flatten)]
+    rules: RuleArgs,
+
+    #[command(flatten)]
+    shape: ShapeArgs,
+}
+
+const SHARED_ROLES: [(Role, &str); 3] =
+    [(Role::Worker, "worker"), (Role::Ingress, "ingress"), (Role::Reader, "reader")];
+
+fn keeper(text: &str) -> Result<KeeperInfo, &'static str> {
+    let (name, address) = text.split_once('=').ok_or("give NAME=HOST:PORT")?;
+    address
+        .rsplit_once(':')
+        .and_then(|(_, port)| port.parse::<u16>().ok())
+        .ok_or("the address needs a port")?;
+    if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c)) {
+        return Err("a name is made of letters, digits, - and _");
+    }
+    Ok(KeeperInfo { name: name.into(), address: address.into() })
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut taken: BTreeSet<&str> = SHARED_ROLES.map(|(_, name)| name).into();
+    if let Some(twice) =
+        args.keepers.iter().flat_map(|k| [&*k.name, &*k.address]).find(|word| !taken.insert(word))
+    {
+        return Err(usage(format!(
+            "`{twice}` is taken; each keeper needs its own name and address"
+        )));
+    }
+    let charter =
+        args.shape.charter(args.keepers.clone(), args.rules.compile()?.0, args.workers)?;
+    let access = seine_node::found(&args.dir, &charter)?;
+    let keepers = args.keepers.iter().map(|keeper| (Role::Keeper, &*keeper.name));
+    for (role, name) in keepers.chain(SHARED_ROLES) {
+        access.grant(role, name, &args.dir.join("access").join(name))?;
+    }
+    let access = args.dir.join("access");
+    eprintln!("Copy each folder in {} to its machines, and start there:", access.display());
+    eprintln!(
+        "  seine node --dir {} --data DATA   (each keeper, with its own folder)",
+        args.keepers[0].name
+    );
+    eprintln!("  seine node --dir worker");
+    Ok(ExitCode::SUCCESS)
+}

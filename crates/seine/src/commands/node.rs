@@ -1,0 +1,115 @@
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use seine_cluster::KeeperInfo;
+use seine_net::Role;
+use seine_node::local::{Node, Roster};
+use seine_node::{Access, run_keeper, run_worker};
+
+use crate::args::ClusterArgs;
+use crate::exit::{self, usage};
+
+const EXAMPLES: &str = "\
+Examples:
+  seine node --dir k1 --data /var/lib/seine
+  seine node --dir k4 --data /var/lib/seine --address 10.0.0.4:7400 --seed 10.0.0.1:7400
+  seine node --dir worker --workers 8";
+
+/// Run a keeper or a worker node in the foreground, as the credential in D says
+///
+/// It joins the cluster by itself. On SIGTERM a worker node first hands its shards over.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+
+    /// A keeper to join through, besides those in D/cluster.json
+    #[arg(long = "seed", value_name = "HOST:PORT")]
+    seeds: Vec<String>,
+
+    /// Keeper: the folder for its replicas
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+
+    /// Keeper: where others reach it [default: as given to `seine init`]
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+
+    /// Keeper: where it listens, such as 0.0.0.0:7400 [default: its address]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+
+    /// Worker node: its name in `seine status` [default: the host's name]
+    #[arg(long)]
+    name: Option<String>,
+
+    /// Worker node: the most workers that it runs [default: one for each core]
+    #[arg(long, value_name = "W")]
+    workers: Option<NonZero<u32>>,
+
+    /// The local cluster that lists this node
+    #[arg(long, hide = true)]
+    local: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+    let stop = exit::stop_on_signal()?;
+    let mut access = args.cluster.access()?;
+    access.seeds.splice(..0, args.seeds.iter().map(|seed| seed.as_str().into()));
+    let credential = access.credential()?;
+    match credential.role() {
+        Role::Keeper => {
+            let data = args.data.as_deref().ok_or_else(|| usage("a keeper needs --data FOLDER"))?;
+            let me = keeper(&args, &access, credential.name())?;
+            let listen = args.listen.clone().unwrap_or(me.address.to_string());
+            let _listed = enter(&args, &me.name, Role::Keeper, &me.address)?;
+            run_keeper(&access, me, &listen, data, &stop)?;
+        }
+        Role::Worker => {
+            let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+            let name = args.name.clone().unwrap_or_else(host);
+            let cores = std::thread::available_parallelism()?.get() as u32;
+            let _listed = enter(&args, &name, Role::Worker, "")?;
+            run_worker(&access, name, args.workers.map_or(cores, NonZero::get), &stop)?;
+        }
+        role => {
+            let advice =
+                "a node needs a keeper's or a worker's folder, from `seine init` or `seine grant`";
+            return Err(usage(format!("this credential has the role {role:?}; {advice}")));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn keeper(args: &Args, access: &Access, name: &str) -> anyhow::Result<KeeperInfo> {
+    let founder = access.charter()?.founders.into_iter().find(|founder| founder.name == name);
+    let address =
+        args.address.as_deref().map(Into::into).or(founder.map(|founder| founder.address));
+    let address =
+        address.ok_or_else(|| usage("a keeper that joins later needs --address HOST:PORT"))?;
+    Ok(KeeperInfo { name: name.into(), address })
+}
+
+/// Keeps a local cluster's nodes.json true, whoever has started this node.
+fn enter(
+    args: &Args,
+    name: &str,
+    role: Role,
+    address: &str,
+) -> anyhow::Result<Option<std::fs::File>> {
+    let Some(dir) = &args.local else { return Ok(None) };
+    let (name, address, data_dir) =
+        (name.into(), address.into(), args.data.clone().unwrap_or_default());
+    let node = Node {
+        name,
+        role,
+        pid: std::process::id(),
+        address,
+        data_dir,
+        command: std::env::args().collect(),
+    };
+    Ok(Some(Roster::new(dir).enter(node)?))
+}

@@ -1,0 +1,26 @@
+use std::process::ExitCode;
+
+use seine_cluster::Request;
+
+use crate::args::ClusterArgs;
+
+/// End a source that will send no more, so that it stops holding time back
+///
+/// What it has sent stays accepted. If it is ingested again, frames that the other sources have
+/// passed are refused as late.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+
+    /// The source's name, as `seine status` shows it
+    source: String,
+}
+
+pub fn run(Args { cluster, source }: Args) -> anyhow::Result<ExitCode> {
+    cluster.client()?.change(Request::Seal { source: source.clone() }, |status| {
+        status.sources.iter().any(|known| known.name == source && known.standing.is_sealed())
+    })?;
+    eprintln!("Sealed {source:?}.");
+    Ok(ExitCode::SUCCESS)
+}

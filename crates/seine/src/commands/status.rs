@@ -1,0 +1,160 @@
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use indicatif::{HumanBytes, HumanCount};
+use seine_cluster::status::{Standing, Status};
+use seine_node::{Client, Error, Patience};
+
+use crate::args::ClusterArgs;
+
+/// Longer than an election, so that only a cluster without a quorum stays silent.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// A larger pool is summed up; --json has every node.
+const LISTED_NODES: usize = 24;
+
+/// Say whether the detector keeps up and, if not, what holds it back
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+
+    /// Print everything, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let out = &mut io::stdout().lock();
+    match Client::connect(&args.cluster.access()?, Patience::silent(ANSWER_WITHIN))?.status() {
+        Ok(status) if args.json => writeln!(out, "{}", serde_json::to_string(&status)?)?,
+        Ok(status) => print(&status, out)?,
+        Err(error @ Error::Unreachable(_)) => {
+            let problem = format!(
+                "{error}\nNothing is accepted or saved until a majority of keepers is back"
+            );
+            match args.json {
+                true => writeln!(
+                    out,
+                    "{}",
+                    serde_json::json!({ "keeping_up": false, "problems": [problem] })
+                )?,
+                false => writeln!(out, "Not keeping up: {problem}.")?,
+            }
+            return Ok(ExitCode::FAILURE);
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
+    writeln!(out, "{}", if status.keeping_up { "Keeping up." } else { "Not keeping up." })?;
+    status.problems.iter().try_for_each(|problem| writeln!(out, "  - {problem}"))?;
+    let packets = &status.packets;
+    let [offered, accepted, refused, applied, flows, alerts] = [
+        packets.offered,
+        packets.accepted,
+        packets.refused,
+        packets.applied,
+        status.flows,
+        status.alerts,
+    ]
+    .map(HumanCount);
+    writeln!(
+        out,
+        "\nPackets  {offered} offered, {accepted} accepted, {refused} refused, {applied} applied"
+    )?;
+    for (reason, frames) in &packets.refused_by_reason {
+        writeln!(out, "         {} refused as {reason}", HumanCount(*frames))?;
+    }
+    if packets.kernel_drops > 0 {
+        writeln!(out, "         {} dropped by the kernel", HumanCount(packets.kernel_drops))?;
+    }
+    let (on_workers, in_store) =
+        (HumanBytes(status.worker_state_bytes), HumanBytes(status.store_state_bytes));
+    writeln!(out, "State    {flows} open flows, {on_workers} on workers, {in_store} in the store")?;
+    writeln!(
+        out,
+        "Alerts   {alerts} saved, up to {}, {} ms behind",
+        time(status.saved_ns),
+        status.lag_ms
+    )?;
+    let waiting = status.rules.waiting.map(|next| format!(", version {next} waits for ingress"));
+    writeln!(out, "Rules    version {}{}", status.rules.version, waiting.unwrap_or_default())?;
+    let (workers, wanted, nodes) =
+        (status.workers, status.workers_wanted, status.worker_nodes.len());
+    writeln!(
+        out,
+        "Workers  {workers} of {wanted} wanted, on {nodes} nodes; {} shards moving",
+        status.moving_shards
+    )?;
+
+    if !status.sources.is_empty() {
+        writeln!(
+            out,
+            "\n{:<24} {:<12} {:>15} {:>12}  time",
+            "source", "state", "accepted", "refused"
+        )?;
+    }
+    for source in &status.sources {
+        let state = match source.standing {
+            Standing::Open if source.attended => "open",
+            Standing::Open => "no ingress",
+            Standing::Waiting => "next file",
+            Standing::Ended => "ended",
+            Standing::LeftBehind => "left behind",
+        };
+        let [accepted, refused] =
+            [source.accepted, source.refused].map(|frames| HumanCount(frames).to_string());
+        let (name, time) = (source.name.escape_debug().to_string(), time(source.promised_ns));
+        writeln!(out, "{name:<24} {state:<12} {accepted:>15} {refused:>12}  {time}")?;
+    }
+    writeln!(
+        out,
+        "\n{:<24} {:>7} {:>7} {:>5} {:>12}",
+        "worker node", "workers", "shards", "busy", "packets/s"
+    )?;
+    for node in status.worker_nodes.iter().take(LISTED_NODES) {
+        let (name, rate) =
+            (node.name.escape_debug().to_string(), HumanCount(node.packets_per_s).to_string());
+        writeln!(
+            out,
+            "{name:<24} {:>7} {:>7} {:>4.0}% {rate:>12}",
+            node.workers,
+            node.shards.len(),
+            100.0 * node.busy
+        )?;
+    }
+    if nodes > LISTED_NODES {
+        writeln!(out, "and {} more", nodes - LISTED_NODES)?;
+    }
+    writeln!(out, "\n{:<24} {:<8} {:>8} {:>6}  address", "keeper", "state", "replicas", "leads")?;
+    for keeper in status.keepers.iter().filter(|keeper| !keeper.retired || keeper.replicas > 0) {
+        let state = if keeper.retired {
+            "leaving"
+        } else if keeper.up {
+            "up"
+        } else {
+            "down"
+        };
+        let leads = status
+            .groups
+            .iter()
+            .filter(|group| group.leader.as_ref() == Some(&keeper.name))
+            .count();
+        writeln!(
+            out,
+            "{:<24} {state:<8} {:>8} {leads:>6}  {}",
+            keeper.name, keeper.replicas, keeper.address
+        )?;
+    }
+    Ok(())
+}
+
+fn time(ns: u64) -> String {
+    match jiff::Timestamp::from_nanosecond(ns.into()) {
+        Ok(time) if ns > 0 => format!("{time:.3}"),
+        _ => "the start".into(),
+    }
+}
