@@ -55,9 +55,10 @@ pub fn zipf_rank(rng: &mut Rng) -> u64 {
     rng.heavy(NAT_ADDRESSES, 15) - NAT_ADDRESSES
 }
 
-/// The /24 or /64 of an address, and its length.
-pub fn subnet(addr: Addr) -> (Addr, u32) {
-    if addr.is_v4() { (Addr(addr.0 >> 8 << 8), 24) } else { (Addr(addr.0 >> 64 << 64), 64) }
+/// The first address of an address's /24 or /64.
+pub fn subnet(addr: Addr) -> Addr {
+    let host_bits = if addr.is_v4() { 8 } else { 64 };
+    Addr(addr.0 >> host_bits << host_bits)
 }
 
 #[inline]

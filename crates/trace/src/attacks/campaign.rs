@@ -9,7 +9,7 @@ use seine_model::{Addr, Time};
 use crate::calendar::Calendar;
 use crate::chance::{Chance, hash, scramble};
 use crate::flow::Flow;
-use crate::hosts::{ATTACKERS, DARK, VICTIMS};
+use crate::hosts::{ATTACKERS, DARK, VICTIMS, subnet};
 use crate::scene::{MILLISECOND, Scene};
 use crate::{Expect, Planted, Spec};
 
@@ -23,9 +23,9 @@ pub struct Campaign<'a> {
     /// No other campaign of the trace has it.
     pub id: u64,
     pub span: Range<Time>,
+    pub v6: bool,
     spec: &'a Spec,
     name: &'static str,
-    v6: bool,
     next_port: u16,
 }
 
@@ -46,6 +46,11 @@ impl<'a> Campaign<'a> {
     /// One of up to 254 clients in the campaign's own subnet.
     pub fn attacker(&self, nth: usize) -> Addr {
         ATTACKERS.nth((self.id << 8) + 1 + nth as u64, self.v6)
+    }
+
+    /// The attackers' /24 or /64, as a subject names it.
+    pub fn subnet(&self) -> String {
+        format!("{}/{}", subnet(self.attacker(0)), if self.v6 { 64 } else { 24 })
     }
 
     /// The campaign's own server.
@@ -84,16 +89,12 @@ impl<'a> Campaign<'a> {
             Some(time_ns) if times.len() == threshold => Expect::Once { time_ns },
             Some(time_ns) => Expect::From { time_ns },
         };
-        self.plant(rule, subject, expect);
+        let (campaign, subject) = (self.name.into(), subject.to_string());
+        self.planted.push(Planted { campaign, rule: rule.into(), subject, expect });
     }
 
     /// Notes that a rule must fire at a time, or never.
     pub fn expect_at(&mut self, rule: &str, subject: impl Display, time: Option<Time>) {
         self.expect(rule, subject, 1, time.as_slice());
-    }
-
-    fn plant(&mut self, rule: &str, subject: impl Display, expect: Expect) {
-        let (campaign, subject) = (self.name.into(), subject.to_string());
-        self.planted.push(Planted { campaign, rule: rule.into(), subject, expect });
     }
 }

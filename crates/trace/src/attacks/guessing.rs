@@ -14,9 +14,13 @@ const CLIENT_FAILURES: usize = 20;
 const SERVER_CLIENTS: usize = 20;
 const ACCOUNT_PAIRS: usize = 15;
 const FAILURES_BEFORE_SUCCESS: usize = 10;
+const SPRAYED_USERS: usize = 25;
+const SUBNET_FAILURES: usize = 20;
+const SUBNET_CLIENTS: usize = 5;
 const SPREAD_CONNECTIONS: usize = 100;
 
-const DOORS: &[Door] = &[Door::Ftp, Door::Ftp, Door::Http, Door::Smtp, Door::Pop3, Door::Imap];
+const DOORS: &[Door] =
+    &[Door::Ftp, Door::Ftp, Door::Http, Door::Smtp, Door::Pop3, Door::Imap, Door::Telnet];
 
 fn user(campaign: &Campaign, nth: usize) -> String {
     format!("admin{:x}.{nth}", campaign.id)
@@ -95,6 +99,36 @@ pub fn at_one_server(campaign: &mut Campaign, short: usize) {
     });
     let subject = format!("{server} {}", door.port());
     campaign.expect("distributed_guessing", subject, SERVER_CLIENTS, &times);
+    if campaign.v6 {
+        campaign.expect("subnet_guessing", campaign.subnet(), SUBNET_FAILURES, &times);
+    }
+}
+
+/// One try at each of many accounts.
+pub fn spraying(campaign: &mut Campaign, short: usize) {
+    let (door, pair) = (campaign.rng.pick(DOORS), (campaign.attacker(0), campaign.victim()));
+    let times =
+        fail(campaign, SPRAYED_USERS - short, 1, |campaign, nth| (door, pair, user(campaign, nth)));
+    campaign.expect("password_spraying", pair.0, SPRAYED_USERS, &times);
+    campaign.expect("password_guessing", pair.0, CLIENT_FAILURES, &times);
+}
+
+pub fn from_subnet_by_failures(campaign: &mut Campaign, short: usize) {
+    let times = from_subnet(campaign, SUBNET_FAILURES - short, SUBNET_CLIENTS);
+    campaign.expect("subnet_guessing", campaign.subnet(), SUBNET_FAILURES, &times);
+}
+
+pub fn from_subnet_by_clients(campaign: &mut Campaign, short: usize) {
+    let last = from_subnet(campaign, SUBNET_FAILURES, SUBNET_CLIENTS - short).into_iter().max();
+    campaign.expect_at("subnet_guessing", campaign.subnet(), last.filter(|_| short == 0));
+}
+
+fn from_subnet(campaign: &mut Campaign, failures: usize, clients: usize) -> Vec<Time> {
+    campaign.v6 = true;
+    fail(campaign, failures, FLOW_FAILURES - 1, |campaign, nth| {
+        let (door, (_, server), user) = roam(campaign, nth);
+        (door, (campaign.attacker(nth % clients), server), user)
+    })
 }
 
 pub fn at_one_account(campaign: &mut Campaign, short: usize) {

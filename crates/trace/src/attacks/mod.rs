@@ -5,6 +5,7 @@
 mod campaign;
 mod guessing;
 mod names;
+mod probes;
 mod scans;
 
 use std::ops::Range;
@@ -27,7 +28,7 @@ const WAVE_EVERY: Time = 30 * SECOND;
 const LONGEST_CAMPAIGN: Time = 50 * SECOND;
 
 /// The share of the small campaigns that a light wave has.
-const LIGHT_SHARE: f64 = 0.35;
+const LIGHT_SHARE: f64 = 0.25;
 
 /// A name, and a script that stops a given number short of its rule's threshold: 0, or 1 for a
 /// decoy.
@@ -48,6 +49,14 @@ const SMALL: &[Attack] = &[
     ("guess that succeeds, by failures", guessing::success_by_failures),
     ("guess that succeeds, by server", guessing::success_by_server),
     ("generated domains", names::generated_domains),
+    ("DNS tunnel", names::tunnel),
+    ("password spraying", guessing::spraying),
+    ("guessing from a /64, by failures", guessing::from_subnet_by_failures),
+    ("guessing from a /64, by clients", guessing::from_subnet_by_clients),
+    ("ICMP sweep", probes::icmp_sweep),
+    ("UDP sweep", probes::udp_sweep),
+    ("UDP port scan", probes::udp_port_scan),
+    ("stealth scan", probes::stealth_scan),
 ];
 const MEDIUM: &[Attack] = &[("scan seen one way", scans::unconfirmed_scan)];
 /// Each wave has these once, far over their thresholds.

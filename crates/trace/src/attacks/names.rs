@@ -2,19 +2,46 @@
 
 use super::Campaign;
 use crate::chance::hash;
-use crate::talk::dns::{self, Answer};
+use crate::talk::dns::{self, Answer, Lookup};
+use crate::talk::domain;
 
 const NXDOMAIN_DOMAINS: usize = 50;
+const TUNNEL_NAMES: usize = 50;
 
-/// Malware that looks for its controller under made-up domains.
-pub fn generated_domains(campaign: &mut Campaign, short: usize) {
-    let (pair, count) = ((campaign.attacker(0), campaign.victim()), NXDOMAIN_DOMAINS - short);
+/// Looks up `count` names, each made from a number of its own.
+fn look_up(
+    campaign: &mut Campaign,
+    count: usize,
+    answer: Answer,
+    name: impl Fn(u64) -> String,
+) -> Vec<Lookup> {
+    let pair = (campaign.attacker(0), campaign.victim());
     let ask = |nth| {
         let now = campaign.moment(nth, count);
         let mut flow = campaign.flow(now, |scene| scene.udp(pair, 53));
-        let name = format!("{:x}.info", hash(campaign.id, nth as u64));
-        dns::look_up(&mut flow, campaign.out, &name, Answer::NoSuchName)
+        dns::look_up(&mut flow, campaign.out, &name(hash(campaign.id, nth as u64)), answer)
     };
-    let times: Vec<_> = (0..count).map(ask).collect();
-    campaign.expect("nxdomain_burst", pair.0, NXDOMAIN_DOMAINS, &times);
+    (0..count).map(ask).collect()
+}
+
+/// Malware that looks for its controller under made-up domains.
+pub fn generated_domains(campaign: &mut Campaign, short: usize) {
+    let name = |number| format!("{number:x}.info");
+    let lookups = look_up(campaign, NXDOMAIN_DOMAINS - short, Answer::NoSuchName, name);
+    let times: Vec<_> = lookups.iter().map(|lookup| lookup.answered).collect();
+    campaign.expect("nxdomain_burst", campaign.attacker(0), NXDOMAIN_DOMAINS, &times);
+}
+
+/// Data packed into long labels under one domain.
+pub fn tunnel(campaign: &mut Campaign, short: usize) {
+    let domain = domain(campaign.id);
+    let name = |data| format!("{data:016x}{:016x}{:016x}.t.{domain}", hash(data, 1), hash(data, 2));
+    let lookups = look_up(campaign, TUNNEL_NAMES - short, Answer::Addresses, name);
+    let times: Vec<_> = lookups.iter().map(|lookup| lookup.asked).collect();
+    campaign.expect(
+        "dns_tunnel",
+        format!("{} {domain}", campaign.attacker(0)),
+        TUNNEL_NAMES,
+        &times,
+    );
 }

@@ -6,7 +6,6 @@ use seine_model::{Addr, SECOND, Time};
 use super::Campaign;
 use crate::chance::Chance;
 use crate::flow::Side::Client;
-use crate::hosts::subnet;
 
 const ADDRESS_SCAN_SERVERS: usize = 25;
 const PORT_SCAN_PORTS: usize = 25;
@@ -87,11 +86,10 @@ fn subnet_scan(campaign: &mut Campaign, servers: usize, clients: usize) {
     let times = fail(campaign, servers, |campaign, nth| {
         (campaign.attacker(nth % clients), campaign.target(nth), port)
     });
-    let (network, length) = subnet(campaign.attacker(0));
     let counted = if clients < SUBNET_SCAN_CLIENTS { &[] } else { &times[..] };
     campaign.expect(
         "subnet_scan",
-        format!("{network}/{length} {port}"),
+        format!("{} {port}", campaign.subnet()),
         SUBNET_SCAN_SERVERS,
         counted,
     );

@@ -12,25 +12,30 @@ pub enum Answer {
     NoSuchName,
 }
 
+/// When a question and its answer were complete.
+pub struct Lookup {
+    pub asked: Time,
+    pub answered: Time,
+}
+
 const A: u16 = 1;
 const SOA: u16 = 6;
 const AAAA: u16 = 28;
 const DNSKEY: u16 = 48;
 const NAME_OF_QUESTION: u16 = 0xc00c;
 
-/// A question and its answer, over UDP or on a TCP connection of their own. Says when the answer
-/// was complete.
-pub fn look_up(flow: &mut Flow, out: &mut Calendar, name: &str, answer: Answer) -> Time {
+/// A question and its answer, over UDP or on a TCP connection of their own.
+pub fn look_up(flow: &mut Flow, out: &mut Calendar, name: &str, answer: Answer) -> Lookup {
     let id = flow.rng.u16(..);
-    let asked = if answer == Answer::Signed { DNSKEY } else { flow.rng.pick(&[A, A, AAAA]) };
+    let wanted = if answer == Answer::Signed { DNSKEY } else { flow.rng.pick(&[A, A, AAAA]) };
     let (rcode, answers, kind, data_len) = match answer {
-        Answer::Addresses => (0, flow.rng.u16(1..5), asked, if asked == A { 4 } else { 16 }),
-        Answer::Signed => (0, flow.rng.u16(6..12), asked, 264),
+        Answer::Addresses => (0, flow.rng.u16(1..5), wanted, if wanted == A { 4 } else { 16 }),
+        Answer::Signed => (0, flow.rng.u16(6..12), wanted, 264),
         Answer::NoSuchName => (3, 0, SOA, 22),
     };
     let authorities = u16::from(answers == 0);
-    let query = message([id, 0x0100, 1, 0, 0, 0], name, asked);
-    let mut reply = message([id, 0x8180 | rcode, 1, answers, authorities, 0], name, asked);
+    let query = message([id, 0x0100, 1, 0, 0, 0], name, wanted);
+    let mut reply = message([id, 0x8180 | rcode, 1, answers, authorities, 0], name, wanted);
     for _ in 0..answers + authorities {
         push(&mut reply, [NAME_OF_QUESTION, kind, 1, 0, flow.rng.u16(30..3_600), data_len]);
         // An SOA record begins with two names, here the root's.
@@ -40,15 +45,16 @@ pub fn look_up(flow: &mut Flow, out: &mut Calendar, name: &str, answer: Answer) 
 
     if flow.ends.proto == proto::UDP {
         flow.datagram(out, Side::Client, &query);
+        let asked = flow.now;
         flow.datagram(out, Side::Server, &reply);
-        return flow.now;
+        return Lookup { asked, answered: flow.now };
     }
     let framed = |message: &[u8]| [&(message.len() as u16).to_be_bytes(), message].concat();
     flow.connect(out);
-    flow.say(out, Side::Client, framed(&query));
+    let asked = flow.say(out, Side::Client, framed(&query));
     let answered = flow.say(out, Side::Server, framed(&reply));
     flow.close(out, Side::Client);
-    answered
+    Lookup { asked, answered }
 }
 
 fn message(header: [u16; 6], name: &str, kind: u16) -> Vec<u8> {

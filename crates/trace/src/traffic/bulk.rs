@@ -61,21 +61,18 @@ pub struct Transfers {
 impl Transfers {
     pub fn mix(spec: &Spec, lane: Lane) -> Self {
         let mut rng = lane.rng(spec, "bulk");
-        let rate = spec.rate as f64 * SHARE_OF_PACKETS * lane.share;
-        let count = (rate / MEAN_PACKETS_PER_SECOND).ceil() as usize;
-        let paces: Vec<_> = (0..count).map(|_| rng.heavy(100, 5) as f64).collect();
-        let total: f64 = paces.iter().sum();
-        let cleartext_share = (spec.read - passing::read_share(spec)) / SHARE_OF_PACKETS;
-        // Cleartext slots are dealt out, not drawn, so that even a few hold the right share.
-        let mut owed = 0.0;
-        let slot = |pace: &f64| {
-            owed += pace * cleartext_share;
-            let cleartext = owed > pace * rng.f64();
-            owed -= if cleartext { *pace } else { 0.0 };
-            let packet_ns = SECOND as f64 * total / (rate * pace);
-            Slot { packet_ns, cleartext, transfer: None, first: true }
-        };
-        let slots: Vec<_> = paces.iter().map(slot).collect();
+        let cleartext = (spec.read - passing::read_share(spec)).clamp(0.0, SHARE_OF_PACKETS);
+        let mut slots = Vec::new();
+        for (share, cleartext) in [(cleartext, true), (SHARE_OF_PACKETS - cleartext, false)] {
+            let rate = spec.rate as f64 * share * lane.share;
+            let count = (rate / MEAN_PACKETS_PER_SECOND).ceil() as usize;
+            let paces: Vec<_> = (0..count).map(|_| rng.heavy(100, 5) as f64).collect();
+            let total: f64 = paces.iter().sum();
+            slots.extend(paces.iter().map(|pace| {
+                let packet_ns = SECOND as f64 * total / (rate * pace);
+                Slot { packet_ns, cleartext, transfer: None, first: true }
+            }));
+        }
         let due = slots.iter().map(|slot| (rng.f64() * 12.0 * slot.packet_ns) as Time).collect();
         Self { lane, rng, due, slots, ready: Vec::new(), elephant: false }
     }
@@ -107,7 +104,7 @@ impl Transfers {
             let packets = std::mem::take(&mut transfer.flow.packets);
             slot.transfer.take_if(|transfer| transfer.left_bytes == 0);
             packets
-        } else if now + LAST_CALL < slice.spec.duration() {
+        } else if now < slice.spec.duration().saturating_sub(LAST_CALL) {
             let (spec, route) = (slice.spec, self.lane.route);
             let scene = &mut Scene { spec, out, rng: &mut self.rng, route, now };
             let transfer = if self.elephant { Transfer::endless(scene) } else { slot.open(scene) };
@@ -115,7 +112,7 @@ impl Transfers {
         } else {
             return Time::MAX;
         };
-        now.saturating_add((f64::from(packets) * packet_ns) as Time + 1)
+        now.saturating_add((f64::from(packets) * packet_ns).max(1.0) as Time)
     }
 }
 

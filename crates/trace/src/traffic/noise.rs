@@ -26,7 +26,7 @@ fn dead_end(scene: &mut Scene, ports: &[u16]) -> ((Addr, Addr), u16) {
         STRANGERS.host(scene.rng.heavy(1_024, 18), scene.spec.seed, v6)
     };
     let nth = fingerprint(sender) % TARGETS_OF_SUBNET + scene.rng.u64(..TARGETS_OF_SENDER);
-    let target = hash(fingerprint(subnet(sender).0), nth % TARGETS_OF_SUBNET);
+    let target = hash(fingerprint(subnet(sender)), nth % TARGETS_OF_SUBNET);
     ((sender, DARK.nth(target, v6)), ports[(target >> 32) as usize % ports.len()])
 }
 

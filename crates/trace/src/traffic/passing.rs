@@ -34,9 +34,10 @@ const MIX: &[(u32, Script)] = &[
     (1, shell),
 ];
 
-/// The shares of all packets that are on read ports whatever `read` is, and that `web` sends.
-const ALWAYS_READ_SHARE: f64 = 0.009;
-const WEB_SHARE: f64 = 0.082;
+/// The shares of all packets that are on read ports whatever `read` is, and that `web` would
+/// send if it were all HTTP.
+const ALWAYS_READ_SHARE: f64 = 0.0075;
+const WEB_SHARE: f64 = 0.071;
 
 /// A client's misspelt and retired domains. Fewer than a rule's threshold, however busy it is.
 const DEAD_DOMAINS: u64 = 32;

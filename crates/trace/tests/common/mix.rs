@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 
-use seine_capture::{Frames, Next, Source, Zones};
 use seine_model::{SECOND, proto, tcp};
 use seine_trace::Spec;
+
+use super::for_each_packet;
 
 const READ_PORTS: [u16; 12] = [21, 22, 23, 25, 53, 80, 110, 143, 587, 2323, 8000, 8080];
 
@@ -27,15 +28,13 @@ pub struct Mix {
 
 impl Mix {
     pub fn of(spec: &Spec) -> Self {
-        let (mut frames, mut source) = (spec.merged(), Source::new(Zones::default()));
         let (mut mix, mut flows) = (Self::default(), HashMap::<_, u64>::new());
         let (mut bytes, mut tallies) = (0, [0; 5]);
         mix.packets_by_second = vec![0; spec.seconds.ceil() as usize];
-        while let Next::Frame(frame) = frames.next().unwrap() {
-            let packet = source.accept(&frame, frame.time).1.expect("every frame decodes");
+        for_each_packet(spec, |packet, wire_len| {
             mix.packets += 1;
-            mix.packets_by_second[((frame.time - spec.start_time()) / SECOND) as usize] += 1;
-            bytes += u64::from(frame.wire_len);
+            mix.packets_by_second[((packet.stamp.time - spec.start_time()) / SECOND) as usize] += 1;
+            bytes += u64::from(wire_len);
             let traits = [
                 READ_PORTS.contains(&packet.src_port) || READ_PORTS.contains(&packet.dst_port),
                 !packet.src.is_v4(),
@@ -48,7 +47,7 @@ impl Mix {
                 let (src, dst) = ((packet.src, packet.src_port), (packet.dst, packet.dst_port));
                 *flows.entry((src.min(dst), src.max(dst), packet.proto)).or_default() += 1;
             }
-        }
+        });
         let mut sizes: Vec<_> = flows.into_values().collect();
         sizes.sort_unstable_by(|a, b| b.cmp(a));
         let (packets, flows) = (mix.packets as f64, sizes.len() as f64);

@@ -1,0 +1,17 @@
+//! Holds the reference's alerts against a trace's plan:
+//! `cargo run --release -p seine-trace --example verify -- SPEC`.
+
+use std::sync::Arc;
+
+use seine_detect::{Detector, Options, Reference};
+use seine_rules::RuleSet;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let spec: seine_trace::Spec = std::env::args().nth(1).unwrap_or_default().parse()?;
+    let options = Options::new(Arc::new(Detector::compile(&RuleSet::builtin())?));
+    let mut alerts = Vec::new();
+    let summary = Reference::run(spec.taps(), options, |alert| alerts.push(alert));
+    let verdict = seine_trace::check(&spec.planted(), &alerts);
+    println!("{spec}: {} frames, {} flows, {verdict}", summary.frames, summary.flows);
+    if verdict.is_exact() { Ok(()) } else { Err("the alerts differ from the plan".into()) }
+}

@@ -1,0 +1,71 @@
+//! Scans that make no TCP connection attempt.
+
+use seine_model::tcp::{FIN, PSH, URG};
+use seine_model::{SECOND, Time};
+
+use super::Campaign;
+use crate::chance::Chance;
+use crate::flow::Flow;
+use crate::flow::Side::Client;
+use crate::scene::Scene;
+
+const PINGED_HOSTS: usize = 50;
+const UDP_SWEEP_SERVERS: usize = 50;
+const UDP_SCAN_PORTS: usize = 50;
+const STEALTH_TARGETS: usize = 25;
+
+/// A probe counts as unanswered this long after it was sent.
+const PATIENCE: Time = SECOND;
+
+/// Sends one packet on each of `count` flows, and says when each is found unanswered.
+fn probe(
+    campaign: &mut Campaign,
+    count: usize,
+    open: impl Fn(&mut Scene, usize) -> Flow,
+) -> Vec<Time> {
+    let send = |nth| {
+        let now = campaign.moment(nth, count);
+        let mut flow = campaign.flow(now, |scene| open(scene, nth));
+        flow.packet(campaign.out, Client, &[], 32);
+        flow.now + PATIENCE
+    };
+    (0..count).map(send).collect()
+}
+
+pub fn icmp_sweep(campaign: &mut Campaign, short: usize) {
+    let client = campaign.attacker(0);
+    let hosts: Vec<_> = (short..PINGED_HOSTS).map(|nth| campaign.target(nth)).collect();
+    let times = probe(campaign, hosts.len(), |scene, nth| scene.icmp((client, hosts[nth])));
+    campaign.expect("icmp_sweep", client, PINGED_HOSTS, &times);
+}
+
+pub fn udp_sweep(campaign: &mut Campaign, short: usize) {
+    let (client, port) = (campaign.attacker(0), campaign.rng.pick(&[161, 1_900, 5_060, 11_211]));
+    let hosts: Vec<_> = (short..UDP_SWEEP_SERVERS).map(|nth| campaign.target(nth)).collect();
+    let times = probe(campaign, hosts.len(), |scene, nth| scene.udp((client, hosts[nth]), port));
+    campaign.expect("udp_sweep", format!("{client} {port}"), UDP_SWEEP_SERVERS, &times);
+}
+
+pub fn udp_port_scan(campaign: &mut Campaign, short: usize) {
+    let (client, server) = (campaign.attacker(0), campaign.victim());
+    let first = campaign.rng.u16(100..900);
+    let times = probe(campaign, UDP_SCAN_PORTS - short, |scene, nth| {
+        scene.udp((client, server), first + nth as u16)
+    });
+    campaign.expect("udp_port_scan", format!("{client} {server}"), UDP_SCAN_PORTS, &times);
+}
+
+/// A NULL, FIN or Xmas scan of five ports on each of five hosts.
+pub fn stealth_scan(campaign: &mut Campaign, short: usize) {
+    let (client, flags) = (campaign.attacker(0), campaign.rng.pick(&[0, FIN, FIN | PSH | URG]));
+    let count = STEALTH_TARGETS - short;
+    let send = |nth| {
+        let (server, now) = (campaign.target(nth / 5), campaign.moment(nth, count));
+        let mut flow =
+            campaign.flow(now, |scene| scene.tcp((client, server), 135 + nth as u16 % 5));
+        flow.signal(campaign.out, Client, flags);
+        flow.now
+    };
+    let times: Vec<_> = (0..count).map(send).collect();
+    campaign.expect("stealth_scan", client, STEALTH_TARGETS, &times);
+}

@@ -1,0 +1,128 @@
+mod common;
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use common::mix::Mix;
+use common::{for_each_packet, spec};
+use seine_flow::{Config, Flows};
+use seine_model::{EventKind, Needs, SECOND, proto, tcp};
+
+#[track_caller]
+fn within(value: f64, range: Range<f64>) {
+    assert!(range.contains(&value), "{value} is outside {range:?}");
+}
+
+fn benign(text: &str) -> Mix {
+    Mix::of(&spec(&format!("attacks=none,{text}")))
+}
+
+#[test]
+fn the_mix_has_the_published_figures() {
+    let mix = benign("rate=100k,seconds=60");
+    within(mix.packets as f64, 5.8e6..6.2e6);
+    within(mix.bytes_per_packet, 800.0..880.0);
+    within(mix.packets_per_flow, 76.0..82.0);
+    within(mix.one_packet_share_of_flows, 0.47..0.49);
+    within(mix.elephant_share, 0.84..0.88);
+    within(mix.read_share, 0.04..0.06);
+    within(mix.ipv6_share, 0.12..0.28);
+    within(mix.fragment_share, 1e-5..1e-3);
+}
+
+#[test]
+fn the_share_on_read_ports_and_the_sizes_can_be_set() {
+    within(benign("rate=200k,seconds=8,read=15%").read_share, 0.135..0.165);
+    within(benign("rate=100k,seconds=4,read=90%").read_share, 0.85..0.95);
+    within(benign("rate=100k,seconds=4,read=0,tiny").bytes_per_packet, 60.0..100.0);
+}
+
+#[test]
+fn the_rate_follows_its_shape() {
+    let rate = |load: &str| {
+        let seconds =
+            benign(&format!("rate=30k,seconds=30,uneven=0,load={load}")).packets_by_second;
+        move |second: usize| seconds[second] as f64 / 30e3
+    };
+    let (day, step, burst) = (rate("day"), rate("step"), rate("burst,surge=3"));
+    within(day(15), 0.9..1.1);
+    within(day(29), 0.07..0.16);
+    within(step(13), 0.9..1.1);
+    within(step(16), 1.8..2.2);
+    within(burst(15), 2.7..3.3);
+    within(burst(22), 0.9..1.15);
+}
+
+#[test]
+fn hot_keys_have_their_rates() {
+    let spec = spec(
+        "rate=100k,seconds=4.5,attacks=none,scan=20k,flood=10k,hammer=1k,elephant=50k,pair=25%",
+    );
+    let (mut syns, mut packets) = (HashMap::<String, f64>::new(), HashMap::<String, f64>::new());
+    for_each_packet(&spec, |packet, _| {
+        for addr in
+            [packet.src, packet.dst].into_iter().filter(|addr| addr.0 | 0xff == 0xffff_c633_64ff)
+        {
+            *packets.entry(addr.to_string()).or_default() += 1.0;
+            *syns.entry(addr.to_string()).or_default() += f64::from(packet.flags == tcp::SYN);
+        }
+    });
+    within(syns["198.51.100.10"] / 4.0, 19e3..21e3);
+    within(syns["198.51.100.20"] / 4.0, 0.9e3..1.1e3);
+    within(syns["198.51.100.30"] / 4.0, 9.5e3..10.5e3);
+    within(packets["198.51.100.1"] / 4.5, 48e3..52e3);
+    let (pair, others) = (syns["198.51.100.40"], 4.5 * 100e3 / 79.0);
+    within(pair / (pair + others), 0.22..0.28);
+}
+
+#[test]
+fn held_flows_open_in_the_warm_up_and_outlive_the_timeout() {
+    const FLOWS: u64 = 100_000;
+    let spec = spec("rate=2k,seconds=700,flows=100k,attacks=none");
+    let events = [EventKind::LoginSucceeded, EventKind::LoginFailed].into();
+    let config = Config::new(&Needs { events, ..Needs::default() }).unwrap();
+    let (mut flows, mut fewest, mut held_logins) = (Flows::default(), u64::MAX, 0);
+    let mut count = 0;
+    for_each_packet(&spec, |packet, _| {
+        flows.packet(&config, packet, flows.prefetch(packet), &mut |event| {
+            held_logins += u64::from(event.text == b"backup");
+        });
+        count += 1;
+        if packet.stamp.time > spec.start_time() + spec.warm_up() {
+            fewest = fewest.min(flows.open_flows());
+        }
+    });
+    assert!(spec.warm_up() < 82 * SECOND);
+    assert!(fewest >= FLOWS, "{fewest}");
+    assert!(flows.counts().flows_started < FLOWS + 20_000, "held flows were opened again");
+    assert!(held_logins > 2 * FLOWS / 256, "{held_logins}");
+    within(f64::from(count) / 700.0, 1.9e3..2.1e3);
+}
+
+/// Follows every connection that shows its SYN, as a strict stream tracker would.
+#[test]
+fn streams_have_mishaps_but_no_holes() {
+    let spec = spec("rate=50k,seconds=12,flows=20k,read=15%,attacks=light");
+    let mut streams = HashMap::<_, (u32, HashMap<u32, u32>)>::new();
+    let (mut overtaken, mut repeated) = (0, 0);
+    for_each_packet(&spec, |packet, _| {
+        let key = (packet.src, packet.src_port, packet.dst, packet.dst_port);
+        if packet.proto != proto::TCP || packet.fragment.is_some() {
+        } else if packet.flags & tcp::SYN != 0 {
+            streams.insert(key, (packet.seq.wrapping_add(1), HashMap::new()));
+        } else if let Some((next, waiting)) = streams.get_mut(&key).filter(|_| packet.len > 0) {
+            match packet.seq.wrapping_sub(*next) as i32 {
+                ..0 => repeated += 1,
+                ahead => {
+                    overtaken += u32::from(ahead > 0);
+                    waiting.insert(packet.seq, packet.len);
+                }
+            }
+            while let Some(len) = waiting.remove(next) {
+                *next = next.wrapping_add(len);
+            }
+            assert!(waiting.len() <= 1, "a hole in {key:?} was never filled");
+        }
+    });
+    assert!(overtaken > 200 && repeated > 200, "{overtaken} overtaken, {repeated} repeated");
+}
