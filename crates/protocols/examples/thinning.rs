@@ -12,7 +12,7 @@ use seine_model::EventKind::{DnsQuery, LoginFailed, Nxdomain};
 use seine_model::{Needs, Packet};
 use seine_protocols::Readers;
 
-/// Few enough packets to stay in the cache, as one that was just decoded would.
+/// Packets are timed in groups, freshly copied so that they are in the cache as after a read.
 const GROUP_PACKETS: usize = 64;
 
 #[derive(Default)]
@@ -28,8 +28,9 @@ struct Row {
 impl Row {
     fn measure_group(&mut self, readers: &Readers) {
         let mut ranges = Vec::with_capacity(64);
+        let group = self.group.clone();
         let started = Instant::now();
-        for (header, payload) in &self.group {
+        for (header, payload) in &group {
             readers.kept(&Packet { payload, ..*header }, &mut ranges);
             self.payload_bytes += payload.len();
             self.kept_bytes += ranges.iter().map(|range| range.len()).sum::<usize>();

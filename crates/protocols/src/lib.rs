@@ -10,6 +10,7 @@ mod ftp;
 mod http;
 mod lines;
 mod mail;
+mod pairs;
 mod patterns;
 mod protocol;
 mod readers;

@@ -21,18 +21,20 @@ pub(super) fn is_method_byte(byte: u8) -> bool {
 }
 
 /// A path, `*`, or an `http` URL.
+#[inline(always)]
 pub(super) fn starts_target(byte: u8) -> bool {
-    matches!(byte, b'/' | b'*' | b'h' | b'H')
+    (byte == b'/') | (byte == b'*') | (byte == b'h') | (byte == b'H')
 }
 
-/// The method, if `line` starts a request. After a gap, only a known method does.
+/// The method, if `line` starts a request. An unknown one must not look like the text of a body:
+/// it has to be in capitals, and is not believed at all after a gap.
 pub(super) fn method(line: &[u8], lost: bool) -> Option<&[u8]> {
     let (method, target) = split_word(line);
-    let is_word = (1..=MAX_METHOD_BYTES).contains(&method.len())
-        && method.iter().all(|&byte| is_method_byte(byte));
+    let is_in_capitals = (3..=MAX_METHOD_BYTES).contains(&method.len())
+        && method.iter().all(|&byte| is_method_byte(byte) && !byte.is_ascii_lowercase());
     let has_target =
         target.first().is_some_and(|&byte| starts_target(byte) || is_one_of(method, "CONNECT"));
-    (is_word && has_target && (!lost || is_one_of(method, METHODS))).then_some(method)
+    (has_target && ((is_in_capitals && !lost) || is_one_of(method, METHODS))).then_some(method)
 }
 
 /// The status code, if `line` starts a response.

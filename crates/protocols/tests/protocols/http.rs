@@ -57,6 +57,18 @@ fn some_responses_have_no_body() {
 }
 
 #[test]
+fn a_tunnel_has_no_body_either() {
+    let credentials = format!("Authorization: Basic {}\r\n\r\n", base64("a:b"));
+    let connect = format!("CONNECT example.org:80 HTTP/1.1\r\n{credentials}");
+    let script = [
+        up(format!("PUT / HTTP/1.1\r\nContent-Length: 200\r\n\r\n{}{connect}", ".".repeat(200))),
+        get("b"),
+        down(format!("{GRANTED}HTTP/1.1 200 Connected\r\n\r\n{REFUSED}")),
+    ];
+    check(80, &script, &["+a", "-b"]);
+}
+
+#[test]
 fn a_body_without_a_length_runs_to_the_end() {
     check(80, &[get("a"), get("b"), down("HTTP/1.0 200 OK\r\n\r\n"), down(REFUSED)], &["+a"]);
 }
@@ -108,7 +120,8 @@ fn any_other_gap_drops_requests_and_reading_resumes() {
 
 #[test]
 fn a_stream_is_picked_up_at_its_next_message() {
-    let script = [up("ept: */*\r\n\r\n"), down("</html>\r\n"), get("a"), down(REFUSED)];
+    let script =
+        [up("the host\r\nAccept: */*\r\n\r\n"), down("</html>\r\n"), get("a"), down(REFUSED)];
     check(80, &script, &["-a"]);
 }
 

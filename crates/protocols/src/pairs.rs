@@ -1,0 +1,43 @@
+//! Finds rare pairs of bytes in one pass, written so that the compiler vectorises it.
+
+const BLOCK_BYTES: usize = 64;
+
+/// Visits each place whose byte and the next pass `test`, in order, and then the last place.
+///
+/// `test` must have no branches, and `bytes` must be longer than one block.
+pub(crate) fn for_each_pair(bytes: &[u8], test: impl Fn(u8, u8) -> bool, visit: impl FnMut(usize)) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn scan_wide(bytes: &[u8], test: impl Fn(u8, u8) -> bool, visit: impl FnMut(usize)) {
+            scan(bytes, test, visit);
+        }
+        // SAFETY: this processor has AVX2.
+        return unsafe { scan_wide(bytes, test, visit) };
+    }
+    scan(bytes, test, visit);
+}
+
+#[inline(always)]
+fn scan(bytes: &[u8], test: impl Fn(u8, u8) -> bool, mut visit: impl FnMut(usize)) {
+    let last_start = bytes.len() - 1 - BLOCK_BYTES;
+    for unseen in (0..bytes.len() - 1).step_by(BLOCK_BYTES) {
+        // The last block overlaps the one before it.
+        let start = unseen.min(last_start);
+        let block = &bytes[start..start + BLOCK_BYTES + 1];
+        let passes = |at: usize| u8::from(test(block[at], block[at + 1]));
+        if (0..BLOCK_BYTES).fold(0, |any, at| any | passes(at)) == 0 {
+            continue;
+        }
+        let flags: [u8; BLOCK_BYTES] = std::array::from_fn(passes);
+        let mut places = flags.as_chunks().0.iter().rev().fold(0, |places, &eight| {
+            // Gathers the lowest bit of each byte in the highest byte.
+            places << 8 | u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56
+        }) >> (unseen - start);
+        while places != 0 {
+            visit(unseen + places.trailing_zeros() as usize);
+            places &= places - 1;
+        }
+    }
+    visit(bytes.len() - 1);
+}
