@@ -76,7 +76,9 @@ impl Tries {
     pub fn reply(&mut self, size: u32, emit: Emit) {
         let Some(accept) = self.accept else { return self.accept_service(size) };
         let request = self.unanswered.pop_front();
-        if size.saturating_add(SUCCESS_BELOW_ACCEPT) <= accept {
+        // What follows a FAILURE unasked is the rest of a longer message that was split there.
+        let was_refused = request.is_none() && self.has_tried && self.unclear == 0;
+        if size.saturating_add(SUCCESS_BELOW_ACCEPT) <= accept && !was_refused {
             return self.succeed(request, emit);
         }
         match request {

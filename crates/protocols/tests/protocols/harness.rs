@@ -163,3 +163,19 @@ pub fn check_forgets(port: u16, script: &[Step], secret: &str) {
         }
     }
 }
+
+/// Checks the findings with each of the first `steps` cut in two at each place, and thinned.
+#[track_caller]
+pub fn check_every_cut(port: u16, script: &[Step], steps: usize, expected: &[&str]) {
+    let readers = readers(&[]);
+    for (index, step) in script.iter().enumerate().take(steps) {
+        let Step::Data { from_client, ref bytes } = *step else { continue };
+        for at in 0..bytes.len() {
+            let halves = [&bytes[..at], &bytes[at..]];
+            let halves = halves.map(|half| Step::Data { from_client, bytes: half.to_vec() });
+            let cut = [&script[..index], &halves, &script[index + 1..]].concat();
+            let found = Player { thins: true, ..Player::plain() }.play(&readers, port, &cut);
+            assert_eq!(names(&found), expected, "step {index} cut at {at}");
+        }
+    }
+}

@@ -126,6 +126,23 @@ fn a_stream_is_picked_up_at_its_next_message() {
 }
 
 #[test]
+fn thinning_survives_every_cut() {
+    let text = "~".repeat(100);
+    let decoy = format!("\r\n0\r\n\r\n{GRANTED}{text}");
+    let body = format!("{:x};{text}\r\n{decoy}\r\n0\r\n\r\n", decoy.len());
+    let script = [
+        gap_up(1),
+        gap_down(1),
+        up(format!("{text}\nGET /{text}\r\nAuthorization: Basic YTpi\r\nX: {text}\r\n\r\n")),
+        get("b"),
+        down(format!(
+            "{text}\nHTTP/1.1 200 {text}\r\nTransfer-Encoding: chunked\r\n\r\n{body}{REFUSED}{text}"
+        )),
+    ];
+    check_every_cut(80, &script, script.len(), &["+a", "-b"]);
+}
+
+#[test]
 fn little_of_a_body_is_shipped() {
     let mut rng = fastrand::Rng::with_seed(1);
     let random: Vec<u8> = (0..1_448_000).map(|_| rng.u8(..)).collect();

@@ -5,7 +5,7 @@ use crate::harness::*;
 const OPENSSH: &str = "SSH-2.0-OpenSSH_9.2p1";
 
 fn record(message: u8, len: u32) -> Vec<u8> {
-    [&len.to_be_bytes()[..], &[4, message], &vec![0; len as usize - 2]].concat()
+    [&len.to_be_bytes()[..], &[4, message], &vec![7; len as usize - 2]].concat()
 }
 
 /// A handshake, then ciphertext of the given sizes (`>` from the client), then the end.
@@ -103,6 +103,8 @@ fn a_close_does_not_end_the_reading() {
 #[test]
 fn thinning_changes_nothing_however_segments_fall() {
     let script = connection(OPENSSH, ">44 <44 >68 <52 >84 <52 >84 <28");
+    // Only the handshake: one cut in ciphertext can look like two messages.
+    check_every_cut(22, &script, 7, &["-", "+"]);
     for seed in 0..500 {
         let player = Player { thins: true, ..Player::varied(seed) };
         assert_eq!(verdicts(player, 22, &script), "-+", "seed {seed}");
