@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use seine_model::{Packet, proto};
-use seine_protocols::FILLER;
+use seine_protocols::{FILLER, Readers};
 
 use crate::format::{Fields, put_varint};
 
@@ -19,8 +19,19 @@ const MAX_CAPTURED_BYTES: usize = 1 << 24;
 
 static ALL_FILLER: [u8; 1 << 11] = [FILLER; 1 << 11];
 
-/// `kept` is ascending, without overlaps.
-pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, kept: &[Range<u32>]) {
+/// `kept` is scratch space.
+pub(crate) fn write(
+    out: &mut Vec<u8>,
+    packet: &Packet,
+    readers: &Readers,
+    kept: &mut Vec<Range<u32>>,
+) {
+    if packet.fragment.is_some() {
+        kept.clear();
+        kept.push(0..packet.payload.len() as u32);
+    } else {
+        readers.kept(packet, kept);
+    }
     if packet.proto == proto::TCP {
         out.extend_from_slice(&packet.seq.to_le_bytes());
     }

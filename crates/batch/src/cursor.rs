@@ -1,7 +1,7 @@
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use seine_model::{Addr, Fragment, Packet, Stamp};
+use seine_model::{Addr, Fragment, Packet, Stamp, Time};
 
 use crate::body::{self, Payload};
 use crate::format::{self, CLASSES, Fields, SliceError, extra, kind};
@@ -13,14 +13,17 @@ pub struct Cursor {
     /// Just past the stamp in `head`.
     at: usize,
     clock: Clock,
+    /// Where the last packet's tuple is.
+    tuple_at: usize,
     /// Whether there is a frame at `clock`.
     head: Result<bool, SliceError>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Clock {
-    stamp: Stamp,
+    time: Time,
     tick_ns: u64,
+    tie: u32,
 }
 
 /// One frame. It borrows nothing, so a reader can decode ahead of what it applies.
@@ -55,7 +58,7 @@ impl Cursor {
             Some(format::VERSION) => clock.advance(&mut fields).ok_or(SliceError::Malformed),
             Some(version) => Err(SliceError::Version(version)),
         };
-        Self { at: fields.at, slice, clock, head }
+        Self { at: fields.at, slice, clock, tuple_at: 0, head }
     }
 
     /// Whether every frame has been read.
@@ -72,17 +75,17 @@ impl Cursor {
     /// The next frame's stamp, with source 0.
     #[inline]
     pub fn peek(&self) -> Result<Option<Stamp>, SliceError> {
-        Ok(self.head?.then_some(self.clock.stamp))
+        Ok(self.head?.then_some(self.clock.stamp()))
     }
 
     /// Reads the frame that [`peek`](Self::peek) shows into `record`.
-    #[inline]
+    #[inline(always)]
     pub fn read(&mut self, record: &mut Record) -> Result<(), SliceError> {
         self.head?;
         let mut fields = Fields { data: &self.slice, at: self.at };
-        let packet = Packet { stamp: self.clock.stamp, ..Packet::default() };
+        let packet = Packet { stamp: self.clock.stamp(), ..Packet::default() };
         *record = Record { packet, ..Record::default() };
-        self.head = read_record(&mut fields, record)
+        self.head = read_record(&mut fields, &mut self.tuple_at, record)
             .and_then(|()| self.clock.advance(&mut fields))
             .ok_or(SliceError::Malformed);
         self.at = fields.at;
@@ -97,6 +100,11 @@ impl Cursor {
 }
 
 impl Clock {
+    #[inline(always)]
+    fn stamp(&self) -> Stamp {
+        Stamp { time: self.time, source: 0, tie: self.tie }
+    }
+
     /// Moves to the next record's stamp, and says whether there is one.
     #[inline(always)]
     fn advance(&mut self, fields: &mut Fields) -> Option<bool> {
@@ -108,15 +116,15 @@ impl Clock {
         if extra_bytes == u32::from(format::FULL_STAMP) {
             fields.byte()?;
             let time = u64::from_le_bytes(fields.array()?);
-            (time >= self.stamp.time).then_some(())?;
-            self.stamp = Stamp { time, source: 0, tie: fields.varint()? };
+            (time >= self.time).then_some(())?;
+            (self.time, self.tie) = (time, fields.varint()?);
             self.tick_ns = format::tick_ns(time);
             return Some(true);
         }
         fields.bytes(2 + extra_bytes as usize)?;
         let word = word & u32::MAX >> (16 - 8 * extra_bytes);
-        self.stamp.time = self.stamp.time.checked_add(u64::from(word >> 4) * self.tick_ns)?;
-        self.stamp.tie = match word >> 2 & 3 {
+        self.time = self.time.checked_add(u64::from(word >> 4) * self.tick_ns)?;
+        self.tie = match word >> 2 & 3 {
             format::LONG_TIE => fields.varint()?,
             tie => tie,
         };
@@ -126,19 +134,20 @@ impl Clock {
 }
 
 #[inline(always)]
-fn read_record(fields: &mut Fields, record: &mut Record) -> Option<()> {
+fn read_record(fields: &mut Fields, tuple_at: &mut usize, record: &mut Record) -> Option<()> {
     let kind = fields.byte()?;
     if kind == kind::NO_PACKET {
         return Some(());
     }
     record.has_packet = true;
     let packet = &mut record.packet;
-    read_tuple(fields, kind, packet)?;
-    (packet.proto, packet.flags) = match kind & kind::CLASS {
-        kind::SPELLED_OUT => fields.array()?.into(),
-        class => *CLASSES.get(usize::from(class))?,
+    read_tuple(fields, tuple_at, kind, packet)?;
+    let class = kind & kind::CLASS;
+    (packet.proto, packet.flags) = match CLASSES.get(usize::from(class)) {
+        Some(&common) => common,
+        None => fields.array()?.into(),
     };
-    if kind & kind::EXTRAS != 0 {
+    if class == kind::WITH_EXTRAS {
         read_extras(fields, packet)?;
     }
     if kind & kind::BODY != 0 {
@@ -148,12 +157,14 @@ fn read_record(fields: &mut Fields, record: &mut Record) -> Option<()> {
 }
 
 #[inline(always)]
-fn read_tuple(fields: &mut Fields, kind: u8, packet: &mut Packet) -> Option<()> {
-    let (wide, repeated) = (kind & kind::WIDE != 0, kind & kind::REPEATED != 0);
+fn read_tuple(fields: &mut Fields, at: &mut usize, kind: u8, packet: &mut Packet) -> Option<()> {
+    let [wide, repeated, same] =
+        [kind::WIDE, kind::REPEATED, kind::SAME].map(|bit| kind & bit != 0);
     let tuple_bytes = if wide { format::WIDE_TUPLE_BYTES } else { format::NARROW_TUPLE_BYTES };
     let distance = select_unpredictable(repeated, usize::from(fields.peek_u32() as u16), 0);
-    let tuple = fields.data.get(fields.at.checked_sub(distance)?..)?;
-    fields.bytes(select_unpredictable(repeated, 2, tuple_bytes))?;
+    *at = select_unpredictable(same, *at, fields.at.wrapping_sub(distance));
+    let tuple = fields.data.get(*at..)?;
+    fields.bytes(select_unpredictable(repeated, 2 * usize::from(!same), tuple_bytes))?;
 
     // Indexing by direction avoids a branch that would be mispredicted half the time.
     let sender = usize::from(kind & kind::REVERSED != 0);

@@ -40,11 +40,14 @@ pub struct Encoder {
 }
 
 #[derive(Clone, Default)]
+#[repr(align(64))]
 struct Slice {
     data: Vec<u8>,
     time: Time,
     /// 0 until the first record.
     tick_ns: u64,
+    /// Where the last packet's tuple is, or 0.
+    tuple_at: usize,
 }
 
 impl Encoder {
@@ -73,7 +76,7 @@ impl Encoder {
     }
 
     /// Adds an accepted frame. Stamps must ascend.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
         self.frames += 1;
         self.checksum = self.checksum.wrapping_add(format::checksum(stamp, packet));
@@ -93,7 +96,7 @@ impl Encoder {
         self.bytes += slice.data.len() - start;
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_packet(&mut self, stamp: Stamp, packet: &Packet) {
         let (tuple, reversed) = Tuple::of(packet);
         let pair_hash = self.sharder.hash(tuple.low, tuple.high);
@@ -103,15 +106,12 @@ impl Encoder {
         let slice = &mut self.slices[usize::from(self.last_shard)];
         let start = slice.data.len();
 
-        let has_body = packet.fragment.is_some() || self.readers.reads(packet);
-        let thinned = !has_body && packet.proto == proto::TCP && packet.flags & tcp::ACK != 0;
+        let has_body = packet.fragment.is_some() | (self.readers.reads(packet) & !is_bare(packet));
+        let thinned = !has_body & (packet.proto == proto::TCP) & (packet.flags & tcp::ACK != 0);
         let flags = packet.flags & if thinned { self.flags_with_ack } else { u8::MAX };
-        let class = class(packet.proto, flags);
         let extras = extras(packet, self.ships_lengths && !has_body);
-        let kind = class
-            | bit(reversed, kind::REVERSED)
-            | bit(extras != 0, kind::EXTRAS)
-            | bit(has_body, kind::BODY);
+        let class = if extras == 0 { class(packet.proto, flags) } else { kind::WITH_EXTRAS };
+        let kind = class | bit(reversed, kind::REVERSED) | bit(has_body, kind::BODY);
 
         slice.put_stamp(stamp);
         if tuple.low.is_v4() && tuple.high.is_v4() {
@@ -119,19 +119,15 @@ impl Encoder {
         } else {
             slice.put_tuple(kind | kind::WIDE, tuple.wide(), written_at);
         }
-        if class == kind::SPELLED_OUT {
+        if class >= kind::SPELLED_OUT {
             slice.data.extend_from_slice(&[packet.proto, flags]);
         }
         if extras != 0 {
-            put_extras(&mut slice.data, extras, packet);
+            put_extras(&mut slice.data, extras, &{ *packet });
         }
         if has_body {
-            self.kept.clear();
-            match packet.fragment {
-                Some(_) => self.kept.push(0..packet.payload.len() as u32),
-                None => self.readers.kept(packet, &mut self.kept),
-            }
-            body::write(&mut slice.data, packet, &self.kept);
+            // A copy, so that the caller's packet can stay in registers on the common path.
+            body::write(&mut slice.data, &{ *packet }, &self.readers, &mut self.kept);
         }
         self.bytes += slice.data.len() - start;
     }
@@ -156,7 +152,7 @@ impl Encoder {
                 batch.data.extend_from_slice(&slice.data);
                 slice.data.clear();
                 slice.data.shrink_to(KEPT_BUFFER_BYTES);
-                slice.tick_ns = 0;
+                (slice.tick_ns, slice.tuple_at) = (0, 0);
             }
         }
         (self.bytes, self.frames, self.checksum) = (0, 0, 0);
@@ -165,6 +161,14 @@ impl Encoder {
 }
 
 impl Slice {
+    /// A store of fixed size and a truncation cost less than a branch on the width.
+    #[inline(always)]
+    fn put_word(&mut self, word: u32, width: usize) {
+        let end = self.data.len() + width;
+        self.data.extend_from_slice(&word.to_le_bytes());
+        self.data.truncate(end);
+    }
+
     #[inline(always)]
     fn put_stamp(&mut self, stamp: Stamp) {
         let elapsed = stamp.time.wrapping_sub(self.time);
@@ -175,10 +179,7 @@ impl Slice {
         }
         let extra_bytes = u32::from(ticks >= 1 << 12) + u32::from(ticks >= 1 << 20);
         let word = (ticks as u32) << 4 | stamp.tie.min(format::LONG_TIE) << 2 | extra_bytes;
-        // A store of fixed size and a truncation cost less than a branch on the width.
-        let end = self.data.len() + 2 + extra_bytes as usize;
-        self.data.extend_from_slice(&word.to_le_bytes());
-        self.data.truncate(end);
+        self.put_word(word, 2 + extra_bytes as usize);
         if stamp.tie >= format::LONG_TIE {
             put_varint(&mut self.data, stamp.tie);
         }
@@ -199,12 +200,13 @@ impl Slice {
     fn put_tuple<const N: usize>(&mut self, kind: u8, tuple: [u8; N], written_at: &mut u16) {
         let here = self.data.len() + 1;
         let distance = (here as u16).wrapping_sub(*written_at);
-        let earlier = self.data.get(here.wrapping_sub(distance.into())..);
-        if earlier.and_then(<[u8]>::first_chunk) == Some(&tuple) {
-            let [low, high] = distance.to_le_bytes();
-            self.data.extend_from_slice(&[kind | kind::REPEATED, low, high]);
+        let at = here.wrapping_sub(distance.into());
+        if self.data.get(at..).and_then(<[u8]>::first_chunk) == Some(&tuple) {
+            let same = std::mem::replace(&mut self.tuple_at, at) == at;
+            let kind = kind | kind::REPEATED | bit(same, kind::SAME);
+            self.put_word(u32::from(kind) | u32::from(distance) << 8, 3 - 2 * usize::from(same));
         } else {
-            *written_at = here as u16;
+            (*written_at, self.tuple_at) = (here as u16, here);
             self.data.push(kind);
             self.data.extend_from_slice(&tuple);
         }
@@ -247,6 +249,13 @@ impl Tuple {
         bytes[32..].copy_from_slice(&self.ports.to_le_bytes());
         bytes
     }
+}
+
+/// Whether it is a segment that takes no place in its stream, and neither starts nor ends it.
+#[inline(always)]
+fn is_bare(packet: &Packet) -> bool {
+    let control = packet.flags & (tcp::SYN | tcp::FIN | tcp::RST);
+    (packet.proto == proto::TCP) & (packet.len == 0) & (control == 0)
 }
 
 fn flags_with_ack(needs: &Needs) -> u8 {

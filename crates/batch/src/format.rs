@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! slice  = VERSION record*
-//! record = stamp kind [tuple | distance:u16] [proto flags] [extras] [body]
+//! record = stamp kind [tuple | distance:u16] [proto flags [extras]] [body]
 //! stamp  = 2 to 4 bytes: ticks << 4 | tie << 2 | (width - 2), then [varint tie]
 //!        | FULL_STAMP time:u64 varint tie
 //! tuple  = low address, high address, their ports: 12 bytes, or 36 with WIDE
@@ -11,7 +11,8 @@
 //!
 //! Ticks count from the record before. They are microseconds if the last full stamp was a whole
 //! microsecond, and otherwise nanoseconds. A tuple that is already in the slice is replaced by
-//! its distance back from where it would have stood, so a reader needs no table.
+//! its distance back from where it would have stood, so a reader needs no table, or by nothing if
+//! it is that of the packet before.
 
 use seine_model::{Packet, Stamp, Time, proto, tcp};
 
@@ -32,13 +33,16 @@ pub(crate) mod kind {
     /// An index into [`CLASSES`](super::CLASSES), or one of the two values below.
     pub const CLASS: u8 = 0b111;
     pub const SPELLED_OUT: u8 = 6;
-    pub const NO_PACKET: u8 = 7;
+    pub const WITH_EXTRAS: u8 = 7;
     /// The sender is the tuple's high end.
     pub const REVERSED: u8 = 1 << 3;
     pub const WIDE: u8 = 1 << 4;
     pub const REPEATED: u8 = 1 << 5;
-    pub const EXTRAS: u8 = 1 << 6;
+    /// With `REPEATED`: the tuple of the packet before.
+    pub const SAME: u8 = 1 << 6;
     pub const BODY: u8 = 1 << 7;
+    /// The whole kind of a frame without a packet.
+    pub const NO_PACKET: u8 = SAME;
 }
 
 /// The bits that say which rare fields a record has.

@@ -50,7 +50,8 @@ fn shipped(frame: &Frame, readers: &Readers, whole_headers: bool) -> Frame {
         && header.fragment.is_none()
     {
         let packet = Packet { payload, ..*header };
-        if readers.reads(&packet) {
+        let control = packet.flags & (tcp::SYN | tcp::FIN | tcp::RST);
+        if readers.reads(&packet) && (packet.proto, packet.len, control) != (proto::TCP, 0, 0) {
             let mut kept = Vec::new();
             readers.kept(&packet, &mut kept);
             for (at, byte) in (0..).zip(payload) {
@@ -180,7 +181,7 @@ fn login() -> Vec<Frame> {
 
 const VERSION_1: &[u8] =
     b"\x01\x03\x00\xca\x9a\x3b\0\0\0\0\0\x81\x01\0\0\x0a\x02\0\0\x0a\x50\xc3\x15\0\
-    \x09\0\0\0\0\0\xa0\x0f\xae\x15\0\x06\x18\x09\0\0\0\x08\x02\0\x08220 hi\r\n";
+    \x09\0\0\0\0\0\xa0\x0f\xee\x06\x18\x09\0\0\0\x08\x02\0\x08220 hi\r\n";
 
 #[test]
 fn opens_a_saved_slice() {

@@ -9,20 +9,28 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seine_batch::{Cursor, Encoder, Record, Sharder};
-use seine_capture::{Frames, Next, Source};
+use seine_capture::{Frame, Frames, Next, Source};
 use seine_detect::{Detector, Lane, Shard};
-use seine_model::{Order, Packet, SECOND, Time};
+use seine_model::{Order, SECOND, Time};
 use seine_rules::{RuleSet, Updates};
 use seine_trace::Spec;
 
-/// Packets are timed in runs that stay in the cache, as they are when a decoder has just made them.
+/// Frames are timed in runs that stay in the cache, as they do when a file has just been read.
 const RUN: usize = 256;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Default)]
+struct Run {
+    frames: Vec<(Frame<'static>, usize)>,
+    data: Vec<u8>,
+}
 
 #[derive(Default)]
 struct Totals {
     packets: u64,
     journal_bytes: u64,
-    payload_bytes: u64,
     slices: u64,
     updates: u64,
     update_bytes: u64,
@@ -44,32 +52,27 @@ fn main() -> Result<(), Box<dyn Error>> {
     let sharder = Sharder::new(1, argument(2, "1024").parse()?);
     let interval = argument(3, "100").parse::<Time>()? * SECOND / 1000;
     let detector = Arc::new(Detector::compile(&RuleSet::builtin())?);
-    let readers = seine_protocols::Readers::new(detector.needs())?;
 
     // Taps take turns, so one encoder serves them all, as warm as each of their own would be.
     let mut encoder = Encoder::new(sharder, detector.needs())?;
     let lanes: Vec<_> = (0..spec.taps).map(|rank| Lane { rank, ..Lane::default() }).collect();
     let mut lanes = vec![lanes; sharder.shards().into()];
-    let (mut totals, mut kept) = (Totals::default(), Vec::new());
+    let mut totals = Totals::default();
     for rank in 0..spec.taps {
         let (mut tap, mut source) = (spec.tap(rank), Source::default());
-        let (mut run, mut batch_end) = (Vec::new(), spec.start_time() + interval);
+        let (mut run, mut batch_end) = (Run::default(), spec.start_time() + interval);
         while let Next::Frame(frame) = tap.next()? {
-            if run.len() == RUN || frame.time >= batch_end {
-                totals.encode(&mut encoder, &mut run);
+            if run.frames.len() == RUN || frame.time >= batch_end {
+                totals.encode(&mut source, &mut encoder, &mut run);
             }
             if frame.time >= batch_end {
                 totals.finish(&mut encoder, &mut lanes, rank)?;
                 batch_end += interval;
             }
-            if let (_, Some(packet)) = source.accept(&frame, frame.time) {
-                readers.kept(&packet, &mut kept);
-                totals.payload_bytes += kept.iter().map(|range| range.len() as u64).sum::<u64>();
-                let payload = if readers.reads(&packet) { packet.payload } else { &[] };
-                run.push((Packet { payload: &[], ..packet }, payload.to_vec()));
-            }
+            run.frames.push((Frame { data: &[], ..frame }, frame.data.len()));
+            run.data.extend_from_slice(frame.data);
         }
-        totals.encode(&mut encoder, &mut run);
+        totals.encode(&mut source, &mut encoder, &mut run);
         totals.finish(&mut encoder, &mut lanes, rank)?;
     }
 
@@ -87,13 +90,17 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 impl Totals {
-    fn encode(&mut self, encoder: &mut Encoder, run: &mut Vec<(Packet<'static>, Vec<u8>)>) {
-        let packets: Vec<_> =
-            run.iter().map(|(head, payload)| Packet { payload, ..*head }).collect();
-        let started = Instant::now();
-        packets.iter().for_each(|packet| encoder.push(packet.stamp, Some(packet)));
+    #[inline(never)]
+    fn encode(&mut self, source: &mut Source, encoder: &mut Encoder, run: &mut Run) {
+        let (started, mut at) = (Instant::now(), 0);
+        for (head, len) in run.frames.drain(..) {
+            let frame = Frame { data: &run.data[at..at + len], ..head };
+            let (stamp, packet) = source.accept(&frame, frame.time);
+            encoder.push(stamp, packet.as_ref());
+            at += len;
+        }
         self.encoding += started.elapsed();
-        run.clear();
+        run.data.clear();
     }
 
     fn finish(
@@ -130,13 +137,11 @@ impl Totals {
             self.packets,
             1.0 / each(self.slices)
         );
-        let (journal, payload) = (each(self.journal_bytes), each(self.payload_bytes));
-        println!(
-            "  journal {journal:.2} B: headers {:.2}, payload {payload:.2}",
-            journal - payload
-        );
+        println!("  journal {:.2} B", each(self.journal_bytes));
         println!("  updates {:.4}, {:.2} B", each(self.updates), each(self.update_bytes));
         let [encoding, decoding, running] = [self.encoding, self.decoding, self.running].map(ns);
-        println!("  encode {encoding:.1} ns, decode {decoding:.1} ns, whole shard {running:.1} ns");
+        println!(
+            "  parse and encode {encoding:.1} ns; shard {running:.1} ns, decode alone {decoding:.1}"
+        );
     }
 }

@@ -4,6 +4,7 @@
 mod community_id;
 mod detector;
 mod eve;
+mod lane;
 mod merge;
 mod receipt;
 mod reference;
@@ -11,6 +12,7 @@ mod shard;
 
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp};
+pub use lane::Lane;
 pub use receipt::{Pace, Receipt, RefusedRange, ScheduledRules, SourceReceipt};
 pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
-pub use shard::{Lane, Shard, ShardError, Tally};
+pub use shard::{Shard, ShardError, Tally};

@@ -1,36 +1,24 @@
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seine_batch::{Cursor, Record, SliceError};
-use seine_flow::{Flows, Hint};
-use seine_model::{Event, Packet, Stamp, Time};
+use seine_batch::SliceError;
+use seine_flow::Flows;
+use seine_model::{Event, Time};
 use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::Detector;
+use crate::lane::{Applied, Lane, Reader};
 use crate::merge::Merge;
 
 const VERSION: u8 = 1;
-
-/// How many packets are decoded, and their flows prefetched, before the first is applied.
-const LOOK_AHEAD: usize = 16;
 
 /// The flows and local rule state of one share of all address pairs.
 pub struct Shard {
     detector: Arc<Detector>,
     flows: Flows,
     rules: Local,
-    packets: u64,
-    checksum: u64,
-}
-
-/// One source's unread slices for one shard, oldest first.
-#[derive(Clone, Debug, Default)]
-pub struct Lane {
-    /// The source's rank by name.
-    pub rank: u16,
-    pub slices: VecDeque<Cursor>,
+    applied: Applied,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +51,7 @@ pub enum ShardError {
 impl Shard {
     pub fn new(detector: Arc<Detector>, secret: u64) -> Self {
         let rules = Local::new(detector.program().clone(), secret);
-        Self { detector, flows: Flows::new(secret), rules, packets: 0, checksum: 0 }
+        Self { detector, flows: Flows::new(secret), rules, applied: Applied::default() }
     }
 
     /// Applies from the next span on.
@@ -91,48 +79,38 @@ impl Shard {
         Ok(())
     }
 
+    #[inline(never)]
     fn apply_frames(
         &mut self,
         lanes: &mut [Lane],
         span: &Range<Time>,
         out: &mut impl Updates,
     ) -> Result<(), SliceError> {
-        let mut reader = Reader::new(lanes, span)?;
-        let mut window = [Ahead::default(); LOOK_AHEAD];
-        let mut scratch = Vec::new();
-        let emit = &mut |event: &Event| self.rules.event(event, out);
-        loop {
-            let mut filled = 0;
-            while filled < LOOK_AHEAD && reader.read(&mut window[filled])? {
-                let Ahead { record, hint, .. } = &mut window[filled];
-                self.packets += 1;
-                self.checksum = self.checksum.wrapping_add(record.checksum());
-                if record.has_packet {
-                    *hint = self.flows.prefetch(&record.packet);
-                    filled += 1;
-                }
-            }
-            for Ahead { record, hint, lane, slice } in &window[..filled] {
-                let with_payload;
-                let mut packet = &record.packet;
-                if record.has_payload() {
-                    let payload = reader.lanes[*lane].slices[*slice].payload(record, &mut scratch);
-                    with_payload = Packet { payload, ..record.packet };
-                    packet = &with_payload;
-                }
-                self.flows.packet(&self.detector.config, packet, *hint, emit);
-            }
-            if filled < LOOK_AHEAD {
-                reader.drop_used_slices();
-                return Ok(());
-            }
+        let mut merge = Merge::new(lanes.len());
+        let mut readers: Vec<_> = lanes.iter_mut().map(Reader::new).collect();
+        for (index, reader) in readers.iter_mut().enumerate() {
+            reader.read_ahead(span, &self.flows, &mut self.applied)?;
+            merge.set(index, reader.next_stamp());
         }
+        let emit = &mut |event: &Event| self.rules.event(event, out);
+        let mut scratch = Vec::new();
+        while let Some(index) = merge.first() {
+            let reader = &mut readers[index];
+            reader.take_packet(&mut scratch, |packet, hint| {
+                self.flows.packet(&self.detector.config, packet, hint, emit);
+            });
+            if !reader.has_packet() {
+                reader.read_ahead(span, &self.flows, &mut self.applied)?;
+            }
+            merge.set(index, reader.next_stamp());
+        }
+        Ok(())
     }
 
     pub fn tally(&self) -> Tally {
         Tally {
-            packets: self.packets,
-            checksum: self.checksum,
+            packets: self.applied.frames,
+            checksum: self.applied.checksum,
             flows: self.flows.open_flows(),
             memory_bytes: (self.flows.memory_bytes() + self.rules.memory_bytes()) as u64,
             ignored: self.ignored().values().sum(),
@@ -152,7 +130,9 @@ impl Shard {
     /// and the rule state.
     pub fn save(&self) -> Vec<u8> {
         let mut out = vec![VERSION];
-        out.extend([self.packets, self.checksum, 0].map(u64::to_le_bytes).as_flattened());
+        out.extend(
+            [self.applied.frames, self.applied.checksum, 0].map(u64::to_le_bytes).as_flattened(),
+        );
         let start = out.len();
         self.flows.save(&mut out);
         let flow_bytes = (out.len() - start) as u64;
@@ -175,79 +155,10 @@ impl Shard {
             bytes = rest;
             Ok::<_, ShardError>(u64::from_le_bytes(*word))
         };
-        let (packets, checksum, flow_bytes) = (word()?, word()?, word()?);
+        let (applied, flow_bytes) = (Applied { frames: word()?, checksum: word()? }, word()?);
         let (flows, rules) =
             bytes.split_at_checked(flow_bytes as usize).ok_or(ShardError::Malformed)?;
         let rules = Local::load(detector.program().clone(), secret, rules)?;
-        Ok(Self { detector, flows: Flows::load(flows)?, rules, packets, checksum })
-    }
-}
-
-/// A frame that is decoded but not yet applied, and where its payload is.
-#[derive(Clone, Copy, Default)]
-struct Ahead {
-    record: Record,
-    hint: Hint,
-    lane: usize,
-    slice: usize,
-}
-
-/// Reads a span's frames from all lanes, in merge order.
-struct Reader<'a> {
-    lanes: &'a mut [Lane],
-    /// For each lane, how many slices are used up. They stay until their payloads are applied.
-    used: Vec<usize>,
-    merge: Merge,
-    end: Time,
-}
-
-impl<'a> Reader<'a> {
-    fn new(lanes: &'a mut [Lane], span: &Range<Time>) -> Result<Self, SliceError> {
-        let (used, merge) = (vec![0; lanes.len()], Merge::new(lanes.len()));
-        let mut reader = Self { lanes, used, merge, end: span.end };
-        for lane in 0..reader.lanes.len() {
-            while reader.peek(lane)?.is_some_and(|stamp| stamp.time < span.start) {
-                reader.lanes[lane].slices[reader.used[lane]].read(&mut Record::default())?;
-            }
-            reader.queue(lane)?;
-        }
-        Ok(reader)
-    }
-
-    #[inline(always)]
-    fn peek(&mut self, lane: usize) -> Result<Option<Stamp>, SliceError> {
-        let (Lane { rank, slices }, used) = (&self.lanes[lane], &mut self.used[lane]);
-        while let Some(cursor) = slices.get(*used) {
-            match cursor.peek()? {
-                Some(stamp) => return Ok(Some(Stamp { source: *rank, ..stamp })),
-                None => *used += 1,
-            }
-        }
-        Ok(None)
-    }
-
-    #[inline(always)]
-    fn queue(&mut self, lane: usize) -> Result<(), SliceError> {
-        let next = self.peek(lane)?.filter(|stamp| stamp.time < self.end);
-        self.merge.set(lane, next);
-        Ok(())
-    }
-
-    /// Says whether there was a frame left in the span.
-    #[inline]
-    fn read(&mut self, into: &mut Ahead) -> Result<bool, SliceError> {
-        let Some(lane) = self.merge.first() else { return Ok(false) };
-        (into.lane, into.slice) = (lane, self.used[lane]);
-        let Lane { rank, slices } = &mut self.lanes[lane];
-        slices[into.slice].read(&mut into.record)?;
-        into.record.packet.stamp.source = *rank;
-        self.queue(lane)?;
-        Ok(true)
-    }
-
-    fn drop_used_slices(self) {
-        for (lane, used) in self.lanes.iter_mut().zip(self.used) {
-            lane.slices.drain(..used);
-        }
+        Ok(Self { detector, flows: Flows::load(flows)?, rules, applied })
     }
 }
