@@ -3,7 +3,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use seine_capture::{Frame, Frames, Next, Refusal, Source, Zones};
+use seine_capture::{Frame, Frames, Next, Refusal, Source};
 use seine_flow::{Flows, Hint};
 use seine_model::{Packet, SECOND, Stamp, Time};
 
@@ -23,7 +23,6 @@ pub(super) struct Tap {
     /// `None` once it has ended.
     frames: Option<Box<dyn Frames>>,
     source: Source,
-    zones: Zones,
     live: bool,
     /// Frames before this are late.
     clock_time: Time,
@@ -55,7 +54,6 @@ impl Tap {
             rank,
             frames: Some(frames),
             source: Source::new(options.zones),
-            zones: options.zones,
             live: options.live.contains(&name),
             clock_time: 0,
             promised: receipt.promised_ns,
@@ -142,11 +140,11 @@ impl Tap {
     fn offer(&mut self, frame: &Frame, flows: &Flows) {
         self.summary.frames += 1;
         if let Some(reason) = self.listed_refusal() {
-            return self.refuse(frame, reason, true);
+            return self.refuse(*frame, reason, true);
         }
         let time = match self.source.admit(frame, self.clock_time) {
             Ok(time) => time,
-            Err(reason) => return self.refuse(frame, reason, false),
+            Err(reason) => return self.refuse(*frame, reason, false),
         };
         let (stamp, Some(packet)) = self.source.accept(frame, time) else { return };
         let hint = flows.prefetch(&packet);
@@ -168,11 +166,8 @@ impl Tap {
     }
 
     #[cold]
-    fn refuse(&mut self, frame: &Frame, reason: Refusal, listed: bool) {
-        // A refused frame affects nothing, so a source of its own looks for its IP header.
-        let mut apart = Source::new(self.zones);
-        apart.accept(frame, frame.time);
-        self.summary.ip_frames += apart.counts().ip_frames;
+    fn refuse(&mut self, frame: Frame, reason: Refusal, listed: bool) {
+        self.summary.ip_frames += u64::from(frame.has_ip());
         self.summary.count_refusal(reason, listed);
     }
 

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use seine_capture::Zones;
 use seine_detect::{Options, Reference};
-use seine_rules::{Placement, Program};
+use seine_rules::{Placement, Program, RuleSet};
 
 use crate::args::{Input, InputArgs, RuleArgs};
 use crate::exit::usage;
@@ -65,12 +65,13 @@ enum Action {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (_, detector) = args.rules.compile()?;
+    let (rules, detector) = args.rules.compile()?;
     let (program, out) = (detector.program(), &mut io::stdout().lock());
     match args.action {
         Action::Check => check(program, out)?,
         Action::Explain { names, json } => explain(program, &names, json, out)?,
-        Action::Show { names } => show(program, &names, out)?,
+        Action::Show { names } if names.is_empty() => list(program, out)?,
+        Action::Show { names } => source(&rules, program, &names, out)?,
         Action::Test { inputs, expect, zones } => {
             return test(Options { zones, ..Options::new(detector) }, &inputs, &expect, out);
         }
@@ -124,13 +125,35 @@ fn explain(
     Ok(())
 }
 
-fn show(program: &Program, names: &[String], out: &mut impl Write) -> anyhow::Result<()> {
-    let selected = selection(program, names)?;
-    for rule in program.rules().iter().filter(|rule| selected(&rule.name)) {
-        if !names.is_empty() {
-            writeln!(out, "{}", rule.source.trim_end())?;
-            continue;
+/// Prints rules with their comments, each file's after the constants at its top, so that the output
+/// can be edited and used.
+fn source(
+    rules: &RuleSet,
+    program: &Program,
+    names: &[String],
+    out: &mut impl Write,
+) -> anyhow::Result<()> {
+    let (selected, all) = (selection(program, names)?, program.rules());
+    for (file, text) in &rules.files {
+        let lines: Vec<_> = text.lines().collect();
+        let mut top = None;
+        for rule in all.iter().filter(|rule| rule.file == *file) {
+            let above = &lines[..rule.first_line as usize - 1];
+            let comment =
+                above.iter().rposition(|line| !line.starts_with('#')).map_or(0, |at| at + 1);
+            let top = top.get_or_insert(&above[..comment]);
+            if selected(&rule.name) {
+                let mut before = std::mem::replace(top, &[""]).iter().chain(&above[comment..]);
+                before.try_for_each(|line| writeln!(out, "{line}"))?;
+                writeln!(out, "{}", rule.source.trim_end())?;
+            }
         }
+    }
+    Ok(())
+}
+
+fn list(program: &Program, out: &mut impl Write) -> io::Result<()> {
+    for rule in program.rules() {
         let disabled = if rule.enabled { "" } else { ", disabled" };
         writeln!(out, "{}: {} (id {}{disabled})", rule.name, rule.title, rule.signature_id)?;
         for setting in &rule.settings {

@@ -1,0 +1,168 @@
+//! One trace through the reference, and through batches, shards and the store's two tiers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seine_batch::{Cursor, Encoder, Sharder};
+use seine_capture::{Frames, Next, Source};
+use seine_detect::{Detector, Lane, Options, Reference, Shard, ShardError, eve_json};
+use seine_model::{Alert, Order, SECOND, Time};
+use seine_rules::{Central, Keyed, RuleSet};
+use seine_trace::Spec;
+
+const SECRET: u64 = 11;
+const PARTITIONS: u64 = 3;
+
+fn detector(sets: &[&str]) -> Arc<Detector> {
+    let sets: Vec<_> = sets.iter().map(ToString::to_string).collect();
+    Arc::new(Detector::compile(&RuleSet::load(None, &sets).unwrap()).unwrap())
+}
+
+fn reference(spec: &Spec, schedule: &[(Time, Arc<Detector>)]) -> Vec<Alert> {
+    let options = Options { schedule: schedule.into(), ..Options::new(schedule[0].1.clone()) };
+    let mut alerts = Vec::new();
+    Reference::run(spec.taps(), options, |alert| alerts.push(alert));
+    alerts
+}
+
+/// What ingress makes of a trace.
+#[derive(Clone)]
+struct Journal {
+    /// For each shard, a lane for each tap.
+    lanes: Vec<Vec<Lane>>,
+    frames: u64,
+    checksum: u64,
+    last_time: Time,
+}
+
+impl Journal {
+    fn of(spec: &Spec, detector: &Detector, shards: u16) -> Self {
+        let lanes = (0..spec.taps).map(|rank| Lane { rank, ..Lane::default() }).collect();
+        let mut journal =
+            Self { lanes: vec![lanes; shards.into()], frames: 0, checksum: 0, last_time: 0 };
+        let mut encoder = Encoder::new(Sharder::new(SECRET, shards), detector.needs()).unwrap();
+        for rank in 0..spec.taps {
+            let (mut tap, mut source) = (spec.tap(rank), Source::default());
+            while let Next::Frame(frame) = tap.next().unwrap() {
+                let time = source.admit(&frame, 0).unwrap();
+                let (stamp, packet) = source.accept(&frame, time);
+                encoder.push(stamp, packet.as_ref());
+                journal.last_time = journal.last_time.max(time);
+                if encoder.frames() == 997 {
+                    journal.append(rank, &mut encoder);
+                }
+            }
+            journal.append(rank, &mut encoder);
+        }
+        journal
+    }
+
+    fn append(&mut self, rank: u16, encoder: &mut Encoder) {
+        self.frames += encoder.frames();
+        let batch = encoder.finish();
+        self.checksum = self.checksum.wrapping_add(batch.checksum);
+        let mut data = Bytes::from(batch.data);
+        for (shard, len) in batch.slices {
+            let lane = &mut self.lanes[usize::from(shard)][usize::from(rank)];
+            lane.slices.push_back(Cursor::new(data.split_to(len as usize)));
+        }
+    }
+}
+
+/// Runs spans that end off every batch boundary. After each, one shard is moved as a worker would
+/// move it: loaded from its checkpoint, with its lanes back at the start of the journal.
+fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<Alert> {
+    let mut detector = &schedule[0].1;
+    let journal = Journal::of(spec, detector, shards);
+    let mut lanes = journal.lanes.clone();
+    let mut shards: Vec<_> = lanes.iter().map(|_| Shard::new(detector.clone(), SECRET)).collect();
+    let mut keyed = [(); PARTITIONS as usize].map(|()| Keyed::new(detector.program().clone()));
+    let (mut central, mut alerts) = (Central::new(detector.program().clone()), Vec::new());
+
+    let end = journal.last_time + SECOND + 1;
+    let steps = (spec.start_time()..end).step_by(370_000_123);
+    let mut ends: Vec<_> = steps.chain(schedule[1..].iter().map(|next| next.0)).collect();
+    ends.push(end);
+    ends.sort();
+    let mut start = 0;
+    for (round, end) in ends.into_iter().enumerate() {
+        let mut updates: Vec<(u64, Order, Vec<u8>)> = Vec::new();
+        for (shard, lanes) in shards.iter_mut().zip(&mut lanes) {
+            shard.run(lanes, start..end, &mut updates).unwrap();
+        }
+        updates.sort_by_key(|update| update.1);
+        let mut onward: Vec<(u64, Order, Vec<u8>)> = Vec::new();
+        for (route, order, bytes) in updates {
+            keyed[(route % PARTITIONS) as usize].apply(order, &bytes, &mut onward).unwrap();
+        }
+        for (_, order, bytes) in onward {
+            central.apply(order, &bytes, &mut alerts).unwrap();
+        }
+
+        let moved = round % shards.len();
+        shards[moved] = Shard::load(detector.clone(), SECRET, &shards[moved].save()).unwrap();
+        lanes[moved] = journal.lanes[moved].clone();
+        if let Some((_, next)) = schedule.iter().find(|next| next.0 == end) {
+            detector = next;
+            shards.iter_mut().for_each(|shard| shard.set_detector(next.clone()));
+            keyed.iter_mut().for_each(|partition| partition.set_program(next.program().clone()));
+            central.set_program(next.program().clone());
+        }
+        start = end;
+    }
+    let applied = shards.iter().map(Shard::tally).fold((0, 0u64), |(frames, checksum), tally| {
+        (frames + tally.packets, checksum.wrapping_add(tally.checksum))
+    });
+    assert_eq!(applied, (journal.frames, journal.checksum));
+    alerts
+}
+
+fn records(alerts: &[Alert]) -> Vec<String> {
+    let mut records: Vec<_> = alerts.iter().map(|alert| eve_json(alert, None)).collect();
+    records.sort();
+    records
+}
+
+#[test]
+fn shards_and_store_give_the_references_records() {
+    let schedule = [(0, detector(&[]))];
+    for (spec, shards) in [
+        ("seed=1,rate=10k,seconds=6,taps=3,read=15%", 64),
+        ("seed=2,rate=2k,seconds=5,taps=1,attacks=light,cut", 1),
+        ("seed=3,rate=2k,seconds=5,taps=5,attacks=light,encap=gtpu", 7),
+    ] {
+        let spec: Spec = spec.parse().unwrap();
+        let expected = reference(&spec, &schedule);
+        let verdict = seine_trace::check(&spec.planted(), &expected);
+        assert!(verdict.is_exact() && verdict.raised > 0, "{spec}: {verdict}");
+        assert_eq!(records(&sliced(&spec, &schedule, shards)), records(&expected), "{spec}");
+    }
+}
+
+#[test]
+fn both_change_rules_at_the_same_time() {
+    let spec: Spec = "seed=4,rate=2k,seconds=6,taps=2,attacks=light".parse().unwrap();
+    let lowered = detector(&["address_scan.threshold=2", "port_scan.enabled=false"]);
+    let schedule = [(0, detector(&[])), (spec.start_time() + 5 * SECOND / 2, lowered)];
+    let expected = records(&reference(&spec, &schedule));
+    assert_ne!(expected, records(&reference(&spec, &schedule[..1])));
+    assert_eq!(records(&sliced(&spec, &schedule, 5)), expected);
+}
+
+#[test]
+fn a_malformed_slice_is_an_error() {
+    let mut lanes = [Lane { rank: 0, slices: [Cursor::new(Bytes::from(vec![1, 3, 0]))].into() }];
+    let outcome = Shard::new(detector(&[]), SECRET).run(&mut lanes, 0..1, &mut Vec::new());
+    assert!(matches!(outcome, Err(ShardError::Slice(_))));
+}
+
+#[test]
+fn a_cut_or_newer_checkpoint_is_an_error() {
+    let detector = detector(&[]);
+    let mut saved = Shard::new(detector.clone(), SECRET).save();
+    let load = |bytes: &[u8]| Shard::load(detector.clone(), SECRET, bytes);
+    assert!(load(&saved).is_ok());
+    assert!((0..saved.len()).all(|len| load(&saved[..len]).is_err()));
+    saved[0] = 200;
+    assert!(matches!(load(&saved), Err(ShardError::Version(200))));
+}

@@ -1,0 +1,166 @@
+//! `seine detect`, as a user runs it.
+
+mod offline;
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+use std::time::Duration;
+
+use offline::{Capture, Dir, SECOND_US, metadata};
+use seine_detect::{Receipt, ScheduledRules, SourceReceipt};
+use seine_rules::RuleSet;
+use seine_trace::Planted;
+use serde_json::json;
+
+const SCAN: [&str; 1] = ["address_scan 203.0.113.7 22"];
+const NONE: [&str; 0] = [];
+
+#[test]
+fn the_end_of_input_fires_the_last_seconds_timers() {
+    let dir = Dir::new().with("a.pcap", Capture::scan(25).0).with("b.pcap", Capture::scan(24).0);
+    let run =
+        dir.seine("detect -r a.pcap --summary s.json").exits(0).says("1 alert from 25 frames");
+    assert_eq!(run.alerts(), SCAN);
+    let record = &run.records()[0];
+    assert_eq!(record["timestamp"], "2027-01-15T08:00:01.025000+0000");
+    assert_eq!(
+        (&record["src_ip"], &record["dest_ip"]),
+        (&json!("203.0.113.7"), &json!("198.51.100.25"))
+    );
+    assert_eq!(metadata(record, "window"), "1800000000");
+    let summary = dir.json("s.json");
+    let counts = ["frames", "ip_frames", "refused", "flows", "alerts"].map(|name| &summary[name]);
+    assert_eq!(counts, [25, 25, 0, 25, 1]);
+
+    assert_eq!(dir.seine("detect -r b.pcap").exits(0).alerts(), NONE);
+    assert_eq!(dir.seine("detect -r b.pcap --set address_scan.threshold=24").alerts(), SCAN);
+}
+
+#[test]
+fn sources_of_equal_time_merge_by_name() {
+    // Only a reset that follows its SYN fails the attempt at once.
+    let dir = Dir::new()
+        .with("syn.pcap", Capture::scan(24).syn(2 * SECOND_US, 25).0)
+        .with("reset.pcap", Capture::new().reset(2 * SECOND_US, 25).0);
+    let time = |arguments| dir.seine(arguments).exits(0).records()[0]["timestamp"].clone();
+    assert_eq!(time("detect -r syn.pcap -r reset.pcap"), "2027-01-15T08:00:03.000000+0000");
+    assert_eq!(time("detect -r z=reset.pcap -r syn.pcap"), "2027-01-15T08:00:02.000000+0000");
+}
+
+#[test]
+fn frames_out_of_time_are_refused_and_named() {
+    let year_us = 365 * 86_400 * SECOND_US;
+    let capture = Capture::scan(24).syn(year_us, 200).syn(3 * SECOND_US, 1).syn(0, 201);
+    let dir = Dir::new().with("a.pcap", capture.0);
+    let run = dir.seine("detect -r a.pcap --summary s.json").exits(3);
+    let run =
+        run.says("future, first frame 25").says("out_of_order, first frame 27").says("reordercap");
+    assert_eq!(run.alerts(), NONE);
+    let summary = dir.json("s.json");
+    assert_eq!(["frames", "ip_frames", "refused"].map(|name| &summary[name]), [27, 27, 2]);
+}
+
+#[test]
+fn a_cut_file_gives_its_alerts_and_the_offset() {
+    let (whole, mut cut) = (Capture::scan(25).0, Capture::scan(26).0);
+    cut.pop();
+    let run = Dir::new().with("a.pcap", cut).seine("detect -r a.pcap").exits(3);
+    assert_eq!(run.says(&format!("offset {}", whole.len())).alerts(), SCAN);
+}
+
+#[test]
+fn a_receipts_refusals_are_skipped() {
+    let receipt = |first, last| {
+        let refusals = json!([{"first": first, "last": last, "reason": "overload"}]);
+        json!({"sources": [{"name": "a.pcap", "refusals": refusals}]}).to_string()
+    };
+    let dir = Dir::new().with("a.pcap", Capture::scan(27).0);
+    let dir = dir.with("two.json", receipt(1, 2)).with("three.json", receipt(25, 27));
+    assert_eq!(dir.seine("detect -r a.pcap --receipt two.json").exits(3).alerts(), SCAN);
+    assert_eq!(dir.seine("detect -r a.pcap --receipt three.json").exits(3).alerts(), NONE);
+    dir.seine("detect -r b=a.pcap --receipt two.json").exits(0).says("`a.pcap` is not read");
+    dir.seine("detect -r a.pcap --receipt a.pcap").exits(2).says("not a receipt");
+}
+
+#[test]
+fn a_receipts_rules_start_at_their_time() {
+    let alerts = |from_us: u64| {
+        let lowered = RuleSet::load(None, &["address_scan.threshold=1".into()]).unwrap();
+        let rules = vec![
+            ScheduledRules { from_ns: 0, rules: RuleSet::builtin() },
+            ScheduledRules { from_ns: (offline::START_US + from_us) * 1000, rules: lowered },
+        ];
+        let sources = vec![SourceReceipt { name: "a.pcap".into(), ..SourceReceipt::default() }];
+        let receipt =
+            serde_json::to_vec(&Receipt { sources, rules, ..Receipt::default() }).unwrap();
+        let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
+        dir.seine("detect -r a.pcap --receipt r.json").exits(0).alerts()
+    };
+    let last_failure_us = SECOND_US + 3000;
+    assert_eq!(alerts(last_failure_us), SCAN);
+    assert_eq!(alerts(last_failure_us + 1), NONE);
+}
+
+#[test]
+fn a_directory_is_one_source() {
+    let later = Capture::new().syn(25_000, 25);
+    let dir = Dir::new().with("tap/1.pcap", Capture::scan(24).0).with("tap/2.pcap", later.0);
+    assert_eq!(dir.seine("detect -r tap/ --summary s.json").exits(0).alerts(), SCAN);
+    assert_eq!(dir.json("s.json")["sources"][0]["name"], "tap");
+}
+
+#[test]
+fn an_alert_from_a_pipe_comes_before_the_pipe_ends() {
+    let dir = Dir::new();
+    let mut command = dir.command("detect -r -");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    // A frame without a packet moves time too.
+    let capture = Capture::scan(25).frame(2 * SECOND_US, &[0; 20]);
+    child.stdin.as_mut().unwrap().write_all(&capture.0).unwrap();
+    let (stdout, (sender, lines)) = (child.stdout.take().unwrap(), std::sync::mpsc::channel());
+    std::thread::spawn(move || sender.send(BufReader::new(stdout).lines().next()));
+    let line = lines.recv_timeout(Duration::from_secs(60)).unwrap().unwrap().unwrap();
+    assert!(line.contains("address_scan"), "{line}");
+    assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn a_closed_pipe_is_a_quiet_exit() {
+    let dir = Dir::new().with("a.pcap", Capture::scan(25).0);
+    for arguments in ["detect -r a.pcap", "rules explain --json", "completions bash"] {
+        let (_, writer) = std::io::pipe().unwrap();
+        assert_eq!(offline::Run::of(dir.command(arguments).stdout(writer)).exits(0).stderr, "");
+    }
+}
+
+#[test]
+fn mistakes_say_what_is_wrong() {
+    let dir = Dir::new().with("a.pcap", Capture::new().0).with("b/a.pcap", "no capture at all");
+    dir.seine("detect -r a.pcap").exits(0).says("0 alerts from 0 frames");
+    dir.seine("detect").exits(2).says("--read");
+    dir.seine("detect -r a.pcap -r b/a.pcap").exits(2).says("-r NAME=FILE");
+    dir.seine("detect -r x=- -r y=-").exits(2).says("standard input");
+    dir.seine("detect -r a.pcap --set address_scan.treshold=3").exits(2).says("threshold");
+    dir.seine("detect -r missing.pcap").exits(1).says("missing.pcap");
+    dir.seine("detect -r b/a.pcap").exits(1).says("not a capture");
+    dir.seine("detect -r a.pcap --summary nowhere/s.json").exits(1).says("nowhere/s.json");
+}
+
+#[test]
+fn a_generated_trace_raises_its_attacks_and_no_decoy_from_files_or_directly() {
+    let (dir, spec) = (Dir::new(), "seed=3,rate=2k,seconds=6,taps=2,cut");
+    dir.seine(&format!("gen {spec} --out trace")).exits(0);
+    let run = dir.seine("detect -r trace/tap1.pcap -r trace/tap0.pcap").exits(0);
+    assert_eq!(dir.seine(&format!("detect -r gen:{spec}")).exits(0).stdout, run.stdout);
+    assert_eq!(dir.seine(&format!("detect -r all=gen:{spec}")).exits(0).stdout, run.stdout);
+
+    let raised: BTreeSet<_> = run.alerts().into_iter().collect();
+    let planted: Vec<Planted> =
+        serde_json::from_value(dir.json("trace/planted.json")["planted"].take()).unwrap();
+    let attacks = planted.iter().filter(|planted| planted.must_fire());
+    let attacks: BTreeSet<_> = attacks.map(|p| format!("{} {}", p.rule, p.subject)).collect();
+    assert!(attacks.len() > 12 && planted.iter().any(Planted::is_decoy));
+    assert_eq!(raised, attacks);
+    dir.seine("detect -r gen:rte=5").exits(2).says("rte");
+}

@@ -1,0 +1,143 @@
+//! Runs the commands that need no cluster, on captures made here.
+#![allow(dead_code)] // Each test binary uses a part.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A whole minute, in microseconds.
+pub const START_US: u64 = 1_800_000_000_000_000;
+pub const SECOND_US: u64 = 1_000_000;
+
+pub const SYN: u8 = 0x02;
+pub const RST_ACK: u8 = 0x14;
+
+pub const SCANNER: [u8; 4] = [203, 0, 113, 7];
+
+/// A pcap of raw IP.
+#[derive(Clone)]
+pub struct Capture(pub Vec<u8>);
+
+impl Capture {
+    pub fn new() -> Self {
+        let header = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65535, 101u32];
+        Self(header.map(u32::to_le_bytes).concat())
+    }
+
+    /// SYNs from the scanner to port 22 of hosts 1, 2, ..., one each millisecond.
+    pub fn scan(hosts: u8) -> Self {
+        (1..=hosts).fold(Self::new(), |capture, host| capture.syn(u64::from(host) * 1000, host))
+    }
+
+    pub fn syn(self, after_us: u64, host: u8) -> Self {
+        self.segment(after_us, (SCANNER, 40_000), (server(host), 22), SYN)
+    }
+
+    pub fn reset(self, after_us: u64, host: u8) -> Self {
+        self.segment(after_us, (server(host), 22), (SCANNER, 40_000), RST_ACK)
+    }
+
+    pub fn segment(
+        self,
+        after_us: u64,
+        from: ([u8; 4], u16),
+        to: ([u8; 4], u16),
+        flags: u8,
+    ) -> Self {
+        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0];
+        let tcp = [0, 0, 0, 1, 0, 0, 0, 0, 0x50, flags, 1, 0, 0, 0, 0, 0];
+        let ports = [from.1, to.1].map(u16::to_be_bytes).concat();
+        self.frame(after_us, &[&ip[..], &from.0, &to.0, &ports, &tcp].concat())
+    }
+
+    pub fn frame(mut self, after_us: u64, data: &[u8]) -> Self {
+        let (time, len) = (START_US + after_us, data.len() as u64);
+        let header = [time / SECOND_US, time % SECOND_US, len, len];
+        self.0.extend(header.map(|word| (word as u32).to_le_bytes()).concat());
+        self.0.extend(data);
+        self
+    }
+}
+
+pub fn server(host: u8) -> [u8; 4] {
+    [198, 51, 100, host]
+}
+
+/// A working directory.
+pub struct Dir(TempDir);
+
+impl Dir {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn with(self, name: &str, contents: impl AsRef<[u8]>) -> Self {
+        let path = self.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, contents).unwrap();
+        self
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn json(&self, name: &str) -> Value {
+        serde_json::from_slice(&std::fs::read(self.path().join(name)).unwrap()).unwrap()
+    }
+
+    /// `arguments` is split at spaces.
+    pub fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_seine"));
+        command.current_dir(self.path()).args(arguments.split(' '));
+        command
+    }
+
+    pub fn seine(&self, arguments: &str) -> Run {
+        Run::of(&mut self.command(arguments))
+    }
+}
+
+#[derive(Debug)]
+pub struct Run {
+    pub code: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Run {
+    pub fn of(command: &mut Command) -> Self {
+        let output = command.output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        let code = output.status.code().expect("no signal ends it");
+        Self { code, stdout: text(output.stdout), stderr: text(output.stderr) }
+    }
+
+    #[track_caller]
+    pub fn exits(self, code: i32) -> Self {
+        assert_eq!(self.code, code, "{}", self.stderr);
+        self
+    }
+
+    #[track_caller]
+    pub fn says(self, text: &str) -> Self {
+        assert!(self.stderr.contains(text), "no {text:?} in {}", self.stderr);
+        self
+    }
+
+    pub fn records(&self) -> Vec<Value> {
+        self.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Each as `RULE SUBJECT`.
+    pub fn alerts(&self) -> Vec<String> {
+        let name = |record| format!("{} {}", metadata(record, "rule"), metadata(record, "subject"));
+        self.records().iter().map(name).collect()
+    }
+}
+
+pub fn metadata<'a>(record: &'a Value, name: &str) -> &'a str {
+    record["alert"]["metadata"][name][0].as_str().unwrap()
+}
