@@ -198,13 +198,17 @@ impl Slice {
 
     #[inline(always)]
     fn put_tuple<const N: usize>(&mut self, kind: u8, tuple: [u8; N], written_at: &mut u16) {
+        let holds = |at: usize| self.data.get(at..).and_then(<[u8]>::first_chunk) == Some(&tuple);
+        if self.tuple_at != 0 && holds(self.tuple_at) {
+            return self.data.push(kind | kind::REPEATED | kind::SAME);
+        }
         let here = self.data.len() + 1;
         let distance = (here as u16).wrapping_sub(*written_at);
-        let at = here.wrapping_sub(distance.into());
-        if self.data.get(at..).and_then(<[u8]>::first_chunk) == Some(&tuple) {
-            let same = std::mem::replace(&mut self.tuple_at, at) == at;
-            let kind = kind | kind::REPEATED | bit(same, kind::SAME);
-            self.put_word(u32::from(kind) | u32::from(distance) << 8, 3 - 2 * usize::from(same));
+        let earlier = here.wrapping_sub(distance.into());
+        if holds(earlier) {
+            self.tuple_at = earlier;
+            let [low, high] = distance.to_le_bytes();
+            self.data.extend_from_slice(&[kind | kind::REPEATED, low, high]);
         } else {
             (*written_at, self.tuple_at) = (here as u16, here);
             self.data.push(kind);

@@ -26,30 +26,30 @@ pub(crate) struct Applied {
 /// keeps a burst's packets together, so that their branches are predicted.
 pub(crate) struct Reader<'a> {
     lane: &'a mut Lane,
-    /// All from the lane's first slice, which stays there until they are taken.
     ahead: Vec<(Record, Hint)>,
-    taken: usize,
+    /// The part of `ahead` still to take: all from the lane's first slice, which stays until then.
+    ready: Range<usize>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(lane: &'a mut Lane) -> Self {
-        Self { lane, ahead: Vec::new(), taken: 0 }
+        Self { lane, ahead: Vec::new(), ready: 0..0 }
     }
 
     #[inline]
     pub fn has_packet(&self) -> bool {
-        self.taken < self.ahead.len()
+        !self.ready.is_empty()
     }
 
     #[inline]
     pub fn next_stamp(&self) -> Option<Stamp> {
-        self.ahead.get(self.taken).map(|(record, _)| record.packet.stamp)
+        self.has_packet().then(|| self.ahead[self.ready.start].0.packet.stamp)
     }
 
     #[inline(always)]
     pub fn take_packet(&mut self, scratch: &mut Vec<u8>, apply: impl FnOnce(&Packet, Hint)) {
-        let (record, hint) = &self.ahead[self.taken];
-        self.taken += 1;
+        let (record, hint) = &self.ahead[self.ready.start];
+        self.ready.start += 1;
         let with_payload;
         let mut packet = &record.packet;
         if record.has_payload() {
@@ -67,17 +67,16 @@ impl<'a> Reader<'a> {
         flows: &Flows,
         applied: &mut Applied,
     ) -> Result<(), SliceError> {
-        self.ahead.clear();
-        self.taken = 0;
+        let mut filled = 0;
         while let Some(cursor) = self.lane.slices.front_mut() {
-            self.ahead.reserve(LOOK_AHEAD);
-            while self.ahead.len() < LOOK_AHEAD
+            while filled < LOOK_AHEAD
                 && let Some(stamp) = cursor.peek()?.filter(|stamp| stamp.time < span.end)
             {
+                if filled == self.ahead.len() {
+                    grow(&mut self.ahead);
+                }
                 // Decoded in place: a copy would wait for the many small stores that made it.
-                let at = self.ahead.len();
-                self.ahead.push(Default::default());
-                let (record, hint) = &mut self.ahead[at];
+                let (record, hint) = &mut self.ahead[filled];
                 cursor.read(record)?;
                 if stamp.time >= span.start {
                     applied.frames += 1;
@@ -86,15 +85,22 @@ impl<'a> Reader<'a> {
                 if stamp.time >= span.start && record.has_packet {
                     record.packet.stamp.source = self.lane.rank;
                     *hint = flows.prefetch(&record.packet);
-                } else {
-                    self.ahead.pop();
+                    filled += 1;
                 }
             }
-            if !self.ahead.is_empty() || !cursor.is_empty() {
+            if filled > 0 || !cursor.is_empty() {
                 break;
             }
             self.lane.slices.pop_front();
         }
+        self.ready = 0..filled;
         Ok(())
     }
+}
+
+/// In steps, since a lane often has only a few packets in a span.
+#[cold]
+fn grow(ahead: &mut Vec<(Record, Hint)>) {
+    ahead.reserve(LOOK_AHEAD - ahead.len());
+    ahead.resize(ahead.len() + LOOK_AHEAD / 4, Default::default());
 }

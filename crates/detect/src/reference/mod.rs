@@ -107,10 +107,16 @@ impl<F: FnMut(Alert)> Reference<F> {
         let mut merge = Merge::new(taps.len());
         taps.iter().enumerate().for_each(|(index, tap)| merge.set(index, tap.next_stamp()));
         let (mut progress, mut next_report) = (Progress::default(), 0);
+        let alone = taps.len() == 1;
         while let Some(index) = merge.first() {
             let tap = &mut taps[index];
             if tap.has_packet() {
-                tap.take_packet(|packet, hint| self.packet(packet, hint));
+                loop {
+                    tap.take_packet(|packet, hint| self.packet(packet, hint));
+                    if !(alone && tap.has_packet()) {
+                        break;
+                    }
+                }
             } else if options.stop.load(Ordering::Relaxed) {
                 tap.end();
             } else {

@@ -30,6 +30,7 @@ pub(super) struct Tap {
     promised: Time,
     /// From the receipt: the ranges not yet passed, latest first.
     listed: Vec<RefusedRange>,
+    /// Every detector that may meet a packet.
     detectors: Vec<Arc<Detector>>,
     ahead: Vec<Ahead>,
     taken: usize,
