@@ -129,14 +129,15 @@ fn a_stream_is_picked_up_at_its_next_message() {
 fn thinning_survives_every_cut() {
     let text = "~".repeat(100);
     let decoy = format!("\r\n0\r\n\r\n{GRANTED}{text}");
+    let decoy = format!("{decoy:~<171}"); // 0xab bytes
     let body = format!("{:x};{text}\r\n{decoy}\r\n0\r\n\r\n", decoy.len());
     let script = [
         gap_up(1),
         gap_down(1),
-        up(format!("{text}\nGET /{text}\r\nAuthorization: Basic YTpi\r\nX: {text}\r\n\r\n")),
+        up(format!("~\n{text}\nGET /{text}\r\nAuthorization: Basic YTpi\r\nX: {text}\r\n\r\n")),
         get("b"),
         down(format!(
-            "{text}\nHTTP/1.1 200 {text}\r\nTransfer-Encoding: chunked\r\n\r\n{body}{REFUSED}{text}"
+            "~\n{text}\nHTTP/1.1 200 {text}\r\nTransfer-Encoding: chunked\r\n\r\n{body}{REFUSED}{text}"
         )),
     ];
     check_every_cut(80, &script, script.len(), &["+a", "-b"]);
