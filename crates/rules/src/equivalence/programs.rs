@@ -58,7 +58,7 @@ pub fn rule(index: usize, seed: u64) -> String {
         tables: Vec::new(),
         variables: Vec::new(),
         on_alert: false,
-        plain_keys: seed % 3 > 0,
+        plain_keys: !seed.is_multiple_of(3),
     };
     let (threshold, window) = (writer.rng.u8(1..12), writer.rng.u8(1..8));
     let mut text =
