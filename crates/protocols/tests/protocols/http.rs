@@ -137,10 +137,10 @@ fn thinning_survives_every_cut() {
         up(format!("~\n{text}\nGET /{text}\r\nAuthorization: Basic YTpi\r\nX: {text}\r\n\r\n")),
         get("b"),
         down(format!(
-            "~\n{text}\nHTTP/1.1 200 {text}\r\nTransfer-Encoding: chunked\r\n\r\n{body}{REFUSED}{text}"
+            "~\n{text}\nHTTP/1.1 401 {text}\r\nTransfer-Encoding: chunked\r\n\r\n{body}{REFUSED}{text}"
         )),
     ];
-    check_every_cut(80, &script, script.len(), &["+a", "-b"]);
+    check_every_cut(80, &script, script.len(), &["-a", "-b"]);
 }
 
 #[test]
