@@ -4,6 +4,7 @@ mod args;
 mod commands;
 mod exit;
 mod progress;
+mod rehearsal;
 
 use std::process::ExitCode;
 

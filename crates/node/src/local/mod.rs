@@ -10,7 +10,8 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
 use seine_cluster::status::Status;
 use seine_cluster::{Charter, KeeperInfo, PoolSize, Request};
 use seine_net::Role;

@@ -66,7 +66,7 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Pace {
+pub enum Pace {
     Max,
     Realtime,
 }

@@ -1,12 +1,14 @@
 //! One file for each command. Each has `Args`, whose doc comment is its help, and `run`.
 
 mod alerts;
+mod bench;
 mod completions;
+mod demo;
 mod detect;
 mod down;
 mod generate;
 mod grant;
-mod ingest;
+pub mod ingest;
 mod init;
 mod keepers;
 mod node;
@@ -14,12 +16,13 @@ mod rules;
 mod scale;
 mod seal;
 mod status;
-mod up;
+pub mod up;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Args),
     Detect(detect::Args),
     Gen(generate::Args),
     Rules(rules::Args),
@@ -34,6 +37,7 @@ pub enum Command {
     Init(init::Args),
     Grant(grant::Args),
     Node(node::Args),
+    Bench(bench::Args),
     Completions(completions::Args),
 }
 
@@ -54,6 +58,8 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Grant(args) => grant::run(args),
             Self::Node(args) => node::run(args),
+            Self::Demo(args) => demo::run(args),
+            Self::Bench(args) => bench::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

@@ -1,3 +1,4 @@
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -16,18 +17,25 @@ Examples:
   seine up --dir cluster --workers 20..200 --set address_scan.threshold=100";
 
 const READY_WITHIN: Duration = Duration::from_secs(180);
-const DEFAULT_WORKERS: PoolSize = PoolSize { min: 4, max: 4 };
+const DEFAULT_WORKERS: u32 = 4;
 const DEFAULT_WORKERS_PER_NODE: u32 = 8;
 
 /// Start a cluster on this machine, or bring one back with its data
 ///
 /// Each node is its own process, listed in D/nodes.json, with its log in D/logs.
-#[derive(Clone, clap::Args)]
+#[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
-    pub cluster: ClusterArgs,
+    cluster: ClusterArgs,
 
+    #[command(flatten)]
+    pool: Pool,
+}
+
+#[derive(Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Pool {
     /// How many workers to run, or MIN..MAX to follow the traffic [default: 4]
     #[arg(long, value_name = "W")]
     pub workers: Option<PoolSize>,
@@ -47,55 +55,56 @@ pub struct Args {
     pub shape: ShapeArgs,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (_, status) = start(&args)?;
+pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<ExitCode> {
+    let local = if Access::exists(&dir) {
+        if pool.shape.given() {
+            eprintln!("note: the cluster exists, and keeps the shape that it was made with");
+        }
+        Local::open(&dir)?
+            .ok_or_else(|| usage("this cluster runs on other machines; use `seine node`"))?
+    } else {
+        pool.create(&dir)?
+    };
+    let status = pool.bring_up(&local)?;
     let (workers, nodes, keepers) =
         (status.workers, status.worker_nodes.len(), status.keepers.len());
     eprintln!("Ready. Workers: {workers}. Worker nodes: {nodes}. Keepers: {keepers}.");
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn start(args: &Args) -> anyhow::Result<(Local, Status)> {
-    let dir = &args.cluster.dir;
-    let (rules, _) = args.rules.compile()?;
-    let existed = Access::exists(dir);
-    let local = match existed {
-        true => Local::open(dir)?
-            .ok_or_else(|| usage("this cluster runs on other machines; use `seine node`"))?,
-        false => create(args, rules.clone())?,
-    };
-    if existed && args.shape.given() {
-        eprintln!("note: the cluster exists, and keeps the shape that it was made with");
+impl Pool {
+    pub fn create(&self, dir: &Path) -> anyhow::Result<Local> {
+        let (rules, _) = self.rules.compile()?;
+        let default = DEFAULT_WORKERS.max(self.worker_nodes.unwrap_or(0));
+        let size = self.workers.unwrap_or(PoolSize { min: default, max: default });
+        let workers = size.min;
+        let nodes = self
+            .worker_nodes
+            .unwrap_or(workers.div_ceil(DEFAULT_WORKERS_PER_NODE).max(workers.min(2)));
+        // A node beyond the number of workers is a spare.
+        let sizes: Vec<_> =
+            (0..nodes).map(|node| ((workers + nodes - 1 - node) / nodes).max(1)).collect();
+        let per_node =
+            if self.worker_nodes.is_some() { sizes[0] } else { DEFAULT_WORKERS_PER_NODE };
+        let keepers = self.keepers.unwrap_or(self.shape.replicas.unwrap_or(3).into());
+        let charter = self.shape.charter(local::founders(keepers), rules, Some(size))?;
+        Ok(Local::create(dir, &charter, &sizes, per_node)?)
     }
-    let mut client = Client::connect(&local.access, Patience::silent(READY_WITHIN))?;
-    let mut status = local.up(&mut client)?;
-    if existed && args.rules.given() {
-        client.request(Request::SetRules(rules))?;
-    }
-    if let Some(size) =
-        args.workers.filter(|size| status.pool_size != Some(*size) || status.workers < size.min)
-    {
-        status = local.scale(&mut client, size)?;
-    }
-    Ok((local, status))
-}
 
-fn create(args: &Args, rules: seine_rules::RuleSet) -> anyhow::Result<Local> {
-    let nodes_alone = args.worker_nodes.filter(|&nodes| nodes > DEFAULT_WORKERS.min);
-    let size = args
-        .workers
-        .or(nodes_alone.map(|n| PoolSize { min: n, max: n }))
-        .unwrap_or(DEFAULT_WORKERS);
-    let workers = size.min;
-    let nodes =
-        args.worker_nodes.unwrap_or(workers.div_ceil(DEFAULT_WORKERS_PER_NODE).max(workers.min(2)));
-    // A node beyond the number of workers is a spare.
-    let sizes: Vec<_> = (0..nodes)
-        .map(|node| (workers + nodes - 1 - node) / nodes)
-        .map(|size| size.max(1))
-        .collect();
-    let per_node = if args.worker_nodes.is_some() { sizes[0] } else { DEFAULT_WORKERS_PER_NODE };
-    let keepers = args.keepers.unwrap_or(args.shape.replicas.unwrap_or(3).into());
-    let charter = args.shape.charter(local::founders(keepers), rules, Some(size))?;
-    Ok(Local::create(&args.cluster.dir, &charter, &sizes, per_node)?)
+    /// Starts what is not running, with the rules and workers asked for.
+    pub fn bring_up(&self, local: &Local) -> anyhow::Result<Status> {
+        let rules = self.rules.given().then(|| self.rules.compile()).transpose()?;
+        let mut client = Client::connect(&local.access, Patience::silent(READY_WITHIN))?;
+        let status = local.up(&mut client)?;
+        if let Some((rules, _)) = rules {
+            client.request(Request::SetRules(rules))?;
+        }
+        match self
+            .workers
+            .filter(|size| status.pool_size != Some(*size) || status.workers < size.min)
+        {
+            Some(size) => Ok(local.scale(&mut client, size)?),
+            None => Ok(status),
+        }
+    }
 }

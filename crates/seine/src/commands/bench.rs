@@ -1,0 +1,216 @@
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use indicatif::HumanCount;
+use seine_cluster::PoolSize;
+use seine_node::{IngestOptions, Schedule, random};
+
+use super::ingest::Pace;
+use super::up;
+use crate::args::{Input, InputArgs};
+use crate::exit::usage;
+use crate::progress::rate;
+use crate::rehearsal::{Outcome, Rehearsal};
+
+const EXAMPLES: &str = "\
+Examples:
+  seine bench
+  seine bench -r gen:rate=2M,seconds=60,flows=5M --workers 60
+  seine bench -r merged.pcap --pace max --suricata tuned";
+
+/// The promised delay, on the clock of a paced replay.
+const DELAY_LIMIT_S: f64 = 1.0;
+
+/// Measure a throwaway cluster on this machine, and check its alerts against the reference
+///
+/// By default, 20 workers on 4 worker nodes and 3 keepers take 2 Mpps from 4 generated sources
+/// for 60 s. It fails if a frame is refused, an alert differs, or a paced alert takes over 1 s.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// A source, as for `seine ingest` [default: gen:rate=2M,seconds=60,taps=4 with a fresh seed]
+    #[arg(short = 'r', long = "read", value_name = "[NAME=]FILE")]
+    read: Vec<PathBuf>,
+
+    /// A paced replay sheds what the cluster cannot take; one at full speed waits
+    #[arg(long, value_enum, default_value_t = Pace::Realtime)]
+    pace: Pace,
+
+    /// Where the cluster keeps its data meanwhile; it should be a real disk
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    scratch: PathBuf,
+
+    /// Also time `suricata` from PATH on the one file, with suricata.yaml and suricata.rules from this folder
+    #[arg(long, value_name = "FOLDER")]
+    suricata: Option<PathBuf>,
+
+    #[command(flatten)]
+    pool: up::Pool,
+}
+
+pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    let out = &mut io::stdout().lock();
+    if args.read.is_empty() {
+        args.read.push(format!("gen:seed={},rate=2M,seconds=60,taps=4", random() >> 32).into());
+    }
+    if args.pool.workers.is_none() {
+        args.pool.workers = Some(PoolSize { min: 20, max: 20 });
+        args.pool.worker_nodes.get_or_insert(4);
+    }
+    let inputs = InputArgs { read: args.read.clone(), interfaces: Vec::new() }.inputs()?;
+    if !inputs.iter().all(Input::can_reopen) {
+        return Err(usage("the reference must read the sources again, so none can be a pipe"));
+    }
+    let paced = matches!(args.pace, Pace::Realtime);
+    let schedule = if paced { Schedule::Realtime } else { Schedule::Max };
+    let names: Vec<_> = args.read.iter().map(|source| source.display().to_string()).collect();
+    writeln!(out, "input             {}", names.join(" "))?;
+
+    let rehearsal = Rehearsal::start(&args.scratch, &args.pool)?;
+    let (began, cpu_before) = (Instant::now(), cpu_by_role(&rehearsal)?);
+    let outcome = rehearsal.replay(
+        &inputs,
+        IngestOptions { schedule, shed: paced, ..Default::default() },
+        |_| Ok(()),
+    )?;
+    let (wall, mut cpu) = (began.elapsed(), cpu_by_role(&rehearsal)?);
+    cpu.iter_mut().for_each(|(role, used)| *used -= cpu_before[role]);
+    drop(rehearsal);
+    let cluster_cpu = cpu.values().sum();
+    print_figures(&outcome, wall, &cpu, out)?;
+
+    let packets = outcome.status.packets.accepted;
+    let before = process_cpu("self")?.own;
+    let reference = outcome.reference(&inputs, args.pool.rules.compile()?.1)?;
+    let detect_cpu = process_cpu("self")?.own - before;
+    writeln!(out, "reference         {}", per_cpu_second(packets, detect_cpu))?;
+    if let Some(config) = &args.suricata {
+        let suricata_cpu = suricata(config, &inputs)?;
+        let (cluster, detect) =
+            (suricata_cpu.div_duration_f64(cluster_cpu), suricata_cpu.div_duration_f64(detect_cpu));
+        writeln!(out, "suricata          {}", per_cpu_second(packets, suricata_cpu))?;
+        writeln!(out, "against suricata  cluster {cluster:.2}x, reference {detect:.2}x")?;
+    }
+
+    outcome.check(&reference)?;
+    writeln!(
+        out,
+        "alerts            {}, equal to the reference's",
+        HumanCount(reference.len() as u64)
+    )?;
+    ensure!(outcome.status.packets.refused == 0, "frames were refused");
+    ensure!(
+        outcome.delays().last().is_none_or(|slowest| *slowest <= DELAY_LIMIT_S),
+        "an alert was late"
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_figures(
+    outcome: &Outcome,
+    wall: Duration,
+    cpu: &BTreeMap<String, Duration>,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    let status = &outcome.status;
+    let (packets, refused) = (status.packets.accepted, HumanCount(status.packets.refused));
+    let per_packet = |total: u128| total as f64 / packets.max(1) as f64;
+    let (nodes, keepers, seconds) =
+        (status.worker_nodes.len(), status.keepers.len(), wall.as_secs_f64());
+    writeln!(
+        out,
+        "pool              {} workers on {nodes} worker nodes, {keepers} keepers",
+        status.workers
+    )?;
+    let rate = rate(packets, seconds);
+    writeln!(
+        out,
+        "packets           {} accepted, {refused} refused, in {seconds:.1} s: {rate}",
+        HumanCount(packets)
+    )?;
+    writeln!(out, "cluster           {}", per_cpu_second(packets, cpu.values().sum()))?;
+    for (role, used) in cpu {
+        writeln!(out, "  {role:<16}{:.1} ns a packet", per_packet(used.as_nanos()))?;
+    }
+    writeln!(
+        out,
+        "journal           {:.1} bytes a packet and copy",
+        per_packet(status.journal_bytes.into())
+    )?;
+    writeln!(
+        out,
+        "store             {:.4} updates a packet",
+        per_packet(status.store_updates.into())
+    )?;
+    let per_flow = status.worker_state_bytes / status.flows.max(1);
+    writeln!(
+        out,
+        "flows             {} open at the end, {per_flow} bytes each on workers",
+        HumanCount(status.flows)
+    )?;
+    let delays = outcome.delays();
+    if let Some(slowest) = delays.last() {
+        let [median, p90, p99] =
+            [0.5, 0.9, 0.99].map(|share| delays[(delays.len() as f64 * share) as usize]);
+        writeln!(
+            out,
+            "alert delay       median {median:.3} s, 90% {p90:.3} s, 99% {p99:.3} s, slowest {slowest:.3} s"
+        )?;
+    }
+    Ok(())
+}
+
+fn per_cpu_second(packets: u64, cpu: Duration) -> String {
+    let (each_ns, per_second) =
+        (cpu.as_nanos() as f64 / packets.max(1) as f64, packets as f64 / cpu.as_secs_f64());
+    format!("{:.2}M packets per CPU-second, {each_ns:.1} ns each", per_second / 1e6)
+}
+
+/// Ingress and the alert reader run in this process, with any generator.
+fn cpu_by_role(rehearsal: &Rehearsal) -> anyhow::Result<BTreeMap<String, Duration>> {
+    let mut cpu = BTreeMap::from([("ingress".to_owned(), process_cpu("self")?.own)]);
+    for node in rehearsal.local.roster.nodes()? {
+        let role = format!("{:?}s", node.role).to_lowercase();
+        *cpu.entry(role).or_default() += process_cpu(&node.pid.to_string())?.own;
+    }
+    Ok(cpu)
+}
+
+/// User and system time together.
+struct Cpu {
+    own: Duration,
+    finished_children: Duration,
+}
+
+fn process_cpu(pid: &str) -> anyhow::Result<Cpu> {
+    let stat =
+        std::fs::read_to_string(format!("/proc/{pid}/stat")).context("a node has stopped")?;
+    let after_name = stat.rsplit(')').next().unwrap_or_default();
+    let ticks: Vec<u32> =
+        after_name.split_whitespace().skip(11).take(4).map(str::parse).collect::<Result<_, _>>()?;
+    let tick = Duration::from_secs(1) / rustix::param::clock_ticks_per_second() as u32;
+    Ok(Cpu { own: tick * (ticks[0] + ticks[1]), finished_children: tick * (ticks[2] + ticks[3]) })
+}
+
+fn suricata(config: &Path, inputs: &[Input]) -> anyhow::Result<Duration> {
+    let file = inputs[0].path().filter(|_| inputs.len() == 1);
+    let file = file.ok_or_else(|| {
+        usage("Suricata reads one merged file; write it with `seine gen --merged`")
+    })?;
+    let (logs, before) = (tempfile::tempdir()?, process_cpu("self")?.finished_children);
+    let mut command = Command::new("suricata");
+    command.args(["-k", "none", "--runmode", "single", "--set", "vlan.use-for-tracking=false"]);
+    command
+        .arg("-c")
+        .arg(config.join("suricata.yaml"))
+        .arg("-S")
+        .arg(config.join("suricata.rules"));
+    let exit =
+        command.arg("-l").arg(logs.path()).arg("-r").arg(file).stdout(Stdio::null()).status();
+    ensure!(exit.context("cannot run suricata from PATH")?.success(), "suricata failed");
+    Ok(process_cpu("self")?.finished_children - before)
+}

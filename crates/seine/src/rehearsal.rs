@@ -1,0 +1,156 @@
+//! A throwaway local cluster and a replay through it, for `demo` and `bench`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use seine_cluster::status::Status;
+use seine_detect::{Detector, Options, Receipt, Reference, eve_json};
+use seine_model::Alert;
+use seine_node::local::Local;
+use seine_node::{Alerts, Client, IngestOptions};
+use tempfile::TempDir;
+
+use crate::args::{Input, patience};
+use crate::commands::{ingest, up};
+use crate::exit;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(120);
+
+pub struct Rehearsal {
+    pub local: Local,
+    pub stop: Arc<AtomicBool>,
+    _folder: TempDir,
+}
+
+/// What a replay left behind.
+pub struct Outcome {
+    pub receipt: Receipt,
+    pub status: Status,
+    /// In log order, each with the time at which a reader got it.
+    pub alerts: Vec<(Alert, SystemTime)>,
+}
+
+impl Rehearsal {
+    /// Starts a cluster in a new folder under `parent`. Dropping it removes both.
+    pub fn start(parent: &Path, pool: &up::Pool) -> anyhow::Result<Self> {
+        let stop = exit::stop_on_signal()?;
+        let folder = TempDir::with_prefix_in("seine-", parent)
+            .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+        let rehearsal = Self { local: pool.create(folder.path())?, stop, _folder: folder };
+        pool.bring_up(&rehearsal.local)?;
+        Ok(rehearsal)
+    }
+
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::connect(&self.local.access, patience(Some(ANSWER_WITHIN)))?)
+    }
+
+    /// Replays the inputs until all their alerts are saved and read. `meanwhile` is told when
+    /// that is.
+    pub fn replay(
+        &self,
+        inputs: &[Input],
+        options: IngestOptions,
+        meanwhile: impl FnOnce(&AtomicBool) -> anyhow::Result<()> + Send,
+    ) -> anyhow::Result<Outcome> {
+        let taps = inputs.iter().map(ingest::tap).collect::<anyhow::Result<_>>()?;
+        let (mut client, options) = (self.client()?, IngestOptions { wait: true, ..options });
+        let (done, total) = (AtomicBool::new(false), AtomicU64::new(u64::MAX));
+        thread::scope(|scope| {
+            let reader = scope.spawn(|| self.read_alerts(&total));
+            let meanwhile = scope.spawn(|| meanwhile(&done));
+            let access = &self.local.access;
+            let ingested =
+                seine_node::ingest(access, &mut client, taps, &options, &self.stop, &mut |_| {});
+            let status = client.status();
+            done.store(true, Ordering::Relaxed);
+            total.store(status.as_ref().map_or(0, |status| status.alerts), Ordering::Relaxed);
+            let (ingested, status) = (ingested?, status?);
+            ensure!(!self.stop.load(Ordering::Relaxed), "interrupted");
+            if let Some((name, failure)) = ingested.failures.first() {
+                bail!("{name}: {failure}");
+            }
+            meanwhile.join().expect("a panic aborts")?;
+            Ok(Outcome {
+                receipt: ingested.receipt,
+                status,
+                alerts: reader.join().expect("a panic aborts")?,
+            })
+        })
+    }
+
+    fn read_alerts(&self, total: &AtomicU64) -> anyhow::Result<Vec<(Alert, SystemTime)>> {
+        let mut reader = Alerts::open(&self.local.access, 0, true, patience(Some(ANSWER_WITHIN)))?;
+        let mut alerts = Vec::new();
+        while (alerts.len() as u64) < total.load(Ordering::Relaxed) {
+            let page = reader.next_page()?.unwrap_or_default();
+            let now = SystemTime::now();
+            alerts.extend(page.into_iter().map(|saved| (saved.alert, now)));
+        }
+        Ok(alerts)
+    }
+}
+
+impl Drop for Rehearsal {
+    fn drop(&mut self) {
+        if let Err(error) = self.local.down() {
+            eprintln!("error: {error}");
+        }
+    }
+}
+
+impl Outcome {
+    /// Each alert's delay from when it was due on the replay's schedule, in seconds, ascending.
+    /// Empty unless the replay was paced.
+    pub fn delays(&self) -> Vec<f64> {
+        let Some(pace) = self.receipt.pace else { return Vec::new() };
+        let delay = |(alert, read_at): &(Alert, SystemTime)| {
+            let read_at = read_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+            read_at.as_secs_f64() - pace.wall_start - (alert.time as f64 / 1e9 - pace.trace_start)
+        };
+        let mut delays: Vec<_> = self.alerts.iter().map(delay).collect();
+        delays.sort_by(f64::total_cmp);
+        delays
+    }
+
+    /// What one machine raises on the frames that the cluster accepted.
+    pub fn reference(
+        &self,
+        inputs: &[Input],
+        detector: Arc<Detector>,
+    ) -> anyhow::Result<Vec<Alert>> {
+        let sources = inputs.iter().map(Input::open_named).collect::<anyhow::Result<_>>()?;
+        let (zones, receipt) = (self.receipt.zones, Some(self.receipt.clone()));
+        let mut alerts = Vec::new();
+        Reference::run(sources, Options { zones, receipt, ..Options::new(detector) }, |alert| {
+            alerts.push(alert)
+        });
+        Ok(alerts)
+    }
+
+    /// Fails unless the alerts are the reference's and each accepted packet was applied once.
+    pub fn check(&self, reference: &[Alert]) -> anyhow::Result<()> {
+        let saved: BTreeSet<_> =
+            self.alerts.iter().map(|(alert, _)| eve_json(alert, None)).collect();
+        let expected: BTreeSet<_> = reference.iter().map(|alert| eve_json(alert, None)).collect();
+        let (missing, extra) =
+            (expected.difference(&saved).count(), saved.difference(&expected).count());
+        let repeated = self.alerts.len() - saved.len();
+        ensure!(
+            missing + extra + repeated == 0,
+            "the alerts differ from the reference's: {missing} missing, {extra} extra, {repeated} repeated"
+        );
+        let packets = &self.status.packets;
+        ensure!(
+            (packets.accepted, packets.accepted_checksum)
+                == (packets.applied, packets.applied_checksum),
+            "the packets applied are not those accepted: {packets:?}"
+        );
+        Ok(())
+    }
+}
