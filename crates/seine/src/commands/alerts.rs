@@ -3,6 +3,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use seine_detect::eve_json;
+use seine_drill::unix_now;
 use seine_node::Alerts;
 
 use crate::args::{ClusterArgs, patience};
@@ -25,15 +26,20 @@ pub struct Args {
     /// Keep printing new alerts, through any failover
     #[arg(long, short)]
     follow: bool,
+
+    /// Begin each line with the Unix time at which it is printed, for `seine check`
+    #[arg(long)]
+    stamp: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let patience = patience((!args.follow).then_some(ANSWER_WITHIN));
     let mut alerts = Alerts::open(&args.cluster.access()?, args.from, args.follow, patience)?;
     while let Some(page) = alerts.next_page()? {
-        let lines = page
-            .iter()
-            .map(|saved| eve_json(&saved.alert, Some((saved.offset, saved.saved_at))) + "\n");
+        let stamp = if args.stamp { format!("{:.6} ", unix_now()) } else { String::new() };
+        let lines = page.iter().map(|saved| {
+            format!("{stamp}{}\n", eve_json(&saved.alert, Some((saved.offset, saved.saved_at))))
+        });
         io::stdout().write_all(lines.collect::<String>().as_bytes())?;
     }
     Ok(ExitCode::SUCCESS)

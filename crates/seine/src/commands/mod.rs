@@ -2,6 +2,7 @@
 
 mod alerts;
 mod bench;
+mod check;
 mod completions;
 mod demo;
 mod detect;
@@ -38,6 +39,7 @@ pub enum Command {
     Grant(grant::Args),
     Node(node::Args),
     Bench(bench::Args),
+    Check(check::Args),
     Completions(completions::Args),
 }
 
@@ -60,6 +62,7 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Bench(args) => bench::run(args),
+            Self::Check(args) => check::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

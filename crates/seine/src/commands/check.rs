@@ -1,0 +1,76 @@
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+
+use anyhow::Context;
+use seine_drill::{Limits, Record, record};
+
+use crate::exit::usage;
+
+const RECORD: &str = "\
+A record is a folder that `seine drill` writes, or that you fill from a fresh cluster's run:
+  receipt*         from each `seine ingest --pace realtime --receipt FILE --wait`
+  reader*          from each `seine alerts --follow --stamp`, or a last `seine alerts`
+  status.json      from `seine status --json`, once all is saved
+  faults.jsonl     optional: {\"name\": \"kill k2\", \"from\": UNIX, \"until\": UNIX, \"outage\": false}
+  reference.jsonl  from `seine detect --receipt`; written for you if you give its arguments
+  summary.json     optional: from its --summary
+
+Examples:
+  seine check record
+  seine check record -- -r gen:seed=7,rate=2M,seconds=60,taps=4";
+
+/// Hold the record of a run against each promise. Exit 0 only if none is broken
+#[derive(clap::Args)]
+#[command(after_help = RECORD)]
+pub struct Args {
+    /// The record's folder
+    record: PathBuf,
+
+    /// The most that an alert may take from when its timestamp was due at ingress
+    #[arg(long, value_name = "SECONDS", default_value_t = Limits::PROMISED.healthy_s)]
+    healthy: f64,
+
+    /// The same during a fault, and for this long after it
+    #[arg(long, value_name = "SECONDS", default_value_t = Limits::PROMISED.recovery_s)]
+    recovery: f64,
+
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+
+    /// Sources and rules for `seine detect` [default: the lines of RECORD/detect.args]
+    #[arg(last = true)]
+    detect: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let dir = &args.record;
+    if !args.detect.is_empty() {
+        run_reference(dir, &args.detect)?;
+    } else if !dir.join(record::REFERENCE).exists() {
+        let advice = "the record has no reference.jsonl; add the run's sources, as in -- -r FILE";
+        let lines = fs::read_to_string(dir.join(record::DETECT_ARGUMENTS));
+        let lines = lines.map_err(|_| usage(advice))?;
+        run_reference(dir, &lines.lines().map(str::to_owned).collect::<Vec<_>>())?;
+    }
+    let limits = Limits { healthy_s: args.healthy, recovery_s: args.recovery };
+    let report = seine_drill::check(&Record::load(dir)?, limits);
+    match args.json {
+        true => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
+        false => write!(io::stdout(), "{report}")?,
+    }
+    Ok(if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_reference(dir: &Path, arguments: &[String]) -> anyhow::Result<()> {
+    let (receipt, partial) = (dir.join("merged-receipt.json"), dir.join("partial-reference"));
+    let merged = serde_json::to_string(&record::merge(&record::receipts(dir)?))?;
+    fs::write(&receipt, merged).with_context(|| format!("cannot write in {}", dir.display()))?;
+    let mut detect = Command::new(std::env::current_exe()?);
+    detect.arg("detect").args(arguments).arg("--receipt").arg(receipt);
+    detect.arg("--summary").arg(dir.join(record::SUMMARY)).stdout(File::create(&partial)?);
+    anyhow::ensure!(matches!(detect.status()?.code(), Some(0 | 3)), "the reference failed");
+    Ok(fs::rename(partial, dir.join(record::REFERENCE))?)
+}
