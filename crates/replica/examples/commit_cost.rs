@@ -13,6 +13,7 @@ use seine_replica::{Committed, Config, FileDisk, Replica};
 
 /// The log keeps this much behind the newest entry, as a journal does.
 const KEPT_BYTES: usize = 64 << 20;
+const SNAPSHOT_BYTES: usize = 2 << 30;
 
 struct Group {
     replicas: Vec<Replica>,
@@ -22,13 +23,15 @@ struct Group {
     network_time: Duration,
 }
 
+/// The seed also names the directory, so a new seed is a new disk.
+fn open(directory: &Path, id: u64, seed: u64) -> Result<Replica, Box<dyn Error>> {
+    let disk = FileDisk::open(&directory.join(seed.to_string()))?;
+    Ok(Replica::open(Config::new(id, vec![1, 2, 3], seed), Box::new(disk), Duration::ZERO)?)
+}
+
 impl Group {
     fn open(directory: &Path) -> Result<Self, Box<dyn Error>> {
-        let open = |id: u64| -> Result<_, Box<dyn Error>> {
-            let disk = FileDisk::open(&directory.join(id.to_string()))?;
-            Ok(Replica::open(Config::new(id, vec![1, 2, 3], id), Box::new(disk), Duration::ZERO)?)
-        };
-        let replicas = (1..=3).map(open).collect::<Result<_, _>>()?;
+        let replicas = (1..=3).map(|id| open(directory, id, id)).collect::<Result<_, _>>()?;
         let mut group =
             Self { replicas, start: Instant::now(), applied: [0; 3], network_time: Duration::ZERO };
         while group.replicas[0].leading().is_none() {
@@ -41,7 +44,9 @@ impl Group {
         for from in 0..3 {
             let (now, mut sent) = (self.start.elapsed(), Vec::new());
             self.replicas[from].drive(now, &mut |to, parts| sent.push((to, parts)))?;
-            while let Some(Committed::Entry { index, .. }) = self.replicas[from].poll_committed()? {
+            while let Some(Committed::Entry { index, .. } | Committed::Snapshot { index, .. }) =
+                self.replicas[from].poll_committed()?
+            {
                 self.applied[from] = index;
             }
             for (to, parts) in sent {
@@ -67,6 +72,26 @@ impl Group {
         }
         Ok(())
     }
+
+    /// Turns until `done`, and prints how long that took, and the longest turn.
+    fn time(&mut self, what: &str, done: fn(&Self) -> bool) -> Result<(), Box<dyn Error>> {
+        let (start, mut longest) = (Instant::now(), Duration::ZERO);
+        while !done(self) {
+            let turn = Instant::now();
+            self.turn()?;
+            longest = longest.max(turn.elapsed());
+        }
+        println!("{what}: {:.1?}, longest turn of all three {longest:.0?}", start.elapsed());
+        Ok(())
+    }
+}
+
+fn move_snapshot(directory: &Path) -> Result<(), Box<dyn Error>> {
+    let mut group = Group::open(directory)?;
+    group.replicas[0].compact(1, vec![7; SNAPSHOT_BYTES].into())?;
+    group.time("write a 2 GiB snapshot", |group| group.replicas[0].status().snapshot_index == 1)?;
+    group.replicas[2] = open(directory, 3, 4)?;
+    group.time("copy it to an empty member", |group| group.applied[2] == 1)
 }
 
 /// The first figure in the file is the thread's time on a processor, in nanoseconds.
@@ -96,5 +121,5 @@ fn main() -> Result<(), Box<dyn Error>> {
             len / wall / 1e6
         );
     }
-    Ok(())
+    move_snapshot(tempfile::tempdir_in(&parent)?.path())
 }

@@ -2,6 +2,8 @@
 
 mod drive;
 mod receive;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeSet, time::Duration};
 

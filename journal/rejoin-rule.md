@@ -1,0 +1,90 @@
+# Letting a voter return with a disk that it cannot trust
+
+## The problem
+
+Raft assumes that a disk remembers. Ours may come back old, empty or corrupt, and an old one looks
+valid. The starting rule was reasoned and not tested: ask a majority, not counting yourself, with a
+fresh nonce; adopt their highest term; back no candidate behind their best log. Working through it
+found two ways to lose data and one to hang. The model check and the simulation then showed each one.
+
+## Hole 1: an old promise, counted late (five replicas)
+
+A acknowledges an entry to leader L, loses its disk, and rejoins through B, C and D, who lack the
+entry. L has not heard of this. B now acknowledges, and L commits with {L, A, B}, though only two
+disks have the entry. A, C and D can elect a leader without it. Votes fail the same way. Three
+replicas are safe, because L is always among the answerers.
+
+| Option | Verdict |
+|---|---|
+| Wait for every member | Safe, but five replicas would then be no more available than three. |
+| Force a new term at each rejoin | An election for each restart, and it does not cover a vote in a term that no answerer has seen. |
+| Crash vectors (Michael et al., "Recovering Shared Objects Without Stable Storage", from memory) | They need restarts to be numbered in order. With no disk and no clock, that is another quorum round, and the vector must be recovered too. |
+| **Rounds** | Chosen. |
+
+L does not need to know who restarted, only that B has heard of some restart since L began to count.
+So a message carries its sender's nonce and the number of starts that it has seen. Any change makes
+the receiver drop its tally and start a round, and only replies that echo the round count. This is the
+double collect of a lock-free snapshot. It needs no order among nonces and nothing on disk. It costs
+about 19 bytes a message, and one empty probe to each follower when anyone restarts.
+
+It also does the work of "the leader forgets what it had matched", and discards acknowledgements from
+dead runs, which the library would have counted.
+
+## Hole 2: answerers that are rejoining too (five replicas)
+
+After a restart of everything nobody is settled, so unsettled answers must count somehow. Passing on
+floors is not enough, as they have none yet. With an entry on {L, A, B} and A and B both wiped, A can
+settle on B, C and D while L is slow. That is two bad disks of five, which should be survived.
+
+So there are two ways to settle: a majority of *settled* answerers, or *every* other voter within one
+round. The price is that five replicas that all restart wait for the fifth. We took that over a loss,
+and added `presume_lost` for an operator who knows better.
+
+## The hang: a floor that nobody can reach
+
+A floor may name an uncommitted entry that is on one disk. If that disk then drops it, no candidate
+is ever good enough, and members pass the floor on to each other for ever. Three changes:
+
+- Answers give the log on disk, not in memory.
+- A new leader syncs its first entry before it sends, so no follower drops entries for a term that is
+  on no disk.
+- A member below its floor with no leader asks again. If everyone answers, the floor sinks to the best
+  real log, but never below an entry known to be committed. With this taken out, the simulation hung
+  at seed 174.
+
+## The model
+
+The model runs the real `Rejoin` and `Rounds` around one promise, a vote or an entry. The first
+version hashed them whole and ran out of 16 GB even for five members and one restart. Hashing only how
+counters compare let a restart of all three finish, at 3.1 million states. Ending the collection at
+the majority, and pruning states from which nothing can be lost, gave these:
+
+| Members | Restarts | Messages held back | States (entry / vote) | Result |
+|---|---|---|---|---|
+| 3 | 1 | 2 | 62,076 / 40,982 | safe |
+| 3 | 2 | 1 | 15,980,231 / 9,195,817 | safe |
+| 3 | all at once | 0 | 650,959 / 523,135 | safe |
+| 5 | 1 | 1 | 5,345,274 / 3,058,198 | safe |
+| 3, no rule | 1, or all at once | 0 | under 10 | **loss** |
+| 3, no rounds | 1 | 1 | 4,053 / 2,863 | safe |
+| 5, no rounds | 1 | 0 | 129,993 / 91,427 | **loss** |
+| 5, any answer counts | all at once | 0 | random walk 227 | **loss** |
+| 5 | 4, with and without all at once | 3 | 400,000 random walks | no loss found |
+
+Five members with more than one restart were too many states to visit. Membership change is not
+modelled. The argument for it is that a majority of the newest committed membership meets every
+majority of the one before and the one after, and its answers reveal any later one.
+
+## Do the tests notice?
+
+We took parts of the rule out of the real code and ran the group tests.
+
+| Taken out | Noticed by |
+|---|---|
+| The floor, when voting | the simulation, seed 13 |
+| A new round when another member saw a start | one scenario, but not 300 simulated runs |
+| No vote in the adopted term | nothing, so it now has a test of its own |
+
+Random faults rarely build the five-replica cases. The model and the scenarios carry those. With the
+whole rule, 100,000 simulated runs (25,000 seeds from each of 100,000, 200,000, 300,000 and 400,000)
+lost nothing and all converged, with 377 entries committed in an average run.
