@@ -47,11 +47,13 @@ struct Page {
     heads: Heads,
 }
 
-/// A packet whose head later ones may share, until the end of its slice.
-#[derive(Clone, Copy, Default)]
-pub struct Pattern {
-    pub packet: Stored,
-    pub until: Time,
+/// Packets at a steady pace that differ only in their TCP numbers.
+pub struct Run {
+    pub first: Time,
+    pub stride_ns: Time,
+    pub count: u32,
+    /// What each adds to the sequence and acknowledgement numbers of the one before.
+    pub steps: [u32; 2],
 }
 
 /// Packets that are far off, in less memory than a page takes.
@@ -105,16 +107,47 @@ impl Calendar {
         (start < self.end).then(|| start..start + (1 << self.slice_bits))
     }
 
-    #[inline]
-    pub fn wants(&self, time: Time, tap: u16) -> bool {
-        self.sight.sees(tap) && time < self.end
+    /// `time` must not be before the slice that is being planned.
+    #[inline(always)]
+    pub fn add(&mut self, time: Time, shot: Shot, text: &[u8]) {
+        if self.sight.sees(shot.tap) {
+            self.add_seen(time, shot, text);
+        }
     }
 
-    /// Adds a wanted packet, at a time that is not before the slice being planned. Gives a pattern
-    /// for more packets like it, where it can.
+    /// Writes one head for each slice that the run touches, not for each packet.
     #[inline(always)]
-    pub fn add(&mut self, time: Time, shot: Shot, text: &[u8]) -> Option<Pattern> {
+    pub fn add_run(&mut self, run: Run, mut shot: Shot, text: &[u8]) {
+        if !self.sight.sees(shot.tap) {
+            return;
+        }
+        let (mut time, mut left) = (run.first, run.count);
+        let advance = |time: &mut Time, shot: &mut Shot| {
+            *time += run.stride_ns;
+            shot.seq = shot.seq.wrapping_add(run.steps[0]);
+            shot.ack = shot.ack.wrapping_add(run.steps[1]);
+        };
+        while left > 0 {
+            let until = self.end.min(((time >> self.slice_bits) + 1) << self.slice_bits);
+            let written = self.add_seen(time, shot, text);
+            left -= 1;
+            advance(&mut time, &mut shot);
+            let Some(packet) = written else { continue };
+            while left > 0 && time < until {
+                self.file(time, shot.tap, packet.renumbered([shot.seq, shot.ack]));
+                left -= 1;
+                advance(&mut time, &mut shot);
+            }
+        }
+    }
+
+    /// Gives the packet if it was near enough to be written at once.
+    #[inline(always)]
+    fn add_seen(&mut self, time: Time, shot: Shot, text: &[u8]) -> Option<Stored> {
         let slice = time >> self.slice_bits;
+        if time >= self.end {
+            return None;
+        }
         if slice - self.slice >= NEAR_SLICES {
             self.note((slice - self.slice) as usize, time, shot, text);
             return None;
@@ -122,12 +155,11 @@ impl Calendar {
         let page = &mut self.near[(slice % NEAR_SLICES) as usize];
         let packet = page.heads.write(self.encap, time, &shot, text);
         self.file(time, shot.tap, packet);
-        Some(Pattern { packet, until: (slice + 1) << self.slice_bits })
+        Some(packet)
     }
 
-    /// Adds a wanted packet whose head is in the page of its time.
     #[inline(always)]
-    pub fn file(&mut self, time: Time, tap: u16, packet: Stored) {
+    fn file(&mut self, time: Time, tap: u16, packet: Stored) {
         let page = &mut self.near[((time >> self.slice_bits) % NEAR_SLICES) as usize];
         let order = (time & ((1 << self.slice_bits) - 1)) << TAP_BITS | u64::from(tap);
         page.keys.push(order << PLACE_BITS | page.packets.len() as u64);
@@ -150,7 +182,7 @@ impl Calendar {
         for (shot, time, text_len) in &notes.shots {
             let text;
             (text, texts) = texts.split_at(*text_len);
-            self.add(*time, *shot, text);
+            self.add_seen(*time, *shot, text);
         }
         let page = &mut due.page;
         page.keys.clear();

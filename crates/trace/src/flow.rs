@@ -4,13 +4,13 @@ use fastrand::Rng;
 use seine_model::tcp::{ACK, FIN, PSH, RST, SYN};
 use seine_model::{Endpoints, Time, proto};
 
-use crate::calendar::{Calendar, Pattern};
+use crate::calendar::{Calendar, Run};
 use crate::chance::Chance;
 use crate::scene::{MILLISECOND, Route};
 use crate::wire::corpus::{Body, OPAQUE};
 use crate::wire::{FRAGMENT, Shot, UDP_CHECKSUM};
 
-/// Of 1,024 data segments, how many are overtaken by the next, and how many are sent twice.
+/// Of a flow's `mishaps_among` data segments, how many are overtaken by the next, and how many are sent twice.
 const REORDERED: u32 = 4;
 const RETRANSMITTED: u32 = 6;
 /// A sender waits for a round trip after this many segments.
@@ -32,17 +32,6 @@ impl Side {
     }
 }
 
-/// What one packet of a flow has of its own. [`Shot`] explains the fields.
-#[derive(Clone, Copy)]
-struct Piece {
-    side: Side,
-    flags: u8,
-    len: u16,
-    seq: u32,
-    ack: u32,
-    body_at: u32,
-}
-
 pub struct Flow {
     pub ends: Endpoints,
     pub route: Route,
@@ -55,11 +44,10 @@ pub struct Flow {
     pub spacing_ns: Time,
     pub segment_bytes: usize,
     pub segments_per_ack: u32,
+    pub mishaps_among: u32,
     /// Counts the packets of both directions.
     pub packets: u32,
     next_seq: [u32; 2],
-    /// Each side's latest flags and length, and the packet that had them.
-    latest: [((u8, u16), Pattern); 2],
     speaker: Side,
     tiny: bool,
 }
@@ -75,9 +63,9 @@ impl Flow {
             spacing_ns: rng.heavy(4_000, 4),
             segment_bytes: rng.pick(&[1_448, 1_448, 1_440, 1_388]) - longer_header,
             segments_per_ack: rng.pick(&[1, 2, 2]),
+            mishaps_among: 1_024,
             packets: 0,
             next_seq: [rng.u32(..), rng.u32(..)],
-            latest: Default::default(),
             speaker: Side::Client,
             tiny,
             rng,
@@ -98,52 +86,34 @@ impl Flow {
         self.next_seq[side as usize] = self.next_seq[side as usize].wrapping_add(bytes as u32);
     }
 
-    /// Numbers the next packet of `side`.
+    /// Describes the next packet of `side`.
     #[inline(always)]
-    fn next(&mut self, side: Side, flags: u8, len: usize, body_at: u32) -> Piece {
-        let seq = self.next_seq[side as usize];
-        let ack = if flags & ACK != 0 { self.next_seq[side.other() as usize] } else { 0 };
-        self.skip(side, len + usize::from(flags & (SYN | FIN) != 0));
-        Piece { side, flags, len: len as u16, seq, ack, body_at }
-    }
-
-    /// Sends a packet after the latest one.
-    #[inline(always)]
-    fn emit(&mut self, out: &mut Calendar, piece: Piece, text: &[u8]) {
-        self.now += self.spacing_ns + ((self.spacing_ns * u64::from(self.rng.u8(..))) >> 8);
-        self.packets += 1;
-        let Piece { side, flags, len, seq, ack, body_at } = piece;
-        let tap = self.route[side as usize];
-        if !out.wants(self.now, tap) {
-            return;
-        }
-        let (like, pattern) = self.latest[side as usize];
-        if like == (flags, len) && self.now < pattern.until && text.is_empty() {
-            out.file(self.now, tap, pattern.packet.again([seq, ack], body_at));
-        } else {
-            let pattern = self.add(out, self.now, piece, text).filter(|_| text.is_empty());
-            self.latest[side as usize] = ((flags, len), pattern.unwrap_or_default());
-        }
-    }
-
-    #[inline(never)]
-    fn add(&self, out: &mut Calendar, time: Time, piece: Piece, text: &[u8]) -> Option<Pattern> {
+    fn next(&mut self, side: Side, flags: u8, len: usize, body_at: u32) -> Shot {
         let Endpoints { client, server, client_port, server_port, proto, .. } = self.ends;
-        let Piece { side, flags, len, seq, ack, body_at } = piece;
         let (src, dst, src_port, dst_port) = match side {
             Side::Client => (client, server, client_port, server_port),
             Side::Server => (server, client, server_port, client_port),
         };
-        let tap = self.route[side as usize];
-        let shot = Shot { src, dst, src_port, dst_port, seq, ack, body_at, len, tap, proto, flags };
-        out.add(time, shot, text)
+        let seq = self.next_seq[side as usize];
+        let ack = if flags & ACK != 0 { self.next_seq[side.other() as usize] } else { 0 };
+        self.skip(side, len + usize::from(flags & (SYN | FIN) != 0));
+        let (len, tap) = (len as u16, self.route[side as usize]);
+        Shot { src, dst, src_port, dst_port, seq, ack, body_at, len, tap, proto, flags }
+    }
+
+    /// Sends a packet after the latest one.
+    #[inline(always)]
+    fn emit(&mut self, out: &mut Calendar, shot: Shot, text: &[u8]) {
+        self.now += self.spacing_ns + ((self.spacing_ns * u64::from(self.rng.u8(..))) >> 8);
+        self.packets += 1;
+        out.add(self.now, shot, text);
     }
 
     /// A TCP segment without data.
     pub fn signal(&mut self, out: &mut Calendar, side: Side, flags: u8) {
         self.turn_to(side);
-        let piece = self.next(side, flags, 0, OPAQUE);
-        self.emit(out, piece, &[]);
+        let shot = self.next(side, flags, 0, OPAQUE);
+        self.emit(out, shot, &[]);
     }
 
     pub fn connect(&mut self, out: &mut Calendar) {
@@ -181,27 +151,24 @@ impl Flow {
             let head;
             (head, text) = text.split_at(text.len().min(len));
             left -= len;
-            let flags = if len < self.segment_bytes { PSH | ACK } else { ACK };
-            let piece = self.next(side, flags, self.on_wire(len, head, body_at), body_at);
+            let flags = if left == 0 { PSH | ACK } else { ACK };
+            let shot = self.next(side, flags, self.on_wire(len, head, body_at), body_at);
             body_at = body.after(body_at, len - head.len());
             segments += 1;
             unacknowledged += 1;
 
-            let luck = self.rng.u32(..) % 1_024;
+            let luck = self.rng.u32(..self.mishaps_among);
             if luck < REORDERED && left > 0 && overtaken.is_none() {
-                overtaken = Some((piece, head));
+                overtaken = Some((shot, head));
                 continue;
             }
-            self.emit(out, piece, head);
-            if luck >= 1_024 - RETRANSMITTED {
+            self.emit(out, shot, head);
+            if luck >= self.mishaps_among - RETRANSMITTED {
                 self.packets += 1;
-                let time = self.now + 3 * self.delay_ns;
-                if out.wants(time, self.route[side as usize]) {
-                    self.add(out, time, piece, head);
-                }
+                out.add(self.now + 3 * self.delay_ns, shot, head);
             }
-            if let Some((piece, head)) = overtaken.take() {
-                self.emit(out, piece, head);
+            if let Some((shot, head)) = overtaken.take() {
+                self.emit(out, shot, head);
             }
             complete = self.now;
             if unacknowledged >= self.segments_per_ack {
@@ -216,6 +183,39 @@ impl Flow {
         complete
     }
 
+    /// Sends `count` packets of `len` bytes that each begin with `text`, at a steady pace and
+    /// without mishap. The other side answers them with packets of `answer_len` bytes. `count`
+    /// is at least `segments_per_ack`.
+    pub fn train(
+        &mut self,
+        out: &mut Calendar,
+        side: Side,
+        text: &[u8],
+        [len, answer_len]: [usize; 2],
+        count: u32,
+    ) {
+        let flags = if self.ends.proto == proto::TCP { ACK } else { 0 };
+        let (len, every) = (self.on_wire(len, text, OPAQUE), self.segments_per_ack);
+        let (stride_ns, answers) = (2 * self.spacing_ns, count / every);
+        let first = self.now + self.spacing_ns;
+
+        let shot = self.next(side, flags, len, OPAQUE);
+        out.add_run(Run { first, stride_ns, count, steps: [len as u32, 0] }, shot, text);
+        self.skip(side, (every as usize - 1) * len);
+
+        let shot = self.next(side.other(), flags, self.on_wire(answer_len, &[], OPAQUE), OPAQUE);
+        let (stride_ns, steps) = (stride_ns * Time::from(every), [0, every * len as u32]);
+        out.add_run(
+            Run { first: self.now + stride_ns, stride_ns, count: answers, steps },
+            shot,
+            &[],
+        );
+        self.skip(side, (count - every) as usize * len);
+
+        self.now += 2 * self.spacing_ns * Time::from(count);
+        self.packets += count + answers;
+    }
+
     /// Sends the second half of a short text, and its first half `hole_ns` later.
     pub fn say_backwards(&mut self, out: &mut Calendar, side: Side, text: &[u8], hole_ns: Time) {
         self.turn_to(side);
@@ -228,7 +228,6 @@ impl Flow {
     }
 
     /// One packet that is never acknowledged: `text` and then `opaque_bytes`.
-    #[inline(always)]
     pub fn packet(&mut self, out: &mut Calendar, side: Side, text: &[u8], opaque_bytes: usize) {
         let len = self.on_wire(text.len() + opaque_bytes, text, OPAQUE);
         let flags = match (self.ends.proto, side) {
@@ -238,8 +237,8 @@ impl Flow {
             (proto::ICMPV6, Side::Server) => 129,
             _ => 0,
         };
-        let piece = self.next(side, flags, len, OPAQUE);
-        self.emit(out, piece, text);
+        let shot = self.next(side, flags, len, OPAQUE);
+        self.emit(out, shot, text);
     }
 
     /// A UDP datagram in answer to the other side, in fragments if it is long.
@@ -261,7 +260,7 @@ impl Flow {
         for (index, part) in parts {
             let offset = index * FRAGMENT_BYTES;
             let ack = offset as u32 + u32::from(offset + part.len() < bytes.len());
-            self.emit(out, Piece { ack, len: part.len() as u16, ..whole }, part);
+            self.emit(out, Shot { ack, len: part.len() as u16, ..whole }, part);
         }
     }
 

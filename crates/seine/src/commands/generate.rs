@@ -30,7 +30,7 @@ Examples:
   seine gen seed=7 --merged - | seine detect -r -
   seine detect -r gen:seed=7                    The same frames, with no file or pipe
 
-A packet takes about 870 bytes of file, or about 130 with `cut`. The addresses are made up and
+A packet takes about 880 bytes of file, or about 120 with `cut`. The addresses are made up and
 some belong to real networks: do not replay a trace onto one.";
 
 /// Write a seeded synthetic trace and the list of the attacks planted in it

@@ -9,7 +9,8 @@ pub const RECORD_HEADER_BYTES: usize = 5;
 const MAX_RECORD_BYTES: usize = 16_384;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
-const QUIC_PACKET_BYTES: usize = 1_250;
+pub const QUIC_PACKET_BYTES: usize = 1_250;
+pub const QUIC_ACK_BYTES: usize = 33;
 
 /// The TCP and TLS 1.3 handshakes.
 pub fn connect(flow: &mut Flow, out: &mut Calendar) {
@@ -36,6 +37,13 @@ pub fn send(flow: &mut Flow, out: &mut Calendar, side: Side, mut bytes: usize) {
         flow.send(out, side, &record_header(APPLICATION_DATA, len), Fill::Opaque.of(len));
         bytes -= len;
     }
+}
+
+/// Sends `count` full segments, each of them one record.
+pub fn train(flow: &mut Flow, out: &mut Calendar, side: Side, count: u32) {
+    flow.turn_to(side);
+    let header = record_header(APPLICATION_DATA, flow.segment_bytes - RECORD_HEADER_BYTES);
+    flow.train(out, side, &header, [flow.segment_bytes, 0], count);
 }
 
 fn hello(flow: &mut Flow, kind: u8, ciphers: &[u8], extensions: &[u8]) -> Vec<u8> {
@@ -75,7 +83,7 @@ pub fn quic_send(flow: &mut Flow, out: &mut Calendar, side: Side, bytes: usize) 
     for (index, sent) in (0..bytes).step_by(QUIC_PACKET_BYTES).enumerate() {
         flow.packet(out, side, &[], (bytes - sent).clamp(24, QUIC_PACKET_BYTES));
         if index % 2 == 1 {
-            flow.packet(out, side.other(), &[], 33);
+            flow.packet(out, side.other(), &[], QUIC_ACK_BYTES);
         }
     }
 }

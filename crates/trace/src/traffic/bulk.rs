@@ -24,6 +24,9 @@ const SHARE_OF_PACKETS: f64 = 0.875;
 const MEAN_PACKETS_PER_SECOND: f64 = 800.0;
 /// A transfer has from this many bytes to 64 times as many.
 const LEAST_BYTES: u64 = 900_000;
+/// Of this many TLS bursts, one is sent segment by segment and has the mishaps of all. The rest
+/// are trains, which cost far less to make.
+const ROUGH_EVERY: u32 = 16;
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -99,7 +102,7 @@ impl Transfers {
             let flow = &mut transfer.flow;
             flow.now = flow.now.max(now);
             // A burst must not take longer than its share of time, or the flow would fall behind.
-            flow.spacing_ns = flow.spacing_ns.min(packet_ns as Time / 2 + 1);
+            flow.spacing_ns = flow.spacing_ns.min(packet_ns as Time / 3 + 1);
             transfer.burst(out);
             let packets = std::mem::take(&mut transfer.flow.packets);
             slot.transfer.take_if(|transfer| transfer.left_bytes == 0);
@@ -155,10 +158,12 @@ impl Slot {
         match kind {
             Kind::Quic => {
                 flow = scene.udp(pair, 443);
+                flow.segments_per_ack = 2;
                 tls::quic_connect(&mut flow, scene.out);
             }
             Kind::Call(bytes) => {
                 flow = scene.udp(pair, 3_478);
+                flow.segments_per_ack = 1;
                 flow.packet(scene.out, Client, &[], bytes);
                 flow.turn_to(Server);
                 flow.packet(scene.out, Server, &[], bytes);
@@ -166,6 +171,7 @@ impl Slot {
             _ => {
                 flow = scene.tcp(pair, 443);
                 tls::connect(&mut flow, scene.out);
+                flow.mishaps_among /= ROUGH_EVERY;
             }
         }
         Transfer { flow, kind, left_bytes }
@@ -182,20 +188,25 @@ impl Transfer {
 
     fn burst(&mut self, out: &mut Calendar) {
         let flow = &mut self.flow;
-        let segments = 2 * flow.rng.usize(1..6);
-        let bytes = self.left_bytes.min(segments * flow.segment_bytes);
+        let segments = 2 * flow.rng.u32(1..6);
+        let bytes = self.left_bytes.min(segments as usize * flow.segment_bytes);
         self.left_bytes -= bytes;
         match self.kind {
+            Kind::Tls(side) if flow.rng.u32(..ROUGH_EVERY) > 0 => {
+                tls::train(flow, out, side, segments)
+            }
             Kind::Tls(side) => {
                 tls::send(flow, out, side, bytes.saturating_sub(tls::RECORD_HEADER_BYTES));
             }
             Kind::Http(download) => download.more(flow, out, bytes),
-            Kind::Quic => tls::quic_send(flow, out, Server, bytes),
-            Kind::Call(bytes) => {
-                for side in [Client, Server].into_iter().cycle().take(segments) {
-                    flow.packet(out, side, &[], bytes);
-                }
-            }
+            Kind::Quic => flow.train(
+                out,
+                Server,
+                &[],
+                [tls::QUIC_PACKET_BYTES, tls::QUIC_ACK_BYTES],
+                segments,
+            ),
+            Kind::Call(bytes) => flow.train(out, Client, &[], [bytes; 2], segments / 2),
         }
         match self.kind {
             _ if self.left_bytes > 0 => {}

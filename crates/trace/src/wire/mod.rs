@@ -62,10 +62,9 @@ pub struct Stored {
 }
 
 impl Stored {
-    /// A later packet of the same flow, direction, flags and length. Neither may have text.
     #[inline]
-    pub fn again(self, numbers: [u32; 2], body_at: u32) -> Self {
-        Self { numbers, body_at, ..self }
+    pub fn renumbered(self, numbers: [u32; 2]) -> Self {
+        Self { numbers, ..self }
     }
 }
 
