@@ -62,7 +62,7 @@ impl Flow {
             delay_ns: rng.heavy(MILLISECOND, 6),
             spacing_ns: rng.heavy(4_000, 4),
             segment_bytes: rng.pick(&[1_448, 1_448, 1_440, 1_388]) - longer_header,
-            segments_per_ack: rng.pick(&[1, 2, 2]),
+            segments_per_ack: rng.pick(&[1, 1, 2, 2, 2]),
             mishaps_among: 1_024,
             packets: 0,
             next_seq: [rng.u32(..), rng.u32(..)],

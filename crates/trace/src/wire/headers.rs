@@ -71,6 +71,8 @@ impl Draft<'_> {
             // Segment size 1460, selective acknowledgements, timestamps, window scale 7.
             self.words([0x0204_05b4, 0x0402_080a, tick, echo, 0x0103_0307]);
             10
+        } else if shot.flags & tcp::RST != 0 {
+            5
         } else {
             self.words([0x0101_080a, tick, echo]);
             8
