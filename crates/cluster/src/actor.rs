@@ -5,7 +5,7 @@ use bytes::Bytes;
 use seine_model::Time;
 use seine_net::{ConnectionId, Role};
 
-use crate::{Message, View};
+use crate::{Message, View, Vitals};
 
 /// A keeper's `host:port`. Only keepers listen.
 pub type Address = Arc<str>;
@@ -49,4 +49,9 @@ pub trait Actor: Send {
     /// Does what is due, and returns the uptime at which to call again if no input comes first.
     /// It follows every run of calls to `handle`.
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration;
+
+    /// `None` for a client.
+    fn vitals(&self) -> Option<Vitals> {
+        None
+    }
 }

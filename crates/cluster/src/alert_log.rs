@@ -14,7 +14,8 @@ use crate::control::POLL_FOR;
 use crate::machine::{Caller, Context, Denial, Machine};
 use crate::wire::{self, pack};
 
-const PAGE_ALERTS: usize = 4_096;
+/// A page with fewer has reached the end of the log.
+pub const PAGE_ALERTS: usize = 4_096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedAlert {
@@ -78,7 +79,7 @@ impl Machine for AlertLog {
     }
 
     fn permits_query(role: Role, _: &u64) -> bool {
-        matches!(role, Role::Reader | Role::Operator)
+        matches!(role, Role::Reader | Role::Operator | Role::Keeper)
     }
 
     fn apply(&mut self, index: u64, append: Append, _: Bytes) -> Result<Bytes, Denial> {

@@ -13,7 +13,9 @@ use crate::machine::{Caller, Context, Denial, Errand, Machine, Waiting};
 use crate::map::KeeperId;
 use crate::tuning::ms;
 use crate::wire::{self, CallId, Kind, Path, Response, Verb};
-use crate::{Actor, Address, DiskOpener, GroupId, Input, Message, Now, Outbox, Peer, Port, View};
+use crate::{
+    Actor, Address, DiskOpener, GroupId, Input, Message, Now, Outbox, Peer, Port, View, Vitals,
+};
 
 const REOPEN_AFTER: Duration = ms(1_000);
 const HEALTH_EVERY: Duration = ms(1_000);
@@ -88,6 +90,15 @@ impl<M: Machine> Group<M> {
 }
 
 impl<M: Machine> Actor for Group<M> {
+    fn vitals(&self) -> Option<Vitals> {
+        let open = self.open.as_ref();
+        Some(Vitals::Replica {
+            group: self.seat.group,
+            leads: open.is_some_and(|open| open.term.is_some()),
+            status: open.map(|open| open.replica.status()),
+        })
+    }
+
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
         if let Input::View(view) = &input {
             self.seat.view = view.clone();

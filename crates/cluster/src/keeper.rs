@@ -20,6 +20,7 @@ use crate::watch::{Follower, Watcher};
 use crate::wire::{self, CallId, Kind, Path, Response};
 use crate::{
     Actor, Address, Charter, GroupId, Input, KeeperInfo, Map, Message, Now, Outbox, Port, View,
+    Vitals,
 };
 
 pub type DiskOpener = Box<dyn FnMut() -> io::Result<Box<dyn Disk>> + Send>;
@@ -132,6 +133,10 @@ impl Keeper {
 }
 
 impl Actor for Keeper {
+    fn vitals(&self) -> Option<Vitals> {
+        Some(Vitals::Keeper { control_answers: self.control.answers })
+    }
+
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
         match input {
             Input::Message { connection, message, .. } if message.to != Port::Node => {

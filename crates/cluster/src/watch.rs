@@ -78,12 +78,13 @@ pub(crate) struct News {
 #[derive(Default)]
 pub(crate) struct Follower {
     pub view: Option<View>,
+    pub answers: u64,
     seen: u64,
 }
 
 impl Follower {
     pub fn starting_from(map: Map) -> Self {
-        Self { view: Some(View { map: Arc::new(map), clock: Clock::default() }), seen: 0 }
+        Self { view: Some(View { map: Arc::new(map), clock: Clock::default() }), ..Self::default() }
     }
 
     pub fn watch<T>(&self, who: Watcher, calls: &mut Calls<T>, tag: T) {
@@ -100,6 +101,7 @@ impl Follower {
     ) -> Result<Option<Duty>, String> {
         let news: News = answer.value()?;
         self.seen = news.mark;
+        self.answers += 1;
         let known = self.view.as_ref();
         if known.is_some_and(|view| news.clock.index < view.clock.index.max(view.map.version)) {
             return Ok(None);

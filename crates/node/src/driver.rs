@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use seine_cluster::{Actor, Address, Input, Message, Now, Outbox, Peer};
 use seine_net::{ConnectionId, Endpoint, Incoming};
 
+use crate::vitals::Publisher;
 use crate::{Access, Error};
 
 /// Frames beyond this are dropped, like any that the network loses.
@@ -109,11 +110,12 @@ pub(crate) struct Driver<A: ?Sized> {
     pub wire: Wire,
     inputs: Receiver<Input>,
     due: Duration,
+    publisher: Publisher,
 }
 
 impl<A: Actor + ?Sized> Driver<A> {
     pub fn new(actor: Box<A>, wire: Wire, inputs: Receiver<Input>) -> Self {
-        Self { actor, wire, inputs, due: Duration::ZERO }
+        Self { actor, wire, inputs, due: Duration::ZERO, publisher: Publisher::default() }
     }
 
     /// For an actor that only dials, with connections of its own.
@@ -146,6 +148,9 @@ impl<A: Actor + ?Sized> Driver<A> {
             self.actor.handle(now, input, &mut self.wire);
         }
         self.due = self.actor.drive(now, &mut self.wire);
+        if self.publisher.is_due(now.uptime) {
+            self.publisher.publish(now.uptime, self.actor.vitals(), self.inputs.len());
+        }
         true
     }
 }

@@ -36,11 +36,11 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     serde_json::from_str(text.trim_start_matches('\u{feff}')).at(path)
 }
 
-pub(crate) fn write_versioned(path: &Path, content: &impl Serialize) -> Result<(), Error> {
+pub fn write_versioned(path: &Path, content: &impl Serialize) -> Result<(), Error> {
     write_json(path, &Versioned { format: FORMAT, content })
 }
 
-pub(crate) fn read_versioned<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+pub fn read_versioned<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let Versioned::<serde_json::Value> { format, content } = read_json(path)?;
     if format != FORMAT {
         let path = path.display();
@@ -56,7 +56,7 @@ pub(crate) fn open_lock(path: &Path) -> Result<File, Error> {
 }
 
 /// `None` if another process holds it.
-pub(crate) fn try_lock(path: &Path) -> Result<Option<File>, Error> {
+pub fn try_lock(path: &Path) -> Result<Option<File>, Error> {
     let file = open_lock(path)?;
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),

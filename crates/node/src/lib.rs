@@ -4,10 +4,11 @@ mod access;
 mod client;
 mod driver;
 mod error;
-mod files;
+pub mod files;
 mod ingest;
 mod keeper;
 pub mod local;
+pub mod vitals;
 mod worker;
 
 pub use access::{Access, found};

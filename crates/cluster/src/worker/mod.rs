@@ -28,7 +28,7 @@ use crate::tuning::ms;
 use crate::vault::Checkpoints;
 use crate::watch::{Duty, Follower, Heartbeat, Load, Watcher};
 use crate::wire::{self, WireError, pack};
-use crate::{Actor, Address, GroupId, Input, Now, Outbox, Port, View};
+use crate::{Actor, Address, GroupId, Input, Now, Outbox, Port, View, Vitals, WorkerVitals};
 
 const MEASURE_EVERY: Duration = ms(1_000);
 const RETRY_AFTER: Duration = ms(200);
@@ -78,6 +78,8 @@ struct Meter {
     since: Duration,
     busy: Duration,
     round_began: Option<Duration>,
+    total_busy: Duration,
+    total_packets: u64,
 }
 
 impl WorkerNode {
@@ -281,8 +283,10 @@ impl WorkerNode {
         (elapsed >= MEASURE_EVERY).then(|| {
             let busy = std::mem::take(&mut self.meter.busy).div_duration_f32(elapsed);
             self.meter.since = now.uptime;
-            let rate = |slot: &mut Slot| {
-                (slot.take_recent_packets() as f64 / elapsed.as_secs_f64()) as u32
+            let mut rate = |slot: &mut Slot| {
+                let packets = slot.take_recent_packets();
+                self.meter.total_packets += packets;
+                (packets as f64 / elapsed.as_secs_f64()) as u32
             };
             Load {
                 busy,
@@ -302,6 +306,22 @@ impl WorkerNode {
 }
 
 impl Actor for WorkerNode {
+    fn vitals(&self) -> Option<Vitals> {
+        let tallies = || self.slots.values().map(|slot| slot.tally);
+        Some(Vitals::Worker(WorkerVitals {
+            control_answers: self.control.answers,
+            draining: self.draining,
+            workers: self.duty.workers,
+            shards_given: self.duty.shards.len(),
+            shards_loaded: self.slots.len(),
+            flows: tallies().map(|tally| tally.flows).sum(),
+            state_bytes: tallies().map(|tally| tally.worker_bytes).sum(),
+            packets: self.meter.total_packets,
+            busy: self.meter.total_busy,
+            time: self.time(),
+        }))
+    }
+
     fn handle(&mut self, now: Now, input: Input, _: &mut dyn Outbox) {
         self.draining |= matches!(input, Input::Stop);
         self.calls.handle(now, input);
@@ -310,6 +330,7 @@ impl Actor for WorkerNode {
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         if let Some(began) = self.meter.round_began.take() {
             self.meter.busy += now.uptime - began;
+            self.meter.total_busy += now.uptime - began;
         }
         while let Some((errand, answer)) = self.calls.poll_answer() {
             if let Err(denial) = self.take_answer(errand, answer) {

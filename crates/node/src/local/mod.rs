@@ -130,8 +130,15 @@ impl Local {
             text(&self.access.dir),
         ]);
         command.extend(flags.iter().map(|flag| flag.to_string()));
-        let node =
-            Node { name: name.into(), role, pid: 0, address: address.into(), data_dir, command };
+        let node = Node {
+            name: name.into(),
+            role,
+            pid: 0,
+            address: address.into(),
+            http: String::new(),
+            data_dir,
+            command,
+        };
         self.roster.edit(|nodes| nodes.push(node.clone()))?;
         Ok(node)
     }

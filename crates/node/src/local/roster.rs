@@ -19,7 +19,11 @@ pub struct Node {
     pub name: String,
     pub role: Role,
     pub pid: u32,
+    /// Where a keeper's peers reach it. A worker node listens only for HTTP, so this is `http`.
     pub address: String,
+    /// Where it serves metrics and, if it is a keeper, the console. Empty until it has run.
+    #[serde(default)]
+    pub http: String,
     pub data_dir: PathBuf,
     /// Runs the node in the foreground.
     pub command: Vec<String>,
@@ -79,6 +83,14 @@ impl Roster {
             None => nodes.push(node),
         })?;
         Ok(lock)
+    }
+
+    /// The console's address on the first keeper that is running.
+    pub fn console_url(&self) -> Result<Option<String>, Error> {
+        let serves = |node: &Node| {
+            node.role == Role::Keeper && matches!(self.is_running(&node.name), Ok(true))
+        };
+        Ok(self.nodes()?.into_iter().find(serves).map(|node| format!("http://{}/", node.http)))
     }
 
     pub fn is_running(&self, name: &str) -> Result<bool, Error> {

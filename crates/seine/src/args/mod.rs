@@ -1,9 +1,11 @@
 //! Arguments that several commands share.
 
 mod cluster;
+mod http;
 mod inputs;
 mod rules;
 
 pub use cluster::{ClusterArgs, ShapeArgs, patience};
+pub use http::HttpArgs;
 pub use inputs::{Input, InputArgs};
 pub use rules::{RuleArgs, compile};

@@ -48,6 +48,9 @@ pub fn run(Args { seconds }: Args) -> anyhow::Result<ExitCode> {
 
     eprintln!("Starting 3 keepers, and {FIRST_WORKERS} workers on 2 worker nodes.");
     let rehearsal = Rehearsal::start(&std::env::temp_dir(), &pool)?;
+    if let Some(url) = rehearsal.local.roster.console_url()? {
+        eprintln!("Watch it in the console: {url}");
+    }
     eprintln!("Replaying two taps with planted attacks (gen:{spec}).\n");
     let options = IngestOptions { schedule: Schedule::Realtime, ..IngestOptions::default() };
     let outcome = rehearsal.replay(&inputs, options, |done| direct(&rehearsal, seconds, done))?;

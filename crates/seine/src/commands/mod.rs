@@ -4,6 +4,7 @@ mod alerts;
 mod bench;
 mod check;
 mod completions;
+mod console;
 mod demo;
 mod detect;
 mod down;
@@ -32,6 +33,7 @@ pub enum Command {
     Ingest(ingest::Args),
     Alerts(alerts::Args),
     Status(status::Args),
+    Console(console::Args),
     Scale(scale::Args),
     Seal(seal::Args),
     Keepers(keepers::Args),
@@ -54,6 +56,7 @@ impl Command {
             Self::Ingest(args) => ingest::run(args),
             Self::Alerts(args) => alerts::run(args),
             Self::Status(args) => status::run(args),
+            Self::Console(args) => console::run(args),
             Self::Scale(args) => scale::run(args),
             Self::Seal(args) => seal::run(args),
             Self::Keepers(args) => keepers::run(args),

@@ -3,11 +3,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use seine_cluster::KeeperInfo;
+use seine_console::Site;
 use seine_net::Role;
 use seine_node::local::{Node, Roster};
 use seine_node::{Access, run_keeper, run_worker};
 
-use crate::args::ClusterArgs;
+use crate::args::{ClusterArgs, HttpArgs};
 use crate::exit::{self, usage};
 
 const EXAMPLES: &str = "\
@@ -52,10 +53,13 @@ pub struct Args {
     /// The local cluster that lists this node
     #[arg(long, hide = true)]
     local: Option<PathBuf>,
+
+    #[command(flatten)]
+    http: HttpArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+    crate::logs::start()?;
     let stop = exit::stop_on_signal()?;
     let mut access = args.cluster.access()?;
     access.seeds.splice(..0, args.seeds.iter().map(|seed| seed.as_str().into()));
@@ -65,14 +69,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let data = args.data.as_deref().ok_or_else(|| usage("a keeper needs --data FOLDER"))?;
             let me = keeper(&args, &access, credential.name())?;
             let listen = args.listen.clone().unwrap_or(me.address.to_string());
-            let _listed = enter(&args, &me.name, Role::Keeper, &me.address)?;
+            let mut own = access.clone();
+            own.seeds.insert(0, me.address.clone());
+            let http = serve(&args, &me.name, Site::keeper(&me.name, own))?;
+            let _listed = enter(&args, &me.name, Role::Keeper, &me.address, &http)?;
             run_keeper(&access, me, &listen, data, &stop)?;
         }
         Role::Worker => {
             let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
             let name = args.name.clone().unwrap_or_else(host);
             let cores = std::thread::available_parallelism()?.get() as u32;
-            let _listed = enter(&args, &name, Role::Worker, "")?;
+            let http = serve(&args, &name, Site::worker(&name, access.clone()))?;
+            let _listed = enter(&args, &name, Role::Worker, &http, &http)?;
             run_worker(&access, name, args.workers.map_or(cores, NonZero::get), &stop)?;
         }
         role => {
@@ -93,12 +101,29 @@ fn keeper(args: &Args, access: &Access, name: &str) -> anyhow::Result<KeeperInfo
     Ok(KeeperInfo { name: name.into(), address })
 }
 
+/// Returns the address. A local cluster's node keeps its last port, unless that has been taken.
+fn serve(args: &Args, name: &str, site: Site) -> anyhow::Result<String> {
+    let preferred = match &args.local {
+        Some(dir) => {
+            let listed = Roster::new(dir).nodes()?.into_iter().find(|node| node.name == name);
+            listed.and_then(|node| node.http.parse().ok())
+        }
+        None => Some(seine_console::DEFAULT_ADDRESS),
+    };
+    let server = args.http.bind(preferred)?;
+    let address = server.address();
+    tracing::info!(url = server.url(), "serving HTTP");
+    std::thread::Builder::new().name("http".into()).spawn(move || server.serve(site))?;
+    Ok(address.to_string())
+}
+
 /// Keeps a local cluster's nodes.json true, whoever has started this node.
 fn enter(
     args: &Args,
     name: &str,
     role: Role,
     address: &str,
+    http: &str,
 ) -> anyhow::Result<Option<std::fs::File>> {
     let Some(dir) = &args.local else { return Ok(None) };
     let (name, address, data_dir) =
@@ -108,6 +133,7 @@ fn enter(
         role,
         pid: std::process::id(),
         address,
+        http: http.into(),
         data_dir,
         command: std::env::args().collect(),
     };

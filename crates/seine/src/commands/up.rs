@@ -69,6 +69,9 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
     let (workers, nodes, keepers) =
         (status.workers, status.worker_nodes.len(), status.keepers.len());
     eprintln!("Ready. Workers: {workers}. Worker nodes: {nodes}. Keepers: {keepers}.");
+    if let Some(url) = local.roster.console_url()? {
+        eprintln!("Console: {url}");
+    }
     Ok(ExitCode::SUCCESS)
 }
 

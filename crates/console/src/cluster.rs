@@ -1,0 +1,67 @@
+//! Questions to control, asked only when somebody looks, and shared by all who look at once.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use seine_cluster::status::Status;
+use seine_node::{Access, Client, Error, Patience};
+use seine_rules::{Explanation, Program, RuleInfo};
+use serde::Serialize;
+
+/// Longer than an election, and well within a scrape's usual ten seconds.
+pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+const FRESH_FOR: Duration = Duration::from_millis(400);
+
+#[derive(Serialize)]
+pub(crate) struct Sample {
+    pub sampled_unix_ms: u64,
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Rules {
+    rules: Vec<RuleInfo>,
+    state: Vec<Explanation>,
+}
+
+type Sampled = Result<Arc<Sample>, String>;
+
+pub(crate) struct Cluster {
+    access: Access,
+    client: Mutex<Option<Client>>,
+    last: Mutex<Option<(Instant, Sampled)>>,
+}
+
+impl Cluster {
+    pub fn new(access: Access) -> Self {
+        Self { access, client: Mutex::default(), last: Mutex::default() }
+    }
+
+    fn ask<T>(&self, ask: impl FnOnce(&mut Client) -> Result<T, Error>) -> Result<T, String> {
+        let mut kept = self.client.lock();
+        let connect = || Client::connect(&self.access, Patience::silent(ANSWER_WITHIN));
+        let client = kept.take().map_or_else(connect, Ok);
+        client.and_then(|client| ask(kept.insert(client))).map_err(|error| error.to_string())
+    }
+
+    pub fn sample(&self) -> Sampled {
+        let mut last = self.last.lock();
+        if let Some((_, sampled)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
+            return sampled.clone();
+        }
+        let sampled = self.ask(Client::status).map(|status| {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            Arc::new(Sample { sampled_unix_ms: now.as_millis() as u64, status })
+        });
+        last.insert((Instant::now(), sampled)).1.clone()
+    }
+
+    /// The newest rules, as the compiler sees them.
+    pub fn rules(&self) -> Result<Rules, String> {
+        let newest = self.ask(Client::rules)?.pop().ok_or("the cluster has no rules")?;
+        let program = Program::compile(&newest.rules).map_err(|errors| errors.to_string())?;
+        Ok(Rules { rules: program.rules(), state: program.explain() })
+    }
+}

@@ -1,0 +1,201 @@
+//! Who may ask: anyone on this machine, or whoever has a token.
+
+use std::fs;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::http::request::Parts;
+use hyper::http::uri::Authority;
+use hyper::{Method, StatusCode, header};
+use parking_lot::Mutex;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use subtle::ConstantTimeEq;
+use tokio_rustls::TlsAcceptor;
+
+use super::Refusal;
+use crate::error::{At, Error};
+
+/// Too long to guess online, so wrong tries need no limit.
+const MIN_TOKEN_BYTES: usize = 20;
+const REREAD_AFTER: Duration = Duration::from_secs(1);
+/// Load balancers have no token, and these say only whether the node works.
+const OPEN_PATHS: [&str; 2] = ["/healthz", "/readyz"];
+
+#[derive(Clone, Debug, Default)]
+pub struct KeyFiles {
+    /// PEM: a certificate chain and its key.
+    pub tls: Option<PathBuf>,
+    /// One token on each line.
+    pub tokens: Option<PathBuf>,
+}
+
+pub(super) struct Keys {
+    pub tls: Option<TlsAcceptor>,
+    tokens: Option<Vec<String>>,
+}
+
+pub(super) struct Gate {
+    files: KeyFiles,
+    read: Mutex<(Instant, Arc<Keys>)>,
+}
+
+impl Gate {
+    pub fn open(files: KeyFiles) -> Result<Self, Error> {
+        Ok(Self { read: Mutex::new((Instant::now(), Arc::new(Keys::read(&files)?))), files })
+    }
+
+    pub fn scheme(&self) -> &'static str {
+        if self.files.tls.is_some() { "https" } else { "http" }
+    }
+
+    /// Follows the files, so that keys are renewed without a stop. Unusable ones change nothing.
+    pub fn keys(&self) -> Arc<Keys> {
+        let (at, keys) = &mut *self.read.lock();
+        if at.elapsed() > REREAD_AFTER {
+            *at = Instant::now();
+            match Keys::read(&self.files) {
+                Ok(fresh) => *keys = Arc::new(fresh),
+                Err(error) => tracing::warn!(%error, "keeping the previous HTTP keys"),
+            }
+        }
+        keys.clone()
+    }
+}
+
+impl Keys {
+    fn read(files: &KeyFiles) -> Result<Self, Error> {
+        Ok(Self {
+            tls: files.tls.as_deref().map(read_tls).transpose()?,
+            tokens: files.tokens.as_deref().map(read_tokens).transpose()?,
+        })
+    }
+
+    pub fn admit(&self, head: &Parts) -> Result<(), Refusal> {
+        let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
+        let refuse = |status, why: &str| Err(Refusal(status, why.into()));
+        match &self.tokens {
+            _ if !matches!(head.method, Method::GET | Method::HEAD) => {
+                refuse(StatusCode::METHOD_NOT_ALLOWED, "everything here is read-only")
+            }
+            // A web page could otherwise point its own name at 127.0.0.1 and read the answers.
+            None if !header(header::HOST).is_some_and(names_loopback) => refuse(
+                StatusCode::MISDIRECTED_REQUEST,
+                "without --http-tokens, the host must be localhost or a loopback address",
+            ),
+            Some(tokens) if !OPEN_PATHS.contains(&head.uri.path()) => {
+                let shown = header(header::AUTHORIZATION).and_then(shown_token).unwrap_or_default();
+                match tokens.iter().any(|token| token.as_bytes().ct_eq(&shown).into()) {
+                    true => Ok(()),
+                    false => refuse(
+                        StatusCode::UNAUTHORIZED,
+                        "give a token, as the password or as a bearer token",
+                    ),
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn names_loopback(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost")
+            || name.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+    })
+}
+
+fn shown_token(authorization: &str) -> Option<Vec<u8>> {
+    let (scheme, value) = authorization.split_once(' ')?;
+    match scheme.to_ascii_lowercase().as_str() {
+        "bearer" => Some(value.trim().into()),
+        "basic" => {
+            let login = BASE64_STANDARD.decode(value.trim()).ok()?;
+            login.splitn(2, |byte| *byte == b':').nth(1).map(Vec::from)
+        }
+        _ => None,
+    }
+}
+
+fn read_tokens(path: &Path) -> Result<Vec<String>, Error> {
+    let text = fs::read_to_string(path).at(path)?;
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let tokens: Vec<_> =
+        lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(String::from).collect();
+    if tokens.iter().any(|token| token.len() < MIN_TOKEN_BYTES) {
+        let advice = "make one with `openssl rand -hex 24`";
+        return Err(Error::file(
+            path,
+            format!("a token needs {MIN_TOKEN_BYTES} characters or more; {advice}"),
+        ));
+    }
+    Ok(tokens)
+}
+
+fn read_tls(path: &Path) -> Result<TlsAcceptor, Error> {
+    let pem = fs::read(path).at(path)?;
+    let chain = CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>().at(path)?;
+    let key = PrivateKeyDer::from_pem_slice(&pem)
+        .or(Err("it has no private key; put the key and the certificates in one file"))
+        .at(path)?;
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
+    let config =
+        ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
+    Ok(Arc::new(config.at(path)?).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    const TOKEN: &str = "0123456789abcdef0123:456";
+
+    fn status(tokens: Option<&[&str]>, path: &str, name: &str, value: &str) -> u16 {
+        let tokens = tokens.map(|tokens| tokens.iter().map(ToString::to_string).collect());
+        let request = hyper::Request::get(path).header(name, value).body(()).unwrap();
+        let admitted = Keys { tls: None, tokens }.admit(&request.into_parts().0);
+        admitted.map_or_else(|refusal| refusal.0.as_u16(), |()| 200)
+    }
+
+    #[test]
+    fn without_tokens_only_loopback_names_are_served() {
+        for host in ["localhost", "LOCALHOST:80", "127.0.0.1:7480", "127.9.9.9", "[::1]:1"] {
+            assert_eq!(status(None, "/", "host", host), 200, "{host}");
+        }
+        for host in ["", "a.example", "localhost.a.example", "127.0.0.1.a.example", "192.0.2.1"] {
+            assert_eq!(status(None, "/", "host", host), 421, "{host}");
+        }
+        assert_eq!(status(None, "/", "accept", "*/*"), 421);
+    }
+
+    #[test]
+    fn a_token_is_a_password_or_a_bearer_token() {
+        let ask = |path, value: &str| status(Some(&[TOKEN]), path, "authorization", value);
+        let basic = |login: &str| format!("Basic {}", BASE64_STANDARD.encode(login));
+        assert_eq!(ask("/", &format!("Bearer {TOKEN}")), 200);
+        assert_eq!(ask("/", &basic(&format!("anyone:{TOKEN}"))), 200);
+        assert_eq!(ask("/", &basic("anyone:")), 401);
+        assert_eq!(ask("/metrics", &format!("Bearer {}", &TOKEN[1..])), 401);
+        assert_eq!(ask("/healthz", ""), 200);
+        assert_eq!(status(Some(&[]), "/", "authorization", "Bearer "), 401);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn no_other_header_gets_in(value in "(Basic |Bearer |)[ -~]{0,40}") {
+            prop_assert_eq!(status(Some(&[TOKEN]), "/", "authorization", &value), 401);
+        }
+    }
+}

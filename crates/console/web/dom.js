@@ -1,0 +1,87 @@
+// The only ways in which the page builds elements and asks the server. Strings become text nodes,
+// so nothing from a packet is ever parsed as markup.
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {(Node | string)[]} children
+ */
+export function el(tag, className, ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} id */
+export function byId(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no #${id}`);
+  return element;
+}
+
+/**
+ * @template {HTMLElement} T
+ * @param {T} element
+ * @param {string} tooltip
+ */
+export function titled(element, tooltip) {
+  element.title = tooltip;
+  return element;
+}
+
+/**
+ * @param {boolean} pressed
+ * @param {() => void} onClick
+ * @param {(Node | string)[]} children
+ */
+export function toggle(pressed, onClick, ...children) {
+  const button = el("button", "", ...children);
+  button.ariaPressed = String(pressed);
+  button.onclick = onClick;
+  return button;
+}
+
+/**
+ * Leaves unchanged children alone, so that a selection, a tooltip or the focus outlives a refresh.
+ * @param {string} id
+ * @param {Node[]} children
+ */
+export function fill(id, children) {
+  const parent = byId(id);
+  const old = [...parent.childNodes];
+  children.forEach((child, nth) => {
+    if (!old[nth]) parent.append(child);
+    else if (!old[nth].isEqualNode(child)) old[nth].replaceWith(child);
+  });
+  for (const extra of old.slice(children.length)) extra.remove();
+}
+
+/**
+ * A row that spans a table with nothing in it.
+ * @param {number} columns
+ * @param {string} text
+ */
+export function emptyRow(columns, text) {
+  const cell = el("td", "note", text);
+  cell.colSpan = columns;
+  return el("tr", "", cell);
+}
+
+const ANSWER_WITHIN_MS = 15_000;
+
+/**
+ * @param {string} path
+ * @returns {Promise<unknown>}
+ */
+export async function ask(path) {
+  // Not relative to the document: its address may hold a password, which fetch refuses.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+/** @param {unknown} error */
+export const reason = (error) => (error instanceof Error ? error.message : String(error));

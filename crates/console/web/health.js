@@ -1,0 +1,128 @@
+// Taps, keepers with their replicas, and the worker nodes that are nearest their limit.
+
+/** @import { Group, Keeper, Source, Status, WorkerNode } from "./types" */
+
+import { byId, el, emptyRow, fill, titled } from "./dom.js";
+import { bytes, duration, short } from "./format.js";
+
+/** The map shows all of them. */
+const LISTED_NODES = 5;
+
+/** @param {string} text */
+const name = (text) => titled(el("td", "", text), text);
+/** @param {string} text */
+const number = (text) => el("td", "number", text);
+/** @param {[string, string]} state */
+const light = ([tone, text]) => el("td", "", el("span", `key ${tone}`, text));
+/** @param {number} ns */
+const span = (ns) => duration(Math.max(0, ns) / 1e6);
+
+/**
+ * @param {Source} source
+ * @returns {[string, string]}
+ */
+function sourceState({ standing, attended }) {
+  if (standing === "open") return attended ? ["calm", "open"] : ["bad", "no ingress"];
+  if (standing === "waiting") return ["warn", "next file"];
+  return standing === "ended" ? ["idle", "ended"] : ["bad", "left behind"];
+}
+
+/**
+ * @param {Group} group
+ * @param {Keeper} keeper
+ */
+function replica(group, keeper) {
+  const leads = group.leader === keeper.name;
+  const [tone, state] = !keeper.up
+    ? ["bad", "down"]
+    : group.leader === null
+      ? ["bad", "no leader"]
+      : group.caught_up.includes(keeper.name)
+        ? ["calm", leads ? "leads" : "follows"]
+        : ["warn", "catching up"];
+  return titled(el("span", `replica ${tone} ${leads ? "leads" : ""}`), `${group.name}: ${state}`);
+}
+
+/**
+ * @param {Keeper} keeper
+ * @param {Status} status
+ */
+function keeperRow(keeper, status) {
+  const groups = status.groups.filter((group) => group.members.includes(keeper.name));
+  return el(
+    "tr",
+    "",
+    titled(name(keeper.name), keeper.address),
+    light(!keeper.up ? ["bad", "down"] : keeper.retired ? ["warn", "leaving"] : ["calm", "up"]),
+    el("td", "", el("div", "replicas", ...groups.map((group) => replica(group, keeper)))),
+    number(bytes(groups.reduce((sum, group) => sum + group.disk_bytes, 0))),
+  );
+}
+
+/**
+ * @param {WorkerNode} node
+ * @param {Status} status
+ */
+function nodeRow(node, status) {
+  const percent = `${Math.round(100 * node.busy)}%`;
+  const bar = titled(el("span", `bar ${node.busy > 0.85 ? "bad" : "blue"}`), `${percent} busy`);
+  bar.style.setProperty("--share", percent);
+  const behind = node.time_ns ? span(status.horizon_ns - node.time_ns) : "–";
+  const figures = [short(node.packets_per_s), short(node.shards.length), behind].map(number);
+  return el("tr", "", name(node.name), el("td", "", bar), ...figures);
+}
+
+/**
+ * Time is the earliest of the taps' times, so the last tap sets the pace for all.
+ * @param {Status} status
+ */
+function holder({ sources, horizon_ns }) {
+  const holding = sources.filter(({ standing }) => standing === "open" || standing === "waiting");
+  const [last, next] = holding.sort((a, b) => a.promised_ns - b.promised_ns);
+  if (!last) return "no tap is open";
+  const lead = (holding.at(-1)?.promised_ns ?? 0) - Math.max(last.promised_ns, horizon_ns);
+  return next && lead > 5e8
+    ? `${last.name} holds time back by ${span(lead)}`
+    : "no tap holds time back";
+}
+
+/**
+ * @param {Status} status
+ * @param {(counter: (status: Status) => number) => number} rate
+ */
+export function showHealth(status, rate) {
+  byId("holder").textContent = holder(status);
+  const ended = (/** @type {Source} */ source) => Number(source.standing === "ended");
+  const taps = status.sources
+    .toSorted((a, b) => ended(a) - ended(b))
+    .map((source) => {
+      const accepted = rate(
+        ({ sources }) => sources.find((s) => s.name === source.name)?.accepted ?? 0,
+      );
+      const lost = titled(
+        number(short(source.refused + source.kernel_drops)),
+        `${source.refused} refused, ${source.kernel_drops} dropped by the kernel`,
+      );
+      const ahead = number(ended(source) ? "–" : span(source.promised_ns - status.horizon_ns));
+      return el(
+        "tr",
+        "",
+        name(source.name),
+        light(sourceState(source)),
+        number(short(accepted || 0)),
+        lost,
+        ahead,
+      );
+    });
+  fill("taps", taps.length ? taps : [emptyRow(5, "None yet. Start one with seine ingest.")]);
+  const keepers = status.keepers.filter((keeper) => !keeper.retired || keeper.replicas > 0);
+  fill(
+    "keepers",
+    keepers.map((keeper) => keeperRow(keeper, status)),
+  );
+  const busiest = status.worker_nodes.toSorted((a, b) => b.busy - a.busy).slice(0, LISTED_NODES);
+  fill(
+    "nodes",
+    busiest.map((node) => nodeRow(node, status)),
+  );
+}

@@ -1,0 +1,92 @@
+// Each rule's source, with every use of a table in the colour of the scope that the compiler found.
+
+/** @import { Rule, Rules, State, Status } from "./types" */
+
+import { ask, byId, el, fill, reason, titled, toggle } from "./dom.js";
+import { counted } from "./format.js";
+
+const TOKENS = /#.*|"(?:\\.|[^"\\])*"|\.?\w+|[^#".\w]+|./g;
+const KEYWORDS = new Set(
+  "alert and by const else false if in let not on or param return rule table true with within".split(
+    " ",
+  ),
+);
+
+/** @type {Rules} */
+let known = { rules: [], state: [] };
+/** @type {number | null} */
+let version = null;
+let chosen = "";
+
+/** @param {Rule} rule */
+const stateOf = (rule) => known.state.filter((state) => state.rule === rule.name);
+
+/**
+ * @param {string} line
+ * @param {State[]} states
+ */
+function colour(line, states) {
+  return [...line.matchAll(TOKENS)].map(({ 0: token, index }) => {
+    // Raising an alert is a use of the rule's fired keys. `name:` outside a declaration is a label.
+    const label = line[index + token.length] === ":" && !line.trimStart().startsWith("table");
+    const state = states.find(({ state }) => state === (token === "alert" ? "fired" : token));
+    if (state && !label)
+      return titled(el("mark", state.scope, token), `${state.scope}: ${state.reason}`);
+    if (token.startsWith("#")) return el("span", "comment", token);
+    return KEYWORDS.has(token) ? el("span", "keyword", token) : token;
+  });
+}
+
+/** @param {State} state */
+function card({ state, scope, placement, reason }) {
+  const where = el("span", "note", placement === "worker" ? "on workers" : "in the store");
+  const heading = el("h3", "", el("span", "mono", state), el("span", "badge", scope), where);
+  return el("div", scope, heading, el("p", "note", reason));
+}
+
+function show() {
+  const rule = known.rules.find(({ name }) => name === chosen) ?? known.rules[0];
+  const buttons = known.rules.map((listed) => {
+    const choose = () => {
+      chosen = listed.name;
+      show();
+    };
+    const scopes = stateOf(listed).map(({ scope }) => el("span", `key ${scope}`));
+    const name = el("span", listed.enabled ? "" : "off", listed.name);
+    return titled(toggle(listed === rule, choose, name, ...scopes), listed.title);
+  });
+  fill("rule-list", buttons);
+  if (!rule) return;
+  const states = stateOf(rule);
+  const lines = rule.source
+    .trimEnd()
+    .split(/\r?\n/)
+    .map((line, nth) => {
+      const number = el("span", "line-number", String(rule.first_line + nth));
+      return el("div", "", number, ...colour(line, states));
+    });
+  const settings = rule.settings.map(({ name, value }) => el("p", "mono", `${name} = ${value}`));
+  const heading = el("h3", "", "Settings in force", el("span", "note", rule.file));
+  fill("rule-source", lines);
+  fill("rule-state", [...states.map(card), el("div", "idle", heading, ...settings)]);
+}
+
+/**
+ * Fetches the rules again when their version changes.
+ * @param {Status["rules"]} rules
+ */
+export async function refreshRules(rules) {
+  try {
+    if (version !== rules.version) {
+      version = rules.version;
+      known = /** @type {Rules} */ (await ask("api/rules"));
+      show();
+    }
+    const waiting = rules.waiting === null ? "" : `; version ${rules.waiting} waits for ingress`;
+    byId("rules-note").textContent =
+      `${counted(known.rules.length, "rule")}, version ${version}${waiting}`;
+  } catch (error) {
+    version = null;
+    byId("rules-note").textContent = reason(error);
+  }
+}

@@ -1,0 +1,113 @@
+// What the API answers. `Status` is the part of `seine status --json` that the page uses.
+
+export interface Status {
+  sampled_unix_ms: number;
+  keeping_up: boolean;
+  problems: string[];
+  workers: number;
+  workers_wanted: number;
+  shards: number;
+  moving_shards: number;
+  flows: number;
+  packets: {
+    offered: number;
+    accepted: number;
+    refused: number;
+    refused_by_reason: Record<string, number>;
+  };
+  alerts: number;
+  horizon_ns: number;
+  saved_ns: number;
+  lag_ms: number;
+  worker_state_bytes: number;
+  store_state_bytes: number;
+  rules: { version: number; waiting: number | null };
+  sources: Source[];
+  worker_nodes: WorkerNode[];
+  keepers: Keeper[];
+  groups: Group[];
+}
+
+export interface Source {
+  name: string;
+  standing: string;
+  attended: boolean;
+  promised_ns: number;
+  accepted: number;
+  refused: number;
+  kernel_drops: number;
+}
+
+export interface WorkerNode {
+  name: string;
+  workers: number;
+  draining: boolean;
+  shards: number[];
+  busy: number;
+  packets_per_s: number;
+  time_ns: number | null;
+}
+
+export interface Keeper {
+  name: string;
+  address: string;
+  up: boolean;
+  retired: boolean;
+  replicas: number;
+}
+
+export interface Group {
+  name: string;
+  leader: string | null;
+  members: string[];
+  caught_up: string[];
+  disk_bytes: number;
+}
+
+export interface Found {
+  from: number;
+  to: number;
+  matches: number;
+  by_rule: Record<string, number>;
+  alerts: Summary[];
+}
+
+export interface Summary {
+  offset: number;
+  time_ms: number;
+  rule: string;
+  title: string;
+  severity: number;
+  subject: string;
+  client: string;
+  server: string;
+}
+
+export interface EveRecord {
+  proto: string;
+  community_id?: string;
+  alert: { category: string; metadata: Record<string, string[]> };
+}
+
+export interface Rules {
+  rules: Rule[];
+  state: State[];
+}
+
+export interface Rule {
+  name: string;
+  title: string;
+  enabled: boolean;
+  file: string;
+  first_line: number;
+  source: string;
+  settings: { name: string; value: string }[];
+}
+
+export interface State {
+  rule: string;
+  state: string;
+  scope: string;
+  placement: string;
+  reason: string;
+}
