@@ -73,8 +73,16 @@ impl<M: Machine> Group<M> {
         let tuning = &seat.view.map.shape.tuning;
         let founders = seat.view.map.groups[&seat.group].founders.clone();
         let mut config = Config::new(seat.keeper, founders, seat.seed);
-        if let GroupId::Journal(_) = seat.group {
-            config.cache_bytes = tuning.journal_cache_bytes as usize;
+        let cache_bytes = tuning.journal_cache_bytes as usize;
+        if matches!(seat.group, GroupId::Journal(_)) || cache_bytes < config.cache_bytes {
+            config.cache_bytes = cache_bytes;
+        }
+        config.segment_bytes = tuning.log_file_bytes;
+        config.chunk_bytes = tuning.transfer_piece_bytes as usize;
+        #[cfg(feature = "planted-bugs")]
+        {
+            config.acknowledge_before_sync = crate::Bug::AcknowledgeBeforeSync.is_planted();
+            config.skip_rejoin = crate::Bug::VoteFromOldDisk.is_planted();
         }
         let mut open = Open {
             replica: Replica::open(config, (seat.disk)()?, now.uptime)?,

@@ -15,6 +15,8 @@ mod journal;
 mod keeper;
 mod machine;
 mod map;
+#[cfg(feature = "planted-bugs")]
+mod planted;
 mod store;
 mod tuning;
 mod vault;
@@ -30,6 +32,8 @@ pub use control::{Claim, Reply, Request, Session, status};
 pub use ingress::{Cut, Ingress, IngressError, IngressOptions, Opener, Pace, Phase, Tap};
 pub use keeper::{DiskOpener, Keeper, Premises};
 pub use map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Shape, View};
+#[cfg(feature = "planted-bugs")]
+pub use planted::Bug;
 pub use tuning::Tuning;
 pub use vitals::{Vitals, WorkerVitals};
 pub use wire::{Message, Port, WireError};

@@ -26,6 +26,10 @@ pub struct Tuning {
     pub snapshot_after_bytes: u64,
     /// How much of its newest log each journal keeps in memory.
     pub journal_cache_bytes: u64,
+    /// A group's log starts a new file at this length, and is trimmed file by file.
+    pub log_file_bytes: u64,
+    /// The pieces in which a snapshot or a backlog is sent to a replica.
+    pub transfer_piece_bytes: u64,
     pub suspect_worker_after_ms: u64,
     pub replace_keeper_after_ms: u64,
 }
@@ -42,6 +46,8 @@ impl Default for Tuning {
             checkpoint_after_ms: 30_000,
             snapshot_after_bytes: 8 * MIB,
             journal_cache_bytes: 256 * MIB,
+            log_file_bytes: 32 * MIB,
+            transfer_piece_bytes: MIB,
             suspect_worker_after_ms: 1_500,
             replace_keeper_after_ms: 60_000,
         }

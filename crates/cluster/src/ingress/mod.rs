@@ -178,6 +178,13 @@ impl Ingress {
         SourceReceipt { name, ..self.ledger().map(Ledger::receipt).unwrap_or_default() }
     }
 
+    /// Before [`Self::start`]: how many batches the journal has of this source, and its receipt
+    /// for the newest file or capture, whose writer may have died without one.
+    pub fn inherited(&self) -> Option<(u64, SourceReceipt)> {
+        let ledger = self.writing.as_ref()?.1.ledger();
+        Some((ledger.next_batch, ledger.receipt()))
+    }
+
     fn ledger(&self) -> Option<&Ledger> {
         self.writing.as_ref().filter(|_| self.file_begun).map(|(_, outgoing)| outgoing.ledger())
     }

@@ -164,7 +164,11 @@ impl Machine for Journal {
     }
 
     fn observe(&mut self, view: &View) {
-        self.shelves.values_mut().for_each(|shelf| shelf.trim(view.clock.trim));
+        let before = view.clock.trim;
+        #[cfg(feature = "planted-bugs")]
+        let before =
+            if crate::Bug::TrimJournalEarly.is_planted() { view.clock.saved } else { before };
+        self.shelves.values_mut().for_each(|shelf| shelf.trim(before));
     }
 
     fn snapshot(&self) -> Bytes {

@@ -108,7 +108,10 @@ impl<T: Tier> Merge<T> {
                 while !updates.is_empty() {
                     let (order, update) = read_update(&mut updates, span.from)?;
                     // Two owners of a shard may report overlapping spans. Their output is the same.
-                    if order.moment.time >= *frontier {
+                    let is_new = order.moment.time >= *frontier;
+                    #[cfg(feature = "planted-bugs")]
+                    let is_new = is_new || crate::Bug::KeepOverlappingUpdates.is_planted();
+                    if is_new {
                         inbox.pending.push((order, update));
                     }
                 }

@@ -1,0 +1,30 @@
+//! Switches that break the cluster on purpose, to show that the simulator notices. They exist only
+//! under the feature `planted-bugs`, and act on the thread that set them.
+
+use std::cell::Cell;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    KeepOverlappingUpdates,
+    AcknowledgeBeforeSync,
+    /// Journals drop what is saved as alerts, without waiting for checkpoints.
+    TrimJournalEarly,
+    VoteFromOldDisk,
+}
+
+thread_local! {
+    static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+}
+
+impl Bug {
+    pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
+        PLANTED.set(Some(self));
+        let result = work();
+        PLANTED.set(None);
+        result
+    }
+
+    pub(crate) fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+}

@@ -1,0 +1,154 @@
+//! One checker for each promise. They see only what users sent and got back.
+
+mod account;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use seine_cluster::status::Status;
+use seine_detect::{Detector, Options, Receipt, Reference, ScheduledRules};
+use seine_model::Alert;
+
+use self::account::Account;
+use crate::scenario::{Scenario, Weather};
+use crate::traffic::File;
+use crate::users::Record;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// The alerts are the reference's, field for field.
+    SameAlerts,
+    /// Each alert is in the log once, at an offset that has no hole before it and never changes.
+    SavedOnce,
+    /// Each accepted packet is applied exactly once.
+    AppliedOnce,
+    /// An alert is read within 1 s when healthy, and within 14 s through one fault.
+    OnTime,
+    /// Receipts and the status agree on what was refused, and each refusal has a cause.
+    RefusalsCounted,
+    /// A reader can change nothing.
+    Roles,
+    /// Once the faults end, all input is taken, all alerts are saved and all copies are repaired.
+    Converges,
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+impl Promise {
+    pub(crate) fn broken(self, detail: String) -> Violation {
+        Violation { promise: self, detail }
+    }
+
+    fn holds(self, held: bool, detail: impl FnOnce() -> String) -> Result<(), Violation> {
+        if held { Ok(()) } else { Err(self.broken(detail())) }
+    }
+}
+
+/// Checks the record of a run that has converged.
+pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    let (_, status) = record.status.as_ref().expect("the run has converged");
+    let schedule = record.rules.as_ref().expect("the run has been audited");
+    let sources = scenario.sources.iter().zip(&record.sources);
+    let accounts = sources.map(|(source, ingested)| Account::settle(source, ingested));
+    let accounts = accounts.collect::<Result<Vec<_>, _>>()?;
+    refusals_are_counted(&accounts, status)?;
+    each_alert_is_saved_once(record, status)?;
+    alerts_equal_the_references(record, reference(&accounts, schedule))?;
+    each_packet_is_applied_once(&accounts, status)?;
+    alerts_are_on_time(scenario, record)
+}
+
+fn refusals_are_counted(accounts: &[Account], status: &Status) -> Result<(), Violation> {
+    let mut by_reason = BTreeMap::new();
+    for Account { receipt, .. } in accounts {
+        for range in &receipt.refusals {
+            *by_reason.entry(range.reason).or_default() += range.last + 1 - range.first;
+        }
+        let shown = status.sources.iter().find(|source| source.name == receipt.name);
+        let agrees =
+            shown.map(|s| (s.accepted, s.refused)) == Some((receipt.accepted, receipt.refused));
+        Promise::RefusalsCounted.holds(agrees, || format!("{receipt:?} but {shown:?}"))?;
+    }
+    let packets = &status.packets;
+    let agrees = packets.refused_by_reason == by_reason
+        && packets.offered == accounts.iter().map(|account| account.receipt.offered).sum::<u64>();
+    Promise::RefusalsCounted.holds(agrees, || format!("{by_reason:?} but {packets:?}"))
+}
+
+fn each_packet_is_applied_once(accounts: &[Account], status: &Status) -> Result<(), Violation> {
+    let accepted = accounts.iter().fold((0, 0u64), |(count, sum), Account { receipt, .. }| {
+        (count + receipt.accepted, sum.wrapping_add(receipt.checksum))
+    });
+    let packets = &status.packets;
+    let agrees = accepted == (packets.applied, packets.applied_checksum)
+        && accepted == (packets.accepted, packets.accepted_checksum);
+    Promise::AppliedOnce.holds(agrees, || format!("accepted {accepted:?} but {packets:?}"))
+}
+
+fn key(alert: &Alert) -> (&str, &str, u64) {
+    (&alert.rule, &alert.subject, alert.window_start_s)
+}
+
+fn each_alert_is_saved_once(record: &Record, status: &Status) -> Result<(), Violation> {
+    let lengths = (record.alerts.len() as u64, record.audited, status.alerts);
+    Promise::SavedOnce
+        .holds(lengths == (status.alerts, Some(status.alerts), status.alerts), || {
+            format!("followed, read afresh and counted: {lengths:?}")
+        })?;
+    let mut keys = BTreeSet::new();
+    let repeat = record.alerts.iter().find(|(saved, _)| !keys.insert(key(&saved.alert)));
+    Promise::SavedOnce.holds(repeat.is_none(), || format!("repeated: {repeat:?}"))
+}
+
+fn reference(accounts: &[Account], schedule: &[ScheduledRules]) -> Vec<Alert> {
+    let compile = |scheduled: &ScheduledRules| {
+        let detector = Detector::compile(&scheduled.rules).expect("the cluster took these rules");
+        (scheduled.from_ns, Arc::new(detector))
+    };
+    let schedule: Vec<_> = schedule.iter().map(compile).collect();
+    let sources = accounts.iter().map(|account| account.receipt.clone()).collect();
+    let options = Options {
+        schedule: schedule.clone(),
+        receipt: Some(Receipt { sources, ..Receipt::default() }),
+        ..Options::new(schedule[0].1.clone())
+    };
+    let inputs = accounts.iter().map(|a| (a.receipt.name.clone(), File::open(&a.frames)));
+    let mut alerts = Vec::new();
+    Reference::run(inputs.collect(), options, |alert| alerts.push(alert));
+    alerts
+}
+
+fn alerts_equal_the_references(record: &Record, expected: Vec<Alert>) -> Result<(), Violation> {
+    let saved = record.alerts.iter().map(|(saved, _)| (key(&saved.alert), &saved.alert));
+    let mut saved: BTreeMap<_, _> = saved.collect();
+    for alert in &expected {
+        let found = saved.remove(&key(alert));
+        Promise::SameAlerts.holds(found == Some(alert), || format!("{alert:?} but {found:?}"))?;
+    }
+    Promise::SameAlerts.holds(saved.is_empty(), || format!("extra: {:?}", saved.values().next()))
+}
+
+/// From when an alert's timestamp was due at ingress to when a reader first had it.
+pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
+    let delays = record.alerts.iter().map(|(saved, read_at)| {
+        read_at
+            .saturating_sub(Duration::from_nanos(saved.alert.time.saturating_sub(scenario.epoch())))
+    });
+    delays.max().unwrap_or_default()
+}
+
+fn alerts_are_on_time(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    let limit = match scenario.weather {
+        Weather::Calm => Duration::from_secs(1),
+        Weather::OneFault => Duration::from_secs(14),
+        Weather::Storm => Duration::MAX,
+    };
+    let slowest = slowest_alert(scenario, record);
+    Promise::OnTime.holds(slowest <= limit, || format!("an alert took {slowest:.3?}"))
+}

@@ -1,0 +1,233 @@
+//! What goes wrong in a run, and what its operators do meanwhile.
+
+mod disks;
+mod operations;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seine_model::SECOND;
+use seine_rules::RuleSet;
+
+use crate::scenario::{Weather, pick};
+use crate::site::{Job, Site};
+use crate::users::{Entrance, Feeder};
+use crate::world::{ProcessId, Side, Storage, Trouble, up_to};
+
+/// Does its harm and says what that was, or finds nothing to harm.
+pub type Deed = fn(&mut Havoc, &mut Site) -> Option<String>;
+
+pub const FAULTS: &[Deed] = &[
+    Havoc::crash,
+    Havoc::crash,
+    Havoc::crash,
+    Havoc::pause,
+    Havoc::blackout,
+    Havoc::isolate,
+    Havoc::split,
+    Havoc::cut_one_link,
+    Havoc::shake_links,
+    Havoc::second_writer,
+    Havoc::slow_disk,
+    Havoc::fill_disk,
+    Havoc::damage_disk,
+    Havoc::damage_disk,
+    Havoc::destroy_keeper,
+];
+
+pub use operations::OPERATIONS;
+
+const LONGEST_OUTAGE: Duration = Duration::from_secs(7);
+
+pub struct Havoc {
+    /// No fault lasts beyond this.
+    pub heals_at: Duration,
+    /// A keeper that is gone for good, whose replicas must be rebuilt.
+    pub destroyed: Option<ProcessId>,
+    /// The keepers whose disks may be damaged. They are a minority of any group.
+    damaged: BTreeSet<ProcessId>,
+    backups: BTreeMap<ProcessId, Storage>,
+    rules: RuleSet,
+}
+
+fn is_node(job: Job) -> bool {
+    matches!(job, Job::Keeper(_) | Job::Worker(_))
+}
+
+fn is_keeper(job: Job) -> bool {
+    matches!(job, Job::Keeper(_))
+}
+
+impl Site {
+    fn any(&mut self, is_it: impl Fn(Job) -> bool) -> Option<ProcessId> {
+        let running = self.running(is_it);
+        self.world.rng.choice(running)
+    }
+
+    /// Keepers most often, and among them leaders.
+    fn victim(&mut self) -> Option<ProcessId> {
+        match self.world.rng.u8(..10) {
+            0..2 => self.leader(),
+            2..5 => self.any(is_keeper),
+            5..7 => self.any(|job| matches!(job, Job::Worker(_))),
+            7..9 => self.any(|job| matches!(job, Job::Feeder(_))),
+            _ => self.any(|job| job == Job::Follower),
+        }
+    }
+
+    fn leader(&mut self) -> Option<ProcessId> {
+        let record = self.record.lock();
+        let group = self.world.rng.choice(&record.status.as_ref()?.1.groups)?;
+        self.world.find(group.leader.as_ref()?).filter(|&id| self.world.is_up(id))
+    }
+
+    fn name(&self, id: ProcessId) -> &str {
+        &self.world.processes[id].name
+    }
+
+    fn is_storm(&self) -> bool {
+        self.scenario.weather == Weather::Storm
+    }
+}
+
+impl Havoc {
+    pub fn new(site: &Site, heals_at: Duration) -> Self {
+        let (damaged, backups) = Default::default();
+        let rules = site.scenario.charter.rules.clone();
+        Self { heals_at, destroyed: None, damaged, backups, rules }
+    }
+
+    /// The end of something that the cluster can only wait out.
+    fn soon(&self, site: &mut Site) -> Duration {
+        let longest = LONGEST_OUTAGE / pick(&mut site.world.rng, &[1, 3, 3, 30]);
+        (site.world.now + up_to(longest, &mut site.world.rng)).min(self.heals_at)
+    }
+
+    /// The end of a fault of this process. As a run's only fault, that of a node may stay.
+    fn end(&self, site: &mut Site, id: ProcessId) -> Duration {
+        let stays = !site.is_storm() && is_node(site.jobs[id]) && site.world.rng.bool();
+        if stays { self.heals_at } else { self.soon(site) }
+    }
+
+    fn crash(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.victim()?;
+        let until = self.end(site, id);
+        Some(format!("{} until {until:.3?}", bring_down(site, id, until)))
+    }
+
+    fn pause(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.victim()?;
+        let until = self.end(site, id);
+        site.world.processes[id].paused_until = until;
+        Some(format!("{} is paused until {until:.3?}", site.name(id)))
+    }
+
+    pub fn blackout(&mut self, site: &mut Site) -> Option<String> {
+        let spared = site.world.rng.bool();
+        let hit = |job| job != Job::Administrator && (is_keeper(job) || !spared);
+        let until = self.soon(site);
+        for id in site.running(hit) {
+            site.world.cut_power(id);
+            if site.down_until[id] < Duration::MAX {
+                site.down_until[id] =
+                    until + up_to(Duration::from_millis(300), &mut site.world.rng);
+            }
+        }
+        let who = if spared { "all keepers" } else { "all machines" };
+        Some(format!("{who} lose power until {until:.3?}"))
+    }
+
+    fn isolate(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.victim()?;
+        let (until, side) = (self.end(site, id), Side::from_iter([id]));
+        let how = part(site, side, side.others(), until);
+        Some(format!("{} and the rest: {how}", site.name(id)))
+    }
+
+    fn split(&mut self, site: &mut Site) -> Option<String> {
+        let mut ids = site.running(|_| true);
+        ids.retain(|_| site.world.rng.u8(..3) == 0);
+        let (until, side) = (self.soon(site), Side::from_iter(ids.iter().copied()));
+        let how = part(site, side, side.others(), until);
+        let names: Vec<_> = ids.iter().map(|&id| site.name(id)).collect();
+        Some(format!("{names:?} and the rest: {how}"))
+    }
+
+    fn cut_one_link(&mut self, site: &mut Site) -> Option<String> {
+        let (keeper, other) = (site.leader()?, site.victim()?);
+        let until = self.end(site, keeper);
+        let how = part(site, Side::from_iter([keeper]), Side::from_iter([other]), until);
+        Some(format!("{} and {}: {how}", site.name(keeper), site.name(other)))
+    }
+
+    fn shake_links(&mut self, site: &mut Site) -> Option<String> {
+        let (id, until, is_storm) = (site.victim()?, self.soon(site), site.is_storm());
+        let rng = &mut site.world.rng;
+        let delay = Duration::from_millis(pick(rng, &[5, 50, 300]));
+        let flaky = Trouble::Flaky { delay, percent: pick(rng, &[0, 2, 10, 30]) };
+        let (everywhere, all) = (is_storm && rng.bool(), Side::default().others());
+        let side = if everywhere { all } else { Side::from_iter([id]) };
+        site.world.links.trouble(side, all, flaky, until);
+        site.world.links.trouble(all, side, flaky, until);
+        let whose = if everywhere { "everyone" } else { site.name(id) };
+        Some(format!("the links of {whose} are {flaky:?} until {until:.3?}"))
+    }
+
+    fn second_writer(&mut self, site: &mut Site) -> Option<String> {
+        let first = site.any(|job| matches!(job, Job::Feeder(_)))?;
+        let Job::Feeder(source) = site.jobs[first] else { return None };
+        let machines = site.all(|job| job == Job::Feeder(source));
+        let second = machines.into_iter().find(|&id| !site.world.is_up(id))?;
+        let (entrance, how) = if site.world.rng.bool() {
+            let until = self.soon(site);
+            (Entrance::Standby, format!("stands by, and {}", bring_down(site, first, until)))
+        } else {
+            (Entrance::Claim, "takes the source".into())
+        };
+        let feeder = Feeder::new(site.desk(second), source, entrance);
+        site.world.start(second, Box::new(feeder));
+        Some(format!("{} {how}", site.name(second)))
+    }
+
+    /// A live source's clock is its time, so its jump would change when alerts are due.
+    fn jump_clock(&mut self, site: &mut Site) -> Option<String> {
+        let id = if site.is_storm() { site.victim()? } else { site.any(is_node)? };
+        let most = pick(&mut site.world.rng, &[SECOND / 2, 5 * SECOND, 7_200 * SECOND]) as i64;
+        let error_ns = site.world.rng.i64(-most..most);
+        site.world.processes[id].wall_error_ns = error_ns;
+        Some(format!("the clock of {} is now {} ms off", site.name(id), error_ns / 1_000_000))
+    }
+}
+
+fn bring_down(site: &mut Site, id: ProcessId, until: Duration) -> String {
+    if site.down_until[id] < Duration::MAX {
+        site.down_until[id] = until;
+    }
+    let how = match site.world.rng.u8(..3) {
+        0 if is_keeper(site.jobs[id]) => {
+            site.hardware(id).state().fuse = Some(site.world.rng.u32(1..8));
+            "will lose power in a write"
+        }
+        1 => {
+            site.world.cut_power(id);
+            "loses power"
+        }
+        _ => {
+            site.world.kill(id);
+            "is killed"
+        }
+    };
+    format!("{} {how}", site.name(id))
+}
+
+fn part(site: &mut Site, first: Side, second: Side, until: Duration) -> String {
+    let trouble = pick(&mut site.world.rng, &[Trouble::Cut, Trouble::Stall]);
+    let ways = pick(&mut site.world.rng, &["both ways", "both ways", "outwards", "inwards"]);
+    if ways != "inwards" {
+        site.world.links.trouble(first, second, trouble, until);
+    }
+    if ways != "outwards" {
+        site.world.links.trouble(second, first, trouble, until);
+    }
+    format!("{trouble:?} {ways} until {until:.3?}")
+}

@@ -1,0 +1,94 @@
+//! What a healthy cluster must take without delaying an alert.
+
+use std::time::Duration;
+
+use seine_cluster::{Claim, PoolSize, Request};
+
+use super::{Deed, Havoc, is_keeper};
+use crate::rules;
+use crate::site::{Job, Site};
+use crate::users::Trespasser;
+
+pub const OPERATIONS: &[Deed] = &[
+    Havoc::scale,
+    Havoc::drain,
+    Havoc::change_rules,
+    Havoc::add_keeper,
+    Havoc::retire_keeper,
+    Havoc::interrupt_ingest,
+    Havoc::read_all,
+    Havoc::trespass,
+    Havoc::jump_clock,
+];
+
+impl Havoc {
+    fn scale(&mut self, site: &mut Site) -> Option<String> {
+        let workers = site.world.rng.u32(1..=site.scenario.worker_nodes.iter().sum());
+        let size = PoolSize { min: workers, max: workers };
+        site.record.lock().requests.push_back(Request::Scale(size));
+        Some(format!("scale to {workers}"))
+    }
+
+    /// The first worker node stays, so that there is always one to hand over to.
+    fn drain(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.any(|job| matches!(job, Job::Worker(1..)))?;
+        site.down_until[id] = self.soon(site);
+        site.world.stop(id);
+        Some(format!("{} gets SIGTERM", site.name(id)))
+    }
+
+    fn change_rules(&mut self, site: &mut Site) -> Option<String> {
+        self.rules = rules::change(&self.rules, &mut site.world.rng);
+        site.record.lock().requests.push_back(Request::SetRules(self.rules.clone()));
+        Some("the rules change".into())
+    }
+
+    pub(super) fn add_keeper(&mut self, site: &mut Site) -> Option<String> {
+        let id =
+            site.all(is_keeper).into_iter().find(|&id| site.down_until[id] == Duration::MAX)?;
+        site.down_until[id] = site.world.now;
+        Some(format!("{} is added", site.name(id)))
+    }
+
+    /// Control turns this down unless there are keepers enough.
+    fn retire_keeper(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.any(is_keeper)?;
+        let keeper = site.name(id).to_owned();
+        site.record.lock().requests.push_back(Request::Retire { keeper, retired: true });
+        Some(format!("{} is retired", site.name(id)))
+    }
+
+    fn interrupt_ingest(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.any(|job| matches!(job, Job::Feeder(_)))?;
+        site.world.stop(id);
+        Some(format!("{} gets SIGTERM", site.name(id)))
+    }
+
+    fn read_all(&mut self, site: &mut Site) -> Option<String> {
+        let id = Some(site.the(Job::Auditor)).filter(|&id| !site.world.is_up(id))?;
+        site.start(id);
+        Some("the whole log is read".into())
+    }
+
+    fn trespass(&mut self, site: &mut Site) -> Option<String> {
+        let id = Some(site.the(Job::Trespasser)).filter(|&id| !site.world.is_up(id))?;
+        let name = site.scenario.sources[0].name.clone();
+        let request = match site.world.rng.u8(..5) {
+            0 => Request::Scale(PoolSize { min: 1, max: 1 }),
+            1 => Request::SetRules(rules::draw(&mut site.world.rng)),
+            2 => Request::Seal { source: name },
+            3 => Request::Retire { keeper: "keeper0".into(), retired: false },
+            _ => {
+                let claim = Claim { name, live: false, after_session: None };
+                Request::Register { sources: vec![claim], writer: 2 }
+            }
+        };
+        let trespasser = Trespasser::new(site.desk(id), request);
+        site.world.start(id, Box::new(trespasser));
+        site.world.strangers_until = self.soon(site);
+        Some(format!(
+            "forbidden and malformed frames come until {:.3?}",
+            site.world.strangers_until
+        ))
+    }
+}

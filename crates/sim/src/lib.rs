@@ -1,0 +1,82 @@
+//! Runs the real cluster logic on a fake network, disks and clock, and checks its promises.
+//!
+//! A seed decides everything: the cluster's shape, the traffic, the faults and every delay. So
+//! [`simulate`] gives the same [`Outcome`] for it every time. `docs/simulator.md` has the rest.
+
+mod check;
+mod faults;
+mod rules;
+mod run;
+mod scenario;
+mod site;
+mod traffic;
+mod users;
+mod world;
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use fastrand::Rng;
+use seine_cluster::status::Status;
+
+pub use self::check::{Promise, Violation};
+use self::run::Run;
+use self::scenario::Scenario;
+pub use self::scenario::Weather;
+use self::site::Site;
+pub use self::world::whose_turn;
+
+pub struct Outcome {
+    pub seed: u64,
+    pub weather: Weather,
+    pub violation: Option<Violation>,
+    /// The scenario, and what happened when.
+    pub story: Vec<String>,
+    /// The last that control gave.
+    pub status: Option<Status>,
+    pub slowest_alert: Duration,
+    pub virtual_time: Duration,
+    /// How often an actor ran.
+    pub turns: u64,
+    /// Differs if any frame came at another time or with another length.
+    pub fingerprint: u32,
+}
+
+pub fn simulate(seed: u64) -> Outcome {
+    let mut rng = Rng::with_seed(seed);
+    let mut run = Run::new(Site::new(Scenario::draw(&mut rng), rng));
+    let verdict = catch_unwind(AssertUnwindSafe(|| {
+        run.play()?;
+        check::check(&run.site.scenario, &run.site.record.lock())
+    }));
+    let Site { world, scenario, record, .. } = &run.site;
+    let mut record = record.lock();
+    let events = record.story.iter().map(|(at, news)| format!("{:7.3} {news}", at.as_secs_f64()));
+    Outcome {
+        seed,
+        weather: scenario.weather,
+        violation: match verdict {
+            Ok(verdict) => verdict.err(),
+            Err(_) => Some(Promise::NoPanic.broken(format!("in the turn {:?}", whose_turn()))),
+        },
+        story: std::iter::once(scenario.to_string()).chain(events).collect(),
+        slowest_alert: check::slowest_alert(scenario, &record),
+        status: record.status.take().map(|(_, status)| status),
+        virtual_time: world.now,
+        turns: world.turns,
+        fingerprint: world.fingerprint(),
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "seed {}: {}", self.seed, self.story.join("\n"))?;
+        match &self.violation {
+            Some(Violation { promise, detail }) => {
+                write!(f, "seed {} BROKE {promise:?}: {detail}", self.seed)
+            }
+            None => write!(f, "seed {} kept every promise", self.seed),
+        }
+    }
+}

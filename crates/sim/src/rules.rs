@@ -1,0 +1,40 @@
+//! Rule sets that raise many alerts on a few thousand packets.
+
+use fastrand::Rng;
+use seine_rules::RuleSet;
+
+/// Each built-in file, with those of its rules that get low thresholds and short windows.
+const LOWERED: [(&str, &[&str]); 4] = [
+    ("scans", &["address_scan", "port_scan", "slow_scan", "scan_outbreak"]),
+    ("logins", &["flow_guessing", "password_guessing", "account_guessing", "guess_succeeded"]),
+    ("dns", &["nxdomain_burst"]),
+    ("probes", &["udp_sweep", "stealth_scan"]),
+];
+
+/// Some of the files, since every replica compiles them at every start.
+pub fn draw(rng: &mut Rng) -> RuleSet {
+    let mut rules = RuleSet::default();
+    let surely = rng.usize(..2);
+    for (place, (file, lowered)) in LOWERED.into_iter().enumerate() {
+        if place == surely || rng.u8(..4) == 0 {
+            let builtin = RuleSet::builtin().files.into_iter();
+            rules.files.extend(builtin.filter(|(name, _)| name.contains(file)));
+            for rule in lowered {
+                rules.settings.push((format!("{rule}.threshold"), rng.u8(2..6).to_string()));
+                rules.settings.push((format!("{rule}.window"), format!("{}s", 1 << rng.u8(..4))));
+            }
+        }
+    }
+    rules
+}
+
+/// Other rules altogether, or the same with one setting changed, so that most tables stay.
+pub fn change(rules: &RuleSet, rng: &mut Rng) -> RuleSet {
+    if rng.bool() {
+        return draw(rng);
+    }
+    let mut changed = rules.clone();
+    let (name, value) = &mut changed.settings[rng.usize(..rules.settings.len())];
+    *value = format!("{}{}", rng.u8(2..9), if name.ends_with("window") { "s" } else { "" });
+    changed
+}

@@ -1,0 +1,188 @@
+//! One run: a phase of faults, a healed phase that must converge, and an audit.
+
+use std::time::Duration;
+
+use seine_cluster::status::{Standing, Status};
+
+use crate::check::{Promise, Violation};
+use crate::faults::{Deed, FAULTS, Havoc, OPERATIONS};
+use crate::scenario::{WARM_UP, Weather};
+use crate::site::{Job, Site};
+use crate::world::up_to;
+
+const SUPERVISE_EVERY: Duration = Duration::from_millis(25);
+/// From the end of the last fault.
+const CONVERGE_WITHIN: Duration = Duration::from_secs(40);
+/// A run's only fault may last until every alert is overdue.
+const ONE_FAULT_LASTS: Duration = Duration::from_secs(17);
+/// Ten times what a long run needs. More means that something spins.
+const MOST_TURNS: u64 = 3_000_000;
+
+pub struct Run {
+    pub site: Site,
+    havoc: Havoc,
+}
+
+impl Run {
+    pub fn new(site: Site) -> Self {
+        let end = site.scenario.traffic_end();
+        let heals_at = match site.scenario.weather {
+            Weather::OneFault => end + ONE_FAULT_LASTS,
+            Weather::Calm | Weather::Storm => end + Duration::from_secs(1),
+        };
+        Self { havoc: Havoc::new(&site, heals_at), site }
+    }
+
+    pub fn play(&mut self) -> Result<(), Violation> {
+        let backup_at = up_to(WARM_UP * 2, &mut self.site.world.rng);
+        let mut agenda: Vec<_> = self.agenda().into_iter().map(|(at, of)| (at, Some(of))).collect();
+        agenda.push((backup_at, None));
+        agenda.sort_by_key(|(at, _)| *at);
+        for (at, deeds) in agenda {
+            self.wait_until(at, |_| None)?;
+            match deeds {
+                Some(deeds) => self.commit_one_of(&deeds),
+                None => self.havoc.back_up(&self.site),
+            }
+        }
+        self.converge()?;
+        // What was saved must also be there for processes that remember nothing.
+        if self.site.scenario.weather == Weather::Storm && self.site.world.rng.u8(..4) == 0 {
+            self.havoc.heals_at = self.site.world.now;
+            self.commit_one_of(&[Havoc::blackout]);
+            self.converge()?;
+        }
+        self.audit()
+    }
+
+    /// When to do something, and what to choose it from.
+    fn agenda(&mut self) -> Vec<(Duration, Vec<Deed>)> {
+        let (scenario, rng) = (&self.site.scenario, &mut self.site.world.rng);
+        let faults = match scenario.weather {
+            Weather::Calm => 0,
+            Weather::OneFault => 1,
+            Weather::Storm => rng.usize(2..12),
+        };
+        let is_storm = scenario.weather == Weather::Storm;
+        // A storm of few kinds goes deeper than one of all kinds.
+        let mut kinds = FAULTS.to_vec();
+        rng.shuffle(&mut kinds);
+        kinds.truncate(if is_storm { rng.usize(2..=kinds.len()) } else { kinds.len() });
+        let operations = if faults == 1 { 0 } else { rng.usize(..6) };
+        let from = if is_storm && rng.u8(..8) == 0 { Duration::ZERO } else { WARM_UP };
+        let mut at = from;
+        let choices = std::iter::repeat_n(kinds, faults);
+        let choices = choices.chain(std::iter::repeat_n(OPERATIONS.to_vec(), operations));
+        let timed = choices.map(|deeds| {
+            // Many come in the middle of the recovery from the one before.
+            at = match is_storm && rng.u8(..3) == 0 {
+                true => (at + up_to(Duration::from_millis(200), rng)).min(scenario.traffic_end()),
+                false => from + up_to(scenario.traffic_end() - from, rng),
+            };
+            (at, deeds)
+        });
+        timed.collect()
+    }
+
+    fn commit_one_of(&mut self, deeds: &[Deed]) {
+        let done = (0..10).find_map(|_| {
+            deeds[self.site.world.rng.usize(..deeds.len())](&mut self.havoc, &mut self.site)
+        });
+        done.into_iter().for_each(|news| self.site.tell(news));
+    }
+
+    /// Runs until `done` gives `Some(())` or the time comes, and says whether it did.
+    fn wait_until(
+        &mut self,
+        until: Duration,
+        done: impl Fn(&Self) -> Option<()>,
+    ) -> Result<bool, Violation> {
+        while self.site.world.now < until {
+            self.site.supervise();
+            self.site.world.run_until(until.min(self.site.world.now + SUPERVISE_EVERY));
+            if let Some(violation) = self.site.record.lock().violations.pop() {
+                return Err(violation);
+            } else if self.site.world.turns > MOST_TURNS {
+                return Err(Promise::Converges.broken("some actor spins".into()));
+            } else if done(self).is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn converge(&mut self) -> Result<(), Violation> {
+        let since = match self.site.scenario.weather {
+            Weather::Storm => self.havoc.heals_at.max(self.site.world.now),
+            _ => self.site.world.now,
+        };
+        let deadline = self.havoc.heals_at + CONVERGE_WITHIN;
+        if !self.wait_until(deadline, |run| run.unfinished(since).is_none().then_some(()))? {
+            let problems =
+                self.site.record.lock().status.clone().map(|(_, status)| status.problems);
+            let what = self.unfinished(since).unwrap_or_default();
+            return Err(Promise::Converges.broken(format!("{what}; status says {problems:?}")));
+        }
+        self.site.tell("all is done".into());
+        Ok(())
+    }
+
+    fn unfinished(&self, since: Duration) -> Option<&'static str> {
+        let record = self.site.record.lock();
+        let mut finished = record.sources.iter().map(|source| source.finished_at);
+        let Some(since) = finished.try_fold(since, |a, b| Some(a.max(b?))) else {
+            return Some("an ingest has not finished");
+        };
+        let Some((_, status)) = record.status.as_ref().filter(|(asked_at, _)| *asked_at > since)
+        else {
+            return Some("control does not answer");
+        };
+        let end = status.sources.iter().map(|source| source.end_ns).max().unwrap_or(0);
+        if !self.site.running(|job| matches!(job, Job::Feeder(_))).is_empty() {
+            Some("an ingest still runs")
+        } else if status.sources.iter().any(|source| source.standing != Standing::Ended) {
+            Some("a source has not ended")
+        } else if status.saved_ns < end {
+            Some("alerts are not saved")
+        } else if (record.alerts.len() as u64) < status.alerts {
+            Some("the follower lacks alerts")
+        } else {
+            self.unrepaired(status)
+        }
+    }
+
+    fn unrepaired(&self, status: &Status) -> Option<&'static str> {
+        let is_whole = status.groups.iter().all(|group| {
+            !group.rebuilding && group.members.iter().all(|name| group.caught_up.contains(name))
+        });
+        let destroyed = self.havoc.destroyed.filter(|&id| !self.site.world.is_up(id));
+        let destroyed = destroyed.map(|id| &*self.site.world.processes[id].name);
+        let is_missed = |name| status.keepers.iter().any(|k| k.name == name && k.replicas > 0);
+        if self.site.scenario.weather == Weather::OneFault && destroyed.is_none() {
+            None
+        } else if !is_whole || destroyed.is_some_and(is_missed) {
+            Some("a group is not repaired")
+        } else {
+            (!status.settled).then_some("shards are not at work")
+        }
+    }
+
+    /// Fetches the rules' schedule and, with a new reader, the whole log.
+    fn audit(&mut self) -> Result<(), Violation> {
+        let auditor = self.site.the(Job::Auditor);
+        self.site.world.kill(auditor);
+        self.site.start(auditor);
+        {
+            let mut record = self.site.record.lock();
+            (record.wants_rules, record.audited) = (true, None);
+        }
+        let is_done = |run: &Self| {
+            let record = run.site.record.lock();
+            record.audited.and(record.rules.as_ref()).map(drop)
+        };
+        match self.wait_until(self.site.world.now + CONVERGE_WITHIN, is_done)? {
+            true => Ok(()),
+            false => Err(Promise::Converges.broken("the log cannot be read".into())),
+        }
+    }
+}

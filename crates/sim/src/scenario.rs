@@ -1,0 +1,173 @@
+//! What a seed decides before its run starts.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use seine_cluster::{Charter, KeeperInfo, PoolSize, Shape, Tuning};
+use seine_model::Time;
+use seine_trace::{Attacks, Encap, Spec};
+
+use crate::rules;
+use crate::traffic::{Captured, capture};
+
+/// The cluster has this long to form before the first frame is due.
+pub const WARM_UP: Duration = Duration::from_millis(1_500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// No faults, only what operators do. Alerts must come within 1 s.
+    Calm,
+    /// One fault, which need not heal. Alerts must come within 14 s.
+    OneFault,
+    /// Many faults at once, which all heal.
+    Storm,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feed {
+    File,
+    Paced,
+    Shedding,
+    Live,
+}
+
+pub struct Source {
+    pub name: String,
+    pub feed: Feed,
+    /// All but the last are ingested with `--more`. A live source has one.
+    pub files: Vec<Arc<[Captured]>>,
+}
+
+pub struct Scenario {
+    pub weather: Weather,
+    pub charter: Charter,
+    pub spare_keepers: usize,
+    /// The capacity of each worker node.
+    pub worker_nodes: Vec<u32>,
+    pub trace: Spec,
+    pub sources: Vec<Source>,
+    pub latency: Duration,
+    pub sync_time: Duration,
+}
+
+pub fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
+    options[rng.usize(..options.len())]
+}
+
+pub fn keeper(number: usize) -> KeeperInfo {
+    let name = format!("keeper{number}");
+    KeeperInfo { address: name.as_str().into(), name }
+}
+
+impl Scenario {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let weather = match rng.u8(..10) {
+            0 => Weather::Calm,
+            1..3 => Weather::OneFault,
+            _ => Weather::Storm,
+        };
+        let replicas = pick(rng, &[3, 3, 3, 3, 5]);
+        let shape = Shape {
+            secret: rng.u64(..),
+            shards: pick(rng, &[8, 8, 13, 32]),
+            journals: rng.u16(1..=2),
+            partitions: pick(rng, &[1, 1, 2, 2, 3]),
+            vaults: pick(rng, &[1, 1, 2]),
+            replicas,
+            zones: Default::default(),
+            retain_alerts: None,
+            tuning: tuning(weather, rng),
+        };
+        let founders = (0..usize::from(replicas) + pick(rng, &[0, 0, 0, 1])).map(keeper).collect();
+        let workers = rng.bool().then(|| rng.u32(1..=4)).map(|n| PoolSize { min: n, max: n });
+        let trace = Spec {
+            seed: rng.u64(..1 << 32),
+            rate: rng.u64(50..300),
+            seconds: rng.u8(3..=7).into(),
+            taps: pick(rng, &[1, 1, 2, 2, 3]),
+            read: 0.3,
+            attacks: Attacks::Light,
+            alerts: Some(rng.u64(1..4)),
+            tiny: true,
+            encap: pick(rng, &[Encap::None, Encap::None, Encap::Vxlan]),
+            ..Spec::default()
+        };
+        Self {
+            weather,
+            charter: Charter { id: 1, shape, founders, rules: rules::draw(rng), workers },
+            spare_keepers: pick(rng, &[0, 0, 1, 2]),
+            worker_nodes: (0..pick(rng, &[2, 2, 3, 4])).map(|_| rng.u32(1..=2)).collect(),
+            sources: sources(&trace, weather, rng),
+            trace,
+            latency: Duration::from_micros(pick(rng, &[50, 300, 2_000])),
+            sync_time: Duration::from_micros(pick(rng, &[100, 1_000, 8_000])),
+        }
+    }
+
+    /// The true wall clock at the start of the run.
+    pub fn epoch(&self) -> Time {
+        self.trace.start_time() - WARM_UP.as_nanos() as Time
+    }
+
+    /// When the last frame is due.
+    pub fn traffic_end(&self) -> Duration {
+        WARM_UP + Duration::from_nanos(self.trace.duration())
+    }
+}
+
+/// Small enough that a few seconds see checkpoints, trims, snapshots and a lack of credit.
+fn tuning(weather: Weather, rng: &mut Rng) -> Tuning {
+    let usual = Tuning::default();
+    // Too little credit is an overload, under which no delay is promised.
+    let starved = weather == Weather::Storm && rng.bool();
+    Tuning {
+        batch_ms: if weather == Weather::Storm {
+            pick(rng, &[100, 250, 400])
+        } else {
+            usual.batch_ms
+        },
+        batch_bytes: pick(rng, &[2_000, 6_000, 50_000]),
+        file_credit_bytes: if starved { rng.u64(1..20_000) } else { usual.file_credit_bytes },
+        live_credit_bytes: if starved { rng.u64(1..30_000) } else { usual.live_credit_bytes },
+        pull_bytes: pick(rng, &[300, 5_000, usual.pull_bytes]),
+        checkpoint_after_bytes: pick(rng, &[5_000, 50_000]),
+        checkpoint_after_ms: pick(rng, &[500, 1_500, 4_000]),
+        snapshot_after_bytes: pick(rng, &[2_000, 10_000, 40_000]),
+        journal_cache_bytes: pick(rng, &[0, 10_000, usual.journal_cache_bytes]),
+        log_file_bytes: pick(rng, &[4_000, 30_000, usual.log_file_bytes]),
+        transfer_piece_bytes: pick(rng, &[2_000, usual.transfer_piece_bytes]),
+        replace_keeper_after_ms: pick(rng, &[3_000, 5_000]),
+        ..usual
+    }
+}
+
+fn sources(trace: &Spec, weather: Weather, rng: &mut Rng) -> Vec<Source> {
+    let feeds = [Feed::File, Feed::Paced, Feed::Paced, Feed::Shedding, Feed::Live];
+    let feeds = &feeds[usize::from(weather != Weather::Storm)..];
+    let common = pick(rng, feeds);
+    let source = |tap| {
+        let feed = if rng.u8(..4) == 0 { pick(rng, feeds) } else { common };
+        let frames = capture(trace.tap(tap), rng);
+        let files = if feed == Feed::Live { 1 } else { pick(rng, &[1, 1, 2, 3]) };
+        let files = frames.chunks(frames.len().div_ceil(files)).map(Arc::from).collect();
+        // The order of names, which breaks ties, is not that of registration.
+        Source { name: format!("tap{}", (tap + 1) % trace.taps), feed, files }
+    };
+    (0..trace.taps).map(source).collect()
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { weather, charter, spare_keepers, worker_nodes, latency, sync_time, .. } = self;
+        let founders = charter.founders.len();
+        writeln!(f, "{weather:?}; latency {latency:?}, sync {sync_time:?}; trace {}", self.trace)?;
+        writeln!(f, "{founders} keepers and {spare_keepers} spare; worker nodes {worker_nodes:?}")?;
+        for Source { name, feed, files } in &self.sources {
+            let frames: Vec<_> = files.iter().map(|file| file.len()).collect();
+            writeln!(f, "{name}: {feed:?}, frames {frames:?}")?;
+        }
+        write!(f, "{:?}", charter.shape)
+    }
+}

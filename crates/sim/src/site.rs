@@ -1,0 +1,181 @@
+//! The machines of a run, and the supervisor that starts their processes again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use seine_cluster::status::Standing;
+use seine_cluster::{Claim, Keeper, Request, WorkerNode, WorkerOptions};
+use seine_net::Role;
+
+use crate::scenario::{self, Feed, Scenario, WARM_UP};
+use crate::users::{Administrator, Desk, Entrance, Feeder, Ingested, Reader, Record};
+use crate::world::{Hardware, Links, ProcessId, Program, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Job {
+    Keeper(usize),
+    Worker(usize),
+    /// Each source has two machines.
+    Feeder(usize),
+    Follower,
+    /// Reads the whole log once.
+    Auditor,
+    Administrator,
+    Trespasser,
+}
+
+impl Program for Keeper {}
+
+impl Program for WorkerNode {
+    fn has_exited(&self) -> bool {
+        self.may_stop()
+    }
+}
+
+pub struct Site {
+    pub world: World,
+    pub scenario: Arc<Scenario>,
+    pub record: Arc<Mutex<Record>>,
+    pub jobs: Vec<Job>,
+    /// No process is started before its time here.
+    pub down_until: Vec<Duration>,
+}
+
+impl Site {
+    pub fn new(scenario: Scenario, rng: fastrand::Rng) -> Self {
+        let claim = |source: &scenario::Source| Claim {
+            name: source.name.clone(),
+            live: source.feed == Feed::Live,
+            after_session: None,
+        };
+        let sources = scenario.sources.iter().map(claim).collect();
+        let record = Record {
+            requests: [Request::Register { sources, writer: 1 }].into(),
+            sources: scenario.sources.iter().map(|_| Ingested::default()).collect(),
+            ..Record::default()
+        };
+        let scenario = Arc::new(scenario);
+        let mut site = Self {
+            world: World::new(rng, scenario.epoch(), Links::new(scenario.latency)),
+            scenario: scenario.clone(),
+            record: Arc::new(Mutex::new(record)),
+            jobs: Vec::new(),
+            down_until: Vec::new(),
+        };
+        let (at_once, never) = (Duration::ZERO, Duration::MAX);
+        let founders = scenario.charter.founders.len();
+        for number in 0..founders + scenario.spare_keepers {
+            let from = if number < founders { at_once } else { never };
+            let id = site.add(Job::Keeper(number), &scenario::keeper(number).name, from);
+            site.hardware(id).state().sync_time = scenario.sync_time;
+        }
+        for number in 0..scenario.worker_nodes.len() {
+            site.add(Job::Worker(number), &format!("worker{number}"), at_once);
+        }
+        for (number, source) in scenario.sources.iter().enumerate() {
+            let from = WARM_UP - Duration::from_millis(300);
+            site.add(Job::Feeder(number), &format!("{}-a", source.name), from);
+            site.add(Job::Feeder(number), &format!("{}-b", source.name), never);
+        }
+        site.add(Job::Follower, "follower", at_once);
+        site.add(Job::Administrator, "administrator", at_once);
+        site.add(Job::Auditor, "auditor", never);
+        site.add(Job::Trespasser, "trespasser", never);
+        site
+    }
+
+    fn add(&mut self, job: Job, name: &str, from: Duration) -> ProcessId {
+        self.jobs.push(job);
+        self.down_until.push(from);
+        let role = match job {
+            Job::Keeper(_) => Role::Keeper,
+            Job::Worker(_) => Role::Worker,
+            Job::Feeder(_) => Role::Ingress,
+            Job::Administrator => Role::Operator,
+            Job::Follower | Job::Auditor | Job::Trespasser => Role::Reader,
+        };
+        self.world.add(name, role)
+    }
+
+    pub fn all(&self, is_it: impl Fn(Job) -> bool) -> Vec<ProcessId> {
+        (0..self.jobs.len()).filter(|&id| is_it(self.jobs[id])).collect()
+    }
+
+    pub fn running(&self, is_it: impl Fn(Job) -> bool) -> Vec<ProcessId> {
+        self.all(is_it).into_iter().filter(|&id| self.world.is_up(id)).collect()
+    }
+
+    pub fn the(&self, job: Job) -> ProcessId {
+        self.all(|other| other == job)[0]
+    }
+
+    pub fn hardware(&self, keeper: ProcessId) -> Hardware {
+        self.world.processes[keeper].hardware.clone().expect("keepers have disks")
+    }
+
+    pub fn tell(&self, news: String) {
+        self.record.lock().story.push((self.world.now, news));
+    }
+
+    pub fn desk(&mut self, id: ProcessId) -> Desk {
+        Desk {
+            scenario: self.scenario.clone(),
+            record: self.record.clone(),
+            name: self.world.processes[id].name.clone(),
+            nonce: self.world.rng.u64(..),
+            started: self.world.now,
+        }
+    }
+
+    pub fn supervise(&mut self) {
+        for id in 0..self.jobs.len() {
+            if !self.world.is_up(id) && self.down_until[id] <= self.world.now {
+                match self.jobs[id] {
+                    Job::Feeder(source) if !self.needs_feeder(source) => {}
+                    _ => self.start(id),
+                }
+            }
+        }
+    }
+
+    /// A registration can take effect after its writer has gone, and the source is then open again.
+    fn needs_feeder(&self, source: usize) -> bool {
+        let record = self.record.lock();
+        let is_open_again = |finished_at| {
+            let status = record.status.iter().filter(|(asked_at, _)| *asked_at > finished_at);
+            let mut shown = status.flat_map(|(_, status)| &status.sources);
+            let name = &self.scenario.sources[source].name;
+            shown.any(|s| s.name == *name && s.standing != Standing::Ended && !s.attended)
+        };
+        record.sources[source].is_registered
+            && record.sources[source].finished_at.is_none_or(is_open_again)
+            && self.running(|job| job == Job::Feeder(source)).is_empty()
+    }
+
+    pub fn start(&mut self, id: ProcessId) {
+        let desk = self.desk(id);
+        let (seeds, nonce) = (desk.seeds(), desk.nonce);
+        let program: Box<dyn Program> = match self.jobs[id] {
+            Job::Keeper(number) => {
+                let (me, charter) = (scenario::keeper(number), self.scenario.charter.clone());
+                Box::new(Keeper::new(me, charter, seeds, nonce, Box::new(self.hardware(id))))
+            }
+            Job::Worker(number) => {
+                let (name, capacity) = (desk.name.to_string(), self.scenario.worker_nodes[number]);
+                let options = WorkerOptions { name, capacity, seeds, nonce, threads: false };
+                Box::new(WorkerNode::new(options))
+            }
+            Job::Feeder(source) => {
+                let session = self.record.lock().sources[source].first_session.take();
+                let entrance = session.map_or(Entrance::Claim, Entrance::Registered);
+                Box::new(Feeder::new(desk, source, entrance))
+            }
+            Job::Follower => Box::new(Reader::new(desk, true)),
+            Job::Auditor => Box::new(Reader::new(desk, false)),
+            Job::Administrator => Box::new(Administrator::new(desk)),
+            Job::Trespasser => return,
+        };
+        self.world.start(id, program);
+    }
+}

@@ -1,0 +1,225 @@
+//! One run of `seine ingest` on one source.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use seine_cluster::{
+    Actor, Claim, Ingress, IngressError, IngressOptions, Input, Now, Operator, Outbox, Pace, Phase,
+    Reply, Request, Session, Tap,
+};
+
+use super::{CaptureRun, Desk};
+use crate::check::Promise;
+use crate::scenario::{Feed, Source};
+use crate::traffic::{Capture, File, Interface};
+use crate::world::Program;
+
+/// How long a read of a quiet interface blocks.
+const IDLE_READ: Duration = Duration::from_millis(20);
+const STANDBY_ASKS_EVERY: Duration = Duration::from_millis(200);
+
+pub enum Entrance {
+    Registered(Session),
+    /// Takes the source from whoever has it.
+    Claim,
+    /// Takes it once its writer has gone quiet.
+    Standby,
+}
+
+enum Stage {
+    Entering { control: Operator, ask_at: Duration },
+    Admitted(Session),
+    Feeding(Box<Feeding>),
+    Exited,
+}
+
+struct Feeding {
+    ingress: Ingress,
+    session: Session,
+    file: usize,
+    capture: Arc<Mutex<Capture>>,
+}
+
+pub struct Feeder {
+    desk: Desk,
+    source: usize,
+    stage: Stage,
+}
+
+impl Feeder {
+    pub fn new(desk: Desk, source: usize, entrance: Entrance) -> Self {
+        let mut feeder = Self { desk, source, stage: Stage::Exited };
+        let mut control = Operator::new(feeder.desk.seeds(), !feeder.desk.nonce);
+        feeder.stage = match entrance {
+            Entrance::Registered(session) => Stage::Admitted(session),
+            Entrance::Standby => Stage::Entering { control, ask_at: Duration::ZERO },
+            Entrance::Claim => {
+                control.request(claim(&feeder.desk, feeder.source(), None));
+                Stage::Entering { control, ask_at: Duration::MAX }
+            }
+        };
+        feeder
+    }
+
+    fn source(&self) -> &Source {
+        &self.desk.scenario.sources[self.source]
+    }
+
+    fn enter(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        let Stage::Entering { control, ask_at } = &mut self.stage else { return now.uptime };
+        let source = &self.desk.scenario.sources[self.source];
+        match control.poll() {
+            Some(Ok(Reply::Sessions(sessions))) => {
+                self.stage = Stage::Admitted(sessions[0]);
+                return now.uptime;
+            }
+            Some(Ok(Reply::Status(status)))
+                if status.sources.iter().any(|s| s.name == source.name && !s.attended) =>
+            {
+                let left = status.sources.iter().find(|shown| shown.name == source.name);
+                control.request(claim(&self.desk, source, left.map(|left| left.session)));
+            }
+            Some(_) => *ask_at = now.uptime + STANDBY_ASKS_EVERY,
+            None if *ask_at <= now.uptime => {
+                *ask_at = Duration::MAX;
+                control.ask_status();
+            }
+            None => {}
+        }
+        control.drive(now, out).min(*ask_at)
+    }
+
+    fn open(&self, now: Now, session: Session) -> Feeding {
+        let Source { name, feed, files } = self.source();
+        let file = self.desk.record.lock().sources[self.source].files.len().min(files.len() - 1);
+        let (frames, capture, live) = (files[file].clone(), Arc::default(), *feed == Feed::Live);
+        let tap = Tap {
+            name: name.clone(),
+            live,
+            frames: match live {
+                true => Box::new(Interface::open(
+                    &frames,
+                    self.desk.true_wall(now),
+                    Arc::clone(&capture),
+                )),
+                false => File::open(&frames),
+            },
+            reopen: Some(Box::new(move || Ok(File::open(&frames)))),
+        };
+        let options = IngressOptions {
+            seeds: self.desk.seeds(),
+            nonce: self.desk.nonce,
+            shed: *feed == Feed::Shedding,
+            more: file + 1 < files.len(),
+        };
+        self.desk.tell(now, format!("opens file {file} in session {}", session.number));
+        Feeding { ingress: Ingress::new(tap, session, options), session, file, capture }
+    }
+
+    /// Returns when it is next due, or `None` once it is over.
+    fn feed(&self, feeding: &mut Feeding, now: Now, out: &mut dyn Outbox) -> Option<Duration> {
+        let (desk, feed, ingress) = (&self.desk, self.source().feed, &mut feeding.ingress);
+        {
+            let mut capture = feeding.capture.lock();
+            (capture.true_wall, capture.wall) = (desk.true_wall(now), now.wall);
+            if feed == Feed::Live && self.is_over(now) && ingress.phase() == Phase::Running {
+                ingress.handle(now, Input::Stop, out);
+            }
+        }
+        let due = ingress.drive(now, out);
+        match ingress.phase() {
+            Phase::Ready(_) => {
+                self.start(feeding, now);
+                return Some(now.uptime);
+            }
+            Phase::Opening | Phase::Running => {
+                let is_idle = std::mem::take(&mut feeding.capture.lock().is_idle);
+                return Some(if is_idle { now.uptime + IDLE_READ } else { due });
+            }
+            Phase::Done { .. } => self.finish(feeding, now),
+            // A writer that was held up can find that another has gone on to the next file.
+            Phase::Failed(
+                error @ (IngressError::Fenced
+                | IngressError::Repeated
+                | IngressError::OtherFile { .. }),
+            ) => desk.tell(now, error.to_string()),
+            Phase::Failed(error) => desk.complain(now, Promise::Converges, error.to_string()),
+        }
+        None
+    }
+
+    fn is_over(&self, now: Now) -> bool {
+        self.desk.time(now) > self.desk.scenario.traffic_end()
+    }
+
+    fn start(&self, feeding: &mut Feeding, now: Now) {
+        let Feeding { ingress, session, capture, .. } = feeding;
+        if self.source().feed == Feed::Live {
+            let inherited = ingress.inherited().expect("it is ready");
+            let run = CaptureRun { capture: capture.clone(), inherited, receipt: None };
+            self.desk.record.lock().sources[self.source].captures.insert(session.number, run);
+        }
+        ingress.start(match self.source().feed {
+            Feed::File | Feed::Live => Pace::Max,
+            _ => Pace::Realtime { start: now.uptime, trace_start: self.desk.true_wall(now) },
+        });
+    }
+
+    fn finish(&self, Feeding { ingress, session, file, .. }: &Feeding, now: Now) {
+        let receipt = ingress.receipt();
+        self.desk.tell(now, format!("done: {} accepted of {}", receipt.accepted, receipt.offered));
+        let ingested = &mut self.desk.record.lock().sources[self.source];
+        ingested.promised = ingested.promised.max(receipt.promised_ns);
+        let is_last = if let Some(run) = ingested.captures.get_mut(&session.number) {
+            run.receipt = Some(receipt);
+            self.is_over(now)
+        } else if ingress.is_stopping() {
+            false
+        } else {
+            ingested.files.extend((ingested.files.len() == *file).then_some(receipt));
+            file + 1 == self.source().files.len()
+        };
+        ingested.finished_at = is_last.then(|| self.desk.time(now));
+    }
+}
+
+fn claim(desk: &Desk, source: &Source, after_session: Option<u64>) -> Request {
+    let claim = Claim { name: source.name.clone(), live: source.feed == Feed::Live, after_session };
+    Request::Register { sources: vec![claim], writer: desk.nonce.rotate_left(32) }
+}
+
+impl Actor for Feeder {
+    fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        match &mut self.stage {
+            Stage::Feeding(feeding) => feeding.ingress.handle(now, input, out),
+            _ if matches!(input, Input::Stop) => self.stage = Stage::Exited,
+            Stage::Entering { control, .. } => control.handle(now, input, out),
+            Stage::Admitted(_) | Stage::Exited => {}
+        }
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        match std::mem::replace(&mut self.stage, Stage::Exited) {
+            Stage::Admitted(session) => {
+                self.stage = Stage::Feeding(Box::new(self.open(now, session)));
+                now.uptime
+            }
+            Stage::Feeding(mut feeding) => {
+                let Some(due) = self.feed(&mut feeding, now, out) else { return Duration::MAX };
+                self.stage = Stage::Feeding(feeding);
+                due
+            }
+            stage => {
+                self.stage = stage;
+                self.enter(now, out)
+            }
+        }
+    }
+}
+
+impl Program for Feeder {
+    fn has_exited(&self) -> bool {
+        matches!(self.stage, Stage::Exited)
+    }
+}

@@ -1,0 +1,95 @@
+//! The cluster's users, and their record of what they sent and saw.
+
+mod feeder;
+mod operator;
+mod reader;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use seine_cluster::status::Status;
+use seine_cluster::{Address, Now, Request, SavedAlert, Session};
+use seine_detect::{ScheduledRules, SourceReceipt};
+use seine_model::Time;
+
+pub use self::feeder::{Entrance, Feeder};
+pub use self::operator::{Administrator, Trespasser};
+pub use self::reader::Reader;
+use crate::Scenario;
+use crate::check::{Promise, Violation};
+use crate::traffic::Capture;
+
+#[derive(Default)]
+pub struct Record {
+    pub story: Vec<(Duration, String)>,
+    pub violations: Vec<Violation>,
+    /// What the administrator has yet to ask for.
+    pub requests: VecDeque<Request>,
+    /// The newest status, and when it was asked for.
+    pub status: Option<(Duration, Status)>,
+    pub wants_rules: bool,
+    pub rules: Option<Vec<ScheduledRules>>,
+    pub sources: Vec<Ingested>,
+    /// Each alert as it was first read, and when that was.
+    pub alerts: Vec<(SavedAlert, Duration)>,
+    /// How many alerts the last reader of the whole log found.
+    pub audited: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Ingested {
+    pub is_registered: bool,
+    /// The session that all sources got together, until an ingress takes it.
+    pub first_session: Option<Session>,
+    /// The receipts of the files that are done.
+    pub files: Vec<SourceReceipt>,
+    /// The runs of a live source, by their first session.
+    pub captures: BTreeMap<u64, CaptureRun>,
+    pub promised: Time,
+    /// When the last file or capture ended, unless it has been opened again.
+    pub finished_at: Option<Duration>,
+}
+
+pub struct CaptureRun {
+    pub capture: Arc<Mutex<Capture>>,
+    /// The journal's count of batches when it began, and its receipt for the run before.
+    pub inherited: (u64, SourceReceipt),
+    /// A run that was killed or fenced has none.
+    pub receipt: Option<SourceReceipt>,
+}
+
+/// What every user's process starts with.
+#[derive(Clone)]
+pub struct Desk {
+    pub scenario: Arc<Scenario>,
+    pub record: Arc<Mutex<Record>>,
+    pub name: Address,
+    pub nonce: u64,
+    pub started: Duration,
+}
+
+impl Desk {
+    pub fn seeds(&self) -> Vec<Address> {
+        let keepers = self.scenario.charter.founders.len() + self.scenario.spare_keepers;
+        (0..keepers).map(|number| crate::scenario::keeper(number).address).collect()
+    }
+
+    fn time(&self, now: Now) -> Duration {
+        self.started + now.uptime
+    }
+
+    fn true_wall(&self, now: Now) -> Time {
+        self.scenario.epoch() + self.time(now).as_nanos() as Time
+    }
+
+    fn tell(&self, now: Now, news: String) {
+        self.record.lock().story.push((self.time(now), format!("{}: {news}", self.name)));
+    }
+
+    fn complain(&self, now: Now, promise: Promise, detail: String) {
+        let detail = format!("{} at {:.3?}: {detail}", self.name, self.time(now));
+        self.record.lock().violations.push(Violation { promise, detail });
+    }
+}

@@ -1,0 +1,116 @@
+//! Those who ask control for things.
+
+use std::time::Duration;
+
+use seine_cluster::{Actor, Input, Now, Operator, Outbox, Reply, Request};
+
+use super::Desk;
+use crate::check::Promise;
+use crate::world::Program;
+
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+/// Makes the record's requests one by one, and between them asks for the status.
+pub struct Administrator {
+    desk: Desk,
+    control: Operator,
+    /// When the open question was asked, and whether it is a request.
+    asked: Option<(Duration, bool)>,
+    next_at: Duration,
+}
+
+impl Administrator {
+    pub fn new(desk: Desk) -> Self {
+        let control = Operator::new(desk.seeds(), desk.nonce);
+        Self { desk, control, asked: None, next_at: Duration::ZERO }
+    }
+
+    fn ask(&mut self, now: Now) {
+        let record = self.desk.record.lock();
+        match record.requests.front() {
+            Some(request) => self.control.request(request.clone()),
+            None if record.wants_rules && record.rules.is_none() => self.control.ask_rules(),
+            None => self.control.ask_status(),
+        }
+        self.asked = Some((self.desk.time(now), !record.requests.is_empty()));
+    }
+
+    fn hear(&mut self, now: Now, reply: Result<Reply, String>) {
+        let Some((asked_at, was_request)) = self.asked.take() else { return };
+        if let Err(why) = &reply {
+            self.desk.tell(now, format!("turned down: {why}"));
+        }
+        let mut record = self.desk.record.lock();
+        record.requests.pop_front_if(|_| was_request);
+        self.next_at = now.uptime;
+        match reply {
+            Ok(Reply::Status(status)) => {
+                record.status = Some((asked_at, *status));
+                self.next_at += ASK_EVERY;
+            }
+            Ok(Reply::Rules(rules)) => record.rules = Some(rules),
+            Ok(Reply::Sessions(sessions)) => {
+                for (source, session) in record.sources.iter_mut().zip(sessions) {
+                    (source.is_registered, source.first_session) = (true, Some(session));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Actor for Administrator {
+    fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        self.control.handle(now, input, out);
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        if let Some(reply) = self.control.poll() {
+            self.hear(now, reply);
+        }
+        if self.asked.is_none() && self.next_at <= now.uptime {
+            self.ask(now);
+        }
+        let due = self.control.drive(now, out);
+        if self.asked.is_some() { due } else { self.next_at }
+    }
+}
+
+impl Program for Administrator {}
+
+/// Asks for a change with a reader's credential.
+pub struct Trespasser {
+    desk: Desk,
+    control: Operator,
+    is_answered: bool,
+}
+
+impl Trespasser {
+    pub fn new(desk: Desk, request: Request) -> Self {
+        let mut control = Operator::new(desk.seeds(), desk.nonce);
+        control.request(request);
+        Self { desk, control, is_answered: false }
+    }
+}
+
+impl Actor for Trespasser {
+    fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        self.control.handle(now, input, out);
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        if let Some(reply) = self.control.poll() {
+            self.is_answered = true;
+            if !reply.as_ref().is_err_and(|why| why.contains("role")) {
+                self.desk.complain(now, Promise::Roles, format!("a reader got {reply:?}"));
+            }
+        }
+        self.control.drive(now, out)
+    }
+}
+
+impl Program for Trespasser {
+    fn has_exited(&self) -> bool {
+        self.is_answered
+    }
+}

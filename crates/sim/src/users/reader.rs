@@ -1,0 +1,71 @@
+//! Reads the alert log, and holds each alert against what any reader saw before.
+
+use std::time::Duration;
+
+use seine_cluster::{Actor, AlertReader, Input, Now, Outbox, SavedAlert};
+
+use super::Desk;
+use crate::check::Promise;
+use crate::world::Program;
+
+pub struct Reader {
+    desk: Desk,
+    log: AlertReader,
+    next: u64,
+    /// How many alerts were known to be saved when it began.
+    saved_before: u64,
+}
+
+impl Reader {
+    /// One that follows goes on from a little before the last alert read. Any other reads all.
+    pub fn new(desk: Desk, follow: bool) -> Self {
+        let saved_before = desk.record.lock().alerts.len() as u64;
+        let next = if follow { saved_before.saturating_sub(5) } else { 0 };
+        let log = AlertReader::new(desk.seeds(), desk.nonce, next, follow);
+        Self { desk, log, next, saved_before }
+    }
+
+    fn see(&mut self, now: Now, saved: SavedAlert) -> Result<(), String> {
+        let expected = std::mem::replace(&mut self.next, saved.offset + 1);
+        let alerts = &mut self.desk.record.lock().alerts;
+        match alerts.get(saved.offset as usize) {
+            _ if saved.offset != expected => Err(format!("{} came for {expected}", saved.offset)),
+            Some((first, _)) if *first != saved => Err(format!("{first:?} became {saved:?}")),
+            Some(_) => Ok(()),
+            None => {
+                alerts.push((saved, self.desk.time(now)));
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Actor for Reader {
+    fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        self.log.handle(now, input, out);
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        let due = self.log.drive(now, out);
+        while let Some(page) = self.log.poll() {
+            let seen = page.and_then(|page| page.into_iter().try_for_each(|a| self.see(now, a)));
+            if let Err(detail) = seen {
+                self.desk.complain(now, Promise::SavedOnce, detail);
+            }
+        }
+        if self.log.is_done() {
+            if self.next < self.saved_before {
+                let detail = format!("the log of {} shrank to {}", self.saved_before, self.next);
+                self.desk.complain(now, Promise::SavedOnce, detail);
+            }
+            self.desk.record.lock().audited = Some(self.next);
+        }
+        due
+    }
+}
+
+impl Program for Reader {
+    fn has_exited(&self) -> bool {
+        self.log.is_done()
+    }
+}

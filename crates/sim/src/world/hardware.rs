@@ -1,0 +1,162 @@
+//! A keeper's machine: its disks, and what its node actor asks of it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use parking_lot::{Mutex, MutexGuard};
+use seine_cluster::{Actor, DiskOpener, GroupId, Input, Premises};
+use seine_replica::{Disk, MemoryDisk};
+
+/// What still fits on a full disk, so that writes tear.
+const FULL_ROOM_BYTES: u64 = 11;
+
+/// All that outlives a keeper's process.
+#[derive(Default)]
+pub struct Storage {
+    pub disks: BTreeMap<GroupId, MemoryDisk>,
+    pub map: Option<Bytes>,
+}
+
+impl Storage {
+    pub fn copy(&self) -> Self {
+        let disks = self.disks.iter().map(|(group, disk)| (*group, disk.deep_copy())).collect();
+        Self { disks, map: self.map.clone() }
+    }
+
+    pub fn lose_power(&self, rng: &mut Rng) {
+        self.disks.values().for_each(|disk| disk.power_loss(rng.u64(..)));
+    }
+
+    /// Flips a bit in about half of the groups, and may cut the saved map short.
+    pub fn corrupt(&mut self, rng: &mut Rng) {
+        for disk in self.disks.values() {
+            if rng.bool() {
+                disk.corrupt(rng.u64(..));
+            }
+        }
+        if let Some(map) = self.map.as_mut().filter(|_| rng.bool()) {
+            map.truncate(rng.usize(..=map.len()));
+        }
+    }
+}
+
+pub enum Order {
+    Start(GroupId, Box<dyn Actor>),
+    Tell(GroupId, Input),
+    Remove(GroupId),
+}
+
+#[derive(Default)]
+pub struct State {
+    pub storage: Storage,
+    pub orders: Vec<Order>,
+    /// The time for the actor that is running. Each sync moves it on.
+    pub now: Duration,
+    pub sync_time: Duration,
+    pub slow_sync_time: Duration,
+    pub slow_until: Duration,
+    pub full_until: Duration,
+    /// The disk operations that are left before the power fails, in the middle of an actor's turn.
+    pub fuse: Option<u32>,
+}
+
+impl State {
+    pub fn has_blown(&self) -> bool {
+        self.fuse == Some(0)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Hardware(Arc<Mutex<State>>);
+
+impl Hardware {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock()
+    }
+
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        state.fuse = state.fuse.map(|left| left.saturating_sub(1));
+        if state.has_blown() { Err(io::Error::other("the power has failed")) } else { Ok(state) }
+    }
+}
+
+impl Premises for Hardware {
+    fn disk(&mut self, group: GroupId) -> DiskOpener {
+        let hardware = self.clone();
+        Box::new(move || {
+            let files = hardware.state().storage.disks.entry(group).or_default().clone();
+            Ok(Box::new(Folder { hardware: hardware.clone(), files }))
+        })
+    }
+
+    fn start(&mut self, group: GroupId, replica: Box<dyn Actor>) {
+        self.state().orders.push(Order::Start(group, replica));
+    }
+
+    fn tell(&mut self, group: GroupId, input: Input) {
+        self.state().orders.push(Order::Tell(group, input));
+    }
+
+    fn remove(&mut self, group: GroupId) {
+        let mut state = self.state();
+        state.storage.disks.remove(&group);
+        state.orders.push(Order::Remove(group));
+    }
+
+    fn load_map(&mut self) -> Option<Bytes> {
+        self.state().storage.map.clone()
+    }
+
+    fn save_map(&mut self, map: &[u8]) {
+        let mut state = self.state();
+        if state.full_until <= state.now {
+            state.storage.map = Some(Bytes::copy_from_slice(map));
+        }
+    }
+}
+
+/// One group's files, with the faults of the machine that they are on.
+struct Folder {
+    hardware: Hardware,
+    files: MemoryDisk,
+}
+
+impl Disk for Folder {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        self.files.list()
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.files.read(name, offset, len)
+    }
+
+    fn append(&mut self, name: &str, parts: &[Bytes]) -> io::Result<()> {
+        let state = self.hardware.operate()?;
+        let full = state.now < state.full_until;
+        self.files.set_limit(full.then(|| self.files.used_bytes() + FULL_ROOM_BYTES));
+        self.files.append(name, parts)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> io::Result<()> {
+        drop(self.hardware.operate()?);
+        self.files.truncate(name, len)
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        drop(self.hardware.operate()?);
+        self.files.remove(name)
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<Duration> {
+        let mut state = self.hardware.operate()?;
+        let took =
+            if state.now < state.slow_until { state.slow_sync_time } else { state.sync_time };
+        state.now += took;
+        self.files.sync(name).map(|_| took)
+    }
+}

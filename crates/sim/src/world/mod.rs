@@ -1,0 +1,190 @@
+//! Processes that take turns on one thread, in virtual time.
+
+mod hardware;
+mod links;
+mod network;
+mod turns;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
+
+use fastrand::Rng;
+use seine_cluster::{Actor, Address, Input, Port};
+use seine_model::Time;
+use seine_net::{ConnectionId, Role};
+
+pub use self::hardware::{Hardware, Storage};
+pub use self::links::{Links, Side, Trouble, up_to};
+use self::network::{Connection, Delivery, Life};
+pub use self::turns::whose_turn;
+use self::turns::{Body, Task};
+
+pub type ProcessId = usize;
+
+/// A process's main actor.
+pub trait Program: Actor {
+    fn has_exited(&self) -> bool {
+        false
+    }
+}
+
+/// A machine with one process on it.
+pub struct Process {
+    /// A keeper's is also its address.
+    pub name: Address,
+    pub role: Role,
+    pub hardware: Option<Hardware>,
+    pub paused_until: Duration,
+    pub wall_error_ns: i64,
+    /// Without power, nothing says that its connections are gone.
+    powered: bool,
+    started: Duration,
+    deaths: Vec<Duration>,
+    tasks: BTreeMap<Port, Task>,
+    dialed: BTreeMap<ProcessId, ConnectionId>,
+}
+
+enum Event {
+    Wake(ProcessId, Port),
+    Deliver(Delivery),
+}
+
+pub struct World {
+    pub now: Duration,
+    pub rng: Rng,
+    pub links: Links,
+    pub processes: Vec<Process>,
+    /// Until then, malformed and forbidden frames come with the real ones.
+    pub strangers_until: Duration,
+    pub turns: u64,
+    /// The true wall clock at the start.
+    epoch: Time,
+    connections: Vec<Connection>,
+    /// When each event is due, in which order it was scheduled, and where it is in `events`.
+    queue: BinaryHeap<Reverse<(u64, u32, u32)>>,
+    events: Vec<Option<Event>>,
+    free: Vec<u32>,
+    scheduled: u32,
+    fingerprint: crc32fast::Hasher,
+}
+
+impl World {
+    pub fn new(rng: Rng, epoch: Time, links: Links) -> Self {
+        Self {
+            now: Duration::ZERO,
+            rng,
+            links,
+            processes: Vec::new(),
+            strangers_until: Duration::ZERO,
+            turns: 0,
+            epoch,
+            connections: Vec::new(),
+            queue: BinaryHeap::new(),
+            events: Vec::new(),
+            free: Vec::new(),
+            scheduled: 0,
+            fingerprint: crc32fast::Hasher::new(),
+        }
+    }
+
+    pub fn add(&mut self, name: &str, role: Role) -> ProcessId {
+        self.processes.push(Process {
+            name: name.into(),
+            role,
+            hardware: (role == Role::Keeper).then(Hardware::default),
+            paused_until: Duration::ZERO,
+            wall_error_ns: 0,
+            powered: true,
+            started: Duration::ZERO,
+            deaths: Vec::new(),
+            tasks: BTreeMap::new(),
+            dialed: BTreeMap::new(),
+        });
+        self.processes.len() - 1
+    }
+
+    pub fn find(&self, name: &str) -> Option<ProcessId> {
+        self.processes.iter().position(|process| &*process.name == name)
+    }
+
+    pub fn is_up(&self, process: ProcessId) -> bool {
+        !self.processes[process].tasks.is_empty()
+    }
+
+    /// The true wall clock.
+    pub fn wall(&self) -> Time {
+        self.epoch + self.now.as_nanos() as Time
+    }
+
+    /// Sums up when every frame arrived and how long it was.
+    pub fn fingerprint(&self) -> u32 {
+        self.fingerprint.clone().finalize()
+    }
+
+    pub fn start(&mut self, id: ProcessId, program: Box<dyn Program>) {
+        let process = &mut self.processes[id];
+        (process.powered, process.started, process.paused_until) = (true, self.now, self.now);
+        self.spawn(id, Port::Node, Body::Main(program));
+    }
+
+    /// As SIGTERM.
+    pub fn stop(&mut self, process: ProcessId) {
+        self.put(process, Port::Node, Input::Stop);
+    }
+
+    pub fn kill(&mut self, process: ProcessId) {
+        let life = self.life(process);
+        if self.end(process) {
+            self.close_all(life);
+        }
+    }
+
+    pub fn cut_power(&mut self, id: ProcessId) {
+        self.end(id);
+        self.processes[id].powered = false;
+        if let Some(hardware) = &self.processes[id].hardware {
+            let mut state = hardware.state();
+            state.fuse = None;
+            state.storage.lose_power(&mut self.rng);
+        }
+    }
+
+    /// Says whether it was running.
+    fn end(&mut self, id: ProcessId) -> bool {
+        let (was_up, process) = (self.is_up(id), &mut self.processes[id]);
+        process.deaths.extend(was_up.then_some(self.now));
+        process.tasks.clear();
+        process.dialed.clear();
+        was_up
+    }
+
+    fn life(&self, process: ProcessId) -> Life {
+        Life { process, number: self.processes[process].deaths.len() }
+    }
+
+    fn schedule(&mut self, at: Duration, event: Event) {
+        let place = self.free.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() as u32 - 1
+        });
+        self.events[place as usize] = Some(event);
+        self.scheduled += 1;
+        self.queue.push(Reverse((at.as_nanos() as u64, self.scheduled, place)));
+    }
+
+    pub fn run_until(&mut self, until: Duration) {
+        while let Some(&Reverse((at_ns, _, place))) = self.queue.peek()
+            && at_ns <= until.as_nanos() as u64
+        {
+            self.queue.pop();
+            self.free.push(place);
+            self.now = Duration::from_nanos(at_ns);
+            match self.events[place as usize].take().expect("each place is queued once") {
+                Event::Wake(process, port) => self.wake(process, port),
+                Event::Deliver(delivery) => self.deliver(delivery),
+            }
+        }
+        self.now = until;
+    }
+}

@@ -1,0 +1,135 @@
+//! Gives actors their turns, as the threads of a real process would.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_cluster::{Actor, Address, Input, Now, Outbox, Peer, Port};
+
+use super::hardware::{Hardware, Order};
+use super::{Event, ProcessId, Program, World};
+
+/// The least that a turn takes. Input that comes meanwhile is handled together.
+const TURN: Duration = Duration::from_micros(100);
+
+thread_local! {
+    static WHOSE_TURN: RefCell<Option<(Duration, Address)>> = const { RefCell::new(None) };
+}
+
+/// The time and the process of the present turn, to label logs with.
+pub fn whose_turn() -> Option<(Duration, Address)> {
+    WHOSE_TURN.with_borrow(Clone::clone)
+}
+
+pub(super) enum Body {
+    Main(Box<dyn Program>),
+    Replica(Box<dyn Actor>),
+}
+
+pub(super) struct Task {
+    body: Body,
+    inbox: Vec<Input>,
+    busy_until: Duration,
+    due: Duration,
+    /// Its earliest event in the queue.
+    alarm: Duration,
+}
+
+/// What a turn has sent, each with the time that its syncs had reached.
+struct Sent<'a> {
+    hardware: Option<&'a Hardware>,
+    now: Duration,
+    frames: Vec<(Duration, Peer, Vec<Bytes>)>,
+}
+
+impl Outbox for Sent<'_> {
+    fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
+        let state = self.hardware.map(Hardware::state);
+        if !state.as_ref().is_some_and(|state| state.has_blown()) {
+            self.frames.push((state.map_or(self.now, |state| state.now), to, parts));
+        }
+    }
+}
+
+impl World {
+    pub(super) fn spawn(&mut self, process: ProcessId, port: Port, body: Body) {
+        let (busy_until, due) = (self.now + TURN, self.now);
+        let task = Task { body, inbox: Vec::new(), busy_until, due, alarm: Duration::MAX };
+        self.processes[process].tasks.insert(port, task);
+        self.attend(process, port);
+    }
+
+    pub(super) fn put(&mut self, process: ProcessId, port: Port, input: Input) {
+        if let Some(task) = self.processes[process].tasks.get_mut(&port) {
+            task.inbox.push(input);
+            task.due = self.now;
+            self.attend(process, port);
+        }
+    }
+
+    pub(super) fn wake(&mut self, process: ProcessId, port: Port) {
+        let task = self.processes[process].tasks.get_mut(&port);
+        if let Some(task) = task.filter(|task| task.alarm == self.now) {
+            task.alarm = Duration::MAX;
+            self.attend(process, port);
+        }
+    }
+
+    /// Gives the task its turn if that has come, and sets an alarm for its next.
+    fn attend(&mut self, id: ProcessId, port: Port) {
+        let process = &mut self.processes[id];
+        let Some(task) = process.tasks.get_mut(&port) else { return };
+        let at = task.due.max(task.busy_until).max(process.paused_until);
+        if at <= self.now {
+            self.turn(id, port);
+            self.attend(id, port);
+        } else if at < task.alarm {
+            task.alarm = at;
+            self.schedule(at, Event::Wake(id, port));
+        }
+    }
+
+    fn turn(&mut self, id: ProcessId, port: Port) {
+        self.turns += 1;
+        let (wall, process) = (self.wall(), &mut self.processes[id]);
+        WHOSE_TURN.set(Some((self.now, process.name.clone())));
+        let wall = wall.saturating_add_signed(process.wall_error_ns);
+        let now = Now { uptime: self.now - process.started, wall };
+        let task = process.tasks.get_mut(&port).expect("it was just found");
+        let hardware = process.hardware.as_ref();
+        hardware.inspect(|hardware| hardware.state().now = self.now);
+
+        let mut sent = Sent { hardware, now: self.now, frames: Vec::new() };
+        let actor: &mut dyn Actor = match &mut task.body {
+            Body::Main(program) => program.as_mut(),
+            Body::Replica(replica) => replica.as_mut(),
+        };
+        task.inbox.drain(..).for_each(|input| actor.handle(now, input, &mut sent));
+        task.due = actor.drive(now, &mut sent).saturating_add(process.started);
+
+        let has_exited = matches!(&task.body, Body::Main(program) if program.has_exited());
+        let (done_at, has_blown, orders) = match hardware.map(Hardware::state) {
+            Some(mut state) => (state.now, state.has_blown(), std::mem::take(&mut state.orders)),
+            None => (self.now, false, Vec::new()),
+        };
+        task.busy_until = done_at + TURN;
+        for (at, to, parts) in sent.frames {
+            self.send(id, at, to, parts);
+        }
+        for order in orders {
+            match order {
+                _ if !self.is_up(id) => {}
+                Order::Start(group, replica) => {
+                    self.spawn(id, Port::Group(group), Body::Replica(replica));
+                }
+                Order::Tell(group, input) => self.put(id, Port::Group(group), input),
+                Order::Remove(group) => _ = self.processes[id].tasks.remove(&Port::Group(group)),
+            }
+        }
+        if has_blown {
+            self.cut_power(id);
+        } else if has_exited {
+            self.kill(id);
+        }
+    }
+}
