@@ -3,6 +3,7 @@
 mod alerts;
 mod cluster;
 mod error;
+mod forward;
 mod health;
 mod http;
 mod metrics;
@@ -10,5 +11,6 @@ mod site;
 
 pub use alerts::{Filter, eve_line, parse_time};
 pub use error::Error;
+pub use forward::{EveFile, Written, forward};
 pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;

@@ -3,7 +3,7 @@
 /** @import { EveRecord, Found, Summary } from "./types" */
 
 import { ask, byId, el, emptyRow, fill, reason, titled, toggle } from "./dom.js";
-import { counted, short, utc, whole } from "./format.js";
+import { short, utc, whole } from "./format.js";
 
 const PAGE_ALERTS = 15;
 const TYPING_MS = 150;
@@ -60,7 +60,7 @@ function show({ from, to, matches, by_rule, alerts }) {
   const searched = to - from;
   const scope = from > 0 ? `the newest ${whole(searched)}` : whole(searched);
   byId("alerts-note").textContent =
-    (matches === searched && !from ? counted(matches, "alert") : `${whole(matches)} of ${scope}`) +
+    (matches === searched && !from ? `${whole(matches)} saved` : `${whole(matches)} of ${scope}`) +
     (to < saved ? `, reading ${short(saved - to)} more` : "");
   const rules = [...new Set([...Object.keys(by_rule), ...chosenRules])].sort();
   fill(

@@ -7,9 +7,7 @@ import { counted } from "./format.js";
 
 const TOKENS = /#.*|"(?:\\.|[^"\\])*"|\.?\w+|[^#".\w]+|./g;
 const KEYWORDS = new Set(
-  "alert and by const else false if in let not on or param return rule table true with within".split(
-    " ",
-  ),
+  "alert and by const else if in let not on or param return rule table with within".split(" "),
 );
 
 /** @type {Rules} */
@@ -23,13 +21,16 @@ const stateOf = (rule) => known.state.filter((state) => state.rule === rule.name
 
 /**
  * @param {string} line
- * @param {State[]} states
+ * @param {Map<string, State>} states by the names that stand for them; a `let` adds to these
  */
 function colour(line, states) {
+  const [, alias, table] = /^\s*let\s+(\w+)\s*=\s*(\w+)\[[^\]]*\]\s*(#.*)?$/.exec(line) ?? [];
+  const aliased = states.get(table ?? "");
+  if (alias && aliased) states.set(alias, aliased);
   return [...line.matchAll(TOKENS)].map(({ 0: token, index }) => {
-    // Raising an alert is a use of the rule's fired keys. `name:` outside a declaration is a label.
+    // `name:` outside a declaration is a label.
     const label = line[index + token.length] === ":" && !line.trimStart().startsWith("table");
-    const state = states.find(({ state }) => state === (token === "alert" ? "fired" : token));
+    const state = states.get(token);
     if (state && !label)
       return titled(el("mark", state.scope, token), `${state.scope}: ${state.reason}`);
     if (token.startsWith("#")) return el("span", "comment", token);
@@ -58,14 +59,20 @@ function show() {
   fill("rule-list", buttons);
   if (!rule) return;
   const states = stateOf(rule);
+  // To raise an alert is to use the rule's fired keys.
+  const names = new Map(
+    states.map((state) => [state.state === "fired" ? "alert" : state.state, state]),
+  );
   const lines = rule.source
     .trimEnd()
     .split(/\r?\n/)
     .map((line, nth) => {
       const number = el("span", "line-number", String(rule.first_line + nth));
-      return el("div", "", number, ...colour(line, states));
+      return el("div", "", number, ...colour(line, names));
     });
-  const settings = rule.settings.map(({ name, value }) => el("p", "mono", `${name} = ${value}`));
+  const settings = rule.settings
+    .filter(({ value }) => value)
+    .map(({ name, value }) => el("p", "mono", `${name} = ${value}`));
   const heading = el("h3", "", "Settings in force", el("span", "note", rule.file));
   fill("rule-source", lines);
   fill("rule-state", [...states.map(card), el("div", "idle", heading, ...settings)]);

@@ -18,7 +18,7 @@ export interface Status {
   alerts: number;
   horizon_ns: number;
   saved_ns: number;
-  lag_ms: number;
+  delay_ms: number;
   worker_state_bytes: number;
   store_state_bytes: number;
   rules: { version: number; waiting: number | null };

@@ -192,7 +192,7 @@ impl Machine for Control {
                         leader.sources.hear_vault(number, oldest, bytes)
                     }
                     Note::Saved { until, alerts, tally } => {
-                        leader.sources.hear_saved(until, alerts, tally)
+                        leader.sources.hear_saved(until, alerts, tally, now)
                     }
                 }
                 context.answer(caller, &(), Vec::new());

@@ -51,6 +51,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         saved_ns: saved.until,
         trimmed_ns: control.trim,
         lag_ms: leader.sources.lag(now).as_millis() as u64,
+        delay_ms: leader.sources.delay(now).as_millis() as u64,
         journal_bytes: latest().map(|progress| progress.totals.bytes).sum(),
         store_updates: saved.tally.updates,
         checkpoint_bytes: leader.sources.checkpoint_bytes(),

@@ -24,6 +24,7 @@ const UNATTENDED_AFTER: Duration = ms(2_000);
 const JOURNAL_PER_CHECKPOINT: u64 = 4;
 /// Steps of the horizon whose time is remembered until their alerts are saved.
 const TIMED_STEPS: usize = 4_096;
+const DELAY_OVER: Duration = ms(2_000);
 
 #[derive(Default)]
 pub(super) struct Saved {
@@ -42,6 +43,8 @@ pub(super) struct Tracker {
     stepped_at: Duration,
     /// Horizons that are not yet saved, and when they were reached.
     steps: VecDeque<(Time, Duration)>,
+    /// When recent steps were saved, and how long each had waited.
+    delays: VecDeque<(Duration, Duration)>,
     pub checkpoint_from: Time,
     /// The uptime and the journals' total bytes at the last call for checkpoints.
     checkpoints_called: Option<(Duration, u64)>,
@@ -66,9 +69,13 @@ impl Tracker {
         self.vaults.insert(number, (oldest, bytes));
     }
 
-    pub fn hear_saved(&mut self, until: Time, alerts: u64, tally: Tally) {
+    pub fn hear_saved(&mut self, until: Time, alerts: u64, tally: Tally, now: Duration) {
         if until >= self.saved.until && tally.packets >= self.saved.tally.packets {
             self.saved = Saved { until, alerts, tally };
+            if self.steps.front().is_some_and(|(horizon, _)| *horizon <= until) {
+                self.delays.retain(|(at, _)| now - *at < DELAY_OVER);
+                self.delays.push_back((now, self.lag(now)));
+            }
             self.steps.retain(|(horizon, _)| *horizon > until);
         }
     }
@@ -76,6 +83,12 @@ impl Tracker {
     /// How long the oldest unsaved step of the horizon has waited.
     pub fn lag(&self, now: Duration) -> Duration {
         self.steps.front().map_or(Duration::ZERO, |(_, at)| now - *at)
+    }
+
+    /// The longest lag of late. The lag itself is mostly zero, between two steps.
+    pub fn delay(&self, now: Duration) -> Duration {
+        let recent = self.delays.iter().filter(|(at, _)| now - *at < DELAY_OVER);
+        recent.map(|(_, waited)| *waited).fold(self.lag(now), Duration::max)
     }
 
     pub fn checkpoint_bytes(&self) -> u64 {

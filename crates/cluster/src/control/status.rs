@@ -36,6 +36,8 @@ pub struct Status {
     pub trimmed_ns: Time,
     /// How long the oldest merged packet has waited for its alerts to be saved.
     pub lag_ms: u64,
+    /// The longest such wait in the last two seconds.
+    pub delay_ms: u64,
     /// Written since the cluster began, for each copy.
     pub journal_bytes: u64,
     pub store_updates: u64,

@@ -14,7 +14,7 @@ pub(crate) fn cluster(sheet: &mut Sheet, status: Option<&Status>) {
     sheet.one("cluster_keeping_up", "Whether alerts are saved in time.", status.keeping_up.into());
     sheet.one("cluster_problems", "Problems that `seine status` lists.", status.problems.len() as f64);
     sheet.one("cluster_alerts_total", "Saved alerts.", status.alerts as f64);
-    sheet.one("cluster_alert_delay_seconds", "How long the oldest merged packet has waited for its alerts.", status.lag_ms as f64 / 1e3);
+    sheet.one("cluster_alert_delay_seconds", "The longest time from merged to saved in the last two seconds.", status.delay_ms as f64 / 1e3);
     sheet.one("cluster_horizon_seconds", "The packet time that all sources have passed.", seconds(status.horizon_ns));
     sheet.one("cluster_saved_seconds", "The packet time up to which all alerts are saved.", seconds(status.saved_ns));
     sheet.one("cluster_rules_version", "The newest rules that have a start.", status.rules.version.into());

@@ -9,7 +9,7 @@ use seine_rules::RuleSet;
 use crate::exit::usage;
 
 /// Long enough for any election, and short enough for a person.
-const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None)]

@@ -1,20 +1,27 @@
 use std::io::{self, Write};
+use std::net::IpAddr;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use seine_detect::eve_json;
+use seine_cluster::SavedAlert;
+use seine_console::{Filter, eve_line, parse_time};
+use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
+use seine_model::Time;
 use seine_node::Alerts;
 
-use crate::args::{ClusterArgs, patience};
+use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+const EXAMPLES: &str = "\
+Examples:
+  seine alerts --dir cluster --from 1200 --follow
+  seine alerts --dir cluster --table --since 15m
+  seine alerts --dir cluster --rule address_scan,port_scan --subject 203.0.113.7
+
+A TIME is packet time: 2027-01-04T12:00:00Z, 2027-01-04 (UTC), Unix seconds, or 15m for so long ago.";
 
 /// Print the saved alerts in log order, as EVE JSON lines
 #[derive(clap::Args)]
-#[command(
-    after_help = "Examples:\n  seine alerts --dir cluster\n  seine alerts --dir cluster --from 1200 --follow"
-)]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
@@ -27,20 +34,68 @@ pub struct Args {
     #[arg(long, short)]
     follow: bool,
 
+    /// Only those of these rules
+    #[arg(long = "rule", value_name = "RULE", value_delimiter = ',')]
+    rules: Vec<String>,
+
+    /// Only those whose subject holds these whole words, such as an address or a user name
+    #[arg(long, value_name = "WORDS")]
+    subject: Option<String>,
+
+    /// Only those at or after this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Time>,
+
+    /// Only those before this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Time>,
+
+    /// Print a table for people, not JSON
+    #[arg(long, short)]
+    table: bool,
+
     /// Begin each line with the Unix time at which it is printed, for `seine check`
-    #[arg(long)]
+    #[arg(long, conflicts_with = "table")]
     stamp: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Args { rules, subject, since, until, .. } = args;
+    let filter = Filter { rules, subject, since, until };
     let patience = patience((!args.follow).then_some(ANSWER_WITHIN));
     let mut alerts = Alerts::open(&args.cluster.access()?, args.from, args.follow, patience)?;
+    let (line, mut lines): (fn(&SavedAlert) -> String, _) = match args.table {
+        true => (table_row, columns(["offset", "time (UTC)", "rule", "subject", "flow"])),
+        false => (eve_line, String::new()),
+    };
+    let (mut read, mut printed) = (0, 0);
     while let Some(page) = alerts.next_page()? {
         let stamp = if args.stamp { format!("{:.6} ", unix_now()) } else { String::new() };
-        let lines = page.iter().map(|saved| {
-            format!("{stamp}{}\n", eve_json(&saved.alert, Some((saved.offset, saved.saved_at))))
-        });
-        io::stdout().write_all(lines.collect::<String>().as_bytes())?;
+        for saved in page.iter().filter(|saved| filter.passes(&saved.alert)) {
+            lines.extend([&stamp, &line(saved)].map(String::as_str));
+            printed += 1;
+        }
+        read += page.len();
+        io::stdout().write_all(lines.as_bytes())?;
+        lines.clear();
+    }
+    if args.table || printed == 0 && read > 0 {
+        eprintln!("{printed} of {read} alerts.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fixed widths, so that rows can be printed as they come.
+fn columns([offset, time, rule, subject, flow]: [&str; 5]) -> String {
+    format!("{offset:>8}  {time:<19}  {rule:<20}  {subject:<32}  {flow}\n")
+}
+
+fn table_row(SavedAlert { offset, alert, .. }: &SavedAlert) -> String {
+    let time = eve_timestamp(alert.time)[..19].replace('T', " ");
+    let [client, server] = [alert.endpoints.client, alert.endpoints.server].map(IpAddr::from);
+    let flow = match alert.endpoints.server_port {
+        0 => format!("{client} > {server}"),
+        port => format!("{client} > {server} port {port}"),
+    };
+    columns([&offset.to_string(), &time, &alert.rule, &alert.subject, &flow])
 }

@@ -8,6 +8,7 @@ mod console;
 mod demo;
 mod detect;
 mod down;
+mod forward;
 mod generate;
 mod grant;
 pub mod ingest;
@@ -32,6 +33,7 @@ pub enum Command {
     Down(down::Args),
     Ingest(ingest::Args),
     Alerts(alerts::Args),
+    Forward(forward::Args),
     Status(status::Args),
     Console(console::Args),
     Scale(scale::Args),
@@ -55,6 +57,7 @@ impl Command {
             Self::Down(args) => down::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Alerts(args) => alerts::run(args),
+            Self::Forward(args) => forward::run(args),
             Self::Status(args) => status::run(args),
             Self::Console(args) => console::run(args),
             Self::Scale(args) => scale::run(args),

@@ -1,0 +1,215 @@
+//! The forwarded file through crashes and rotations, at chosen points and at random.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use flate2::write::GzEncoder;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use seine_cluster::SavedAlert;
+use seine_console::{EveFile, Written, eve_line};
+use seine_model::{Addr, Alert, Endpoints};
+use tempfile::TempDir;
+
+fn log(offsets: Range<u64>) -> Vec<SavedAlert> {
+    let (client, server) = (Addr::v4(1), Addr::v4(2));
+    let alert = Alert {
+        time: 0,
+        endpoints: Endpoints { client, server, client_port: 1, server_port: 2, proto: 6, zone: 0 },
+        rule: "scan".into(),
+        subject: "someone".into(),
+        window_start_s: 0,
+        signature_id: 1,
+        revision: 1,
+        signature: "Scan".into(),
+        category: "Scans".into(),
+        severity: 2,
+        technique: String::new(),
+        evidence: Vec::new(),
+    };
+    offsets.map(|offset| SavedAlert { offset, saved_at: offset, alert: alert.clone() }).collect()
+}
+
+fn lines(offsets: Range<u64>) -> String {
+    log(offsets).iter().map(eve_line).collect()
+}
+
+struct Logs {
+    dir: TempDir,
+    rotations: usize,
+}
+
+impl Logs {
+    fn new() -> Self {
+        Self { dir: TempDir::new().unwrap(), rotations: 0 }
+    }
+
+    fn path(&self, suffix: impl std::fmt::Display) -> PathBuf {
+        self.dir.path().join(format!("eve.json{suffix}"))
+    }
+
+    fn open(&self) -> EveFile {
+        EveFile::open(&self.path(""), 0).unwrap()
+    }
+
+    fn next_rotated(&mut self) -> PathBuf {
+        self.rotations += 1;
+        self.path(format_args!(".{}", self.rotations))
+    }
+
+    fn rename(&mut self) {
+        fs::rename(self.path(""), self.next_rotated()).unwrap();
+        File::create(self.path("")).unwrap();
+    }
+
+    fn copy(&mut self) {
+        fs::copy(self.path(""), self.next_rotated()).unwrap();
+    }
+
+    fn truncate(&self) {
+        File::create(self.path("")).unwrap();
+    }
+
+    /// What a forwarder that dies in mid-write leaves.
+    fn scribble(&self, text: &str) {
+        File::options().append(true).open(self.path("")).unwrap().write_all(text.as_ref()).unwrap();
+    }
+
+    /// Oldest first.
+    fn all(&self) -> String {
+        let paths = (1..=self.rotations).map(|nth| self.path(format_args!(".{nth}")));
+        paths.chain([self.path("")]).map(|path| fs::read_to_string(path).unwrap()).collect()
+    }
+}
+
+fn catch_up(file: &mut EveFile, end: u64) {
+    while file.append(&log(file.next()..end)).unwrap() == Written::Rotated {}
+}
+
+#[test]
+fn a_line_torn_at_any_byte_is_written_again() {
+    let (logs, line) = (Logs::new(), lines(2..3));
+    for cut in (0..=line.len()).filter(|cut| cut % 16 == 0 || cut.min(&(line.len() - cut)) < &16) {
+        fs::write(logs.path(""), lines(0..2) + &line[..cut]).unwrap();
+        catch_up(&mut logs.open(), 4);
+        assert_eq!(logs.all(), lines(0..4), "cut at {cut}");
+    }
+}
+
+#[test]
+fn what_copytruncate_drops_is_written_again() {
+    let mut logs = Logs::new();
+    let mut file = logs.open();
+    catch_up(&mut file, 3);
+    logs.copy();
+    catch_up(&mut file, 6);
+    logs.truncate();
+    assert_eq!(logs.all(), lines(0..3));
+    catch_up(&mut file, 6);
+    assert_eq!(logs.all(), lines(0..6));
+}
+
+#[test]
+fn a_truncation_just_before_a_write_leaves_no_hole() {
+    let mut logs = Logs::new();
+    catch_up(&mut logs.open(), 3);
+    logs.copy();
+    catch_up(&mut logs.open(), 5);
+    logs.truncate();
+    logs.scribble(&lines(5..7));
+    catch_up(&mut logs.open(), 8);
+    assert_eq!(logs.all(), lines(0..8));
+}
+
+#[test]
+fn a_compressed_file_says_where_to_go_on() {
+    let logs = Logs::new();
+    drop(logs.open());
+    let mut packed = GzEncoder::new(File::create(logs.path(".1.gz")).unwrap(), Default::default());
+    packed.write_all(lines(0..9_000).as_bytes()).unwrap();
+    packed.finish().unwrap();
+    assert_eq!(logs.open().next(), 9_000);
+}
+
+#[test]
+fn the_saved_state_covers_a_file_that_was_taken_away() {
+    let logs = Logs::new();
+    let version_1 = r#"{"format":1,"first":2,"begun_unix_s":1799064000,"next":7,
+        "last":{"offset":6,"saved_at":"1970-01-01T00:00:00.000000+0000"}}"#;
+    fs::write(logs.dir.path().join(".eve.json.state"), version_1).unwrap();
+    catch_up(&mut logs.open(), 9);
+    assert_eq!(logs.all(), lines(7..9));
+    fs::remove_file(logs.path("")).unwrap();
+    assert_eq!(logs.open().next(), 9);
+}
+
+#[test]
+fn a_second_forwarder_is_turned_away() {
+    let logs = Logs::new();
+    let _first = logs.open();
+    let error = EveFile::open(&logs.path(""), 0).err().unwrap();
+    assert!(error.to_string().contains("another forwarder"), "{error}");
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Write(u64),
+    /// After this many bytes of a write.
+    Die(usize),
+    Rename,
+    Copy,
+    Truncate,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let rotation = prop_oneof![Just(Step::Rename), Just(Step::Copy), Just(Step::Truncate)];
+    prop_oneof![(0..4u64).prop_map(Step::Write), (0..1_200usize).prop_map(Step::Die), rotation]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 64,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Default::default()
+    })]
+
+    #[test]
+    fn the_files_hold_each_alert_once(steps in prop::collection::vec(step(), 0..24)) {
+        let (mut logs, mut end, mut copied) = (Logs::new(), 0, false);
+        let mut running = Some(logs.open());
+        for step in steps {
+            match step {
+                Step::Write(more) => {
+                    end += more;
+                    catch_up(running.get_or_insert_with(|| logs.open()), end);
+                }
+                Step::Die(bytes) => {
+                    let mut file = running.take().unwrap_or_else(|| logs.open());
+                    catch_up(&mut file, end);
+                    logs.scribble(&lines(end..end + 4)[..bytes]);
+                    end += 4;
+                }
+                Step::Rename if !copied => logs.rename(),
+                Step::Copy if !std::mem::replace(&mut copied, true) => logs.copy(),
+                Step::Truncate if std::mem::take(&mut copied) => logs.truncate(),
+                _ => {}
+            }
+        }
+        if copied {
+            logs.truncate();
+        }
+        catch_up(&mut running.unwrap_or_else(|| logs.open()), end);
+        prop_assert_eq!(logs.all(), lines(0..end));
+    }
+
+    #[test]
+    fn somebody_elses_file_is_left_alone(text in "[ -z]\\PC{0,40}(\n\\PC{0,40}){0,3}") {
+        let logs = Logs::new();
+        fs::write(logs.path(""), &text).unwrap();
+        prop_assert!(EveFile::open(&logs.path(""), 0).is_err());
+        prop_assert_eq!(logs.all(), text);
+    }
+}
