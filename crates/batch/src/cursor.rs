@@ -15,6 +15,8 @@ pub struct Cursor {
     clock: Clock,
     /// Where the last packet's tuple is.
     tuple_at: usize,
+    /// The last record's kind.
+    kind: u8,
     /// Whether there is a frame at `clock`.
     head: Result<bool, SliceError>,
 }
@@ -37,9 +39,21 @@ pub struct Record {
 }
 
 impl Record {
+    /// What this frame, or a repeat of it, adds to a checksum.
     #[inline]
-    pub fn checksum(&self) -> u64 {
-        format::checksum(self.packet.stamp, self.has_packet.then_some(&self.packet))
+    pub fn checksum(&self, stamp: Stamp) -> u64 {
+        format::checksum(stamp, self.has_packet.then_some(&self.packet))
+    }
+
+    /// Makes this the record of a frame that [`Cursor::read_repeat`] read.
+    #[inline(always)]
+    pub fn repeat(&mut self, stamp: Stamp, turned: bool) {
+        let Packet { src, dst, src_port, dst_port, .. } = &mut self.packet;
+        let addresses = select_unpredictable(turned, src.0 ^ dst.0, 0);
+        let ports = select_unpredictable(turned, *src_port ^ *dst_port, 0);
+        (src.0, dst.0) = (src.0 ^ addresses, dst.0 ^ addresses);
+        (*src_port, *dst_port) = (*src_port ^ ports, *dst_port ^ ports);
+        self.packet.stamp = stamp;
     }
 
     #[inline]
@@ -58,7 +72,7 @@ impl Cursor {
             Some(format::VERSION) => clock.advance(&mut fields).ok_or(SliceError::Malformed),
             Some(version) => Err(SliceError::Version(version)),
         };
-        Self { at: fields.at, slice, clock, tuple_at: 0, head }
+        Self { at: fields.at, slice, clock, tuple_at: 0, kind: kind::NO_PACKET, head }
     }
 
     /// Whether every frame has been read.
@@ -85,11 +99,31 @@ impl Cursor {
         let mut fields = Fields { data: &self.slice, at: self.at };
         let packet = Packet { stamp: self.clock.stamp(), ..Packet::default() };
         *record = Record { packet, ..Record::default() };
+        self.kind = fields.peek_u32() as u8;
         self.head = read_record(&mut fields, &mut self.tuple_at, record)
             .and_then(|()| self.clock.advance(&mut fields))
             .ok_or(SliceError::Malformed);
         self.at = fields.at;
         self.head.map(drop)
+    }
+
+    /// Reads the next frame only if its packet is the last one again, in all but its stamp and
+    /// perhaps its direction, and says whether that turned. Most packets are, since a few flows
+    /// carry most of a shard's traffic.
+    #[inline(always)]
+    pub fn read_repeat(&mut self) -> Result<Option<bool>, SliceError> {
+        let Some(&kind) = self.slice.get(self.at) else { return Ok(None) };
+        let is_plain = (kind & kind::BODY == 0) & (kind & kind::CLASS < kind::SPELLED_OUT);
+        let again = self.kind | kind::REPEATED | kind::SAME | kind::REVERSED;
+        if !(is_plain & (kind | kind::REVERSED == again) & (self.kind != kind::NO_PACKET)) {
+            return Ok(None);
+        }
+        self.head?;
+        let turned = (std::mem::replace(&mut self.kind, kind) ^ kind) & kind::REVERSED != 0;
+        let mut fields = Fields { data: &self.slice, at: self.at + 1 };
+        self.head = self.clock.advance(&mut fields).ok_or(SliceError::Malformed);
+        self.at = fields.at;
+        self.head.map(|_| Some(turned))
     }
 
     /// The payload of a record that this cursor read.

@@ -79,13 +79,12 @@ pub(crate) fn tick_ns(time: Time) -> u64 {
     if time.is_multiple_of(1000) { 1000 } else { 1 }
 }
 
-/// What one frame adds to a checksum. It covers only what every rule set ships, and not the
-/// source's rank, which changes as sources come and go.
+/// What one frame adds to a checksum. It covers only what every rule set ships, and neither
+/// the direction nor the source's rank, which changes as sources come and go.
 #[inline]
 pub fn checksum(stamp: Stamp, packet: Option<&Packet>) -> u64 {
     let ends = packet.map_or(0, |packet| {
-        let ports = u64::from(packet.src_port) << 16 | u64::from(packet.dst_port);
-        (packet.src.0 as u64).rotate_left(32) ^ packet.dst.0 as u64 ^ ports << 16
+        (packet.src.0 ^ packet.dst.0) as u64 ^ u64::from(packet.src_port ^ packet.dst_port) << 32
     });
     fold(stamp.time ^ GOLDEN_RATIO, ends.wrapping_add(u64::from(stamp.tie) << 1) ^ !GOLDEN_RATIO)
 }

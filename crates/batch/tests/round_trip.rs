@@ -34,8 +34,11 @@ fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
     let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
     let (mut frames, mut record, mut scratch) = (Vec::new(), Record::default(), Vec::new());
     while let Some(stamp) = cursor.peek()? {
-        cursor.read(&mut record)?;
-        *checksum = checksum.wrapping_add(record.checksum());
+        match cursor.read_repeat()? {
+            Some(turned) => record.repeat(stamp, turned),
+            None => cursor.read(&mut record)?,
+        }
+        *checksum = checksum.wrapping_add(record.checksum(stamp));
         let payload = cursor.payload(&record, &mut scratch).to_vec();
         frames.push(Frame { stamp, packet: record.has_packet.then_some((record.packet, payload)) });
     }
@@ -111,10 +114,23 @@ prop_compose! {
 
 fn traces() -> impl Strategy<Value = Vec<Frame>> {
     let ticks = prop_oneof![4 => Just(0), 4 => 0..5000u64, 2 => 0..1u64 << 21, 1 => 0..1u64 << 30];
-    let frame = (ticks, prop::bool::weighted(0.97), prop::option::weighted(0.9, packets()));
+    let packet = prop::option::weighted(0.9, packets());
+    let frame = (ticks, prop::bool::weighted(0.97), packet, prop::option::of(any::<bool>()));
     prop::collection::vec(frame, 0..80).prop_map(|frames| {
         let mut stamp = Stamp { time: 1_800_000_000 * SECOND, source: 0, tie: 0 };
-        let stamped = frames.into_iter().map(|(ticks, microseconds, packet)| {
+        let mut last: Option<(Packet, Vec<u8>)> = None;
+        let stamped = frames.into_iter().map(|(ticks, microseconds, mut packet, repeat)| {
+            if let (Some(turned), Some((p, bytes))) = (repeat, last.clone()) {
+                let reply = Packet {
+                    src: p.dst,
+                    dst: p.src,
+                    src_port: p.dst_port,
+                    dst_port: p.src_port,
+                    ..p
+                };
+                packet = Some((if turned { reply } else { p }, bytes));
+            }
+            last = packet.clone().or(last.take());
             stamp.time += if microseconds { ticks * 1000 } else { ticks };
             stamp.tie = if ticks == 0 { stamp.tie + 1 } else { 0 };
             Frame { stamp, packet: packet.map(|(p, bytes)| (Packet { stamp, ..p }, bytes)) }

@@ -122,7 +122,9 @@ impl Totals {
             let mut cursor = Cursor::new(data.split_to(len as usize));
             lanes[usize::from(shard)][usize::from(rank)].slices.push_back(cursor.clone());
             while !cursor.is_empty() {
-                cursor.read(black_box(&mut record))?;
+                if black_box(cursor.read_repeat()?).is_none() {
+                    cursor.read(black_box(&mut record))?;
+                }
             }
         }
         self.decoding += started.elapsed();

@@ -87,9 +87,10 @@ impl Shard {
         out: &mut impl Updates,
     ) -> Result<(), SliceError> {
         let mut merge = Merge::new(lanes.len());
-        let mut readers: Vec<_> = lanes.iter_mut().map(Reader::new).collect();
+        let readers = lanes.iter_mut().map(|lane| Reader::new(lane, span.start));
+        let mut readers = readers.collect::<Result<Vec<_>, _>>()?;
         for (index, reader) in readers.iter_mut().enumerate() {
-            reader.read_ahead(span, &self.flows, &mut self.applied)?;
+            reader.read_ahead(span.end, &self.flows, &mut self.applied)?;
             merge.set(index, reader.next_stamp());
         }
         let emit = &mut |event: &Event| self.rules.event(event, out);
@@ -100,7 +101,7 @@ impl Shard {
                 self.flows.packet(&self.detector.config, packet, hint, emit);
             });
             if !reader.has_packet() {
-                reader.read_ahead(span, &self.flows, &mut self.applied)?;
+                reader.read_ahead(span.end, &self.flows, &mut self.applied)?;
             }
             merge.set(index, reader.next_stamp());
         }

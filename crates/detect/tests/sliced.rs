@@ -166,3 +166,16 @@ fn a_cut_or_newer_checkpoint_is_an_error() {
     saved[0] = 200;
     assert!(matches!(load(&saved), Err(ShardError::Version(200))));
 }
+
+/// Flows and rules keep samples of their own parts.
+#[test]
+fn opens_a_saved_checkpoint() {
+    let detector = detector(&[]);
+    let mut flows = Vec::new();
+    seine_flow::Flows::new(SECRET).save(&mut flows);
+    let head = b"\x01\x07\0\0\0\0\0\0\0\x09\0\0\0\0\0\0\0";
+    let mut saved = [&head[..], &(flows.len() as u64).to_le_bytes(), &flows].concat();
+    seine_rules::Local::new(detector.program().clone(), SECRET).save(&mut saved);
+    let tally = Shard::load(detector, SECRET, &saved).unwrap().tally();
+    assert_eq!((tally.packets, tally.checksum), (7, 9));
+}

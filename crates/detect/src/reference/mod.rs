@@ -106,7 +106,7 @@ impl<F: FnMut(Alert)> Reference<F> {
     fn merge(&mut self, taps: &mut [Tap], options: &mut Options) {
         let mut merge = Merge::new(taps.len());
         taps.iter().enumerate().for_each(|(index, tap)| merge.set(index, tap.next_stamp()));
-        let (mut progress, mut next_report) = (Progress::default(), 0);
+        let (mut progress, mut next_report) = (Progress::default(), FRAMES_BETWEEN_REPORTS);
         let alone = taps.len() == 1;
         while let Some(index) = merge.first() {
             let tap = &mut taps[index];
