@@ -7,6 +7,7 @@ use std::{fmt, iter};
 use clap::Parser;
 use rayon::prelude::*;
 use seine_sim::{Outcome, Weather, simulate, whose_turn};
+use tracing::Level;
 use tracing_subscriber::fmt::format::Writer;
 
 #[global_allocator]
@@ -19,15 +20,18 @@ struct Args {
     seed: u64,
     /// How many seeds to run. Without it, the one seed's story and logs are printed
     count: Option<u64>,
+    /// Log every frame of the one seed too
+    #[arg(long, conflicts_with = "count")]
+    frames: bool,
     /// How many run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, threads } = Args::parse();
+    let Args { seed, count, frames, threads } = Args::parse();
     let kept = match count {
-        None => tell(seed),
+        None => tell(seed, if frames { Level::TRACE } else { Level::DEBUG }),
         Some(count) => {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build();
             pool.expect("threads can be started").install(|| sweep(seed, count))
@@ -36,13 +40,13 @@ fn main() -> ExitCode {
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn tell(seed: u64) -> bool {
+fn tell(seed: u64, level: Level) -> bool {
     let label: fn(&mut Writer<'_>) -> fmt::Result = |line| match whose_turn() {
         Some((at, name)) => write!(line, "{:7.3} {name}", at.as_secs_f64()),
         None => Ok(()),
     };
     let logs = tracing_subscriber::fmt().with_timer(label).with_target(false);
-    logs.with_max_level(tracing::Level::DEBUG).with_writer(std::io::stderr).init();
+    logs.with_max_level(level).with_writer(std::io::stderr).init();
     let outcome = simulate(seed);
     eprintln!("{:?}", outcome.status);
     println!("{outcome}");

@@ -117,6 +117,13 @@ impl World {
                 if end == 1 && self.now < self.strangers_until && self.rng.u8(..8) == 0 {
                     self.imitate(to.process, role, &frame);
                 }
+                tracing::trace!(
+                    "{:.4?} {} to {}: {:.160}",
+                    self.now,
+                    self.processes[from.process].name,
+                    self.processes[to.process].name,
+                    format!("{:?}", Message::decode(&frame))
+                );
                 self.receive(to.process, connection, role, &frame);
                 // The sender may have missed the news.
                 if !self.connections[connection as usize].open {
