@@ -19,6 +19,9 @@ use crate::{
 
 const REOPEN_AFTER: Duration = ms(1_000);
 const HEALTH_EVERY: Duration = ms(1_000);
+/// A round's commands come from all nodes at nearly the same time. Waiting for the rest lets one
+/// sync and one message to each follower cover them all.
+const LINGER: Duration = ms(8);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
@@ -57,6 +60,8 @@ struct Term<M: Machine> {
     waiting: Waiting,
     proposers: BTreeMap<u64, Caller>,
     proposed: u64,
+    /// When the first command that is not yet written came.
+    lingering_since: Option<Duration>,
     forwarded: u64,
     calls: Calls<Errand>,
     health_at: Duration,
@@ -232,6 +237,7 @@ impl<M: Machine> Open<M> {
                 if let Some(index) = self.replica.propose(body) {
                     term.waiting.hold(caller);
                     term.proposers.insert(index, caller);
+                    term.lingering_since.get_or_insert(now.uptime);
                 }
                 Ok(())
             }),
@@ -253,6 +259,13 @@ impl<M: Machine> Open<M> {
     }
 
     fn drive(&mut self, seat: &Seat, now: Now, out: &mut dyn Outbox) -> Result<Duration, Denial> {
+        if let Some(term) = &mut self.term
+            && let Some(since) = term.lingering_since.take()
+            && M::GATHERS
+            && now.uptime < since + LINGER
+        {
+            return Ok(*term.lingering_since.insert(since) + LINGER);
+        }
         self.replica.drive(now.uptime, &mut |member, message| {
             if let Some(address) = seat.view.map.address(member) {
                 let kind = Kind::Raft { from: seat.keeper };
@@ -380,6 +393,7 @@ impl<M: Machine> Term<M> {
             waiting: Waiting::default(),
             proposers: BTreeMap::new(),
             proposed: 0,
+            lingering_since: None,
             forwarded: 0,
             calls,
             health_at: now.uptime,

@@ -20,6 +20,9 @@ pub(crate) trait Machine: Send {
     /// What only a leader knows. It starts afresh with each term.
     type Leader: Default + Send;
 
+    /// Whether commands come from many callers at once.
+    const GATHERS: bool = false;
+
     fn permits_command(role: Role, command: &Self::Command) -> bool;
 
     fn permits_query(role: Role, query: &Self::Query) -> bool;

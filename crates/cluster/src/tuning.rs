@@ -24,7 +24,7 @@ pub struct Tuning {
     pub checkpoint_after_ms: u64,
     /// The least log between two snapshots of a group.
     pub snapshot_after_bytes: u64,
-    /// How much of its newest log each journal keeps in memory.
+    /// How much of its newest log each journal's leader keeps in memory.
     pub journal_cache_bytes: u64,
     /// A group's log starts a new file at this length, and is trimmed file by file.
     pub log_file_bytes: u64,
@@ -37,15 +37,15 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batch_ms: 100,
+            batch_ms: 200,
             batch_bytes: 2 * MIB,
-            file_credit_bytes: 48 * MIB,
+            file_credit_bytes: 16 * MIB,
             live_credit_bytes: 1024 * MIB,
             pull_bytes: MIB,
             checkpoint_after_bytes: 512 * MIB,
             checkpoint_after_ms: 30_000,
             snapshot_after_bytes: 8 * MIB,
-            journal_cache_bytes: 256 * MIB,
+            journal_cache_bytes: 64 * MIB,
             log_file_bytes: 32 * MIB,
             transfer_piece_bytes: MIB,
             suspect_worker_after_ms: 1_500,

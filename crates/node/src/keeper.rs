@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::driver::{Driver, Inbox, TURN, Wire, random};
 use crate::error::{At, Error};
+use crate::pages::SmallPages;
 use crate::{Access, files};
 
 const MAP: &str = "map";
@@ -37,6 +38,7 @@ pub fn run_keeper(
     data: &Path,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
+    let mut pages = SmallPages::start();
     let charter = access.charter()?;
     let _lock = claim(data, &charter, &me)?;
     let (inbox, inputs) = Inbox::new();
@@ -57,7 +59,9 @@ pub fn run_keeper(
         Machine { data: data.into(), wire: wire.clone(), routes, threads: HashMap::new() };
     let keeper = Keeper::new(me, charter, access.seeds.clone(), random(), Box::new(premises));
     let mut driver = Driver::new(Box::new(keeper), wire, inputs);
-    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {}
+    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
+        pages.tend();
+    }
     Ok(())
 }
 

@@ -8,6 +8,7 @@ pub mod files;
 mod ingest;
 mod keeper;
 pub mod local;
+mod pages;
 pub mod vitals;
 mod worker;
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use seine_cluster::{WorkerNode, WorkerOptions};
 
 use crate::driver::{Driver, TURN, random};
+use crate::pages::SmallPages;
 use crate::{Access, Error};
 
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
@@ -18,6 +19,7 @@ pub fn run_worker(
     capacity: u32,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
+    let mut pages = SmallPages::start();
     tracing::info!(name, capacity, "worker node started");
     let options = WorkerOptions {
         name,
@@ -27,7 +29,9 @@ pub fn run_worker(
         threads: true,
     };
     let mut driver = Driver::dialing(Box::new(WorkerNode::new(options)), access)?;
-    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {}
+    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
+        pages.tend();
+    }
     tracing::info!("handing over all shards");
     driver.stop_actor();
     let began = Instant::now();

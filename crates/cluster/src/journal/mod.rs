@@ -98,6 +98,8 @@ impl Machine for Journal {
     type Query = Query;
     type Leader = Leader;
 
+    const GATHERS: bool = true;
+
     fn permits_command(role: Role, command: &Command) -> bool {
         matches!((role, command), (Role::Ingress | Role::Operator, Command::Append(_)))
     }

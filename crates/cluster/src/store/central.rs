@@ -40,6 +40,8 @@ impl Machine for Central {
     type Query = ();
     type Leader = (Releaser, Notifier);
 
+    const GATHERS: bool = true;
+
     fn permits_command(role: Role, command: &Command) -> bool {
         command.is_report_from(role, Role::Keeper)
     }

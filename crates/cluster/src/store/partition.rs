@@ -73,6 +73,8 @@ impl Machine for Partition {
     type Query = ();
     type Leader = Releaser;
 
+    const GATHERS: bool = true;
+
     fn permits_command(role: Role, command: &Command) -> bool {
         command.is_report_from(role, Role::Worker)
     }

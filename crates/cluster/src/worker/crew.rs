@@ -6,7 +6,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::machine::Denial;
 
 /// Below this much work, waking other threads costs more than it saves.
-const SHARE_FROM_BYTES: usize = 512 << 10;
+const SHARE_FROM_BYTES: usize = 2 << 20;
 
 pub(super) struct Crew {
     threads: bool,

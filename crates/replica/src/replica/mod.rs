@@ -150,7 +150,7 @@ impl Replica {
                 return Ok(Some(Committed::Entry { index, data }));
             }
         }
-        self.consensus.store_mut().shrink_cache(self.handed_out);
+        self.consensus.store_mut().shrink_cache(self.handed_out, self.leader.is_some());
         Ok(None)
     }
 

@@ -55,7 +55,7 @@ pub struct ShapeArgs {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=16_384))]
     pub shards: Option<u16>,
 
-    /// Groups that hold packets; each source writes to one [default: one for each keeper]
+    /// Groups that hold packets; each source writes to one [default: one for each keeper, or 1 if all keepers hold everything]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
     pub journals: Option<u16>,
 
@@ -91,7 +91,7 @@ impl ShapeArgs {
         let shape = Shape {
             secret: random(),
             shards: self.shards.unwrap_or(1_024),
-            journals: self.journals.unwrap_or(keepers),
+            journals: self.journals.unwrap_or(if keepers > replicas.into() { keepers } else { 1 }),
             partitions: self.partitions.unwrap_or((2 * keepers).div_ceil(3)),
             vaults: keepers.div_ceil(3),
             replicas,
