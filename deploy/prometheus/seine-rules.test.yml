@@ -1,0 +1,35 @@
+# promtool test rules seine-rules.test.yml
+rule_files: [seine-rules.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: one keeper that is cut off is no outage, and all of them are
+    interval: 1m
+    input_series:
+      - { series: 'up{job="seine", instance="k1"}', values: 1x9 }
+      - { series: 'seine_cluster_reachable{job="seine", instance="k1"}', values: 0x9 }
+      - { series: 'seine_cluster_reachable{job="seine", instance="k2"}', values: 1x3 0x5 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: SeineUnreachable }
+      - eval_time: 6m
+        alertname: SeineUnreachable
+        exp_alerts:
+          - exp_labels: { job: seine, severity: critical }
+            exp_annotations:
+              summary: No keeper gets an answer from control, so nothing is accepted or saved.
+
+  - name: refusals that two keepers report are one alert
+    interval: 10s
+    input_series:
+      - series: 'seine_cluster_packets_refused_total{job="seine", instance="k1", reason="late"}'
+        values: 0x12 5x12
+      - series: 'seine_cluster_packets_refused_total{job="seine", instance="k2", reason="late"}'
+        values: 0x12 5x12
+    alert_rule_test:
+      - { eval_time: 1m, alertname: SeineRefusingPackets }
+      - eval_time: 150s
+        alertname: SeineRefusingPackets
+        exp_alerts:
+          - exp_labels: { job: seine, reason: late, severity: warning }
+            exp_annotations:
+              summary: Ingress refuses packets as late, and they are not inspected.
