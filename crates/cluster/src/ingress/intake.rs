@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use seine_batch::{Encoder, Sharder};
 use seine_capture::{Frame, Refusal, Source};
-use seine_model::{Needs, Time};
+use seine_model::{Needs, SECOND, Time};
 use seine_rules::Program;
 
 use super::IngressError;
@@ -23,6 +23,8 @@ pub(super) struct Intake {
     rules: Vec<u32>,
     rules_reported: u32,
     promised: Time,
+    /// The end of the source's last second, if time had passed that before this session began.
+    ended_at: Option<Time>,
     /// What the next batch could promise.
     passed: Time,
     refusals: VecDeque<RefusedRun>,
@@ -41,6 +43,7 @@ impl Intake {
             rules: Vec::new(),
             rules_reported: 0,
             promised: ledger.promised,
+            ended_at: ledger.last.map(|last| last + SECOND).filter(|&end| end < ledger.promised),
             passed: ledger.promised,
             refusals: VecDeque::new(),
         })
@@ -63,7 +66,10 @@ impl Intake {
 
     #[inline]
     pub fn admit(&self, frame: &Frame) -> Result<Time, Refusal> {
-        self.source.admit(frame, self.promised)
+        self.source.admit(frame, self.promised).map_err(|reason| match reason {
+            Refusal::OutOfOrder if self.source.latest() < self.ended_at => Refusal::Late,
+            reason => reason,
+        })
     }
 
     #[inline(always)]
