@@ -251,8 +251,14 @@ fn run_source(
             driver.stop_actor();
         }
         driver.turn(if started { TURN } else { Duration::from_millis(2) });
-        let (phase, waited) = (driver.actor.phase(), driver.actor.waited(now()));
-        let why = if waited > TURN { why_silent(&driver.wire) } else { String::new() };
+        let phase = driver.actor.phase();
+        let (waited, why) = match (driver.actor.waited(now()), driver.actor.blocked(now())) {
+            (waited, _) if waited > TURN => (waited, why_silent(&driver.wire)),
+            (_, blocked) if blocked > TURN => {
+                (blocked, "it is behind; `seine status` says why".into())
+            }
+            _ => Default::default(),
+        };
         let current =
             Shown { phase: phase.clone(), progress: driver.actor.progress(), waited, why };
         if std::mem::replace(&mut *shown.lock(), current).phase != phase {

@@ -113,6 +113,8 @@ pub struct Ingress {
     pace: Option<Pace>,
     stopping: bool,
     cut_at: Duration,
+    /// Since when it has had no credit to read with.
+    blocked_at: Option<Duration>,
     failure: Option<IngressError>,
 }
 
@@ -133,6 +135,7 @@ impl Ingress {
             pace: None,
             stopping: false,
             cut_at: Duration::ZERO,
+            blocked_at: None,
             failure: None,
         }
     }
@@ -170,6 +173,11 @@ impl Ingress {
     /// How long the oldest batch has waited for the journal.
     pub fn waited(&self, now: Now) -> Duration {
         self.writing.as_ref().map_or(Duration::ZERO, |(_, outgoing)| outgoing.waited(now))
+    }
+
+    /// How long a file has waited for the cluster to catch up.
+    pub fn blocked(&self, now: Now) -> Duration {
+        self.blocked_at.map_or(Duration::ZERO, |at| now.uptime - at)
     }
 
     /// Covers what the journal has settled of this file, from its first frame.
@@ -302,6 +310,8 @@ impl Ingress {
             true => self.reading.read(intake, gate, shed_before, tuning.batch_bytes as usize),
             false => reading::Stop::Blocked,
         };
+        self.blocked_at =
+            self.blocked_at.or(Some(now.uptime)).filter(|_| stop == reading::Stop::Blocked);
         match stop {
             reading::Stop::Gate => intake.pass(gate),
             reading::Stop::Idle if self.live => intake.pass(now.wall.saturating_sub(CAPTURE_SLACK)),
