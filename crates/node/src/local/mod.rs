@@ -22,6 +22,8 @@ use crate::error::{At, Error};
 use crate::{Access, Client, files, found, random};
 
 const SETTINGS: &str = "local.json";
+/// Worker nodes may die while the pool grows.
+const SCALE_RETRIES: u32 = 3;
 const POLL: Duration = Duration::from_millis(10);
 const START_WITHIN: Duration = Duration::from_secs(60);
 const STOP_WITHIN: Duration = Duration::from_secs(40);
@@ -78,10 +80,11 @@ impl Local {
             &Settings { workers_per_node, worker_nodes_named: 0 },
         )?;
         local.access.grant(Role::Worker, "worker", &local.path("access/worker"))?;
-        charter.founders.iter().try_for_each(|keeper| local.add_keeper(keeper).map(drop))?;
-        node_workers
-            .iter()
-            .try_for_each(|&workers| local.add_worker_node(Some(workers)).map(drop))?;
+        let keepers = charter.founders.iter().map(|keeper| local.add_keeper(keeper));
+        let workers = node_workers.iter().map(|&workers| local.add_worker_node(Some(workers)));
+        let nodes = keepers.chain(workers).collect::<Result<_, _>>()?;
+        // Later nodes list themselves, so a running cluster never shows a node without a pid.
+        local.roster.edit(|listed| *listed = nodes)?;
         Ok(local)
     }
 
@@ -130,7 +133,7 @@ impl Local {
             text(&self.access.dir),
         ]);
         command.extend(flags.iter().map(|flag| flag.to_string()));
-        let node = Node {
+        Ok(Node {
             name: name.into(),
             role,
             pid: 0,
@@ -138,9 +141,7 @@ impl Local {
             http: String::new(),
             data_dir,
             command,
-        };
-        self.roster.edit(|nodes| nodes.push(node.clone()))?;
-        Ok(node)
+        })
     }
 
     /// Starts those that are not running, and returns once each has said that it is.
@@ -240,8 +241,17 @@ impl Local {
     /// Sets the pool's size, with worker nodes to match, and returns when its state has moved.
     pub fn scale(&self, client: &mut Client, size: PoolSize) -> Result<Status, Error> {
         let workers = client.status()?.workers.clamp(size.min, size.max);
-        self.provide(client, workers)?;
-        let status = client.change(Request::Scale(size), |status| status.settled)?;
+        let mut attempt = || {
+            self.provide(client, workers)?;
+            client.change(Request::Scale(size), |status| status.settled)
+        };
+        let mut status = attempt();
+        for _ in 0..SCALE_RETRIES {
+            if !status.as_ref().is_ok_and(|status| status.workers >= size.min) {
+                status = attempt();
+            }
+        }
+        let status = status?;
         self.stop_idle(&status)?;
         Ok(status)
     }
