@@ -7,10 +7,14 @@ mod alerts;
 mod check;
 mod delay;
 mod error;
+mod outside;
 pub mod record;
+mod run;
 
 pub use alerts::{Comparison, Seen, compare, unix_now};
 pub use check::{Limits, Promise, Report, check};
 pub use delay::{Delays, delay_s};
 pub use error::Error;
+pub use outside::{Cluster, Ended, Node, Process, Signal, wait_for};
 pub use record::Record;
+pub use run::{FAULTS, Kind, Plan, drill};

@@ -3,9 +3,8 @@
 mod offline;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
-use offline::{Dir, Run, metadata};
+use offline::{Dir, Run, metadata, shared_captures};
 
 /// The captures that pass a default threshold. All others must raise nothing.
 const EXPECTED: [(&str, &str); 6] = [
@@ -19,11 +18,7 @@ const EXPECTED: [(&str, &str); 6] = [
 
 #[test]
 fn every_capture_gives_its_counts_and_names_its_attacker() {
-    let ancestors = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors();
-    let mut folders = ancestors.map(|dir| dir.join("shared/captures"));
-    let Some(folder) = folders.find(|folder| folder.is_dir()) else {
-        return eprintln!("skipped: there is no ../shared/captures");
-    };
+    let Some(folder) = shared_captures() else { return };
     let manifest = std::fs::read_to_string(folder.join("manifest.tsv")).unwrap();
     let mut rows = manifest.lines().map(|line| line.split('\t'));
     let columns = rows.next().unwrap();

@@ -28,6 +28,17 @@ pub struct Args {
     /// The record's folder
     record: PathBuf,
 
+    #[command(flatten)]
+    verdict: Verdict,
+
+    /// Sources and rules for `seine detect` [default: the lines of RECORD/detect.args]
+    #[arg(last = true)]
+    detect: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Verdict {
     /// The most that an alert may take from when its timestamp was due at ingress
     #[arg(long, value_name = "SECONDS", default_value_t = Limits::PROMISED.healthy_s)]
     healthy: f64,
@@ -39,25 +50,25 @@ pub struct Args {
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
-
-    /// Sources and rules for `seine detect` [default: the lines of RECORD/detect.args]
-    #[arg(last = true)]
-    detect: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let dir = &args.record;
     if !args.detect.is_empty() {
-        run_reference(dir, &args.detect)?;
-    } else if !dir.join(record::REFERENCE).exists() {
+        run_reference(&args.record, &args.detect)?;
+    }
+    judge(&args.record, &args.verdict)
+}
+
+pub fn judge(dir: &Path, verdict: &Verdict) -> anyhow::Result<ExitCode> {
+    if !dir.join(record::REFERENCE).exists() {
         let advice = "the record has no reference.jsonl; add the run's sources, as in -- -r FILE";
         let lines = fs::read_to_string(dir.join(record::DETECT_ARGUMENTS));
         let lines = lines.map_err(|_| usage(advice))?;
         run_reference(dir, &lines.lines().map(str::to_owned).collect::<Vec<_>>())?;
     }
-    let limits = Limits { healthy_s: args.healthy, recovery_s: args.recovery };
+    let limits = Limits { healthy_s: verdict.healthy, recovery_s: verdict.recovery };
     let report = seine_drill::check(&Record::load(dir)?, limits);
-    match args.json {
+    match verdict.json {
         true => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
         false => write!(io::stdout(), "{report}")?,
     }

@@ -8,6 +8,7 @@ mod console;
 mod demo;
 mod detect;
 mod down;
+mod drill;
 mod forward;
 mod generate;
 mod grant;
@@ -43,6 +44,7 @@ pub enum Command {
     Grant(grant::Args),
     Node(node::Args),
     Bench(bench::Args),
+    Drill(drill::Args),
     Check(check::Args),
     Completions(completions::Args),
 }
@@ -68,6 +70,7 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Bench(args) => bench::run(args),
+            Self::Drill(args) => drill::run(args),
             Self::Check(args) => check::run(args),
             Self::Completions(args) => completions::run(args),
         }

@@ -1,7 +1,7 @@
 //! Runs the commands that need no cluster, on captures made here.
 #![allow(dead_code)] // Each test binary uses a part.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
@@ -63,6 +63,16 @@ impl Capture {
 
 pub fn server(host: u8) -> [u8; 4] {
     [198, 51, 100, host]
+}
+
+/// The folder of public captures beside the repository. Without it, a test is skipped.
+pub fn shared_captures() -> Option<PathBuf> {
+    let ancestors = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors();
+    let folder = ancestors.map(|dir| dir.join("shared/captures")).find(|folder| folder.is_dir());
+    if folder.is_none() {
+        eprintln!("skipped: there is no ../shared/captures");
+    }
+    folder
 }
 
 /// A working directory.

@@ -1,0 +1,63 @@
+//! The cluster's records equal the reference's, however many workers share the work.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use crate::fixture::Lab;
+use crate::offline::{Dir, metadata, shared_captures};
+
+const POOLS: [&str; 4] = [
+    "--workers 1",
+    "--workers 7 --worker-nodes 3",
+    "--workers 20 --worker-nodes 4",
+    "--workers 200 --worker-nodes 8",
+];
+
+#[test]
+fn on_generated_traces() {
+    let mixes = ["taps=1,encap=gtpu", "scan=2k,hammer=200", "taps=7,pair=25%", "flood=5k,read=15%"];
+    for (seed, (pool, mix)) in POOLS.iter().zip(mixes).enumerate() {
+        let source = format!("-r gen:seed={seed},rate=40k,seconds=8,{mix}");
+        let lab = Lab::up(Dir::new(), pool);
+        lab.seine(&format!("ingest {source} --wait")).exits(0);
+        assert!(lab.equals_reference(&source) > 100);
+    }
+}
+
+/// Each capture is a source. Their times are years apart, and low thresholds make many alert.
+#[test]
+fn on_public_captures() {
+    let Some(folder) = shared_captures() else { return };
+    let names = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().file_name());
+    let names = names.filter_map(|name| name.into_string().ok().filter(|n| n.contains(".pcap")));
+    let sources = names.map(|name| format!("-r captures/{name}")).collect::<Vec<_>>().join(" ");
+    let low = ["address_scan", "port_scan", "password_guessing", "flow_guessing"]
+        .map(|rule| format!("--set {rule}.threshold=2"))
+        .join(" ");
+    for (pool, rules) in POOLS.iter().zip(["--set port_scan.window=60", &low].iter().cycle()) {
+        let lab = Lab::up(Dir::new(), &format!("{pool} {rules}"));
+        symlink(&folder, lab.path("captures")).unwrap();
+        let ingest = lab.seine(&format!("ingest {sources} --wait"));
+        assert_eq!(ingest.code, lab.dir.seine(&format!("detect {sources}")).code);
+        assert!(lab.equals_reference(&format!("{sources} {rules}")) >= 8);
+    }
+}
+
+#[test]
+fn with_the_example_rules() {
+    let examples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/rules");
+    let (rules, source) =
+        ("--rules rules --set login_chain.threshold=1", "-r gen:rate=40k,seconds=8,read=30%");
+    for pool in POOLS {
+        let dir = Dir::new();
+        symlink(&examples, dir.path().join("rules")).unwrap();
+        let lab = Lab::up(dir, &format!("{pool} {rules}"));
+        lab.seine(&format!("ingest {source} --wait")).exits(0);
+        lab.equals_reference(&format!("{source} {rules}"));
+        let records = lab.seine("alerts").records();
+        for rule in ["random_walk", "login_chain"] {
+            assert!(records.iter().any(|record| metadata(record, "rule") == rule), "no {rule}");
+        }
+    }
+}
