@@ -1,23 +1,8 @@
 //! Hints to the processor and the kernel. They change speed only.
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub use seine_model::prefetch;
 
-/// Starts loading a cache line.
-#[inline]
-pub fn prefetch<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch reads nothing and cannot fault, whatever the address.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(address.cast());
-    }
-    #[cfg(target_arch = "aarch64")]
-    // SAFETY: as above.
-    unsafe {
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, preserves_flags));
-    }
-    let _ = address;
-}
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Allocates a table on huge pages where it spans any, which spares a page walk for each lookup.
 pub fn table_of<T: Clone + Default>(len: usize) -> Box<[T]> {

@@ -7,6 +7,7 @@ mod limits;
 mod needs;
 mod order;
 mod packet;
+mod prefetch;
 
 pub use addr::Addr;
 pub use alert::Alert;
@@ -15,3 +16,4 @@ pub use limits::{LimitError, Limits};
 pub use needs::{Direction, Needs, Pattern};
 pub use order::{Moment, Order, SECOND, Stamp, Time};
 pub use packet::{Fragment, Packet, proto, tcp};
+pub use prefetch::prefetch;

@@ -54,6 +54,8 @@ pub enum Op {
         end: usize,
     },
     Access(Box<TableOp>),
+    /// Starts to fetch what that access will need.
+    Prefetch(Box<TableOp>),
     Raise(Box<RaiseOp>),
     CountIgnored {
         rule: usize,
@@ -80,7 +82,7 @@ pub struct RaiseOp {
     pub evidence: Vec<(String, Typed)>,
 }
 
-/// The part of a handler that runs in a tier of the store.
+/// The part of a handler that runs in one tier, or all of it.
 #[derive(Debug, Default)]
 pub struct Stage {
     /// The event's fields that it needs, one bit each. An update carries a field only once.
@@ -88,6 +90,8 @@ pub struct Stage {
     /// The other values that it needs from the tier before.
     pub inputs: Vec<Slot>,
     pub code: Vec<Op>,
+    /// Run for all of an event's handlers before any `code`, so that they wait for memory together.
+    pub prefetch: Vec<Op>,
 }
 
 impl Stage {
@@ -111,7 +115,7 @@ pub struct Compiled {
     /// Whether it matters that it runs after the handlers before it. Rules share nothing but
     /// alerts, so that is only for a rule that handles alerts, or whose alerts are handled.
     pub in_order: bool,
-    pub whole: Vec<Op>,
+    pub whole: Stage,
     pub shard: Vec<Op>,
     /// Chooses the partition in which `keyed` runs.
     pub route: Slot,

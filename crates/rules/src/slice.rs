@@ -40,35 +40,26 @@ pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> 
         live: live(handler),
         cheap: cheap(handler),
     };
-    let known = |tier: Tier| match tier {
-        Tier::Shard => &[][..],
-        Tier::Keyed | Tier::Central => {
-            gates[tier as usize - 1].as_ref().map_or(&[][..], |g| &g.certain)
-        }
+    let known = |tier: Option<Tier>| {
+        let gate = tier.and_then(|tier| gates[(tier as usize).checked_sub(1)?].as_ref());
+        gate.map_or(&[][..], |gate| &gate.certain)
     };
-    let write = |tier: Tier, needed: Vec<Value>| {
-        let mut writer = Writer::new(&slicer, Some(tier), known(tier));
+    let write = |tier: Option<Tier>, needed: Vec<Value>| {
+        let [mut writer, mut ahead] = [(); 2].map(|()| Writer::new(&slicer, tier, known(tier)));
         writer.effects();
-        if let Some(Some(gate)) = gates.get(tier as usize) {
+        if let Some(Some(gate)) = tier.and_then(|tier| gates.get(tier as usize)) {
             writer.send(gate, &needed);
         }
-        writer.finish()
+        ahead.prefetches();
+        Stage { prefetch: ahead.finish().code, ..writer.finish() }
     };
     // Without a keyed table any partition will do, and the client's is the likeliest to be shared.
     let route = slicer.slot(route.unwrap_or(field::CLIENT));
-    let central = write(Tier::Central, Vec::new());
-    let keyed = write(Tier::Keyed, needs(&central).collect());
-    let shard = write(Tier::Shard, needs(&keyed).chain([route.register]).collect()).code;
-    let mut whole = Writer::new(&slicer, None, &[]);
-    whole.effects();
-    Compiled {
-        in_order: context.in_order,
-        whole: whole.finish().code,
-        shard,
-        route,
-        keyed,
-        central,
-    }
+    let central = write(Some(Tier::Central), Vec::new());
+    let keyed = write(Some(Tier::Keyed), needs(&central).collect());
+    let shard = write(Some(Tier::Shard), needs(&keyed).chain([route.register]).collect()).code;
+    let whole = write(None, Vec::new());
+    Compiled { in_order: context.in_order, whole, shard, route, keyed, central }
 }
 
 fn needs(stage: &Stage) -> impl Iterator<Item = Value> {
@@ -172,17 +163,34 @@ impl<'a> Writer<'a> {
         Self { slicer, tier, known, stage: Stage::default(), open, ready, zeroed }
     }
 
+    /// The effects of this tier that matter.
+    fn own_effects(&self) -> impl Iterator<Item = &'a Effect> + use<'a> {
+        let (Slicer { handler, context, live, .. }, tier) = (self.slicer, self.tier);
+        handler.effects.iter().filter(move |effect| {
+            let here = tier.is_none_or(|tier| context.layout.effect_tier(handler, effect) == tier);
+            here && (!effect.is_read() || effect.results.iter().any(|&at| live[usize::from(at)]))
+        })
+    }
+
     fn effects(&mut self) {
-        let Slicer { handler, context, live, .. } = self.slicer;
-        for effect in &handler.effects {
-            let here =
-                self.tier.is_none_or(|tier| context.layout.effect_tier(handler, effect) == tier);
-            let used = effect.results.iter().any(|&result| live[usize::from(result)]);
-            if here && (used || !effect.is_read()) {
+        for effect in self.own_effects() {
+            self.enter(&effect.guard);
+            effect.operands().into_iter().for_each(|operand| self.provide(operand));
+            self.stage.code.push(self.slicer.op(effect));
+            self.ready.extend(&effect.results);
+        }
+    }
+
+    /// A prefetch for each access whose key and guard follow from the endpoints.
+    fn prefetches(&mut self) {
+        let cheap = |value: Value| self.slicer.cheap[usize::from(value)];
+        for effect in self.own_effects().filter(|effect| effect.conditions().all(cheap)) {
+            if let Op::Access(op) = self.slicer.op(effect)
+                && op.key.iter().all(|slot| cheap(slot.register))
+            {
                 self.enter(&effect.guard);
-                effect.operands().into_iter().for_each(|operand| self.provide(operand));
-                self.stage.code.push(self.slicer.op(effect));
-                self.ready.extend(&effect.results);
+                op.key.iter().for_each(|slot| self.provide(slot.register));
+                self.stage.code.push(Op::Prefetch(op));
             }
         }
     }

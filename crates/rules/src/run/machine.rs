@@ -137,6 +137,14 @@ impl Machine {
                     }
                 }
                 Op::Access(ref op) => self.access(op, &program.tables[op.table], tables),
+                Op::Prefetch(ref op) => {
+                    if let Some(table) = tables.existing(op.table).filter(|table| table.is_large())
+                    {
+                        self.encoded.clear();
+                        self.encode(&op.key);
+                        table.prefetch(&self.encoded);
+                    }
+                }
                 Op::Raise(ref op) => self.raise(op, program, tables),
                 Op::CountIgnored { rule } => {
                     let name = &program.rules[rule].name;
@@ -160,7 +168,7 @@ impl Machine {
             self.set(field::SUBJECT, subject);
             out.push(alert);
             for &handler in &program.on_alert[rule] {
-                self.run(&program.handlers[handler].whole, program, tables);
+                self.run(&program.handlers[handler].whole.code, program, tables);
             }
         }
     }

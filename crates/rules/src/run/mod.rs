@@ -58,11 +58,14 @@ impl Whole {
         if self.state.program.handlers_of(event).next().is_none() {
             return;
         }
-        let State { program, tables, .. } = &mut self.state;
+        let State { program, tables, is_large, .. } = &mut self.state;
         Machine::with(event.moment.time, |machine, _| {
             machine.load_event(event);
+            for handler in program.handlers_of(event).take_while(|_| *is_large) {
+                machine.run(&program.handlers[handler].whole.prefetch, program, tables);
+            }
             for handler in program.handlers_of(event) {
-                machine.run(&program.handlers[handler].whole, program, tables);
+                machine.run(&program.handlers[handler].whole.code, program, tables);
                 machine.deliver_alerts(program, tables, out);
             }
         });
@@ -111,7 +114,17 @@ impl Keyed {
         bytes: &[u8],
         out: &mut impl Updates,
     ) -> Result<(), StateError> {
-        let State { program, tables, .. } = &mut self.state;
+        let State { program, tables, is_large, .. } = &mut self.state;
+        if *is_large {
+            Machine::with(order.moment.time, |machine, _| {
+                let mut parts = Reader(bytes);
+                while let Ok(Some((_, handler))) =
+                    machine.load_part(&mut parts, program, |h| &h.keyed)
+                {
+                    machine.run(&handler.keyed.prefetch, program, tables);
+                }
+            });
+        }
         Machine::with(order.moment.time, |machine, outbox| {
             let mut parts = Reader(bytes);
             while let Some((index, handler)) =

@@ -24,6 +24,8 @@ pub struct State {
     pub tables: Tables,
     /// What a shard's next update gets, if it is of the same moment as the last.
     pub next_order: Order,
+    /// Whether, at the last sweep, any table had outgrown the cache.
+    pub is_large: bool,
     swept_at: Time,
 }
 
@@ -67,7 +69,13 @@ impl Tables {
 
 impl State {
     pub fn new(program: Arc<Program>) -> Self {
-        Self { program, tables: Tables::default(), next_order: Order::default(), swept_at: 0 }
+        Self {
+            program,
+            tables: Tables::default(),
+            next_order: Order::default(),
+            is_large: false,
+            swept_at: 0,
+        }
     }
 
     pub fn set_program(&mut self, program: Arc<Program>) {
@@ -92,6 +100,7 @@ impl State {
         {
             table.take_if(|table| !table.sweep(spec, now, elapsed_ns));
         }
+        self.is_large = of_rules.iter().flatten().any(|table| table.is_large());
         if of_rules.iter().all(Option::is_none) {
             *of_rules = Vec::new();
         }
@@ -128,6 +137,6 @@ impl State {
         let raised = by_identity.remove(&RAISED.identity).map(Box::new);
         let mut tables = Tables { of_rules: Vec::new(), raised, ignored };
         tables.adopt(&program, by_identity);
-        Ok(Self { program, tables, next_order, swept_at: 0 })
+        Ok(Self { program, tables, next_order, is_large: false, swept_at: 0 })
     }
 }

@@ -1,25 +1,26 @@
 //! A hash table whose entries lie densely, in chunks, behind an index of their positions.
 //!
-//! A sparse table would waste its empty slots at the entries' size, and could not be swept a part
-//! at a time. Here only the four-byte index is sparse. Nothing large is ever moved at once.
+//! Only the index is sparse, a sweep reads memory in order, and nothing large is moved at once.
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry as Slot;
+use std::ops::Range;
 
 use super::entry::Entry;
 use super::hash;
+use super::index::Index;
 
 const CHUNK: usize = 1024;
 /// The index splits into this many parts at [`SPLIT_AT`] entries, and each then grows alone.
 const PARTS: usize = 64;
-const SPLIT_AT: usize = 1 << 15;
+const SPLIT_AT: usize = 1 << 14;
+/// Bulk work asks for this many slots of the index before it waits for any.
+const BURST: usize = 32;
 
 #[derive(Default)]
 pub struct Entries {
     chunks: Chunks,
     /// The index of a small table, which then has no `parts`.
-    whole: HashTable<u32>,
-    parts: Vec<HashTable<u32>>,
+    whole: Index,
+    parts: Vec<Index>,
     /// What the entries point to.
     spilled_bytes: usize,
 }
@@ -56,86 +57,119 @@ impl Entries {
         result
     }
 
+    /// Whether the index is unlikely to be in the cache.
     #[inline]
-    pub fn find(&mut self, key: &[u8]) -> Option<usize> {
-        let hash = hash(key);
-        let (index, chunks) = self.index(hash);
-        index.find(hash, |&at| chunks.get(at as usize).key() == key).map(|&at| at as usize)
+    pub fn is_large(&self) -> bool {
+        !self.parts.is_empty()
     }
 
-    /// The key's position, or `None` if it had to be added.
     #[inline]
-    pub fn find_or_add(&mut self, key: &[u8], new: impl FnOnce() -> Entry) -> Option<usize> {
+    pub fn prefetch(&mut self, key: &[u8]) {
         let hash = hash(key);
-        let (index, chunks) = self.index(hash);
-        match index.entry(hash, |&at| chunks.get(at as usize).key() == key, |&at| chunks.hash(at)) {
-            Slot::Occupied(slot) => return Some(*slot.get() as usize),
-            Slot::Vacant(slot) => slot.insert(chunks.len() as u32),
-        };
-        let entry = new();
-        self.spilled_bytes += entry.heap_bytes();
-        self.chunks.push(entry);
-        if self.whole.len() == SPLIT_AT {
-            self.reserve(SPLIT_AT);
-        }
-        None
+        self.index(hash).0.prefetch(hash);
     }
 
-    /// Makes room in a small table's index for this many entries.
-    pub fn reserve(&mut self, entries: usize) {
-        if entries >= SPLIT_AT {
-            self.parts = (0..PARTS).map(|_| HashTable::with_capacity(entries / PARTS)).collect();
-            for at in std::mem::take(&mut self.whole) {
-                let hash = self.chunks.hash(at);
-                let (index, chunks) = self.index(hash);
-                index.insert_unique(hash, at, |&at| chunks.hash(at));
-            }
-        } else {
-            self.whole.reserve(entries, |&at| self.chunks.hash(at));
+    /// The key's position, or else its hash, for [`Self::add`].
+    #[inline]
+    pub fn find(&mut self, key: &[u8]) -> Result<usize, u64> {
+        let hash = hash(key);
+        let (index, chunks) = self.index(hash);
+        let found = index.find(hash, |at| chunks.get(at as usize).key() == key);
+        found.map(|at| at as usize).ok_or(hash)
+    }
+
+    #[inline]
+    pub fn add(&mut self, hash: u64, entry: Entry) {
+        let at = self.len();
+        self.index(hash).0.insert(hash, at as u32);
+        self.push(entry);
+        if at == SPLIT_AT && !self.is_large() {
+            self.reindex();
         }
     }
 
     /// The last entry takes its place.
     pub fn remove(&mut self, at: usize) {
         let last = self.len() - 1;
-        if let Some(slot) = self.slot_of(at) {
-            slot.remove();
-        }
-        if let Some(slot) = self.slot_of(last) {
-            *slot.into_mut() = at as u32;
-        }
+        let [hash, last_hash] = [at, last].map(|at| hash(self.get(at).key()));
+        self.index(hash).0.remove(hash, at as u32);
         let Some(mut entry) = self.chunks.pop() else { return };
         if at != last {
+            self.index(last_hash).0.renumber(last_hash, last as u32, at as u32);
             std::mem::swap(&mut entry, self.chunks.get_mut(at));
         }
         self.spilled_bytes -= entry.heap_bytes();
     }
 
-    /// Gives back the memory of an index that is mostly empty.
-    pub fn shrink(&mut self) {
-        for index in self.parts.iter_mut().chain([&mut self.whole]) {
-            if index.len() < index.capacity() / 8 {
-                index.shrink_to(2 * index.len(), |&at| self.chunks.hash(at));
+    /// Removes those in `range` that `goes` picks. Entries from beyond it fill the holes.
+    pub fn remove_among(&mut self, range: Range<usize>, goes: impl Fn(&Entry) -> bool) {
+        for start in range.clone().step_by(BURST).rev() {
+            let (burst, mut filler) = ((start..range.end.min(start + BURST)).rev(), self.len());
+            for at in burst.clone() {
+                if goes(self.get(at)) {
+                    filler -= 1;
+                    [at, filler].into_iter().for_each(|at| _ = self.prefetch_slot_of(at));
+                }
+            }
+            for at in burst {
+                if goes(self.get(at)) {
+                    self.remove(at);
+                }
             }
         }
+        self.parts.iter_mut().chain([&mut self.whole]).for_each(Index::shrink);
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let index: usize =
-            self.parts.iter().chain([&self.whole]).map(HashTable::allocation_size).sum();
+        let index: usize = self.parts.iter().chain([&self.whole]).map(Index::heap_bytes).sum();
         let slots = self.chunks.full.len() * CHUNK + self.chunks.last.capacity();
         index + slots * size_of::<Entry>() + self.spilled_bytes
     }
 
-    fn slot_of(&mut self, at: usize) -> Option<hashbrown::hash_table::OccupiedEntry<'_, u32>> {
-        let hash = self.chunks.hash(at as u32);
-        self.index(hash).0.find_entry(hash, |&other| other as usize == at).ok()
+    #[inline]
+    fn push(&mut self, entry: Entry) {
+        self.spilled_bytes += entry.heap_bytes();
+        self.chunks.push(entry);
+    }
+
+    #[cold]
+    fn reindex(&mut self) {
+        let len = self.len();
+        (self.whole, self.parts) = match len {
+            0..=SPLIT_AT => (Index::with_capacity(len), Vec::new()),
+            _ => {
+                (Index::default(), (0..PARTS).map(|_| Index::with_capacity(len / PARTS)).collect())
+            }
+        };
+        let mut hashes = Vec::new();
+        for start in (0..len).step_by(BURST) {
+            hashes.extend((start..len.min(start + BURST)).map(|at| self.prefetch_slot_of(at)));
+            for (at, hash) in (start as u32..).zip(hashes.drain(..)) {
+                self.index(hash).0.insert(hash, at);
+            }
+        }
+    }
+
+    /// Returns the entry's hash.
+    fn prefetch_slot_of(&mut self, at: usize) -> u64 {
+        let hash = hash(self.get(at).key());
+        self.index(hash).0.prefetch(hash);
+        hash
     }
 
     /// The part is chosen by bits of the hash that the part itself does not use.
     #[inline]
-    fn index(&mut self, hash: u64) -> (&mut HashTable<u32>, &Chunks) {
-        (self.parts.get_mut((hash >> 40) as usize % PARTS).unwrap_or(&mut self.whole), &self.chunks)
+    fn index(&mut self, hash: u64) -> (&mut Index, &Chunks) {
+        (self.parts.get_mut(hash as usize % PARTS).unwrap_or(&mut self.whole), &self.chunks)
+    }
+}
+
+impl FromIterator<Entry> for Entries {
+    fn from_iter<I: IntoIterator<Item = Entry>>(distinct: I) -> Self {
+        let mut entries = Self::default();
+        distinct.into_iter().for_each(|entry| entries.push(entry));
+        entries.reindex();
+        entries
     }
 }
 
@@ -153,10 +187,6 @@ impl Chunks {
     #[inline]
     fn get_mut(&mut self, at: usize) -> &mut Entry {
         &mut self.full.get_mut(at / CHUNK).unwrap_or(&mut self.last)[at % CHUNK]
-    }
-
-    fn hash(&self, at: u32) -> u64 {
-        hash(self.get(at as usize).key())
     }
 
     #[inline]

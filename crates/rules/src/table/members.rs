@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use hashbrown::HashTable;
 use seine_model::Time;
 
 use super::entry::{Blob, Window};
 use super::hash;
+use super::index::Index;
 
 /// A log up to this long is searched from end to end, and has no index.
 const MAX_UNINDEXED: usize = 8;
@@ -19,8 +19,8 @@ pub struct Members {
     /// The serial number of the log's first slot. It wraps.
     first: u32,
     len: u32,
-    /// Each member's serial number.
-    index: Option<Box<HashTable<u32>>>,
+    /// Each member's serial number, or nothing while the log is short.
+    index: Index,
     blob_bytes: usize,
 }
 
@@ -75,18 +75,19 @@ impl Members {
 
     #[inline]
     pub fn heap_bytes(&self) -> usize {
-        let index = self.index.as_ref().map_or(0, |index| index.allocation_size());
-        self.log.capacity() * size_of::<(Time, Option<Blob>)>() + index + self.blob_bytes
+        self.log.capacity() * size_of::<(Time, Option<Blob>)>()
+            + self.index.heap_bytes()
+            + self.blob_bytes
     }
 
     #[inline]
     fn position(&self, member: &[u8], hash: u64) -> Option<usize> {
-        let is_at = |at: &usize| self.log[*at].1.as_deref() == Some(member);
-        let offset = |serial: &u32| serial.wrapping_sub(self.first) as usize;
-        match &self.index {
-            Some(index) => index.find(hash, |serial| is_at(&offset(serial))).map(offset),
-            None => (0..self.log.len()).find(is_at),
+        let is_at = |at: usize| self.log[at].1.as_deref() == Some(member);
+        let offset = |serial: u32| serial.wrapping_sub(self.first) as usize;
+        if self.index.is_empty() {
+            return (0..self.log.len()).find(|&at| is_at(at));
         }
+        self.index.find(hash, |serial| is_at(offset(serial))).map(offset)
     }
 
     #[inline]
@@ -94,11 +95,8 @@ impl Members {
         let Some(member) = self.log[at].1.take() else { return };
         self.len -= 1;
         self.blob_bytes -= member.heap_bytes();
-        let serial = self.first.wrapping_add(at as u32);
-        if let Some(index) = &mut self.index
-            && let Ok(slot) = index.find_entry(hash(&member), |&other| other == serial)
-        {
-            slot.remove();
+        if !self.index.is_empty() {
+            self.index.remove(hash(&member), self.first.wrapping_add(at as u32));
         }
         while self.log.front().is_some_and(|(_, member)| member.is_none()) {
             self.log.pop_front();
@@ -113,15 +111,11 @@ impl Members {
         self.len += 1;
         self.blob_bytes += member.heap_bytes();
         self.log.push_back((time, Some(member)));
-        let (log, first) = (&self.log, self.first);
-        match &mut self.index {
-            _ if log.len() > 2 * self.len as usize + 1 => self.rebuild(),
-            Some(index) => {
-                _ = index
-                    .insert_unique(hash, serial, |&serial| hash_of(log, serial.wrapping_sub(first)))
-            }
-            None if log.len() > MAX_UNINDEXED => self.rebuild(),
-            None => {}
+        let outgrown = self.index.is_empty() && self.log.len() > MAX_UNINDEXED;
+        if outgrown || self.log.len() > 2 * self.len() + 1 {
+            self.rebuild();
+        } else if !self.index.is_empty() {
+            self.index.insert(hash, serial);
         }
     }
 
@@ -131,18 +125,13 @@ impl Members {
         self.log.retain(|(_, member)| member.is_some());
         self.log.shrink_to(4 * self.log.len());
         self.first = 0;
-        self.index = (self.log.len() > MAX_UNINDEXED).then(|| {
-            let mut index = HashTable::with_capacity(self.log.len());
-            for at in 0..self.len {
-                index.insert_unique(hash_of(&self.log, at), at, |&at| hash_of(&self.log, at));
-            }
-            Box::new(index)
-        });
+        let indexed = if self.log.len() > MAX_UNINDEXED { self.log.len() } else { 0 };
+        let mut index = Index::with_capacity(indexed);
+        for (serial, (_, member)) in (0..).zip(self.iter().take(indexed)) {
+            index.insert(hash(member), serial);
+        }
+        self.index = index;
     }
-}
-
-fn hash_of(log: &VecDeque<(Time, Option<Blob>)>, at: u32) -> u64 {
-    hash(log[at as usize].1.as_deref().unwrap_or_default())
 }
 
 impl<'a> FromIterator<(Time, &'a [u8])> for Members {

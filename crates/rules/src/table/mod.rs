@@ -5,6 +5,7 @@
 
 mod entries;
 mod entry;
+mod index;
 mod members;
 mod saved;
 mod tally;
@@ -111,7 +112,7 @@ impl Table {
     }
 
     pub fn clear(&mut self, key: &[u8]) {
-        if let Some(at) = self.entries.find(key) {
+        if let Ok(at) = self.entries.find(key) {
             self.entries.remove(at);
         }
     }
@@ -167,16 +168,27 @@ impl Table {
         let due = (len as u128 * u128::from(elapsed_ns.min(round_ns))).div_ceil(round_ns.into());
         let allowed = SWEEP_ALLOWANCE + 2 * SWEEPS_PER_WINDOW as usize * self.added_since_sweep;
         self.added_since_sweep = 0;
-        for _ in 0..allowed.min(due as usize) {
+        let mut left = allowed.min(due as usize);
+        while left > 0 && self.entries.len() > 0 {
             // Downwards, so that the entry which fills a hole has already been visited.
             let len = self.entries.len();
-            self.cursor = if (1..=len).contains(&self.cursor) { self.cursor - 1 } else { len - 1 };
-            if !window.holds(self.entries.get(self.cursor).time) {
-                self.entries.remove(self.cursor);
-            }
+            let end = if (1..=len).contains(&self.cursor) { self.cursor } else { len };
+            self.cursor = end.saturating_sub(left);
+            left -= end - self.cursor;
+            self.entries.remove_among(self.cursor..end, |entry| !window.holds(entry.time));
         }
-        self.entries.shrink();
         self.entries.len() > 0
+    }
+
+    /// Whether [`Self::prefetch`] is worth its cost.
+    #[inline]
+    pub fn is_large(&self) -> bool {
+        self.entries.is_large()
+    }
+
+    #[inline]
+    pub fn prefetch(&mut self, key: &[u8]) {
+        self.entries.prefetch(key);
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -193,9 +205,10 @@ impl Table {
         change: impl FnOnce(&mut Entry) -> T,
     ) -> Option<T> {
         self.newest = self.newest.max(time);
-        match self.entries.find_or_add(key, || Entry::new(time, key, item)) {
-            Some(at) => Some(self.entries.change(at, change)),
-            None => {
+        match self.entries.find(key) {
+            Ok(at) => Some(self.entries.change(at, change)),
+            Err(hash) => {
+                self.entries.add(hash, Entry::new(time, key, item));
                 self.added_since_sweep += 1;
                 None
             }
@@ -212,7 +225,7 @@ impl Table {
         look: impl FnOnce(&mut Entry) -> T,
     ) -> T {
         let window = spec.window(now);
-        match self.entries.find(key).filter(|&at| window.holds(self.entries.get(at).time)) {
+        match self.entries.find(key).ok().filter(|&at| window.holds(self.entries.get(at).time)) {
             Some(at) => self.entries.change(at, |entry| {
                 entry.trim(window);
                 look(entry)
@@ -225,9 +238,12 @@ impl Table {
 /// Seeded afresh in each process, since attackers choose the keys. It never reaches an output.
 #[inline]
 fn hash(bytes: &[u8]) -> u64 {
-    static SEEDED: LazyLock<foldhash::fast::SeedableRandomState> = LazyLock::new(|| {
+    static SEEDED: LazyLock<foldhash::quality::SeedableRandomState> = LazyLock::new(|| {
         let seed = std::hash::RandomState::new().hash_one(0);
-        foldhash::fast::SeedableRandomState::with_seed(seed, foldhash::SharedSeed::global_random())
+        foldhash::quality::SeedableRandomState::with_seed(
+            seed,
+            foldhash::SharedSeed::global_random(),
+        )
     });
     let mut hasher = SEEDED.build_hasher();
     hasher.write(bytes);

@@ -8,9 +8,6 @@ const ONE: u8 = 0;
 const MEMBERS: u8 = 1;
 const TALLY: u8 = 2;
 
-/// No entry is saved in fewer bytes.
-const MIN_ENTRY_BYTES: usize = 4;
-
 impl Table {
     pub fn save(&self, out: &mut Vec<u8>) {
         put_varint(out, self.newest);
@@ -44,26 +41,18 @@ impl Table {
     }
 
     pub fn load(saved: &mut Reader) -> Result<Self, StateError> {
-        let mut table = Self { newest: saved.varint()?, ..Self::default() };
-        let len = saved.varint()?;
-        table.entries.reserve((len as usize).min(saved.0.len() / MIN_ENTRY_BYTES));
-        for _ in 0..len {
-            let (time, key) = (table.newest.wrapping_sub(saved.varint()?), saved.bytes()?);
-            let entry = match saved.array()? {
-                [ONE] => Entry::new(time, key, saved.bytes()?),
-                [MEMBERS] => {
-                    Entry::large(time, key, Contents::Members(aged(saved, time, Reader::bytes)?))
-                }
-                [TALLY] => {
-                    Entry::large(time, key, Contents::Tally(aged(saved, time, Reader::varint)?))
-                }
+        let newest = saved.varint()?;
+        let entries = (0..saved.varint()?).map(|_| {
+            let (time, key) = (newest.wrapping_sub(saved.varint()?), saved.bytes()?);
+            let contents = match saved.array()? {
+                [ONE] => return Ok(Entry::new(time, key, saved.bytes()?)),
+                [MEMBERS] => Contents::Members(aged(saved, time, Reader::bytes)?),
+                [TALLY] => Contents::Tally(aged(saved, time, Reader::varint)?),
                 _ => return Err(StateError::Malformed),
             };
-            if table.entries.find_or_add(key, || entry).is_some() {
-                return Err(StateError::Malformed);
-            }
-        }
-        Ok(table)
+            Ok(Entry::large(time, key, contents))
+        });
+        Ok(Self { entries: entries.collect::<Result<_, _>>()?, newest, ..Self::default() })
     }
 }
 
