@@ -9,6 +9,8 @@ mod index;
 mod members;
 mod saved;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::hash::{BuildHasher, Hasher};
 use std::sync::LazyLock;

@@ -1,0 +1,77 @@
+//! Holds tables to a model that keeps every addition and searches them all.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+
+use super::{Kind, Spec, Table};
+use crate::wire::Reader;
+
+fn reloaded(table: &Table) -> Table {
+    let mut saved = Vec::new();
+    table.save(&mut saved);
+    Table::load(&mut Reader(&saved)).unwrap()
+}
+
+#[test]
+fn sets_and_counters_equal_the_model() {
+    for seed in 0..120 {
+        let rng = &mut Rng::with_seed(seed);
+        let kind = if seed % 3 == 0 { Kind::Counter } else { Kind::Set };
+        let keep = [1, 2, 9, 30, u64::MAX][rng.usize(..5)];
+        let spec = Spec { identity: 0, kind, window_ns: rng.u64(1..400), keep };
+        let (mut table, mut now, members) = (Table::default(), 0, rng.u8(1..60));
+        let mut model: Vec<(u64, Vec<u8>, Vec<u8>)> = Vec::new();
+        for _ in 0..1500 {
+            now += rng.u64(..3);
+            model.retain(|(time, ..)| time + spec.window_ns > now);
+            // Lengths on each side of every inline limit. A counter reads the byte 2n as n.
+            let (key, byte) = (vec![7; [0, 13, 39][rng.usize(..3)]], rng.u8(..members));
+            let item = vec![2 * byte; [1, 2, 23][usize::from(byte) % 3]];
+            match rng.u8(..100) {
+                0 => table = reloaded(&table),
+                1..5 => _ = table.sweep(&spec, now, rng.u64(..100)),
+                5 => {
+                    table.clear(&key);
+                    model.retain(|added| added.1 != key);
+                }
+                6..20 if kind == Kind::Set && keep == u64::MAX => {
+                    let held = model.iter().any(|added| added.1 == key && added.2 == item);
+                    assert_eq!(table.contains(&spec, now, &key, &item), held);
+                    table.remove(&spec, now, &key, &item);
+                    model.retain(|added| added.1 != key || added.2 != item);
+                }
+                _ => {
+                    let count = table.add(&spec, now, &key, &item);
+                    assert_eq!(count, table.count(&spec, now, &key));
+                    model.push((now, key.clone(), item));
+                }
+            }
+            let items = model.iter().filter(|added| added.1 == key).map(|added| &added.2);
+            let expected = match kind {
+                Kind::Set => items.collect::<BTreeSet<_>>().len() as u64,
+                _ => items.map(|item| u64::from(item[0] / 2)).sum(),
+            };
+            assert_eq!(table.count(&spec, now, &key), expected.min(keep), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_large_table_keeps_exactly_its_window_and_little_else() {
+    let spec = Spec { identity: 0, kind: Kind::Set, window_ns: 50_000, keep: 5 };
+    let mut table = Table::default();
+    for now in 0..400_000_u64 {
+        table.add(&spec, now, &now.to_le_bytes(), b"member");
+        if now % 1000 == 0 {
+            assert!(table.sweep(&spec, now, 1000));
+            assert!(table.entries.len() < 65_000);
+        }
+    }
+    for mut table in [reloaded(&table), table] {
+        for key in 300_000..400_000_u64 {
+            assert_eq!(table.count(&spec, 399_999, &key.to_le_bytes()), (key >= 350_000).into());
+        }
+        assert!((0..10).any(|_| !table.sweep(&spec, 500_000, 100_000)));
+    }
+}

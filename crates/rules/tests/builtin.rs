@@ -1,0 +1,226 @@
+//! The built-in rules at their default settings, and what can be set about them.
+
+mod common;
+
+use common::{NOTHING, Run, START, addr, compile, event, host};
+use seine_model::{Addr, Event, EventKind, SECOND, proto};
+
+fn sweep(run: &mut Run, client: Addr, servers: std::ops::Range<u32>) {
+    servers.for_each(|server| run.fail(client, host(1000 + server), 22));
+}
+
+fn probe(run: &mut Run, proto: u8, from_port: u16, server: Addr, to_port: u16) {
+    let mut event = event(EventKind::ProbeUnanswered, host(1), server, to_port);
+    (event.endpoints.proto, event.endpoints.client_port) = (proto, from_port);
+    run.send(event);
+}
+
+#[test]
+fn defaults_scopes_and_placements() {
+    let program = compile("", &[]);
+    let (rules, explanations) = (program.rules(), program.explain());
+    let summary = rules.iter().map(|rule| {
+        let state = explanations.iter().filter(|state| state.rule == rule.name);
+        let state: Vec<_> = state.map(|state| format!("{}/{}", state.scope, state.tier)).collect();
+        let [threshold, window, ..] = &rule.settings[..] else {
+            panic!("{} lacks settings", rule.name)
+        };
+        assert!(threshold.name == "threshold" && rule.technique.starts_with('T'));
+        format!("{} {} {}: {}\n", rule.name, threshold.value, window.value, state.join(" "))
+    });
+    let expected = "\
+address_scan 25 60s: host/keyed host/central
+port_scan 25 60s: pair/shard pair/shard
+slow_scan 200 900s: host/keyed host/central
+subnet_scan 100 60s: cross-flow/keyed cross-flow/keyed cross-flow/central
+unconfirmed_scan 1000 60s: host/keyed host/central
+scan_outbreak 50 60s: global/central global/central
+icmp_sweep 50 60s: host/keyed host/central
+udp_sweep 50 60s: host/keyed host/central
+udp_port_scan 50 60s: pair/shard pair/shard
+stealth_scan 25 60s: host/keyed host/central
+flow_guessing 5 300s: flow/shard flow/shard
+password_guessing 20 300s: host/keyed host/central
+distributed_guessing 20 300s: host/keyed host/central
+account_guessing 15 300s: cross-flow/keyed cross-flow/central
+guess_succeeded 10 300s: host/keyed pair/shard host/central
+password_spraying 25 900s: host/keyed host/keyed pair/shard host/central
+subnet_guessing 20 300s: cross-flow/keyed cross-flow/keyed cross-flow/central
+nxdomain_burst 50 60s: host/keyed host/central
+dns_tunnel 50 60s: host/keyed host/central
+";
+    assert_eq!(summary.collect::<String>(), expected);
+    let needs = program.needs();
+    assert!(
+        !needs.lengths && needs.patterns.is_empty() && !needs.events.contains(&EventKind::Packet)
+    );
+}
+
+#[test]
+fn an_alert_carries_its_flow_and_evidence() {
+    let mut run = Run::new("", &[]);
+    sweep(&mut run, host(1), 0..24);
+    run.now += 60 * SECOND - 1;
+    sweep(&mut run, host(1), 24..25);
+    let [alert] = &run.alerts[..] else { panic!("{:?}", run.alerts) };
+    assert_eq!((alert.time, alert.window_start_s), (run.now, START / SECOND));
+    assert_eq!((alert.endpoints.server, alert.signature_id), (host(1024), 1_000_001));
+    let servers = (15..25).map(|server| host(1000 + server).to_string()).collect();
+    let first_seen = vec!["2027-01-15T08:00:00.000000+0000".to_owned()];
+    let evidence =
+        [("count", vec!["25".to_owned()]), ("servers", servers), ("first_seen", first_seen)];
+    assert_eq!(alert.evidence, evidence.map(|(name, values)| (name.to_owned(), values)));
+}
+
+#[test]
+fn a_scanner_costs_one_small_update_an_attempt_and_one_central_update_an_alert() {
+    let mut run = Run::new("", &[]);
+    sweep(&mut run, host(1), 0..5000);
+    assert_eq!(run.raised(), ["address_scan 10.0.0.1 22", "slow_scan 10.0.0.1"]);
+    assert_eq!((run.updates.len(), run.central_updates), (5000, 2));
+    assert!(run.updates.iter().all(|&bytes| bytes <= 20));
+}
+
+#[test]
+fn a_user_is_escaped_in_a_subject() {
+    let mut run = Run::new("", &[]);
+    (0..15).for_each(|client| run.login(false, host(client), host(99), "a\\é \n"));
+    assert_eq!(run.raised(), [r"account_guessing a\x5c\xc3\xa9 \x0a"]);
+}
+
+#[test]
+fn ignored_events_are_counted_apart() {
+    let sets = ["all.ignore_clients=10.0.0.0/30,::/0", "address_scan.ignore_servers=10.0.3.232"];
+    let mut run = Run::new("", &sets);
+    sweep(&mut run, host(1), 0..30);
+    sweep(&mut run, host(4), 0..25);
+    assert_eq!(run.raised(), NOTHING);
+    assert_eq!((run.whole.ignored()["address_scan"], run.whole.ignored()["slow_scan"]), (31, 30));
+    sweep(&mut run, host(4), 25..26);
+    assert_eq!(run.raised(), ["address_scan 10.0.0.4 22"]);
+}
+
+#[test]
+fn users_and_domains_can_be_ignored() {
+    let text = r#"use builtin
+        set all.ignore_users = ["backup"]
+        set nxdomain_burst.ignore_domains = ["Lists.Example"]
+        set nxdomain_burst.threshold = 1"#;
+    let mut run = Run::new(text, &[]);
+    (0..30).for_each(|_| run.login(false, host(1), host(2), "backup"));
+    let nxdomain = event(EventKind::Nxdomain, host(1), host(2), 53);
+    run.send(Event { text: b"lists.example", name: b"1.2.LISTS.example", ..nxdomain });
+    assert_eq!(run.raised(), NOTHING);
+    run.send(Event { text: b"blocklists.example", name: b"blocklists.example", ..nxdomain });
+    assert_eq!(run.raised(), ["nxdomain_burst 10.0.0.1"]);
+}
+
+#[test]
+fn the_longest_named_prefix_sets_the_threshold() {
+    let text = "use builtin disable slow_scan set address_scan.threshold for 10.0.0.0/24 = 1500";
+    let mut run = Run::new(text, &["address_scan.threshold@10.0.0.2=3"]);
+    for (client, threshold) in [(host(1), 1500), (host(2), 3), (host(256), 25)] {
+        sweep(&mut run, client, 1..threshold);
+        assert_eq!(run.raised(), NOTHING);
+        sweep(&mut run, client, 0..1);
+        assert_eq!(run.raised(), [format!("address_scan {client} 22")]);
+    }
+    let mut run = Run::new("", &["distributed_guessing.threshold@10.0.0.99=2"]);
+    (0..2).for_each(|client| run.login(false, host(client), host(99), ""));
+    assert_eq!(run.raised(), ["distributed_guessing 10.0.0.99 21"]);
+}
+
+#[test]
+fn counts_and_fired_keys_outlive_a_change_of_rules() {
+    let mut run = Run::new("", &[]);
+    sweep(&mut run, host(1), 0..20);
+    run.set_program("", &["address_scan.threshold=21", "port_scan.enabled=false"]);
+    sweep(&mut run, host(1), 20..21);
+    assert_eq!(run.raised(), ["address_scan 10.0.0.1 22"]);
+    // The wider window starts when the old one did, so its key has already fired.
+    run.now += 100 * SECOND;
+    run.central.expire(run.now);
+    run.set_program("", &["address_scan.window=5m"]);
+    sweep(&mut run, host(1), 0..30);
+    assert_eq!(run.raised(), NOTHING);
+}
+
+#[test]
+fn sweeps_and_scans_without_tcp_attempts() {
+    let mut run = Run::new("", &[]);
+    for target in 0..49 {
+        probe(&mut run, proto::ICMP, 0, host(100 + target), 0);
+        probe(&mut run, proto::UDP, 50_000, host(100 + target), 161);
+        probe(&mut run, proto::UDP, 50_000, host(99), 2000 + target as u16);
+    }
+    (0..24).for_each(|port| run.send(event(EventKind::StraySegment, host(1), host(2), port)));
+    assert_eq!(run.raised(), NOTHING);
+    probe(&mut run, proto::ICMPV6, 0, host(98), 0);
+    probe(&mut run, proto::UDP, 50_000, host(99), 161);
+    run.send(event(EventKind::StraySegment, host(1), host(3), 0));
+    let expected = [
+        "icmp_sweep 10.0.0.1",
+        "udp_port_scan 10.0.0.1 10.0.0.99",
+        "udp_sweep 10.0.0.1 161",
+        "stealth_scan 10.0.0.1",
+    ];
+    assert_eq!(run.raised(), expected);
+}
+
+#[test]
+fn ordinary_traffic_seen_one_way_raises_nothing_and_sends_nothing() {
+    let mut run = Run::new("", &[]);
+    let reverse_lookup = ["f."; 32].concat() + "ip6.arpa";
+    for n in 0..500 {
+        let (server, high_port) = (host(100 + n), 30_000 + n as u16);
+        // A resolver's queries and a NAT pool's QUIC, then their replies.
+        for port in [53, 443, 3478] {
+            probe(&mut run, proto::UDP, high_port, server, port);
+            probe(&mut run, proto::UDP, port, host(2), high_port);
+            probe(&mut run, proto::UDP, port, server, 40_000);
+        }
+        run.login(true, host(1), server, "alice");
+        for name in [format!("{n}.{reverse_lookup}"), format!("{n:040}.hashes.example")] {
+            let query = event(EventKind::DnsQuery, host(1), host(2), 53);
+            run.send(Event { text: b"example", name: name.as_bytes(), ..query });
+        }
+    }
+    assert_eq!((run.raised().len(), run.updates.len()), (0, 0));
+}
+
+#[test]
+fn a_tunnel_is_many_long_names_under_one_domain() {
+    let mut run = Run::new("", &[]);
+    for n in 0..50 {
+        assert_eq!(run.raised(), NOTHING);
+        let (name, query) =
+            (format!("{n:055}.t.example"), event(EventKind::DnsQuery, host(1), host(2), 53));
+        run.send(Event { text: b"t.example", name: name.as_bytes(), ..query });
+    }
+    assert_eq!(run.raised(), ["dns_tunnel 10.0.0.1 t.example"]);
+}
+
+#[test]
+fn spraying_is_told_from_a_nat_pool_whose_users_mistype() {
+    let mut run = Run::new("", &[]);
+    for user in 0..40 {
+        run.now += 20 * SECOND;
+        let (user, server) = (format!("user{user}"), host(100 + user));
+        run.login(false, host(1), server, &user);
+        run.login(false, host(2), server, &user);
+        run.login(true, host(2), server, &user);
+    }
+    run.alerts.retain(|alert| alert.rule != "guess_succeeded");
+    assert_eq!(run.raised(), ["password_spraying 10.0.0.1"]);
+}
+
+#[test]
+fn guessing_from_many_addresses_of_one_ipv6_subnet() {
+    let mut run = Run::new("", &[]);
+    for n in 0..20 {
+        assert_eq!(run.raised(), NOTHING);
+        run.login(false, host(n), host(100 + n), "");
+        run.login(false, addr(&format!("2001:db8::{n}")), addr(&format!("2001:db8:1::{n}")), "");
+    }
+    assert_eq!(run.raised(), ["subnet_guessing 2001:db8::/64"]);
+}

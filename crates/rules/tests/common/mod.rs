@@ -1,0 +1,128 @@
+//! Builds events, and runs them through the unsliced and the sliced program at once.
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use seine_model::{Addr, Alert, Endpoints, Event, EventKind, Moment, SECOND, Service, Stamp, Time};
+use seine_rules::{Central, Keyed, Local, Program, RuleSet, Whole};
+
+/// A multiple of every window in use.
+pub const START: Time = 1_800_000_000 * SECOND;
+
+pub fn addr(text: &str) -> Addr {
+    text.parse::<IpAddr>().unwrap().into()
+}
+
+/// 10.0.0.0 plus `number`.
+pub fn host(number: u32) -> Addr {
+    Addr::v4(0x0a00_0000 + number)
+}
+
+pub fn event(kind: EventKind, client: Addr, server: Addr, server_port: u16) -> Event<'static> {
+    Event {
+        kind,
+        moment: Moment::default(),
+        endpoints: Endpoints {
+            client,
+            server,
+            client_port: 40_000,
+            server_port,
+            proto: 6,
+            zone: 0,
+        },
+        flow_serial: 0,
+        service: Service::Ftp,
+        from_client: true,
+        text: b"",
+        name: b"",
+        number: 0,
+        length: 0,
+    }
+}
+
+/// `text` may be empty, for the built-in rules.
+pub fn rule_set(text: &str, sets: &[&str]) -> RuleSet {
+    let sets: Vec<String> = sets.iter().map(ToString::to_string).collect();
+    let settings = RuleSet::load(None, &sets).unwrap().settings;
+    let text = if text.is_empty() { "use builtin" } else { text };
+    RuleSet { settings, ..RuleSet::from_files(vec![("test.seine".into(), text.into())]) }
+}
+
+pub fn compile(text: &str, sets: &[&str]) -> Arc<Program> {
+    Arc::new(Program::compile(&rule_set(text, sets)).unwrap())
+}
+
+pub struct Run {
+    pub whole: Whole,
+    pub shards: [Local; 3],
+    pub partitions: [Keyed; 3],
+    pub central: Central,
+    pub now: Time,
+    pub alerts: Vec<Alert>,
+    /// The sizes of the updates that shards have sent, and how many reached the central tier.
+    pub updates: Vec<usize>,
+    pub central_updates: usize,
+}
+
+impl Run {
+    pub fn new(text: &str, sets: &[&str]) -> Self {
+        let program = compile(text, sets);
+        Self {
+            whole: Whole::new(program.clone()),
+            shards: [(); 3].map(|()| Local::new(program.clone(), 1)),
+            partitions: [(); 3].map(|()| Keyed::new(program.clone())),
+            central: Central::new(program),
+            now: START,
+            alerts: Vec::new(),
+            updates: Vec::new(),
+            central_updates: 0,
+        }
+    }
+
+    pub fn set_program(&mut self, text: &str, sets: &[&str]) {
+        let program = compile(text, sets);
+        self.whole.set_program(program.clone());
+        self.shards.iter_mut().for_each(|shard| shard.set_program(program.clone()));
+        self.partitions.iter_mut().for_each(|keyed| keyed.set_program(program.clone()));
+        self.central.set_program(program);
+    }
+
+    /// Stamps the event with `now`, and checks that both ways raise the same alerts.
+    pub fn send(&mut self, mut event: Event) {
+        event.moment = Moment::of_packet(Stamp { time: self.now, source: 0, tie: 0 });
+        let (mut expected, mut found, mut routed, mut onward) = (vec![], vec![], vec![], vec![]);
+        self.whole.event(&event, &mut expected);
+        let shard = (event.endpoints.client.0 ^ event.endpoints.server.0) % 3;
+        self.shards[shard as usize].event(&event, &mut routed);
+        for (route, order, bytes) in routed {
+            self.updates.push(bytes.len());
+            self.partitions[route as usize % 3].apply(order, &bytes, &mut onward).unwrap();
+        }
+        self.central_updates += onward.len();
+        onward
+            .iter()
+            .for_each(|(_, order, bytes)| self.central.apply(*order, bytes, &mut found).unwrap());
+        [&mut expected, &mut found]
+            .into_iter()
+            .for_each(|alerts| alerts.sort_by_key(|a| a.rule.clone()));
+        assert_eq!(expected, found);
+        self.alerts.extend(found);
+    }
+
+    pub fn fail(&mut self, client: Addr, server: Addr, port: u16) {
+        self.send(event(EventKind::AttemptFailed, client, server, port));
+    }
+
+    pub fn login(&mut self, succeeded: bool, client: Addr, server: Addr, user: &str) {
+        let kind = if succeeded { EventKind::LoginSucceeded } else { EventKind::LoginFailed };
+        self.send(Event { text: user.as_bytes(), ..event(kind, client, server, 21) });
+    }
+
+    /// Each alert since the last call, as its rule and subject.
+    pub fn raised(&mut self) -> Vec<String> {
+        self.alerts.drain(..).map(|alert| format!("{} {}", alert.rule, alert.subject)).collect()
+    }
+}
+
+pub const NOTHING: [&str; 0] = [];

@@ -1,0 +1,39 @@
+//! The manual's rules compile, and its tables are true.
+
+mod common;
+
+use common::compile;
+
+fn page(name: &str) -> String {
+    std::fs::read_to_string(format!("{}/../../docs/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+#[test]
+fn every_example_compiles() {
+    for name in ["rules.md", "rule-language.md", "built-in-rules.md"] {
+        let page = page(name);
+        let blocks: Vec<_> =
+            page.split("```seine\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();
+        assert!(!blocks.is_empty(), "{name} has no examples");
+        blocks.into_iter().for_each(|block| _ = compile(block, &[]));
+    }
+}
+
+#[test]
+fn every_built_in_rule_is_listed_with_its_defaults() {
+    let page = page("built-in-rules.md");
+    for rule in compile("", &[]).rules() {
+        let row = page.lines().find(|line| line.starts_with(&format!("| `{}` |", rule.name)));
+        let row = row.unwrap_or_else(|| panic!("{} is not listed", rule.name));
+        let [threshold, window, others @ ..] = &rule.settings[..] else { panic!() };
+        assert!(row.contains(&format!("| {} | {} |", threshold.value, window.value)), "{row}");
+        assert!(row.contains(&rule.technique), "{row}");
+        for setting in others {
+            assert!(
+                page.contains(&format!("`{}`", setting.name)),
+                "{} is not listed",
+                setting.name
+            );
+        }
+    }
+}

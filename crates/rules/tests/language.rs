@@ -1,0 +1,252 @@
+//! What each part of the language means, and what the compiler concludes from it.
+
+mod common;
+
+use common::{NOTHING, Run, addr, compile, event, host};
+use seine_model::{Direction, Event, EventKind, SECOND};
+
+/// The subject that a handler raises for one failed login.
+fn subject(body: &str) -> String {
+    let tables = "table s[int]: set<int> within 1s table c: counter within 1s table v: value<text, int> within 1s";
+    let mut run = Run::new(&format!("rule r {{ {tables} on login_failed {{ {body} }} }}"), &[]);
+    run.login(false, host(258), addr("2001:db8::7"), "Www.Example.org");
+    run.alerts.into_iter().map(|alert| alert.subject).collect()
+}
+
+#[test]
+fn expressions() {
+    for (expression, expected) in [
+        ("1 + 2 * 3 - -4, (1 + 2) * 3, 7 / 2, 7 % 4, 0x10 | 3 & 1", "11 9 3 3 17"),
+        (
+            "server_port / 0, server_port % 0, 9223372036854775807 + server_port",
+            "0 0 9223372036854775807",
+        ),
+        (
+            "1 < 2, 2 <= 2, 2 > 2, 1 >= 2, 1 != 1, not 1 == 2 and true or false",
+            "true true false false false true",
+        ),
+        (
+            "1m + 500ms, 1h / 1m, time - (time - 2s), time",
+            "60.5s 60 2s 2027-01-15T08:00:00.000000+0000",
+        ),
+        (
+            "client.prefix(24, 64), server.prefix(24, 32), client.prefix(0, 0)",
+            "10.0.1.0/24 2001:db8::/32 0.0.0.0/0",
+        ),
+        (
+            "client in 10.0.0.0/23, client in [10.0.0.0/24, ::/0], server not in [2001:db8::7]",
+            "true false false",
+        ),
+        ("server_port in [20, 21], service in [\"ssh\"], 1 in []", "true false false"),
+        (
+            "client.prefix(16, 0) == 10.0.0.0/16, server.is_v6, max(client, server), min(3, 2)",
+            "true true 2001:db8::7 2",
+        ),
+        (
+            "user.lower, user.length, user.longest_label, user.last_labels(2)",
+            "www.example.org 15 7 Example.org",
+        ),
+        ("user.starts_with(\"W\"), user.ends_with(\"W\"), user.contains(\"x\")", "true false true"),
+        (
+            r#"service, "a\x00\\", r"\d", (1, (2, 3)).1.0, (1, "a") == (1, "a")"#,
+            r"ftp a\x00\x5c \x5cd 2 true",
+        ),
+        ("if proto == UDP { 1 } else if proto == TCP { 2 } else { 3 }", "2"),
+    ] {
+        assert_eq!(subject(&format!("alert {expression}")), expected, "{expression}");
+    }
+}
+
+#[test]
+fn statements() {
+    for (body, expected) in [
+        ("let x = 1 if server_port == 21 { x = 2 let x = 5 x = 6 } else { x = 3 } alert x", "2"),
+        ("let x = 1 if server_port == 22 { x = 2 return } alert x", "1"),
+        ("if proto == TCP { if server_port == 21 { return } } alert 1", ""),
+        ("if proto == TCP { if server_port == 22 { return } } else { return } alert 1", "1"),
+        ("s[1].add(5) s[1].add(5) s[1].add(6) s[2].add(7) alert s[1].count", "2"),
+        (
+            "let e = s[1] e.add(5) e.add(6) e.remove(5) alert e.count, e.contains(5), e.contains(6)",
+            "1 false true",
+        ),
+        ("c.add() c.add(4) c.add(-9) let before = c.count c.clear() alert before, c.count", "5 0"),
+        ("c.add() if server_port == 22 { c.add() } alert c.count", "1"),
+        ("let old = v v = (user, old.1 + 1) alert old.1, v, v.exists", "0 Www.Example.org 1 true"),
+    ] {
+        assert_eq!(subject(body), expected, "{body}");
+    }
+}
+
+#[test]
+fn a_value_lasts_for_its_window_after_the_last_write() {
+    let rule = "rule r { param window = 1s table v[addr]: value<int> within 10s
+        on login_failed { v[client] = v[client] + 1 } on login_succeeded { alert v[client] } }";
+    let mut run = Run::new(rule, &[]);
+    for (after_ns, reads) in [(0, false), (9 * SECOND, false), (10 * SECOND - 1, true), (1, true)] {
+        run.now += after_ns;
+        run.login(reads, host(1), host(2), "");
+    }
+    assert_eq!(run.raised(), ["r 2", "r 0"]);
+}
+
+#[test]
+fn scope_and_tier_follow_the_keys() {
+    for (key, body, expected) in [
+        ("flow", "t[flow].add()", "flow shard"),
+        ("addr, addr", "t[client, server].add() t[server, client].add()", "pair shard"),
+        ("addr, addr", "t[min(client, server), max(client, server)].add()", "pair shard"),
+        (
+            "addr, addr",
+            "let b = server if user == \"\" { b = client } t[client, b].add()",
+            "host keyed",
+        ),
+        ("prefix, addr", "t[client.prefix(24, 64), server].add()", "host keyed"),
+        (
+            "prefix, prefix",
+            "t[client.prefix(24, 64), server.prefix(24, 64)].add()",
+            "cross-flow keyed",
+        ),
+        ("int", "t[1].add()", "global central"),
+        ("addr", "t[client].add() t[server].add()", "host central"),
+        ("addr", "t[last[client]].add()", "host central"),
+        ("addr, addr", "if last[client] == server { t[server, client].add() }", "pair keyed"),
+        (
+            "addr, addr",
+            "t[client, server].add() if last[client] == server { alert t[client, server].count }",
+            "pair shard",
+        ),
+    ] {
+        let tables =
+            format!("table t[{key}]: counter within 1s table last[addr]: value<addr> within 1s");
+        let program = compile(&format!("rule r {{ {tables} on login_failed {{ {body} }} }}"), &[]);
+        let state = &program.explain()[0];
+        assert_eq!(format!("{} {}", state.scope, state.tier), expected, "{body}");
+    }
+}
+
+#[test]
+fn a_table_keeps_what_its_comparisons_need() {
+    for (condition, keeps) in [
+        ("t.count >= 5", Some(5)),
+        ("t.count > 5 or t.count < 3", Some(6)),
+        ("5 == t.count", Some(6)),
+        ("t.count >= server_port", None),
+        ("t.count * 2 >= 5", None),
+        ("t.count >= 5 and t.contains(1)", None),
+    ] {
+        let handler =
+            format!("t.add(server_port) if {condition} {{ alert 1 with {{ n: t.count }} }}");
+        let program = compile(
+            &format!("rule r {{ table t: set<int> within 1s on packet {{ {handler} }} }}"),
+            &[],
+        );
+        assert_eq!(program.explain()[0].keeps, keeps, "{condition}");
+    }
+}
+
+#[test]
+fn only_what_the_store_uses_is_sent() {
+    let rule = "rule r { table t[addr]: counter within 1s on login_failed {
+        if user != \"root\" { t[client].add(user.length) } } }";
+    let mut run = Run::new(rule, &[]);
+    run.login(false, host(1), host(2), "root");
+    run.login(false, host(1), host(2), "someone with a long name");
+    // The handler, the client's family and address, and the length.
+    assert_eq!(run.updates, [1 + 5 + 1]);
+}
+
+#[test]
+fn needs_name_only_what_enabled_rules_read() {
+    let rules = r#"
+        rule a { on packet { let unused = length if flags == SYN { alert client } } }
+        rule b { on packet { if length > 9000 { alert client } } }
+        rule c { on stream r"\.\./" from client port [80, 8080] { alert "c" } }
+        rule d { on stream "root:" port 80, tls_hello { alert "d" } }"#;
+    assert!(compile(rules, &[]).needs().lengths);
+    let program = compile(rules, &["b.enabled=false", "flow.attempt=250ms"]);
+    let needs = program.needs();
+    assert!(needs.events.iter().eq(&[
+        EventKind::Packet,
+        EventKind::TlsHello,
+        EventKind::StreamMatch
+    ]));
+    assert_eq!((needs.lengths, needs.limits.attempt), (false, SECOND / 4));
+    let patterns: Vec<_> =
+        needs.patterns.iter().map(|p| (&*p.regex, &*p.server_ports, p.direction)).collect();
+    assert_eq!(
+        patterns,
+        [(r"\.\./", &[80, 8080][..], Direction::FromClient), ("root:", &[80], Direction::Either)]
+    );
+
+    let mut run = Run::new(rules, &[]);
+    run.send(Event { number: 1, ..event(EventKind::StreamMatch, host(1), host(2), 80) });
+    assert_eq!(run.raised(), ["d d"]);
+}
+
+#[test]
+fn handlers_for_some_ports_run_beside_those_for_all() {
+    let rules = "
+        rule a { param ports = [21] on attempt_failed { if server_port in ports { alert server_port } } }
+        rule b { on attempt_failed { if server_port != 21 { alert server_port } } }
+        rule c { on attempt_failed { if server_port == 21 or 23 == server_port { alert server_port } } }";
+    let mut run = Run::new(rules, &["a.ports=22, 23"]);
+    (21..25).for_each(|port| run.fail(host(1), host(2), port));
+    assert_eq!(run.raised(), ["c 21", "a 22", "b 22", "a 23", "b 23", "c 23", "b 24"]);
+}
+
+fn example(name: &str) -> Run {
+    let path = format!("{}/../../examples/rules/{name}.seine", env!("CARGO_MANIFEST_DIR"));
+    Run::new(&std::fs::read_to_string(path).unwrap(), &[])
+}
+
+#[test]
+fn the_random_walk_depends_on_order() {
+    for (outcomes, raised) in [("FFFFAAAA", 1), ("FAFAFAFA", 0), ("AAAAFFFF", 1), ("AAAFFFFA", 0)] {
+        let mut run = example("random_walk");
+        for (server, outcome) in (100..).zip(outcomes.chars()) {
+            let kind =
+                if outcome == 'F' { EventKind::AttemptFailed } else { EventKind::AttemptAnswered };
+            (0..3).for_each(|_| run.send(event(kind, host(1), host(server), 22)));
+        }
+        assert_eq!((run.alerts.len(), run.updates.len()), (raised, 8), "{outcomes}");
+    }
+}
+
+#[test]
+fn the_steps_of_an_intrusion_must_come_in_order() {
+    let mut run = example("intrusion_steps");
+    let look_up = |run: &mut Run| {
+        for text in [b"a.test", b"b.test", b"c.test"] {
+            run.send(Event { text, ..event(EventKind::Nxdomain, host(1), host(53), 53) });
+        }
+    };
+    run.login(true, host(900), host(1), "early");
+    (1..=5).for_each(|port| run.fail(host(700), host(1), port));
+    look_up(&mut run);
+    assert_eq!(run.raised(), NOTHING);
+    run.login(true, host(800), host(1), "admin");
+    look_up(&mut run);
+    assert_eq!(run.alerts[0].evidence[1], ("user".into(), vec!["admin".into()]));
+    assert_eq!(run.raised(), ["intrusion_steps 10.0.0.1"]);
+}
+
+#[test]
+fn computed_keys_join_both_directions() {
+    let (mut run, outside) = (example("computed_keys"), addr("192.0.2.1"));
+    for _ in 0..15 {
+        run.fail(outside, host(1), 22);
+        run.fail(host(1), outside, 22);
+        run.fail(host(1), host(2), 22);
+    }
+    assert_eq!(run.raised(), ["computed_keys 10.0.0.1 192.0.2.1", "computed_keys 192.0.2.1"]);
+}
+
+#[test]
+fn two_keys_follow_a_chain_of_logins() {
+    let mut run = example("two_keys");
+    for (from, to) in [(3, 4), (1, 2), (2, 3), (3, 4)] {
+        assert_eq!(run.raised(), NOTHING);
+        run.login(true, host(from << 8), host(to << 8), "admin");
+    }
+    assert_eq!(run.raised(), ["login_chain 10.0.4.0"]);
+}

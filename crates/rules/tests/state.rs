@@ -1,0 +1,107 @@
+//! Memory, and state and updates as bytes.
+
+mod common;
+
+use common::{NOTHING, Run, START, addr, compile, event, host};
+use fastrand::Rng;
+use seine_model::{Addr, EventKind, Order, SECOND};
+use seine_rules::{Central, Keyed, Local, StateError, Whole};
+
+/// The sample's rules are its own, so that the built-in ones can change.
+const RULES: &str = "rule r {
+    table servers[addr]: set<addr> within window
+    table failures[addr, addr]: counter within window
+    table last_user: value<text> within window
+    on login_failed {
+        servers[client].add(server)
+        failures[client, server].add()
+        if servers[client].count >= 3 and failures[client, server].count >= 3 { alert last_user }
+        last_user = user
+    }
+}";
+
+fn sample() -> Vec<u8> {
+    let mut run = Run::new(RULES, &[]);
+    for server in [host(2), addr("2001:db8::1"), host(3), host(3), host(3)] {
+        run.now += SECOND;
+        run.login(false, host(1), server, "old");
+    }
+    run.login(false, host(1), host(2), "new");
+    assert_eq!(run.raised(), ["r old"]);
+    let mut saved = Vec::new();
+    run.whole.save(&mut saved);
+    saved
+}
+
+#[test]
+fn a_saved_sample_still_opens() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/state-v1.bin");
+    if std::env::var_os("SEINE_WRITE_SAMPLES").is_some() {
+        std::fs::write(path, sample()).unwrap();
+    }
+    let mut whole = Whole::load(compile(RULES, &[]), &std::fs::read(path).unwrap()).unwrap();
+    let mut failure = event(EventKind::LoginFailed, host(1), host(2), 21);
+    (failure.moment.time, failure.text) = (START + 10 * SECOND, b"old");
+    let mut alerts = Vec::new();
+    (0..2).for_each(|_| whole.event(&failure, &mut alerts));
+    assert!(alerts.iter().map(|alert| &alert.subject).eq(["new"]), "{alerts:?}");
+}
+
+#[test]
+fn damaged_state_is_an_error_or_harmless() {
+    let (program, saved) = (compile(RULES, &[]), sample());
+    let load = |bytes: &[u8]| Whole::load(program.clone(), bytes);
+    assert!((0..saved.len()).all(|len| load(&saved[..len]).is_err()));
+    assert_eq!(load(&[9]).err(), Some(StateError::Version(9)));
+    let rng = &mut Rng::with_seed(1);
+    for _ in 0..20_000 {
+        let mut damaged = saved.clone();
+        (0..rng.u8(1..4))
+            .for_each(|_| damaged[rng.usize(..saved.len())] = rng.u8(..) >> rng.u8(..8));
+        let Ok(mut whole) = load(&damaged) else { continue };
+        for server in 2..6 {
+            let mut failure = event(EventKind::LoginFailed, host(1), host(server), 21);
+            failure.moment.time = START + u64::from(server) * 20 * SECOND;
+            whole.event(&failure, &mut Vec::new());
+            whole.expire(failure.moment.time);
+        }
+    }
+}
+
+#[test]
+fn damaged_updates_are_errors_or_harmless() {
+    let program = compile("", &["all.threshold=1"]);
+    let (mut keyed, mut central) = (Keyed::new(program.clone()), Central::new(program));
+    let (rng, mut applied) = (&mut Rng::with_seed(1), 0);
+    for _ in 0..100_000 {
+        let mut bytes = vec![rng.u8(..25), 4, 10, 0, 0, 1, 4, 10, 0, 0, 2];
+        bytes.extend((0..rng.u8(..12)).map(|_| rng.u8(..) >> rng.u8(..8)));
+        applied += usize::from(keyed.apply(Order::default(), &bytes, &mut Vec::new()).is_ok());
+        applied += usize::from(central.apply(Order::default(), &bytes, &mut Vec::new()).is_ok());
+    }
+    assert!((1000..100_000).contains(&applied), "{applied}");
+}
+
+#[test]
+fn one_off_sources_cost_little_and_are_forgotten() {
+    const SOURCES: usize = 100_000;
+    let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
+    assert_eq!(run.shards.iter().map(Local::memory_bytes).sum::<usize>(), 0);
+    for _ in 0..SOURCES {
+        run.fail(Addr::v4(rng.u32(..)), host(rng.u32(..65_536)), rng.u16(..));
+    }
+    assert_eq!(run.raised(), NOTHING);
+    let store_bytes = |run: &Run| run.partitions.iter().map(Keyed::memory_bytes).sum::<usize>();
+    assert!((96 * SOURCES..155 * SOURCES).contains(&store_bytes(&run)), "{}", store_bytes(&run));
+    for second in 0..1100 {
+        run.partitions.iter_mut().for_each(|keyed| keyed.expire(START + second * SECOND));
+    }
+    assert_eq!(store_bytes(&run), 0);
+}
+
+#[test]
+fn a_hot_key_keeps_only_its_threshold() {
+    let mut run = Run::new("", &[]);
+    (0..50_000).for_each(|server| run.fail(host(1), host(server), 22));
+    assert!(run.partitions.iter().map(Keyed::memory_bytes).sum::<usize>() < 30_000);
+}
