@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use super::entry::Entry;
 use super::hash;
-use super::index::Index;
+
+/// Memory counts most here.
+type Index = super::index::Index<85>;
 
 const CHUNK: usize = 1024;
 /// The index splits into this many parts at [`SPLIT_AT`] entries, and each then grows alone.

@@ -6,13 +6,10 @@
 use seine_model::prefetch;
 
 const MIN_SLOTS: usize = 8;
-/// Loads, in percent: the most before a resize, the load after one, and the least.
-const FULL: usize = 85;
-const RESIZED: usize = 60;
-const SPARSE: usize = 15;
 
+/// It grows when `FULL` percent of its slots are taken.
 #[derive(Default)]
-pub struct Index {
+pub struct Index<const FULL: usize> {
     slots: Box<[Slot]>,
     len: usize,
 }
@@ -29,9 +26,13 @@ fn tag(hash: u64) -> u32 {
     (hash >> 32) as u32 | 1
 }
 
-impl Index {
+impl<const FULL: usize> Index<FULL> {
+    /// The load after a resize, and the load below which it shrinks.
+    const RESIZED: usize = FULL * 7 / 10;
+    const SPARSE: usize = FULL / 6;
+
     pub fn with_capacity(len: usize) -> Self {
-        let slots = if len == 0 { 0 } else { (len * 100 / RESIZED).max(MIN_SLOTS) };
+        let slots = if len == 0 { 0 } else { (len * 100 / Self::RESIZED).max(MIN_SLOTS) };
         Self { slots: vec![Slot::default(); slots].into(), len: 0 }
     }
 
@@ -92,7 +93,7 @@ impl Index {
 
     /// Gives back the memory of an index that is mostly empty.
     pub fn shrink(&mut self) {
-        if self.len * 100 < self.slots.len() * SPARSE && self.slots.len() > MIN_SLOTS {
+        if self.len * 100 < self.slots.len() * Self::SPARSE && self.slots.len() > MIN_SLOTS {
             self.resize(self.len);
         }
     }

@@ -6,7 +6,9 @@ use seine_model::Time;
 
 use super::entry::{Blob, Window};
 use super::hash;
-use super::index::Index;
+
+/// A full set removes a member for each that it adds, and removal is slow in a crowded index.
+type Index = super::index::Index<40>;
 
 /// A log up to this long is searched from end to end, and has no index.
 const MAX_UNINDEXED: usize = 8;
