@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use seine_cluster::{Actor, Address, Input, Port};
 use seine_model::Time;
@@ -48,6 +49,7 @@ pub struct Process {
 enum Event {
     Wake(ProcessId, Port),
     Deliver(Delivery),
+    Imitate(ProcessId, Role, Bytes),
 }
 
 pub struct World {
@@ -183,6 +185,7 @@ impl World {
             match self.events[place as usize].take().expect("each place is queued once") {
                 Event::Wake(process, port) => self.wake(process, port),
                 Event::Deliver(delivery) => self.deliver(delivery),
+                Event::Imitate(process, role, frame) => self.imitate(process, role, &frame),
             }
         }
         self.now = until;

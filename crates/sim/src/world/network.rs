@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seine_cluster::{Input, Message, Peer, Port};
 use seine_net::{ConnectionId, Role};
 
-use super::links::Fate;
+use super::links::{Fate, up_to};
 use super::{Event, ProcessId, World};
 
 /// The connection of a stranger, whose answers go nowhere.
@@ -46,6 +46,7 @@ impl World {
             }
             Peer::Caller(id) => match self.connections.get(id as usize) {
                 Some(known) if known.open && known.ends[1] == self.life(from) => (id, 0),
+                Some(known) if known.open && known.ends[0] == self.life(from) => (id, 1),
                 _ => return,
             },
         };
@@ -115,7 +116,8 @@ impl World {
                 self.fingerprint.update(&self.now.as_nanos().to_le_bytes());
                 self.fingerprint.update(&frame.len().to_le_bytes());
                 if end == 1 && self.now < self.strangers_until && self.rng.u8(..8) == 0 {
-                    self.imitate(to.process, role, &frame);
+                    let later = self.now + up_to(Duration::from_secs(1), &mut self.rng);
+                    self.schedule(later, Event::Imitate(to.process, role, frame.clone()));
                 }
                 tracing::trace!(
                     "{:.4?} {} to {}: {:.160}",
@@ -151,8 +153,8 @@ impl World {
         }
     }
 
-    /// Only keepers listen. Sends one a real frame first: cut short, or from a reader, whole or with some bytes changed.
-    fn imitate(&mut self, to: ProcessId, role: Role, frame: &Bytes) {
+    /// Only keepers listen. Sends one a frame that it had before: cut short, or from a reader, whole or with some bytes changed.
+    pub(super) fn imitate(&mut self, to: ProcessId, role: Role, frame: &Bytes) {
         if self.rng.bool() {
             let cut = frame.slice(..self.rng.usize(..frame.len()));
             return self.receive(to, NOWHERE, role, &cut);
