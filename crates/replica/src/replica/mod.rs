@@ -49,7 +49,7 @@ pub struct Replica {
     leader: Option<Leader>,
     now: Duration,
     has_input: bool,
-    /// Found while taking a message, and returned by the next `drive`.
+    /// Found while taking a message or reading, and returned by the next `drive`.
     failure: Option<Error>,
     wanted: Vec<MemberId>,
     lost: Vec<MemberId>,
@@ -160,7 +160,12 @@ impl Replica {
         if index <= self.snapshot_index() || index > committed {
             return Err(Error::NoEntry(index));
         }
-        let entry = self.consensus.store_mut().committed_entry(index, committed)?;
+        let entry = self.consensus.store_mut().committed_entry(index, committed);
+        let entry = entry.inspect_err(|error| {
+            // Only opening again repairs it, so the next `drive` fails as well.
+            self.failure = Some(std::io::Error::other(error.to_string()).into());
+            self.has_input = true;
+        })?;
         Ok(if entry.is_membership { Bytes::new() } else { entry.data })
     }
 
