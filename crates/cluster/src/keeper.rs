@@ -14,13 +14,14 @@ use crate::control::Control;
 use crate::group::{Group, Seat};
 use crate::journal::Journal;
 use crate::machine::Caller;
+use crate::rumours::{self, Rumours};
 use crate::store::{Central, Partition};
 use crate::vault::Vault;
 use crate::watch::{Follower, Watcher};
 use crate::wire::{self, CallId, Kind, Path, Response};
 use crate::{
-    Actor, Address, Charter, GroupId, Input, KeeperInfo, Map, Message, Now, Outbox, Port, View,
-    Vitals,
+    Actor, Address, Charter, GroupId, Input, KeeperInfo, Map, Message, Now, Outbox, Peer, Port,
+    View, Vitals,
 };
 
 pub type DiskOpener = Box<dyn FnMut() -> io::Result<Box<dyn Disk>> + Send>;
@@ -47,8 +48,9 @@ pub struct Keeper {
     calls: Calls<()>,
     control: Follower,
     hosted: BTreeSet<GroupId>,
-    /// The version of the map that `hosted` follows.
-    arranged: Option<u64>,
+    rumours: Rumours,
+    /// The version of the map that `hosted` follows, and whether control had been heard.
+    arranged: Option<(u64, bool)>,
 }
 
 impl Keeper {
@@ -64,7 +66,7 @@ impl Keeper {
             (crc32fast::hash(map).to_le_bytes() == *checksum).then(|| wire::unpack(&saved).ok())?
         });
         let map = saved.map_or_else(|| Map::founding(&charter), |(map, _)| map);
-        let mut calls = Calls::new(Port::Node, seeds, nonce);
+        let mut calls = Calls::new(Port::Node, seeds.clone(), nonce);
         calls.set_map(map.clone().into());
         let control = Follower::starting_from(map);
         Self {
@@ -75,6 +77,7 @@ impl Keeper {
             calls,
             control,
             hosted: BTreeSet::new(),
+            rumours: Rumours::new(seeds),
             arranged: None,
         }
     }
@@ -93,12 +96,9 @@ impl Keeper {
                 self.premises.remove(group);
             }
         }
-        if confirmed {
-            let mut saved = wire::pack_to_vec(&view.map);
-            saved.extend(crc32fast::hash(&saved).to_le_bytes());
-            self.premises.save_map(&saved);
-        }
-        self.arranged = Some(view.map.version);
+        let mut saved = wire::pack_to_vec(&view.map);
+        saved.extend(crc32fast::hash(&saved).to_le_bytes());
+        self.premises.save_map(&saved);
     }
 
     fn relay_back(&self, call: CallId, mut response: Response, body: Bytes, out: &mut dyn Outbox) {
@@ -147,6 +147,19 @@ impl Actor for Keeper {
                 message: Message { kind: Kind::Response(call, response), body, .. },
                 ..
             } if matches!(call.path, Path::For(..)) => self.relay_back(call, response, body, out),
+            Input::Message {
+                connection,
+                role: Role::Keeper,
+                message: Message { kind: Kind::Rumour { version }, body, .. },
+            } => {
+                let rumour = (Peer::Caller(connection), version, body);
+                if let Some(view) = &mut self.control.view
+                    && let Some(newer) = rumours::hear(&view.map, rumour, out)
+                {
+                    self.calls.set_map(newer.clone());
+                    view.map = newer;
+                }
+            }
             Input::Lost(peer) => {
                 for &group in &self.hosted {
                     self.premises.tell(group, Input::Lost(peer.clone()));
@@ -159,18 +172,19 @@ impl Actor for Keeper {
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let trim_before = self.control.view.as_ref().map(|view| view.clock.trim);
-        if let Some(((), answer)) = self.calls.poll_answer()
-            && let Err(error) = self.control.hear(answer, &mut self.calls)
-        {
-            tracing::error!(error, "control turned this keeper away");
-        }
-        if let Some(view) = &self.control.view
-            && (self.arranged != Some(view.map.version) || trim_before != Some(view.clock.trim))
-        {
-            let view = view.clone();
-            if self.arranged != Some(view.map.version) {
-                self.arrange(&view);
+        if let Some(((), answer)) = self.calls.poll_answer() {
+            self.rumours.control_answered();
+            if let Err(error) = self.control.hear(answer, &mut self.calls) {
+                tracing::error!(error, "control turned this keeper away");
             }
+        }
+        let Some(view) = self.control.view.clone() else { return Duration::MAX };
+        let arranged = Some((view.map.version, view.clock.index > 0));
+        let is_new = std::mem::replace(&mut self.arranged, arranged) != arranged;
+        if is_new {
+            self.arrange(&view);
+        }
+        if is_new || trim_before != Some(view.clock.trim) {
             for &group in &self.hosted {
                 self.premises.tell(group, Input::View(view.clone()));
             }
@@ -178,7 +192,7 @@ impl Actor for Keeper {
         if !self.calls.any(|()| true) {
             self.control.watch(Watcher::Keeper(self.me.clone()), &mut self.calls, ());
         }
-        self.calls.drive(now, out)
+        self.calls.drive(now, out).min(self.rumours.drive(now, &view.map, out))
     }
 }
 

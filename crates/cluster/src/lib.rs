@@ -17,6 +17,7 @@ mod machine;
 mod map;
 #[cfg(feature = "planted-bugs")]
 mod planted;
+mod rumours;
 mod store;
 mod tuning;
 mod vault;

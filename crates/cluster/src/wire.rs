@@ -71,9 +71,15 @@ pub(crate) enum Path {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Kind {
-    Raft { from: KeeperId },
+    Raft {
+        from: KeeperId,
+    },
     Request(Verb, CallId),
     Response(CallId, Response),
+    /// The version of a keeper's map. The map follows if the receiver's is known to be older.
+    Rumour {
+        version: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
