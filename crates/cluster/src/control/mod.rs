@@ -122,6 +122,27 @@ pub(crate) struct Leader {
     sources: sources::Tracker,
     pool: pool::Foreman,
     keepers: keepers::Steward,
+    /// Callers that wait for a status.
+    askers: Vec<Caller>,
+}
+
+impl Leader {
+    const INFORMED_AFTER: Duration = Duration::from_millis(1_200);
+
+    /// A new leader first hears from the other groups, or its totals would fall to zero.
+    fn give_status(&mut self, control: &Control, context: &mut Context) -> Duration {
+        let informed_at = context.since + Self::INFORMED_AFTER;
+        let has_heard =
+            self.sources.has_heard_saved && self.keepers.health.len() == control.map.groups.len();
+        if !has_heard && context.now.uptime < informed_at {
+            return informed_at;
+        }
+        for caller in std::mem::take(&mut self.askers) {
+            let status = report::status(control, self, context);
+            context.answer(caller, &Reply::Status(Box::new(status)), Vec::new());
+        }
+        Duration::MAX
+    }
 }
 
 impl Machine for Control {
@@ -197,22 +218,20 @@ impl Machine for Control {
                 }
                 context.answer(caller, &(), Vec::new());
             }
-            Query::Status => {
-                let status = report::status(self, leader, context);
-                context.answer(caller, &Reply::Status(Box::new(status)), Vec::new());
-            }
+            Query::Status => leader.askers.push(caller),
             Query::Rules => context.answer(caller, &Reply::Rules(self.rule_schedule()), Vec::new()),
         }
         Ok(())
     }
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
-        let Leader { watchers, sources, pool, keepers } = leader;
+        let status_at = leader.give_status(self, context);
+        let Leader { watchers, sources, pool, keepers, .. } = leader;
         let told_at = watchers.answer(self, sources, pool, context);
         if !context.settled {
-            return told_at;
+            return told_at.min(status_at);
         }
-        let due = sources.plan(self, context);
+        let due = sources.plan(self, context).min(status_at);
         let due = due.min(pool.plan(self, &sources.saved.tally, context));
         due.min(keepers.plan(self, context)).min(watchers.answer(self, sources, pool, context))
     }

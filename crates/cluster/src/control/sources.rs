@@ -36,6 +36,7 @@ pub(super) struct Saved {
 #[derive(Default)]
 pub(super) struct Tracker {
     pub saved: Saved,
+    pub has_heard_saved: bool,
     heard: BTreeMap<SourceId, Progress>,
     writers: BTreeMap<SourceId, Duration>,
     /// Each vault's oldest checkpoint, and its size.
@@ -70,6 +71,7 @@ impl Tracker {
     }
 
     pub fn hear_saved(&mut self, until: Time, alerts: u64, tally: Tally, now: Duration) {
+        self.has_heard_saved = true;
         if until >= self.saved.until && tally.packets >= self.saved.tally.packets {
             self.saved = Saved { until, alerts, tally };
             if self.steps.front().is_some_and(|(horizon, _)| *horizon <= until) {

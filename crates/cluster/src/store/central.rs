@@ -82,6 +82,10 @@ impl Machine for Central {
             context.forward(GroupId::AlertLog, vec![pack(&append)]);
         }
         releaser.release(context, (saved > 0).then_some(self.offset));
+        // Until the log has answered, a new leader would take saved alerts for unsaved ones.
+        if context.forwarded == 0 && !unsaved.is_empty() {
+            return Duration::MAX;
+        }
         let until = unsaved.first().map_or(self.merge.applied(), |alert| alert.time);
         notifier.tell(context, Note::Saved { until, alerts: offset, tally: self.merge.tally() })
     }
