@@ -4,6 +4,8 @@ mod roster;
 
 use std::fs::{self, File};
 use std::net::TcpListener;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr as UnixAddress, UnixListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -41,11 +43,16 @@ pub struct Local {
 }
 
 /// A loopback address that nothing listens on, below the ports that outgoing connections take.
+/// No other `seine` picks it while this process lives, so clusters can start side by side.
 pub fn free_address() -> String {
+    let reserve = |address: &String| {
+        let name = UnixAddress::from_abstract_name(format!("seine {address}"));
+        name.and_then(|name| UnixListener::bind_addr(&name)).map(std::mem::forget).is_ok()
+    };
     let candidates = std::iter::repeat_with(|| format!("127.0.0.1:{}", 10_000 + random() % 22_000));
     candidates
         .take(10_000)
-        .find(|address| TcpListener::bind(address).is_ok())
+        .find(|address| reserve(address) && TcpListener::bind(address).is_ok())
         .expect("some port is free")
 }
 
