@@ -80,6 +80,7 @@ function holder({ sources, horizon_ns }) {
   const holding = sources.filter(({ standing }) => standing === "open" || standing === "waiting");
   const [last, next] = holding.sort((a, b) => a.promised_ns - b.promised_ns);
   if (!last) return "no tap is open";
+  if (last.standing === "waiting" || !last.attended) return `time waits for ${last.name}`;
   const lead = (holding.at(-1)?.promised_ns ?? 0) - Math.max(last.promised_ns, horizon_ns);
   return next && lead > 5e8
     ? `${last.name} holds time back by ${span(lead)}`

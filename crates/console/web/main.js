@@ -25,10 +25,11 @@ let recent = [];
 function judge(tone, verdict, problems) {
   byId("verdict").className = `badge ${tone}`;
   byId("verdict").textContent = verdict;
+  byId("problems").className = tone;
   document.title = `Seine: ${verdict}`;
   fill(
     "problems",
-    problems.map((problem) => el("li", tone, problem)),
+    problems.map((problem) => el("li", "", problem)),
   );
 }
 

@@ -3,12 +3,13 @@
 import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
+import { fileURLToPath } from "node:url";
 
 export const MARKUP = "<img/src=x/onerror=alert(1)>";
 
-const PROGRAM =
-  process.env.SEINE ?? new URL("../../../../target/debug/seine", import.meta.url).pathname;
+const ROOT = fileURLToPath(new URL("../../../..", import.meta.url));
+const PROGRAM = resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug/seine");
 
 const RULES = `use builtin
 rule odd_name {

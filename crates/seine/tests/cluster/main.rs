@@ -6,8 +6,10 @@ mod fixture;
 mod offline;
 
 mod access;
+mod alerts_out;
 mod exact;
 mod faults;
+mod http;
 mod ingest;
 mod live;
 mod operate;

@@ -1,0 +1,114 @@
+//! Every way of reading alerts gives what `seine alerts` prints.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use seine_drill::Signal;
+use serde_json::Value;
+
+use crate::fixture::{Lab, finish, until};
+use crate::http::{get, url};
+use crate::offline::{Dir, metadata};
+
+/// One alert for each of its SYNs, so several pages of the log.
+const RULES: &str = "--workers 2 --set address_scan.threshold=1";
+const FLOOD: &str = "-r gen:rate=100,seconds=5,start=1800000000,flood=2k,attacks=light";
+
+#[test]
+fn the_command_the_api_and_the_search_filter_alike() {
+    let lab = Lab::up(Dir::new(), RULES);
+    lab.seine(&format!("ingest {FLOOD} --wait")).exits(0);
+    let (all, keeper) = (lab.seine("alerts").exits(0), &lab.nodes("keeper")[0]);
+    let records = all.records();
+    assert!(records.len() > 9_000, "{}", records.len());
+    let client = records[5_000]["src_ip"].as_str().unwrap();
+    let other = records.iter().map(|r| metadata(r, "rule")).find(|rule| *rule != "address_scan");
+    let other = other.unwrap();
+
+    let check = |filter: &str, wanted: &dyn Fn(&Value) -> bool| {
+        let lines = all.stdout.split_inclusive('\n').zip(&records);
+        let expected: Vec<_> = lines.filter(|(_, record)| wanted(record)).map(|(l, _)| l).collect();
+        assert!(!expected.is_empty(), "{filter}");
+        let flags = filter.replace('&', " --");
+        assert_eq!(lab.seine(&format!("alerts --{flags}")).exits(0).stdout, expected.concat());
+
+        let (mut from, mut read) = (0, String::new());
+        while from < records.len() as u64 {
+            let path = format!("/api/alerts?from={from}&limit=3000&{filter}");
+            let answer = get(&url(&lab, keeper, &path), &[]);
+            assert!(answer.body.lines().count() <= 3_000);
+            (from, read) = (answer.next_offset.unwrap(), read + &answer.body);
+        }
+        assert_eq!(read, expected.concat(), "{filter}");
+
+        let mut found = Value::Null;
+        until("a whole index", || {
+            let answer = get(&url(&lab, keeper, &format!("/api/search?{filter}")), &[]);
+            found = serde_json::from_str(&answer.body).unwrap();
+            found["to"] == records.len()
+        });
+        assert_eq!(found["matches"], expected.len(), "{filter}");
+        let newest = records.iter().rposition(wanted).unwrap();
+        assert_eq!(found["alerts"][0]["offset"], newest, "{filter}");
+    };
+    check("since=0", &|_| true);
+    check(&format!("rule={other},unknown"), &|record| metadata(record, "rule") == other);
+    check(&format!("subject={client}"), &|record| {
+        metadata(record, "subject").split(' ').any(|word| word == client)
+    });
+    check("since=1800000002&until=2027-01-15T08:00:03Z", &|record| {
+        record["timestamp"].as_str().unwrap().starts_with("2027-01-15T08:00:02.")
+    });
+
+    let table = lab.seine(&format!("alerts --table --subject {client}")).exits(0).stdout;
+    assert!(table.lines().any(|row| row.trim().starts_with("5000  2027-01-15 08:00:0")), "{table}");
+    lab.seine("alerts --since soon").exits(2).says("give a time");
+    assert_eq!(get(&url(&lab, keeper, "/api/alerts?rul=port_scan"), &[]).code, 400);
+    let past_the_end = get(&url(&lab, keeper, "/api/alerts?from=99999"), &[]);
+    assert_eq!((past_the_end.next_offset, &*past_the_end.body), (Some(99_999), ""));
+}
+
+#[test]
+fn the_forwarded_files_hold_each_alert_once_through_kills_and_rotations() {
+    const FORWARD: &str = "forward --dir siem --to eve.json";
+    let lab = Lab::up(Dir::new().with("eve.json", ""), RULES);
+    lab.seine("grant reader siem --out siem").exits(0);
+    let mut ingest = lab.spawn(&format!("ingest {FLOOD} --pace realtime --wait"));
+    let (file, rotated) = (lab.path("eve.json"), |nth| lab.path(&format!("eve.json.{nth}")));
+    let (mut forwarder, mut rotations) = (lab.spawn(FORWARD), 0);
+    for round in 0.. {
+        let pause = || sleep(Duration::from_millis(20 + round * 37 % 150));
+        pause();
+        if round % 3 != 0 {
+            forwarder.signal(Signal::KILL).unwrap();
+            forwarder.finish().unwrap();
+        }
+        if round % 2 == 0 {
+            fs::copy(&file, rotated(rotations)).unwrap();
+            pause();
+            fs::File::options().write(true).open(&file).unwrap().set_len(0).unwrap();
+        } else {
+            fs::rename(&file, rotated(rotations)).unwrap();
+            fs::File::options().create(true).append(true).open(&file).unwrap();
+        }
+        rotations += 1;
+        if round % 3 != 0 {
+            forwarder = lab.spawn(FORWARD);
+        }
+        if !ingest.is_running() {
+            break;
+        }
+    }
+    finish(ingest).exits(0);
+    drop(forwarder);
+    lab.seine(&format!("{FORWARD} --once")).exits(0);
+    let files = (0..rotations).map(rotated).chain([file]);
+    let kept: String = files.map(|path| fs::read_to_string(path).unwrap()).collect();
+    let saved = lab.seine("alerts").exits(0).stdout;
+    assert!(kept == saved, "{} lines of {}", kept.lines().count(), saved.lines().count());
+
+    let (first, _) = saved.split_once(r#""saved_at":["2"#).unwrap();
+    fs::write(lab.path("other.json"), format!("{first}\"saved_at\":[\"1\"]}}}}}}\n")).unwrap();
+    lab.seine("forward --to other.json --once").exits(1).says("another cluster");
+}

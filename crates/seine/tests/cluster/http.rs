@@ -1,0 +1,134 @@
+//! What nodes serve over HTTP, and to whom. The page itself is tested in a browser, from
+//! crates/console/web.
+
+use std::fs;
+use std::process::Command;
+
+use seine_drill::Node;
+use seine_node::local::{Roster, free_address};
+use serde_json::Value;
+
+use crate::fixture::{Lab, until};
+use crate::offline::{Dir, Run};
+
+pub struct Answer {
+    /// 0 if there was none.
+    pub code: u16,
+    pub next_offset: Option<u64>,
+    pub body: String,
+}
+
+pub fn get(url: &str, flags: &[&str]) -> Answer {
+    let format = "%{stderr}%{http_code} %header{seine-next-offset}";
+    let mut curl = Command::new("curl");
+    let run =
+        Run::of(curl.args(["-s", "-m", "60", "--noproxy", "*", "-w", format, url]).args(flags));
+    let (code, next) = run.stderr.split_once(' ').unwrap();
+    Answer { code: code.parse().unwrap(), next_offset: next.parse().ok(), body: run.stdout }
+}
+
+pub fn url(lab: &Lab, node: &Node, path: &str) -> String {
+    let nodes = Roster::new(&lab.cluster.dir).nodes().unwrap();
+    format!("http://{}{path}", nodes.iter().find(|listed| listed.name == node.name).unwrap().http)
+}
+
+fn metric(lab: &Lab, node: &Node, series: &str) -> Option<f64> {
+    let sheet = get(&url(lab, node, "/metrics"), &[]).body;
+    sheet.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+}
+
+fn check_with_promtool(lab: &Lab, sheet: &str) {
+    fs::write(lab.path("sheet"), sheet).unwrap();
+    let mut promtool = Command::new("promtool");
+    promtool.args(["check", "metrics"]).stdin(fs::File::open(lab.path("sheet")).unwrap());
+    match promtool.output() {
+        Ok(output) => assert!(output.status.success(), "{output:?}"),
+        Err(_) => eprintln!("skipped a check: promtool is not installed"),
+    }
+}
+
+#[test]
+fn every_node_reports_its_own_figures_and_its_readiness() {
+    let lab = Lab::new(Dir::new());
+    lab.seine("up --workers 2").exits(0).says("Console: http://127.0.0.1:");
+    lab.seine(r#"ingest -r a"b\=gen:rate=10k,seconds=3 --wait"#).exits(0);
+    let (status, keepers, workers) = (lab.status(), lab.nodes("keeper"), lab.nodes("worker"));
+    let accepted = status["packets"]["accepted"].as_f64();
+    for node in keepers.iter().chain(&workers) {
+        until("readiness", || get(&url(&lab, node, "/readyz"), &[]).code == 200);
+        assert_eq!(get(&url(&lab, node, "/healthz"), &[]).code, 200);
+        check_with_promtool(&lab, &get(&url(&lab, node, "/metrics"), &[]).body);
+        assert!(metric(&lab, node, "process_resident_memory_bytes") > Some(0.0));
+        let log = fs::read_to_string(lab.cluster.dir.join(format!("logs/{}.log", node.name)));
+        let levels = log.as_ref().unwrap().lines().map(|line| serde_json::from_str::<Value>(line));
+        assert!(levels.map(Result::unwrap).all(|line| line["level"].is_string()));
+    }
+    assert_eq!(
+        metric(&lab, &keepers[1], r#"seine_source_accepted_total{source="a\"b\\"}"#),
+        accepted
+    );
+    assert_eq!(metric(&lab, &keepers[2], "seine_cluster_alerts_total"), status["alerts"].as_f64());
+    let sum = |series| workers.iter().map(|node| metric(&lab, node, series)).sum::<Option<f64>>();
+    until("the workers' own counts", || sum("seine_worker_packets_total") >= accepted);
+    assert_eq!(sum("seine_worker_shards"), Some(1024.0));
+    assert_eq!(sum("seine_cluster_reachable"), None);
+    assert_eq!(get(&format!("http://{}/api/status", workers[0].address), &[]).code, 404);
+
+    let sheets = [&keepers[0], &workers[0]].map(|node| get(&url(&lab, node, "/metrics"), &[]).body);
+    let manual = include_str!("../../../../docs/monitoring.md");
+    for line in sheets.concat().lines().filter_map(|line| line.strip_prefix("# TYPE seine_")) {
+        let name = line.split(' ').next().unwrap();
+        assert!(manual.contains(&format!("`seine_{name}")), "the manual lacks seine_{name}");
+    }
+
+    let before = url(&lab, &keepers[1], "/readyz");
+    keepers[1..].iter().for_each(|keeper| keeper.kill().unwrap());
+    for node in [&keepers[0], &workers[0]] {
+        until("a node without a quorum", || get(&url(&lab, node, "/readyz"), &[]).code == 503);
+        assert_eq!(get(&url(&lab, node, "/healthz"), &[]).code, 200);
+    }
+    assert_eq!(metric(&lab, &keepers[0], "seine_cluster_reachable"), Some(0.0));
+    lab.seine("up").exits(0);
+    until("a keeper that is back", || get(&url(&lab, &keepers[1], "/readyz"), &[]).code == 200);
+    assert_eq!(url(&lab, &keepers[1], "/readyz"), before);
+}
+
+#[test]
+fn only_this_machine_or_a_token_gets_in() {
+    const TOKENS: [&str; 2] = ["the-first-of-two-tokens", "the-second-of-two-tokens"];
+    let lab = Lab::up(Dir::new().with("tokens", TOKENS[0]).with("weak", "secret"), "--workers 1");
+    let page = url(&lab, &lab.nodes("keeper")[0], "/");
+    assert!(get(&page, &["-i"]).body.contains("content-security-policy: default-src 'none'"));
+    assert_eq!(get(&page, &["-H", "Host: rebound.example"]).code, 421);
+    assert_eq!(get(&page, &["-X", "POST"]).code, 405);
+
+    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test \
+        -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem";
+    Run::of(Command::new("openssl").args(request.split(' ')).current_dir(lab.dir.path())).exits(0);
+    let pem = ["certificate.pem", "key.pem"].map(|name| fs::read(lab.path(name)).unwrap());
+    fs::write(lab.path("site.pem"), pem.concat()).unwrap();
+    for half in ["", " --http-tls site.pem", " --http-tokens tokens"] {
+        lab.seine(&format!("console --http 0.0.0.0:0{half}")).exits(2).says("not a loopback");
+    }
+    lab.seine("console --http-tokens weak").exits(1).says("20 characters");
+    lab.seine("console --http-tls certificate.pem").exits(1).says("no private key");
+
+    lab.seine("grant reader viewer --out viewer").exits(0);
+    let address = free_address();
+    let keys = "--http-tls site.pem --http-tokens tokens";
+    let _console = lab.spawn(&format!("console --dir viewer --http {address} {keys}"));
+    let trusted = lab.path("certificate.pem").display().to_string();
+    let ask = |path: &str, flags: &[&str]| {
+        get(&format!("https://{address}{path}"), &[&["--cacert", &trusted], flags].concat()).code
+    };
+    until("the console", || ask("/readyz", &[]) == 200);
+    assert_eq!(get(&format!("http://{address}/healthz"), &[]).code, 0);
+    for path in ["/", "/metrics", "/api/status", "/api/alerts", "/api/search", "/api/rules"] {
+        assert_eq!(ask(path, &[]), 401, "{path}");
+        assert_eq!(ask(path, &["--oauth2-bearer", TOKENS[1]]), 401, "{path}");
+        assert_eq!(ask(path, &["--user", &format!("me:{}", TOKENS[0])]), 200, "{path}");
+    }
+    fs::write(lab.path("tokens"), TOKENS[1]).unwrap();
+    until("the new token", || ask("/metrics", &["--oauth2-bearer", TOKENS[1]]) == 200);
+    assert_eq!(ask("/metrics", &["--oauth2-bearer", TOKENS[0]]), 401);
+}
