@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::alert_log::Append;
 use crate::calls::Calls;
 use crate::control::{Command, Query};
+use crate::survey::{Survey, Surveyor};
 use crate::watch::{Follower, Watcher};
 use crate::wire::pack;
 use crate::{Actor, Address, GroupId, Input, Now, Outbox, Port, Reply, Request, SavedAlert};
@@ -13,11 +14,31 @@ use crate::{Actor, Address, GroupId, Input, Now, Outbox, Port, Reply, Request, S
 /// Asks control one thing at a time.
 pub struct Operator {
     calls: Calls<()>,
+    seeds: Vec<Address>,
+    /// Counts down from a number that no call has.
+    next_survey: u64,
+    surveyor: Option<Surveyor>,
 }
 
 impl Operator {
     pub fn new(seeds: Vec<Address>, nonce: u64) -> Self {
-        Self { calls: Calls::new(Port::Node, seeds, nonce) }
+        let calls = Calls::new(Port::Node, seeds.clone(), nonce);
+        Self { calls, seeds, next_survey: u64::MAX, surveyor: None }
+    }
+
+    /// Keeps asking every keeper about itself, and tells each to stop waiting for those in `lost`.
+    pub fn start_survey(&mut self, lost: &[String]) {
+        self.next_survey -= 1;
+        self.surveyor = Some(Surveyor::new(self.seeds.clone(), self.next_survey, lost));
+    }
+
+    pub fn stop_survey(&mut self) {
+        self.surveyor = None;
+    }
+
+    /// What the survey has found, or why a keeper refused. `None` if none runs.
+    pub fn survey(&self, now: Now) -> Option<Result<Survey, String>> {
+        self.surveyor.as_ref().map(|surveyor| surveyor.survey(now))
     }
 
     pub fn request(&mut self, request: Request) {
@@ -33,6 +54,10 @@ impl Operator {
         self.ask(&Query::Rules);
     }
 
+    pub fn ask_newest_rules(&mut self) {
+        self.ask(&Query::NewestRules);
+    }
+
     fn ask(&mut self, query: &Query) {
         self.calls.cancel(|()| true);
         self.calls.query(GroupId::Control, pack(query), ());
@@ -46,11 +71,15 @@ impl Operator {
 
 impl Actor for Operator {
     fn handle(&mut self, now: Now, input: Input, _: &mut dyn Outbox) {
+        if let Some(surveyor) = &mut self.surveyor {
+            surveyor.handle(now, &input);
+        }
         self.calls.handle(now, input);
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
-        self.calls.drive(now, out)
+        let visits = self.surveyor.as_mut().map(|surveyor| surveyor.drive(now, out));
+        self.calls.drive(now, out).min(visits.unwrap_or(Duration::MAX))
     }
 }
 

@@ -11,6 +11,7 @@ use crate::calls::Calls;
 use crate::control::{Note, Query};
 use crate::machine::{Caller, Context, Denial, Errand, Machine, Waiting};
 use crate::map::KeeperId;
+use crate::survey::Seen;
 use crate::tuning::ms;
 use crate::wire::{self, CallId, Kind, Path, Response, Verb};
 use crate::{
@@ -22,6 +23,8 @@ const HEALTH_EVERY: Duration = ms(1_000);
 /// A round's commands come from all nodes at nearly the same time. Waiting for the rest lets one
 /// sync and one message to each follower cover them all.
 const LINGER: Duration = ms(8);
+/// An operator's word that keepers are lost lapses, so that it cannot excuse a later silence.
+const PRESUMED_FOR: Duration = ms(10_000);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
@@ -50,6 +53,7 @@ struct Open<M: Machine> {
     /// Snapshots that wait until the machine no longer reads the entries they would replace.
     snapshots: VecDeque<(u64, Bytes)>,
     bytes_until_snapshot: u64,
+    presumed_until: Option<Duration>,
 }
 
 /// A spell as leader.
@@ -96,6 +100,7 @@ impl<M: Machine> Group<M> {
             term: None,
             snapshots: VecDeque::new(),
             bytes_until_snapshot: tuning.snapshot_after_bytes,
+            presumed_until: None,
         };
         open.observe(seat);
         Ok(open)
@@ -161,6 +166,17 @@ impl<M: Machine> Open<M> {
             Input::Message {
                 connection,
                 role,
+                message: Message { kind: Kind::Request(Verb::Visit, call), body, .. },
+            } => {
+                let (response, body) = match self.visit(seat, now, role, &body) {
+                    Ok(seen) => (Response::Done, vec![wire::pack(&seen)]),
+                    Err(Denial(why)) => (Response::Denied(why), Vec::new()),
+                };
+                return Caller { connection, call }.respond(response, body, out);
+            }
+            Input::Message {
+                connection,
+                role,
                 message: Message { kind: Kind::Request(verb, call), body, .. },
             } => {
                 return self.request(
@@ -188,6 +204,21 @@ impl<M: Machine> Open<M> {
                 input => term.calls.handle(now, input),
             }
         }
+    }
+
+    fn visit(&mut self, seat: &Seat, now: Now, role: Role, body: &Bytes) -> Result<Seen, Denial> {
+        let (mut lost, _): (Vec<KeeperId>, _) = wire::unpack(body)?;
+        if !lost.is_empty() && role != Role::Operator {
+            return Err(forbidden(role));
+        }
+        let status = self.replica.status();
+        lost.retain(|keeper| status.waiting_for.contains(keeper));
+        if !lost.is_empty() {
+            tracing::warn!(group = %seat.group, "rejoining without keepers that are presumed lost");
+            self.replica.presume_lost(&lost);
+            self.presumed_until = Some(now.uptime + PRESUMED_FOR);
+        }
+        Ok(Seen::Replica(seat.keeper, seat.group, status))
     }
 
     fn request(
@@ -219,9 +250,9 @@ impl<M: Machine> Open<M> {
         if term.waiting.holds(caller) {
             return;
         }
-        let forbidden = || Denial(format!("a credential with the role {role:?} may not do this"));
+        let forbidden = || forbidden(role);
         let taken = match verb {
-            Verb::Probe => {
+            Verb::Probe | Verb::Visit => {
                 if let Some(here) = seat.view.map.address(seat.keeper) {
                     caller.respond(
                         Response::Resend { to: here.clone(), relay: false },
@@ -265,6 +296,9 @@ impl<M: Machine> Open<M> {
             && now.uptime < since + LINGER
         {
             return Ok(*term.lingering_since.insert(since) + LINGER);
+        }
+        if self.presumed_until.take_if(|until| *until <= now.uptime).is_some() {
+            self.replica.presume_lost(&[]);
         }
         self.replica.drive(now.uptime, &mut |member, message| {
             if let Some(address) = seat.view.map.address(member) {
@@ -374,6 +408,12 @@ impl<M: Machine> Open<M> {
             None => Ok(()),
         }
     }
+}
+
+fn forbidden(role: Role) -> Denial {
+    let advice =
+        "use the folder that `seine init` or `seine up` made, or get one from `seine grant`";
+    Denial(format!("a credential with the role {role:?} may not do this; {advice}"))
 }
 
 /// Keeps the cost of snapshots below that of the log that they replace.

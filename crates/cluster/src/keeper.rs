@@ -16,9 +16,10 @@ use crate::journal::Journal;
 use crate::machine::Caller;
 use crate::rumours::{self, Rumours};
 use crate::store::{Central, Partition};
+use crate::survey::Seen;
 use crate::vault::Vault;
 use crate::watch::{Follower, Watcher};
-use crate::wire::{self, CallId, Kind, Path, Response};
+use crate::wire::{self, CallId, Kind, Path, Response, Verb};
 use crate::{
     Actor, Address, Charter, GroupId, Input, KeeperInfo, Map, Message, Now, Outbox, Peer, Port,
     View, Vitals,
@@ -101,6 +102,13 @@ impl Keeper {
         self.premises.save_map(&saved);
     }
 
+    fn describe(&self, caller: Caller, out: &mut dyn Outbox) {
+        if let Some(view) = &self.control.view {
+            let seen = Seen::Keeper(self.me.id(), Box::new(Map::clone(&view.map)));
+            caller.respond(Response::Done, vec![wire::pack(&seen)], out);
+        }
+    }
+
     fn relay_back(&self, call: CallId, mut response: Response, body: Bytes, out: &mut dyn Outbox) {
         let Path::For(connection, _) = call.path else { return };
         if let Response::Resend { .. } = response {
@@ -160,6 +168,11 @@ impl Actor for Keeper {
                     view.map = newer;
                 }
             }
+            Input::Message {
+                connection,
+                message: Message { kind: Kind::Request(Verb::Visit, call), .. },
+                ..
+            } => self.describe(Caller { connection, call }, out),
             Input::Lost(peer) => {
                 for &group in &self.hosted {
                     self.premises.tell(group, Input::Lost(peer.clone()));

@@ -19,6 +19,7 @@ mod map;
 mod planted;
 mod rumours;
 mod store;
+mod survey;
 mod tuning;
 mod vault;
 mod vitals;
@@ -35,6 +36,7 @@ pub use keeper::{DiskOpener, Keeper, Premises};
 pub use map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Shape, View};
 #[cfg(feature = "planted-bugs")]
 pub use planted::Bug;
+pub use survey::{Survey, SurveyedKeeper};
 pub use tuning::Tuning;
 pub use vitals::{Vitals, WorkerVitals};
 pub use wire::{Message, Port, WireError};

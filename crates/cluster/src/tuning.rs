@@ -32,6 +32,8 @@ pub struct Tuning {
     pub transfer_piece_bytes: u64,
     pub suspect_worker_after_ms: u64,
     pub replace_keeper_after_ms: u64,
+    /// How long time waits for a live source that is not heard.
+    pub leave_source_after_ms: u64,
 }
 
 impl Default for Tuning {
@@ -50,6 +52,7 @@ impl Default for Tuning {
             transfer_piece_bytes: MIB,
             suspect_worker_after_ms: 1_500,
             replace_keeper_after_ms: 60_000,
+            leave_source_after_ms: 5_000,
         }
     }
 }

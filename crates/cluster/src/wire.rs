@@ -91,6 +91,9 @@ pub(crate) enum Verb {
     /// Asks who leads and whether it has the call, so that a large body is only sent again
     /// when it was really lost.
     Probe,
+    /// Asks a keeper or a replica about itself, whoever leads. The body lists the keepers that an
+    /// operator presumes lost.
+    Visit,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

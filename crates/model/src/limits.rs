@@ -52,6 +52,20 @@ impl Limits {
     pub const NAMES: [&str; 7] =
         ["tcp_idle", "other_idle", "linger", "attempt", "fragments", "hole", "hole_bytes"];
 
+    /// Each of [`Self::NAMES`], with its value as [`Self::set`] takes it.
+    pub fn settings(&self) -> [(&'static str, String); 7] {
+        let Self { tcp_idle, other_idle, linger, attempt, fragments, hole, hole_bytes } = *self;
+        let times = [tcp_idle, other_idle, linger, attempt, fragments, hole];
+        std::array::from_fn(|at| {
+            let value = match times.get(at) {
+                Some(time) if time % SECOND == 0 => format!("{}s", time / SECOND),
+                Some(time) => format!("{}ms", time / (SECOND / 1000)),
+                None => hole_bytes.to_string(),
+            };
+            (Self::NAMES[at], value)
+        })
+    }
+
     /// Applies the setting `flow.NAME=VALUE`.
     pub fn set(&mut self, name: &str, value: &str) -> Result<(), LimitError> {
         let timeout = match name {

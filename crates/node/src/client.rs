@@ -3,14 +3,20 @@
 use std::time::{Duration, Instant};
 
 use seine_cluster::status::Status;
-use seine_cluster::{AlertReader, Operator, Reply, Request, SavedAlert};
+use seine_cluster::{AlertReader, Operator, Reply, Request, SavedAlert, Survey};
 use seine_detect::ScheduledRules;
+use seine_rules::RuleSet;
 
-use crate::driver::{Driver, TURN, Wire, random};
+use crate::driver::{Driver, TURN, now, random};
+use crate::silence::{explain, why_silent};
 use crate::{Access, Error};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const SAY_AFTER: Duration = Duration::from_secs(2);
+/// A silence this long is worth asking each keeper about.
+const SURVEY_AFTER: Duration = Duration::from_secs(1);
+/// A keeper that has not answered by then counts as down.
+const SURVEY_TAKES: Duration = Duration::from_millis(1_500);
 
 /// What a client does while the cluster keeps it waiting.
 pub struct Patience {
@@ -51,12 +57,6 @@ impl Patience {
     }
 }
 
-pub(crate) fn why_silent(wire: &Wire) -> String {
-    let troubles =
-        wire.troubles().iter().map(|trouble| format!("\n  {trouble}")).collect::<String>();
-    format!("it is down, recovering, or has no quorum of its keepers{troubles}")
-}
-
 /// Asks control for the status and for changes.
 pub struct Client {
     driver: Driver<Operator>,
@@ -70,16 +70,62 @@ impl Client {
     }
 
     fn ask(&mut self, ask: impl FnOnce(&mut Operator)) -> Result<Reply, Error> {
+        self.ask_unless(ask, &|| Ok(()))
+    }
+
+    fn ask_unless(
+        &mut self,
+        ask: impl FnOnce(&mut Operator),
+        check: &dyn Fn() -> Result<(), Error>,
+    ) -> Result<Reply, Error> {
         ask(&mut self.driver.actor);
+        self.driver.actor.stop_survey();
         self.driver.wake();
         let began = Instant::now();
         loop {
             self.driver.turn(TURN);
             if let Some(reply) = self.driver.actor.poll() {
+                self.driver.actor.stop_survey();
                 return reply.map_err(Error::Denied);
             }
-            let why = || why_silent(&self.driver.wire);
+            check()?;
+            let survey = self.driver.actor.survey(now());
+            if survey.is_none() && began.elapsed() > SURVEY_AFTER {
+                self.driver.actor.start_survey(&[]);
+                self.driver.wake();
+            }
+            let survey = survey.and_then(Result::ok).unwrap_or_default();
+            let why = || explain(&survey, &self.driver.wire);
             self.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+        }
+    }
+
+    /// What the keepers say of themselves, with or without a quorum.
+    pub fn survey(&mut self) -> Result<Survey, Error> {
+        let began = Instant::now();
+        self.survey_until(&[], |survey| survey.is_whole() || began.elapsed() > SURVEY_TAKES)
+    }
+
+    /// Surveys the keepers until `done` holds, and meanwhile tells them to rejoin their groups
+    /// without those named in `lost`.
+    pub fn survey_until(
+        &mut self,
+        lost: &[String],
+        done: impl Fn(&Survey) -> bool,
+    ) -> Result<Survey, Error> {
+        self.driver.actor.start_survey(lost);
+        self.driver.wake();
+        let began = Instant::now();
+        loop {
+            self.driver.turn(TURN);
+            let survey = self.driver.actor.survey(now()).transpose().map_err(Error::Denied)?;
+            let survey = survey.unwrap_or_default();
+            if done(&survey) {
+                self.driver.actor.stop_survey();
+                return Ok(survey);
+            }
+            let why = || explain(&survey, &self.driver.wire);
+            self.patience.bear(began.elapsed(), why).map_err(gave_up)?;
         }
     }
 
@@ -101,7 +147,11 @@ impl Client {
     }
 
     pub fn status(&mut self) -> Result<Status, Error> {
-        match self.ask(Operator::ask_status)? {
+        self.status_unless(&|| Ok(()))
+    }
+
+    fn status_unless(&mut self, check: &dyn Fn() -> Result<(), Error>) -> Result<Status, Error> {
+        match self.ask_unless(Operator::ask_status, check)? {
             Reply::Status(status) => Ok(*status),
             _ => Err(unexpected()),
         }
@@ -115,23 +165,47 @@ impl Client {
         }
     }
 
-    pub fn wait_until(&mut self, mut done: impl FnMut(&Status) -> bool) -> Result<Status, Error> {
+    /// The rules that were last applied, started or not, and their version.
+    pub fn newest_rules(&mut self) -> Result<(u32, RuleSet), Error> {
+        match self.ask(Operator::ask_newest_rules)? {
+            Reply::NewestRules { version, rules } => Ok((version, rules)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub fn wait_until(&mut self, done: impl FnMut(&Status) -> bool) -> Result<Status, Error> {
+        self.wait_explaining(done, &problems, &|| Ok(()))
+    }
+
+    /// Waits until `done` holds, or `check` fails, which is also tried while the cluster is silent.
+    pub fn wait_explaining(
+        &mut self,
+        mut done: impl FnMut(&Status) -> bool,
+        why: &dyn Fn(&Status) -> String,
+        check: &dyn Fn() -> Result<(), Error>,
+    ) -> Result<Status, Error> {
         let began = Instant::now();
         loop {
-            let status = self.status()?;
+            let status = self.status_unless(check)?;
+            check()?;
             if done(&status) {
                 return Ok(status);
             }
-            let why = || match status.problems.is_empty() {
-                true => "it is still at work".into(),
-                false => status.problems.join("; "),
-            };
-            self.patience
-                .bear(began.elapsed(), why)
-                .map_err(|why| Error::Other(format!("gave up waiting: {why}")))?;
+            self.patience.bear(began.elapsed(), || why(&status)).map_err(gave_up)?;
             std::thread::sleep(ASK_EVERY.max(began.elapsed().min(SAY_AFTER) / 20));
         }
     }
+}
+
+pub(crate) fn problems(status: &Status) -> String {
+    match status.problems.is_empty() {
+        true => "it is still at work".into(),
+        false => status.problems.join("; "),
+    }
+}
+
+fn gave_up(why: String) -> Error {
+    Error::Other(format!("gave up waiting: {why}"))
 }
 
 pub(crate) fn unexpected() -> Error {

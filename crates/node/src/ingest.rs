@@ -10,9 +10,11 @@ use seine_cluster::status::{Standing, Status};
 use seine_cluster::{Claim, Ingress, IngressOptions, Pace, Phase, Reply, Request, Session, Tap};
 use seine_detect::{Receipt, SourceReceipt};
 use seine_model::{SECOND, Time};
+use seine_rules::RuleSet;
 
-use crate::client::{unexpected, why_silent};
+use crate::client::unexpected;
 use crate::driver::{Driver, TURN, now, random};
+use crate::silence::why_silent;
 use crate::{Access, Client, Error};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -101,8 +103,9 @@ pub fn ingest(
         false => client.status()?,
     };
     ingested.receipt.zones = status.zones;
-    if status.rules.version > 1 {
-        ingested.receipt.rules = client.rules()?;
+    let schedule = client.rules()?;
+    if status.rules.version > 1 || schedule.iter().any(|from| from.rules != RuleSet::builtin()) {
+        ingested.receipt.rules = schedule;
     }
     Ok(ingested)
 }

@@ -9,6 +9,7 @@ mod ingest;
 mod keeper;
 pub mod local;
 mod pages;
+mod silence;
 pub mod vitals;
 mod worker;
 
@@ -18,4 +19,5 @@ pub use driver::random;
 pub use error::Error;
 pub use ingest::{IngestEvent, IngestOptions, Ingested, Schedule, ingest};
 pub use keeper::run_keeper;
+pub use silence::describe_keepers;
 pub use worker::run_worker;

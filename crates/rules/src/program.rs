@@ -21,6 +21,8 @@ pub struct Program {
     infos: Vec<RuleInfo>,
     pub(crate) rules: Vec<Facts>,
     pub(crate) tables: Vec<Spec>,
+    /// The index of each table's rule.
+    table_owners: Vec<usize>,
     pub(crate) handlers: Vec<Compiled>,
     /// The handlers of each kind of event, of each pattern, and of each rule's alerts.
     on_event: Vec<ByPort>,
@@ -74,6 +76,13 @@ impl Program {
         self.infos.clone()
     }
 
+    /// Whether a rule's tables all keep their state when this program follows `earlier`.
+    pub fn keeps_counts(&self, earlier: &Self, rule: &str) -> bool {
+        let tables = earlier.tables.iter().zip(&earlier.table_owners);
+        let mut own = tables.filter(|(_, owner)| earlier.infos[**owner].name == rule);
+        own.all(|(old, _)| self.tables.iter().any(|new| new.identity == old.identity))
+    }
+
     /// Each handler that can act on the event, in the rules' order.
     #[inline]
     pub(crate) fn handlers_of(&self, event: &Event) -> impl Iterator<Item = usize> {
@@ -112,6 +121,7 @@ impl Program {
             window_ns: rule.tables[at].window_ns,
             keep: keep.unwrap_or(u64::MAX),
         }));
+        self.table_owners.resize(self.tables.len(), self.rules.len() - 1);
         let context = Context {
             rule: self.rules.len() - 1,
             tables: &rule.tables,

@@ -2,14 +2,17 @@
 
 mod args;
 mod commands;
+mod config;
 mod exit;
 mod logs;
 mod progress;
 mod rehearsal;
+mod spelling;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -34,8 +37,14 @@ Exit codes:
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
+
+    /// Take flags from this TOML file; those on the command line win
+    #[arg(long, id = config::FLAG, value_name = "FILE", global = true, help_heading = "Settings")]
+    config: Option<PathBuf>,
 }
 
 fn main() -> ExitCode {
-    Cli::parse().command.run().unwrap_or_else(|error| exit::report(&error))
+    config::expand(Cli::command(), std::env::args_os().collect())
+        .and_then(|words| Cli::parse_from(words).command.run())
+        .unwrap_or_else(|error| exit::report(&error))
 }

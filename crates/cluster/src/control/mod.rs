@@ -49,6 +49,11 @@ pub enum Request {
         keeper: String,
         retired: bool,
     },
+    /// Like `SetRules`, but refused unless `version` is still the newest.
+    AmendRules {
+        version: u32,
+        rules: RuleSet,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +81,10 @@ pub enum Reply {
     RulesVersion(u32),
     Status(Box<status::Status>),
     Rules(Vec<ScheduledRules>),
+    NewestRules {
+        version: u32,
+        rules: RuleSet,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,6 +113,7 @@ pub(crate) enum Query {
     Note(Note),
     Status,
     Rules,
+    NewestRules,
 }
 
 /// What the leaders of other groups tell control.
@@ -167,7 +177,10 @@ impl Machine for Control {
             Query::Watch(Watch { who: Watcher::Ingress(_), .. }) => {
                 matches!(role, Role::Ingress | Role::Operator)
             }
-            Query::Watch(Watch { who: Watcher::Reader, .. }) | Query::Status | Query::Rules => true,
+            Query::Watch(Watch { who: Watcher::Reader, .. })
+            | Query::Status
+            | Query::Rules
+            | Query::NewestRules => true,
         }
     }
 
@@ -220,6 +233,12 @@ impl Machine for Control {
             }
             Query::Status => leader.askers.push(caller),
             Query::Rules => context.answer(caller, &Reply::Rules(self.rule_schedule()), Vec::new()),
+            Query::NewestRules => {
+                let newest = self.map.newest_rules();
+                let rules = RuleSet::clone(&newest.rules);
+                let reply = Reply::NewestRules { version: newest.number, rules };
+                context.answer(caller, &reply, Vec::new());
+            }
         }
         Ok(())
     }

@@ -63,6 +63,14 @@ impl Control {
         match request {
             Request::Register { sources, writer } => return self.register(sources, writer),
             Request::SetRules(rules) => return self.set_rules(rules),
+            Request::AmendRules { version, rules } => {
+                let newest = self.map.newest_rules();
+                if newest.number != version && *newest.rules != rules {
+                    let why = "someone else has just changed the rules; run the command again";
+                    return Err(Denial(why.into()));
+                }
+                return self.set_rules(rules);
+            }
             Request::Seal { source } => {
                 let unknown = || Denial(format!("the cluster has no source named {source:?}"));
                 let (id, _) = self.map.source_named(&source).ok_or_else(unknown)?;

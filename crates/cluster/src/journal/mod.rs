@@ -23,9 +23,6 @@ use crate::map::SourceId;
 use crate::tuning::ms;
 use crate::wire::{self, pack};
 
-/// A live source that is unheard for this long is left behind.
-const LEAVE_BEHIND_AFTER: Duration = ms(5_000);
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Starts the session that control has granted, and fences the one before.
@@ -68,6 +65,7 @@ impl Journal {
     /// Opens and seals sessions as control and the clock demand.
     fn tend_sessions(&self, leader: &mut Leader, context: &mut Context) {
         let (view, now) = (context.view, context.now.uptime);
+        let leave_after = ms(view.map.shape.tuning.leave_source_after_ms);
         for (&source, info) in view.map.sources.iter().filter(|(_, s)| s.journal == self.number) {
             let session = info.session;
             let Some(ledger) = self.ledgers.get(&source).filter(|l| l.session >= session) else {
@@ -83,7 +81,7 @@ impl Journal {
                 continue;
             } else if info.abandoned {
                 Standing::Ended
-            } else if info.live && now - heard.1 >= LEAVE_BEHIND_AFTER {
+            } else if info.live && now - heard.1 >= leave_after {
                 Standing::LeftBehind
             } else {
                 continue;

@@ -1,5 +1,6 @@
 //! A cluster on this machine, each node its own process.
 
+mod restart;
 mod roster;
 
 use std::fs::{self, File};
@@ -20,6 +21,7 @@ use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
 pub use self::roster::{Node, Roster};
+use crate::client::problems;
 use crate::error::{At, Error};
 use crate::{Access, Client, files, found, random};
 
@@ -203,8 +205,8 @@ impl Local {
     ) -> Result<Status, Error> {
         let stopped =
             || nodes.iter().find(|node| matches!(self.roster.is_running(&node.name), Ok(false)));
-        let status = client.wait_until(|status| done(status) || stopped().is_some());
-        stopped().map_or(status, |node| Err(self.stopped(node)))
+        let check = || stopped().map_or(Ok(()), |node| Err(self.stopped(node)));
+        client.wait_explaining(done, &problems, &check)
     }
 
     /// Starts every node that is not running, and returns when the cluster is ready.

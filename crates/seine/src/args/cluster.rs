@@ -7,6 +7,7 @@ use seine_node::{Access, Client, Patience, random};
 use seine_rules::RuleSet;
 
 use crate::exit::usage;
+use crate::spelling::suggest;
 
 /// Long enough for any election, and short enough for a person.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(15);
@@ -113,7 +114,8 @@ impl ShapeArgs {
     }
 
     fn tuning(&self) -> anyhow::Result<Tuning> {
-        let mut settings = serde_json::Map::new();
+        let mut settings: serde_json::Map<_, _> =
+            serde_json::from_value(serde_json::to_value(Tuning::default())?)?;
         for setting in &self.tune {
             let parsed = setting
                 .split_once('=')
@@ -121,6 +123,10 @@ impl ShapeArgs {
             let wrong = || usage(format!("--tune {setting}: give NAME=NUMBER, from 1 up"));
             let (name, value) =
                 parsed.filter(|(_, value)| (1..1 << 40).contains(value)).ok_or_else(wrong)?;
+            if !settings.contains_key(name) {
+                let advice = suggest(name, settings.keys().cloned());
+                return Err(usage(format!("--tune has no setting `{name}`; {advice}")));
+            }
             settings.insert(name.into(), value.into());
         }
         serde_json::from_value(settings.into()).map_err(|error| usage(format!("--tune: {error}")))

@@ -1,5 +1,5 @@
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -126,6 +126,19 @@ impl Input {
     fn is_standard_input(&self) -> bool {
         matches!(&self.origin, Origin::Path(path) if path.as_os_str() == "-")
     }
+}
+
+/// An argument of `-r`, with a relative path taken to start at `folder`.
+pub fn source_from(folder: &Path, argument: &str) -> OsString {
+    let argument = Path::new(argument);
+    let named = split_name(argument).filter(|_| generator(argument).is_none());
+    let path = named.map_or(argument, |(_, path)| path);
+    if generator(path).is_some() || path.as_os_str() == "-" {
+        return argument.into();
+    }
+    let mut source = OsString::from(named.map_or(String::new(), |(name, _)| format!("{name}=")));
+    source.push(folder.join(path));
+    source
 }
 
 fn generator(argument: &Path) -> Option<&str> {

@@ -25,9 +25,13 @@ impl RuleArgs {
         self.rules.is_some() || !self.sets.is_empty()
     }
 
+    pub fn load(&self) -> anyhow::Result<RuleSet> {
+        RuleSet::load(self.rules.as_deref(), &self.sets).map_err(usage)
+    }
+
     /// Loads and compiles the rules. Every failure is a usage error.
     pub fn compile(&self) -> anyhow::Result<(RuleSet, Arc<Detector>)> {
-        let rules = RuleSet::load(self.rules.as_deref(), &self.sets).map_err(usage)?;
+        let rules = self.load()?;
         let detector = compile(&rules)?;
         Ok((rules, detector))
     }

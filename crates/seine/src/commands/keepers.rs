@@ -1,14 +1,24 @@
 use std::process::ExitCode;
 
+use anyhow::ensure;
 use seine_cluster::status::Status;
-use seine_cluster::{KeeperInfo, Request};
+use seine_cluster::{KeeperInfo, Request, Survey};
 use seine_node::local::{self, Local};
+use seine_node::{Client, describe_keepers};
 
-use crate::args::ClusterArgs;
+use crate::args::{ClusterArgs, patience};
 use crate::exit::usage;
 
-/// Add and remove keepers while traffic runs
+const EXAMPLES: &str = "\
+Examples:
+  seine keepers add --dir cluster
+  seine keepers remove --dir cluster keeper-1
+  seine keepers wait --dir harbor && ssh k2 systemctl restart seine-keeper
+  seine keepers presume-lost --dir harbor k3";
+
+/// Add, remove and wait for keepers while traffic runs
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
@@ -33,6 +43,26 @@ enum Action {
         cluster: ClusterArgs,
         keeper: String,
     },
+    /// Return once every replica is up and has caught up, so that any one keeper may be stopped
+    Wait {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+    /// Last resort: let restarted keepers go on without dead ones that they wait for
+    ///
+    /// A keeper that restarts cannot tell an intact disk from an old one, so it waits until others
+    /// vouch for it. With three replicas it needs both of the others. This command vouches in their
+    /// place. It works without a quorum, and only with an operator's credential.
+    PresumeLost {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// The keepers that cannot be started
+        #[arg(value_name = "KEEPER", required = true)]
+        keepers: Vec<String>,
+        /// Confirm that no keeper that is up has come back with an empty, old or damaged disk
+        #[arg(long)]
+        disks_are_intact: bool,
+    },
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -41,6 +71,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Remove { cluster, keeper } => remove(&cluster, keeper)?,
         Action::Restore { cluster, keeper } => {
             cluster.client()?.request(Request::Retire { keeper, retired: false })?;
+        }
+        Action::Wait { cluster } => {
+            Client::connect(&cluster.access()?, patience(None))?
+                .survey_until(&[], Survey::is_whole)?;
+            eprintln!("Every replica has caught up.");
+        }
+        Action::PresumeLost { cluster, keepers, disks_are_intact } => {
+            presume_lost(&cluster, &keepers, disks_are_intact)?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -73,5 +111,38 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
         local.remove(|node| node.name == name)?;
     }
     eprintln!("{name} holds nothing now.");
+    Ok(())
+}
+
+fn presume_lost(cluster: &ClusterArgs, lost: &[String], confirmed: bool) -> anyhow::Result<()> {
+    let mut client = cluster.client()?;
+    let survey = client.survey()?;
+    ensure!(!survey.keepers.is_empty(), "no keeper can be reached; start those that are left");
+    let keepers = describe_keepers(&survey);
+    for name in lost {
+        let keeper = survey.keepers.iter().find(|keeper| keeper.name == *name);
+        let unknown = || usage(format!("no keeper named {name:?} holds replicas\n{keepers}"));
+        ensure!(!keeper.ok_or_else(unknown)?.up, "{name} is up, so it is not lost\n{keepers}");
+    }
+    let short = survey.groups_without_majority.join(", ");
+    ensure!(short.is_empty(), "{short} would still have no majority of their keepers\n{keepers}");
+    let waits = |survey: &Survey| lost.iter().any(|name| survey.awaited().contains(&**name));
+    let names = lost.join(", ");
+    if !waits(&survey) {
+        eprintln!("No keeper waits for {names}. Nothing changed.");
+        return Ok(());
+    } else if !confirmed {
+        return Err(usage(format!(
+            "this is a last resort. If a keeper that waits has come back with an empty, old or \
+             damaged disk, what only it and {names} held is lost, saved alerts included. With \
+             intact disks nothing is lost.\nTo go on, add --disks-are-intact"
+        )));
+    }
+    client.patience.limit = None;
+    client.survey_until(lost, |survey| {
+        let up = || survey.keepers.iter().filter(|keeper| keeper.up);
+        up().next().is_some() && up().all(|keeper| keeper.groups_not_ready.is_empty())
+    })?;
+    eprintln!("The cluster goes on without {names}, and with less slack. Add a keeper now.");
     Ok(())
 }

@@ -16,6 +16,7 @@ pub mod ingest;
 mod init;
 mod keepers;
 mod node;
+mod restart;
 mod rules;
 mod scale;
 mod seal;
@@ -38,6 +39,7 @@ pub enum Command {
     Status(status::Args),
     Console(console::Args),
     Scale(scale::Args),
+    Restart(restart::Args),
     Seal(seal::Args),
     Keepers(keepers::Args),
     Init(init::Args),
@@ -63,6 +65,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Console(args) => console::run(args),
             Self::Scale(args) => scale::run(args),
+            Self::Restart(args) => restart::run(args),
             Self::Seal(args) => seal::run(args),
             Self::Keepers(args) => keepers::run(args),
             Self::Init(args) => init::run(args),

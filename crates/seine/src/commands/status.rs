@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount};
 use seine_cluster::status::{Standing, Status};
-use seine_node::{Client, Error, Patience};
+use seine_node::{Client, Error, Patience, describe_keepers};
 
 use crate::args::ClusterArgs;
 
@@ -14,7 +14,12 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const LISTED_NODES: usize = 24;
 
 /// Say whether the detector keeps up and, if not, what holds it back
+///
+/// Without a quorum it says which keepers are up and whom each waits for, and exits with 1.
 #[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  seine status --dir cluster\n  seine status --dir cluster --json"
+)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
@@ -26,18 +31,22 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let out = &mut io::stdout().lock();
-    match Client::connect(&args.cluster.access()?, Patience::silent(ANSWER_WITHIN))?.status() {
+    let mut client = Client::connect(&args.cluster.access()?, Patience::silent(ANSWER_WITHIN))?;
+    match client.status() {
         Ok(status) if args.json => writeln!(out, "{}", serde_json::to_string(&status)?)?,
-        Ok(status) => print(&status, out)?,
+        Ok(status) => {
+            print(&status, out)?;
+            if status.groups.iter().any(|group| group.leader.is_none()) {
+                writeln!(out, "\n{}", describe_keepers(&client.survey()?))?;
+            }
+        }
         Err(error @ Error::Unreachable(_)) => {
-            let problem = format!(
-                "{error}\nNothing is accepted or saved until a majority of keepers is back"
-            );
+            let problem = format!("nothing is accepted or saved without a quorum, and {error}");
             match args.json {
                 true => writeln!(
                     out,
                     "{}",
-                    serde_json::json!({ "keeping_up": false, "problems": [problem] })
+                    serde_json::json!({ "keeping_up": false, "problems": [problem], "keepers": client.survey()?.keepers })
                 )?,
                 false => writeln!(out, "Not keeping up: {problem}.")?,
             }
@@ -152,7 +161,7 @@ fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
     Ok(())
 }
 
-fn time(ns: u64) -> String {
+pub fn time(ns: u64) -> String {
     match jiff::Timestamp::from_nanosecond(ns.into()) {
         Ok(time) if ns > 0 => format!("{time:.3}"),
         _ => "the start".into(),

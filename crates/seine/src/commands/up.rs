@@ -2,12 +2,13 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use seine_cluster::PoolSize;
 use seine_cluster::status::Status;
-use seine_cluster::{PoolSize, Request};
 use seine_node::local::{self, Local};
-use seine_node::{Access, Client, Patience};
+use seine_node::{Access, Client};
 
-use crate::args::{ClusterArgs, RuleArgs, ShapeArgs};
+use super::rules;
+use crate::args::{ClusterArgs, RuleArgs, ShapeArgs, patience};
 use crate::exit::usage;
 
 const EXAMPLES: &str = "\
@@ -96,11 +97,13 @@ impl Pool {
 
     /// Starts what is not running, with the rules and workers asked for.
     pub fn bring_up(&self, local: &Local) -> anyhow::Result<Status> {
-        let rules = self.rules.given().then(|| self.rules.compile()).transpose()?;
-        let mut client = Client::connect(&local.access, Patience::silent(READY_WITHIN))?;
+        if self.rules.rules.is_some() {
+            self.rules.compile()?;
+        }
+        let mut client = Client::connect(&local.access, patience(Some(READY_WITHIN)))?;
         let status = local.up(&mut client)?;
-        if let Some((rules, _)) = rules {
-            client.request(Request::SetRules(rules))?;
+        if self.rules.given() && client.newest_rules()?.1 != self.rules.load()? {
+            rules::apply(&mut client, &self.rules, &Default::default(), &mut std::io::stderr())?;
         }
         match self
             .workers

@@ -1,15 +1,20 @@
+mod apply;
+mod changes;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::Context;
 use seine_capture::Zones;
-use seine_detect::{Options, Reference};
+use seine_detect::{Detector, Options, Reference};
 use seine_rules::{Placement, Program, RuleSet};
 
-use crate::args::{Input, InputArgs, RuleArgs};
+pub use self::apply::apply;
+use crate::args::{self, ClusterArgs, Input, InputArgs, RuleArgs};
 use crate::exit::usage;
 
 const EXAMPLES: &str = "\
@@ -17,9 +22,19 @@ Examples:
   seine rules show address_scan > mine.seine
   seine rules check --rules mine.seine
   seine rules explain --rules mine.seine
-  seine rules test --rules mine.seine -r scan.pcap --expect scan.alerts";
+  seine rules test --rules mine.seine -r scan.pcap --expect scan.alerts
+  seine rules apply --dir cluster --set address_scan.threshold=100
+  seine rules show --dir cluster";
 
-/// Check, explain, show and test rules
+const APPLY_EXAMPLES: &str = "\
+Examples:
+  seine rules apply --dir cluster --set address_scan.threshold=100
+  seine rules apply --dir cluster --set all.ignore_clients=192.0.2.0/24
+  seine rules apply --dir cluster --unset all.ignore_clients
+  seine rules apply --dir cluster --rules mine.seine --dry-run
+  seine rules apply --config seine.toml --reset";
+
+/// Check, explain, show and test rules, and apply them to a running cluster
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -42,11 +57,27 @@ enum Action {
         /// Print a list of {rule, state, scope, placement, ...}
         #[arg(long)]
         json: bool,
+        #[command(flatten)]
+        live: Live,
     },
     /// List the rules with their settings, or print the source of those named
     Show {
         #[arg(value_name = "RULE")]
         names: Vec<String>,
+        #[command(flatten)]
+        live: Live,
+    },
+    /// Check rules and settings, and start them on a running cluster at one packet time
+    ///
+    /// What is not given stays as it is: --set builds on the rules in force, and --rules keeps the
+    /// earlier settings. Rules keep their counts unless a window or a key changes. The command
+    /// returns once every open source ships what the new rules need, which fixes their start.
+    #[command(after_help = APPLY_EXAMPLES)]
+    Apply {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        #[command(flatten)]
+        options: apply::Options,
     },
     /// Run the rules on captures, and fail unless they raise exactly the expected alerts
     Test {
@@ -64,15 +95,44 @@ enum Action {
     },
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (rules, detector) = args.rules.compile()?;
-    let (program, out) = (detector.program(), &mut io::stdout().lock());
-    match args.action {
-        Action::Check => check(program, out)?,
-        Action::Explain { names, json } => explain(program, &names, json, out)?,
-        Action::Show { names } if names.is_empty() => list(program, out)?,
-        Action::Show { names } => source(&rules, program, &names, out)?,
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+struct Live {
+    /// Take the rules that this cluster has, instead of --rules and --set
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+}
+
+impl Live {
+    fn or(self, given: &RuleArgs) -> anyhow::Result<(RuleSet, Arc<Detector>)> {
+        let Some(dir) = self.dir else { return given.compile() };
+        let (version, rules) = ClusterArgs { dir }.client()?.newest_rules()?;
+        eprintln!("These are the cluster's rules, version {version}.");
+        rules.settings.iter().for_each(|(key, value)| eprintln!("  --set {key}={value}"));
+        let detector = args::compile(&rules)?;
+        Ok((rules, detector))
+    }
+}
+
+pub fn run(Args { rules: given, action }: Args) -> anyhow::Result<ExitCode> {
+    let out = &mut io::stdout().lock();
+    match action {
+        Action::Check => check(given.compile()?.1.program(), out)?,
+        Action::Explain { names, json, live } => {
+            explain(live.or(&given)?.1.program(), &names, json, out)?;
+        }
+        Action::Show { names, live } => match live.or(&given)? {
+            (_, detector) if names.is_empty() => list(detector.program(), out)?,
+            (rules, detector) => source(&rules, detector.program(), &names, out)?,
+        },
+        Action::Apply { cluster, options } => {
+            let mut client = cluster.patient_client()?;
+            if let Some(version) = apply(&mut client, &given, &options, out)? {
+                apply::wait_for_start(&mut client, version)?;
+            }
+        }
         Action::Test { inputs, expect, zones } => {
+            let (_, detector) = given.compile()?;
             return test(Options { zones, ..Options::new(detector) }, &inputs, &expect, out);
         }
     }
@@ -160,7 +220,9 @@ fn list(program: &Program, out: &mut impl Write) -> io::Result<()> {
             writeln!(out, "  {}.{}={}", rule.name, setting.name, setting.value)?;
         }
     }
-    Ok(())
+    writeln!(out, "flow: timeouts and limits of every flow")?;
+    let limits = program.needs().limits.settings();
+    limits.iter().try_for_each(|(name, value)| writeln!(out, "  flow.{name}={value}"))
 }
 
 fn test(

@@ -1,0 +1,42 @@
+//! A rolling restart.
+
+use seine_cluster::Survey;
+use seine_net::Role;
+
+use super::{Local, Node, Signal, has_joined};
+use crate::{Client, Error};
+
+impl Local {
+    /// Stops one node and starts it again with this program, once the others can do without it.
+    /// Returns when it has its share of the work back.
+    pub fn restart(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
+        let only = std::slice::from_ref(node);
+        if self.roster.is_running(&node.name)? {
+            let signal = if node.role == Role::Keeper {
+                client.survey_until(&[], Survey::is_whole)?;
+                Signal::TERM
+            } else {
+                let status = client.wait_until(|status| status.settled)?;
+                // The only worker node has nobody to hand over to, and replays the journal instead.
+                if status.worker_nodes.len() > 1 { Signal::TERM } else { Signal::KILL }
+            };
+            self.signal(only, signal)?;
+        }
+        if node.role == Role::Worker {
+            // Until then, its earlier run would be taken for the new one.
+            client.wait_until(|status| !has_joined(status, node))?;
+        }
+        self.start(only)?;
+        self.wait_for(client, only, |status| {
+            node.role != Role::Worker || status.settled && has_joined(status, node)
+        })?;
+        if node.role == Role::Keeper {
+            let is_ready = |survey: &Survey| {
+                let mut keepers = survey.keepers.iter().filter(|keeper| keeper.name == node.name);
+                keepers.any(|keeper| keeper.groups_not_ready.is_empty())
+            };
+            client.survey_until(&[], is_ready)?;
+        }
+        Ok(())
+    }
+}

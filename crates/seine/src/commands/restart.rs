@@ -1,0 +1,46 @@
+use std::process::ExitCode;
+use std::time::Instant;
+
+use seine_node::local::Local;
+
+use crate::args::ClusterArgs;
+use crate::exit::usage;
+
+const EXAMPLES: &str = "\
+Examples:
+  seine restart --dir cluster
+  seine restart --dir cluster keeper-2";
+
+/// Restart the nodes of a cluster on this machine one at a time, while traffic runs
+///
+/// Each comes back running this program, so this is also how to upgrade. A node is stopped only
+/// when the others can do without it, and one that is down is started first.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+
+    /// Only these, as D/nodes.json names them
+    #[arg(value_name = "NODE")]
+    names: Vec<String>,
+}
+
+pub fn run(Args { cluster, names }: Args) -> anyhow::Result<ExitCode> {
+    let elsewhere = "this cluster runs on other machines; restart its nodes there, one at a time, \
+                     with `seine keepers wait` before each keeper";
+    let local = Local::open(&cluster.dir)?.ok_or_else(|| usage(elsewhere))?;
+    let mut nodes = local.roster.nodes()?;
+    if let Some(name) = names.iter().find(|name| nodes.iter().all(|node| node.name != **name)) {
+        return Err(usage(format!("no node is named {name:?}; `seine status` lists them")));
+    }
+    nodes.retain(|node| names.is_empty() || names.contains(&node.name));
+    nodes.sort_by_cached_key(|node| local.roster.is_running(&node.name).unwrap_or(true));
+    let mut client = cluster.patient_client()?;
+    for node in &nodes {
+        let began = Instant::now();
+        local.restart(&mut client, node)?;
+        eprintln!("Restarted {} in {:.1} s.", node.name, began.elapsed().as_secs_f64());
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,109 @@
+//! Changes the rules of a running cluster.
+
+use std::io::Write;
+
+use anyhow::bail;
+use seine_cluster::status::{Standing, Status};
+use seine_cluster::{Reply, Request};
+use seine_node::Client;
+use seine_rules::RuleSet;
+
+use super::changes::changes;
+use crate::args::{self, RuleArgs};
+use crate::commands::status::time;
+use crate::exit::usage;
+
+#[derive(Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Options {
+    /// Drop what earlier --set flags gave this setting, such as address_scan.ignore_clients
+    #[arg(long, value_name = "RULE.NAME")]
+    unset: Vec<String>,
+
+    /// Start from the built-in rules, or from --rules, and drop all earlier --set flags
+    #[arg(long)]
+    reset: bool,
+
+    /// Check the rules and print what would change, but change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// Returns the new version, or `None` if nothing was changed.
+pub fn apply(
+    client: &mut Client,
+    given: &RuleArgs,
+    options: &Options,
+    out: &mut impl Write,
+) -> anyhow::Result<Option<u32>> {
+    let loaded = given.load()?;
+    let (version, old) = client.newest_rules()?;
+    let mut kept = if options.reset { Vec::new() } else { old.settings.clone() };
+    for name in &options.unset {
+        if kept.extract_if(.., |(key, _)| key == name).count() == 0 && !options.reset {
+            let advice = "`seine rules show --dir D` lists those that it has";
+            return Err(usage(format!("the cluster has no --set for `{name}`; {advice}")));
+        }
+    }
+    kept.retain(|earlier| !loaded.settings.iter().any(|later| replaces(later, earlier)));
+    let keeps_files = given.rules.is_none() && !options.reset;
+    let files = if keeps_files { old.files.clone() } else { loaded.files };
+    let mut new = RuleSet { files, settings: loaded.settings };
+    args::compile(&new)?;
+    new.settings.splice(..0, kept.iter().cloned());
+    let after = args::compile(&new).map_err(|error| {
+        let advice = "drop it with `seine rules apply --unset RULE.NAME`, or all with --reset";
+        usage(format!("{error}\nThat setting is one that the cluster has from earlier: {advice}"))
+    })?;
+
+    let mut lines = changes(args::compile(&old)?.program(), after.program());
+    let same_settings = new.settings.len() == old.settings.len()
+        && new.settings.iter().all(|setting| old.settings.contains(setting));
+    if lines.is_empty() && same_settings && new.files == old.files {
+        eprintln!("Version {version} already has these rules. Nothing changed.");
+        return Ok(None);
+    }
+    lines.extend(kept.iter().map(|(key, value)| format!("kept     {key}={value}")));
+    // The change comes first, so that a closed pipe cannot pass for success without it.
+    let applied = match options.dry_run {
+        true => None,
+        false => match client.request(Request::AmendRules { version, rules: new })? {
+            Reply::RulesVersion(version) => Some(version),
+            _ => bail!("the cluster gave no version for the rules"),
+        },
+    };
+    lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    Ok(applied)
+}
+
+/// Ignore lists add up, and any other setting takes its last value.
+fn replaces(later: &(String, String), earlier: &(String, String)) -> bool {
+    later == earlier || later.0 == earlier.0 && !later.0.contains(".ignore_")
+}
+
+pub fn wait_for_start(client: &mut Client, version: u32) -> anyhow::Result<()> {
+    let status = client.wait_explaining(
+        |status| status.rules.version >= version,
+        &|status| holding_back(status, version),
+        &|| Ok(()),
+    )?;
+    let (newest, from) = (status.rules.version, time(status.rules.from_ns));
+    if newest > version {
+        eprintln!("Someone else has since applied version {newest}.");
+    }
+    eprintln!("Version {newest} holds for all packets from {from} on.");
+    Ok(())
+}
+
+fn holding_back(status: &Status, version: u32) -> String {
+    let open = status.sources.iter().filter(|source| source.standing == Standing::Open);
+    let lines = open.filter(|source| source.rules_version < version).map(|source| {
+        let state = match source.attended {
+            true => "has yet to send a batch for them",
+            false => "has lost its ingress: run its ingest again, or `seine seal` it",
+        };
+        format!("\n  {:?} {state}", source.name)
+    });
+    let lines: String = lines.collect();
+    format!("the rules are saved, and start once every source ships what they need{lines}")
+}

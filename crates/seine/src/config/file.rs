@@ -1,0 +1,206 @@
+//! Reads a config file, and checks all of it against the flags of every command.
+
+use std::ffi::OsString;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use clap::{Arg, ArgAction, Command};
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
+
+use crate::args;
+use crate::exit::usage;
+use crate::spelling::suggest;
+
+/// One use of a flag.
+pub struct Setting {
+    /// The command that it is for. `None` is every command that has the flag.
+    pub section: Option<String>,
+    pub long: String,
+    pub value: OsString,
+}
+
+struct Mistake(Range<usize>, String);
+
+type Value<'a> = Spanned<DeValue<'a>>;
+
+/// Top-level settings come first, and otherwise they are in the file's order.
+pub fn read(path: &Path, root: &Command) -> anyhow::Result<Vec<Setting>> {
+    let name = path.display();
+    let bytes =
+        fs::read(path).map_err(|error| usage(format!("cannot read the config {name}: {error}")))?;
+    // A comment in Latin-1 is no reason to refuse a file.
+    let text = String::from_utf8_lossy(&bytes);
+    let mut reader = Reader { root, folder: path.parent().unwrap_or(path), settings: Vec::new() };
+    DeTable::parse(&text)
+        .map_err(|error| Mistake(error.span().unwrap_or_default(), error.message().into()))
+        .and_then(|table| reader.section(table.get_ref(), None))
+        .map_err(|Mistake(span, why)| {
+            let number = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+            let line = text.lines().nth(number).unwrap_or_default().trim();
+            usage(format!(
+                "{name}:{}: {why}\n  {}",
+                number + 1,
+                line.replace(char::is_control, " ")
+            ))
+        })?;
+    reader.settings.sort_by_key(|setting| setting.section.is_some());
+    Ok(reader.settings)
+}
+
+struct Reader<'a> {
+    root: &'a Command,
+    /// Relative paths start here.
+    folder: &'a Path,
+    settings: Vec<Setting>,
+}
+
+impl Reader<'_> {
+    fn section(&mut self, table: &DeTable, section: Option<&Command>) -> Result<(), Mistake> {
+        let flags = flags_of(section.unwrap_or(self.root));
+        for (key, value) in in_order(table) {
+            let long = key.get_ref().replace('_', "-");
+            let command = self.root.find_subcommand(&long).filter(|_| section.is_none());
+            if let (Some(command), Some(inner)) = (command, value.get_ref().as_table()) {
+                self.section(inner, Some(command))?;
+                continue;
+            }
+            // Commands may read one flag differently. The one that runs checks it again.
+            let namesakes = flags.iter().filter(|arg| arg.get_long() == Some(&long));
+            let readings = namesakes.map(|arg| self.values(arg, value));
+            let values = readings.reduce(Result::or).ok_or_else(|| {
+                Mistake(key.span(), self.unknown(key.get_ref(), value, &flags, section))
+            })??;
+            let section = section.map(|command| command.get_name().to_owned());
+            let setting = |value| Setting { section: section.clone(), long: long.clone(), value };
+            self.settings.extend(values.into_iter().map(setting));
+        }
+        Ok(())
+    }
+
+    fn unknown(&self, key: &str, value: &Value, flags: &[&Arg], at: Option<&Command>) -> String {
+        let keys = flags.iter().filter_map(|arg| Some(arg.get_long()?.replace('-', "_")));
+        match at {
+            Some(command) => {
+                format!("unknown key `{key}` in [{}]; {}", command.get_name(), suggest(key, keys))
+            }
+            None if value.get_ref().is_table() => {
+                let tables = flags.iter().filter(|arg| is_repeatable(arg));
+                let commands = self.root.get_subcommands().map(Command::get_name);
+                let known = commands.chain(tables.filter_map(|arg| arg.get_long()));
+                format!("unknown section [{key}]; {}", suggest(key, known.map(Into::into)))
+            }
+            None => format!("unknown key `{key}`; {}", suggest(key, keys)),
+        }
+    }
+
+    fn values(&self, arg: &Arg, value: &Value) -> Result<Vec<OsString>, Mistake> {
+        let wrong = |why: &str| Err(Mistake(value.span(), why.into()));
+        let texts = match value.get_ref() {
+            DeValue::Boolean(on) if !arg.get_action().takes_values() => {
+                return Ok(vec![on.to_string().into()]);
+            }
+            _ if !arg.get_action().takes_values() => return wrong("expected true or false"),
+            DeValue::Array(members) if is_repeatable(arg) => {
+                members.iter().map(|member| Ok((member.span(), scalar(member)?))).collect()
+            }
+            DeValue::Table(table) if is_repeatable(arg) => pairs(table, ""),
+            _ => Ok(vec![(value.span(), scalar(value)?)]),
+        };
+        let checked = texts?.into_iter().map(|(span, text)| {
+            check(arg, &text).map_err(|why| Mistake(span, why))?;
+            Ok(self.resolve(arg, text))
+        });
+        checked.collect()
+    }
+
+    fn resolve(&self, arg: &Arg, text: String) -> OsString {
+        if arg.get_long() == Some("read") {
+            args::source_from(self.folder, &text)
+        } else if arg.get_value_parser().type_id() == clap::value_parser!(PathBuf).type_id() {
+            self.folder.join(text).into()
+        } else {
+            text.into()
+        }
+    }
+}
+
+/// Those of a command and of all below it.
+fn flags_of(command: &Command) -> Vec<&Arg> {
+    let is_setting = |arg: &&Arg| {
+        let long = arg.get_long();
+        !arg.is_hide_set()
+            && long.is_some_and(|long| ![super::FLAG, "help", "version"].contains(&long))
+    };
+    let own = command.get_arguments().filter(is_setting);
+    own.chain(command.get_subcommands().flat_map(flags_of)).collect()
+}
+
+fn is_repeatable(arg: &Arg) -> bool {
+    matches!(arg.get_action(), ArgAction::Append)
+}
+
+fn in_order<'a, 'i>(
+    table: &'a DeTable<'i>,
+) -> Vec<(&'a Spanned<toml::de::DeString<'i>>, &'a Value<'i>)> {
+    let mut entries: Vec<_> = table.iter().collect();
+    entries.sort_by_key(|(key, _)| key.span().start);
+    entries
+}
+
+/// A table as `KEY.KEY=VALUE` texts, with commas between the members of a list.
+fn pairs(table: &DeTable, prefix: &str) -> Result<Vec<(Range<usize>, String)>, Mistake> {
+    let mut found = Vec::new();
+    for (key, value) in in_order(table) {
+        let key = format!("{prefix}{}", key.get_ref());
+        let text = match value.get_ref() {
+            DeValue::Table(inner) => {
+                found.extend(pairs(inner, &format!("{key}."))?);
+                continue;
+            }
+            DeValue::Array(members) => {
+                members.iter().map(list_member).collect::<Result<Vec<_>, _>>()?.join(",")
+            }
+            _ => scalar(value)?,
+        };
+        found.push((value.span(), format!("{key}={text}")));
+    }
+    Ok(found)
+}
+
+fn list_member(member: &Value) -> Result<String, Mistake> {
+    let why = "a member of this list cannot hold a comma; give each its own quotes";
+    let text = Some(scalar(member)?).filter(|text| !text.contains(','));
+    text.ok_or_else(|| Mistake(member.span(), why.into()))
+}
+
+fn scalar(value: &Value) -> Result<String, Mistake> {
+    match value.get_ref() {
+        DeValue::String(text) => Ok(text.to_string()),
+        DeValue::Integer(number) => Ok(number.to_string()),
+        DeValue::Float(number) => Ok(number.to_string()),
+        DeValue::Boolean(on) => Ok(on.to_string()),
+        DeValue::Datetime(time) => Ok(time.to_string()),
+        other => {
+            Err(Mistake(value.span(), format!("expected one value, not this {}", other.type_str())))
+        }
+    }
+}
+
+/// Runs the flag's own parser, so that its complaint can point at a line of the file.
+fn check(arg: &Arg, text: &str) -> Result<(), String> {
+    let long = arg.get_long().unwrap_or_default();
+    let alone = Arg::new("value").long("value").value_parser(arg.get_value_parser().clone());
+    let parsed = Command::new("").arg(alone).try_get_matches_from(["", &format!("--value={text}")]);
+    parsed.map(drop).map_err(|error| {
+        let choices: Vec<_> =
+            arg.get_possible_values().iter().map(|v| v.get_name().into()).collect();
+        let why = match std::error::Error::source(&error) {
+            Some(cause) => cause.to_string(),
+            None if choices.is_empty() => "it cannot be empty".into(),
+            None => suggest(text, choices),
+        };
+        format!("`{text}` is no value for `{}`: {why}", long.replace('-', "_"))
+    })
+}
