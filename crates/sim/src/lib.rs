@@ -17,7 +17,6 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use fastrand::Rng;
 use seine_cluster::status::Status;
 
 pub use self::check::{Promise, Violation};
@@ -44,8 +43,7 @@ pub struct Outcome {
 }
 
 pub fn simulate(seed: u64) -> Outcome {
-    let mut rng = Rng::with_seed(seed);
-    let mut run = Run::new(Site::new(Scenario::draw(&mut rng), rng));
+    let mut run = Run::of_seed(seed);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         run.play()?;
         check::check(&run.site.scenario, &run.site.record.lock())

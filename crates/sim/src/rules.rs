@@ -11,6 +11,16 @@ const LOWERED: [(&str, &[&str]); 4] = [
     ("probes", &["udp_sweep", "stealth_scan"]),
 ];
 
+/// Between them they hold state that depends on order, keys from branches, and a central table.
+const EXAMPLES: [&str; 4] = [
+    include_str!("../../../examples/rules/computed_keys.seine"),
+    include_str!("../../../examples/rules/intrusion_steps.seine"),
+    include_str!("../../../examples/rules/random_walk.seine"),
+    include_str!("../../../examples/rules/two_keys.seine"),
+];
+const EXAMPLE_THRESHOLDS: [(&str, u8); 4] =
+    [("computed_keys", 4), ("intrusion_steps", 1), ("random_walk", 2), ("login_chain", 1)];
+
 /// Some of the files, since every replica compiles them at every start.
 pub fn draw(rng: &mut Rng) -> RuleSet {
     let mut rules = RuleSet::default();
@@ -23,6 +33,12 @@ pub fn draw(rng: &mut Rng) -> RuleSet {
                 rules.settings.push((format!("{rule}.threshold"), rng.u8(2..6).to_string()));
                 rules.settings.push((format!("{rule}.window"), format!("{}s", 1 << rng.u8(..4))));
             }
+        }
+    }
+    for (text, (rule, threshold)) in EXAMPLES.into_iter().zip(EXAMPLE_THRESHOLDS) {
+        if rng.bool() {
+            rules.files.push((format!("{rule}.seine"), text.into()));
+            rules.settings.push((format!("{rule}.threshold"), threshold.to_string()));
         }
     }
     rules

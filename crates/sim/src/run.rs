@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
 use seine_cluster::status::{Standing, Status};
 
 use crate::check::{Promise, Violation};
-use crate::faults::{Deed, FAULTS, Havoc, OPERATIONS};
-use crate::scenario::{WARM_UP, Weather};
+use crate::faults::{Deed, FAULTS, Havoc, OPERATIONS, is_whole};
+use crate::scenario::{Scenario, WARM_UP, Weather};
 use crate::site::{Job, Site};
 use crate::world::up_to;
 
@@ -24,6 +25,11 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn of_seed(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        Self::new(Site::new(Scenario::draw(&mut rng), rng))
+    }
+
     pub fn new(site: Site) -> Self {
         let end = site.scenario.traffic_end();
         let heals_at = match site.scenario.weather {
@@ -61,7 +67,7 @@ impl Run {
         let faults = match scenario.weather {
             Weather::Calm => 0,
             Weather::OneFault => 1,
-            Weather::Storm => rng.usize(2..12),
+            Weather::Storm => rng.usize(2..2 * scenario.trace.seconds as usize + 2),
         };
         let is_storm = scenario.weather == Weather::Storm;
         // A storm of few kinds goes deeper than one of all kinds.
@@ -152,15 +158,12 @@ impl Run {
     }
 
     fn unrepaired(&self, status: &Status) -> Option<&'static str> {
-        let is_whole = status.groups.iter().all(|group| {
-            !group.rebuilding && group.members.iter().all(|name| group.caught_up.contains(name))
-        });
         let destroyed = self.havoc.destroyed.filter(|&id| !self.site.world.is_up(id));
         let destroyed = destroyed.map(|id| &*self.site.world.processes[id].name);
         let is_missed = |name| status.keepers.iter().any(|k| k.name == name && k.replicas > 0);
         if self.site.scenario.weather == Weather::OneFault && destroyed.is_none() {
             None
-        } else if !is_whole || destroyed.is_some_and(is_missed) {
+        } else if !is_whole(status) || destroyed.is_some_and(is_missed) {
             Some("a group is not repaired")
         } else {
             (!status.settled).then_some("shards are not at work")

@@ -85,7 +85,8 @@ impl Scenario {
         let trace = Spec {
             seed: rng.u64(..1 << 32),
             rate: rng.u64(50..300),
-            seconds: rng.u8(3..=7).into(),
+            // A long run has time for one disk to be repaired and another damaged.
+            seconds: if rng.u8(..20) == 0 { 20.0 } else { rng.u8(3..=7).into() },
             taps: pick(rng, &[1, 1, 2, 2, 3]),
             read: 0.3,
             attacks: Attacks::Light,

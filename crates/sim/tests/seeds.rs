@@ -1,8 +1,60 @@
-use seine_sim::simulate;
+use std::collections::BTreeSet;
+
+use rayon::prelude::*;
+use seine_cluster::Bug;
+use seine_sim::{Outcome, Promise, simulate};
+
+const SEEDS: u64 = 500;
+
+#[test]
+fn every_promise_is_kept_through_every_fault() {
+    let outcomes: Vec<Outcome> = (0..SEEDS).into_par_iter().map(simulate).collect();
+    for outcome in &outcomes {
+        assert!(outcome.violation.is_none(), "{outcome}");
+    }
+
+    let stories: String = outcomes.iter().map(Outcome::to_string).collect();
+    let faults = [
+        "is killed",
+        "loses power",
+        "in a write",
+        "is paused",
+        "all machines",
+        "Cut inwards",
+        "Stall both ways",
+        "Flaky",
+        "to sync",
+        "is full",
+        "is corrupted in use",
+        "is wiped",
+        "is rolled back",
+        "is destroyed",
+        "is retired",
+        "is sealed",
+        "an ambush",
+        "stands by",
+        "has taken over",
+        "the clock",
+        "scale to",
+        "SIGTERM",
+        "the rules change",
+        "malformed frames",
+        "opens file 2",
+    ];
+    for fault in faults {
+        assert!(stories.contains(fault), "no run had {fault:?}");
+    }
+    let statuses = || outcomes.iter().filter_map(|outcome| outcome.status.as_ref());
+    let reasons: BTreeSet<_> =
+        statuses().flat_map(|s| s.packets.refused_by_reason.keys()).collect();
+    assert!(reasons.len() >= 3, "frames were only refused as {reasons:?}");
+    assert!(statuses().filter(|status| status.trimmed_ns > 0).count() as u64 > SEEDS / 2);
+    assert!(statuses().filter(|status| status.alerts >= 10).count() as u64 > SEEDS / 2);
+}
 
 #[test]
 fn a_seed_replays_its_run_exactly() {
-    let mut fingerprints = std::collections::BTreeSet::new();
+    let mut fingerprints = BTreeSet::new();
     for seed in 0..30 {
         let (first, again) = (simulate(seed), simulate(seed));
         assert_eq!((first.fingerprint, first.turns), (again.fingerprint, again.turns), "{first}");
@@ -10,4 +62,39 @@ fn a_seed_replays_its_run_exactly() {
         fingerprints.insert(first.fingerprint);
     }
     assert_eq!(fingerprints.len(), 30);
+}
+
+/// Some seed must break one of these promises with the bug, and none without it.
+fn assert_caught(bug: Bug, promises: &[Promise]) {
+    let outcomes = (0..SEEDS).map(|seed| bug.during(|| simulate(seed)));
+    let mut violations = outcomes.filter_map(|outcome| Some((outcome.seed, outcome.violation?)));
+    let caught = violations.find(|(_, violation)| promises.contains(&violation.promise));
+    let (seed, violation) = caught.unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+    println!("{bug:?} shows at seed {seed}: {violation:?}");
+    assert_eq!(simulate(seed).violation, None);
+}
+
+const WRONG_ANSWERS: &[Promise] =
+    &[Promise::SameAlerts, Promise::SavedOnce, Promise::AppliedOnce, Promise::RefusalsCounted];
+
+#[test]
+fn overlapping_updates_that_are_kept_are_caught() {
+    assert_caught(Bug::KeepOverlappingUpdates, WRONG_ANSWERS);
+}
+
+#[test]
+fn an_acknowledgement_before_the_sync_is_caught() {
+    assert_caught(Bug::AcknowledgeBeforeSync, WRONG_ANSWERS);
+}
+
+/// Workers notice the gap and stop, so the answer is missing rather than wrong.
+#[test]
+fn a_journal_trimmed_early_is_caught() {
+    assert_caught(Bug::TrimJournalEarly, &[Promise::Converges]);
+}
+
+/// Most often a replica finds that its leader contradicts a committed entry, and stops.
+#[test]
+fn a_vote_from_an_old_disk_is_caught() {
+    assert_caught(Bug::VoteFromOldDisk, &[WRONG_ANSWERS, &[Promise::Converges]].concat());
 }

@@ -186,9 +186,9 @@ impl Ingress {
         SourceReceipt { name, ..self.ledger().map(Ledger::receipt).unwrap_or_default() }
     }
 
-    /// Before [`Self::start`]: how many batches the journal has of this source, and its receipt
-    /// for the newest file or capture, whose writer may have died without one.
-    pub fn inherited(&self) -> Option<(u64, SourceReceipt)> {
+    /// How many batches the journal has of this source, and its receipt for the newest file or
+    /// capture. Before [`Self::start`], that is the last writer's, which may have died without one.
+    pub fn journalled(&self) -> Option<(u64, SourceReceipt)> {
         let ledger = self.writing.as_ref()?.1.ledger();
         Some((ledger.next_batch, ledger.receipt()))
     }

@@ -41,12 +41,12 @@ impl Account {
             frames.extend(offered);
         }
         let account = Self { frames: frames.into(), receipt: whole };
-        account.recount(matches!(source.feed, Feed::Shedding | Feed::Live))?;
+        account.recount(matches!(source.feed, Feed::Shedding | Feed::Live), ingested.was_sealed)?;
         Ok(account)
     }
 
     /// Works out from the frames alone which can be refused, and the checksum of the others.
-    fn recount(&self, may_shed: bool) -> Result<(), Violation> {
+    fn recount(&self, may_shed: bool, was_sealed: bool) -> Result<(), Violation> {
         let (mut source, mut checksum) = (seine_capture::Source::new(Zones::default()), 0u64);
         let mut ranges = self.receipt.refusals.iter().peekable();
         for (number, captured) in (1..).zip(self.frames.iter()) {
@@ -60,6 +60,7 @@ impl Account {
                 }
                 (Err(reason), Some(listed)) if reason == listed => {}
                 (_, Some(Refusal::Late | Refusal::Overload)) if may_shed => {}
+                (_, Some(Refusal::Late)) if was_sealed => {}
                 (due, _) => {
                     let name = &self.receipt.name;
                     let detail =

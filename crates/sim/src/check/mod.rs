@@ -1,6 +1,8 @@
 //! One checker for each promise. They see only what users sent and got back.
 
 mod account;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use super::{Havoc, is_keeper};
+use super::{Havoc, is_keeper, is_whole};
 use crate::scenario::pick;
 use crate::site::Site;
-use crate::world::{ProcessId, Storage};
+use crate::world::{ProcessId, Side, Storage, Trouble};
 
 /// Three replicas with one destroyed and one restarted must wait for the destroyed one. So in a
 /// storm, it comes back empty this long after the end, unless the run is over by then.
 const REPLACED_BY_HAND_AFTER: Duration = Duration::from_secs(8);
+
+/// By then, no word of a keeper's health from before its damage is still on its way.
+const REPAIR_SHOWS_AFTER: Duration = Duration::from_secs(4);
 
 impl Havoc {
     pub(super) fn slow_disk(&mut self, site: &mut Site) -> Option<String> {
@@ -37,10 +40,48 @@ impl Havoc {
 
     fn expendable(&mut self, site: &mut Site) -> Option<ProcessId> {
         let minority = usize::from(site.scenario.charter.shape.replicas / 2);
-        if self.damaged.len() < minority {
-            self.damaged.insert(site.any(is_keeper)?);
+        if let Some((asked_at, status)) = &site.record.lock().status
+            && is_whole(status)
+        {
+            self.damaged.retain(|_, since| asked_at.saturating_sub(*since) < REPAIR_SHOWS_AFTER);
         }
-        site.world.rng.choice(&self.damaged).copied().filter(|id| self.destroyed != Some(*id))
+        if self.damaged.len() < minority {
+            self.damaged.entry(site.any(is_keeper)?).or_insert(site.world.now);
+        }
+        site.world.rng.choice(self.damaged.keys()).copied().filter(|id| self.destroyed != Some(*id))
+    }
+
+    /// Notes when the keeper can start its repair.
+    fn mark_damaged(&mut self, id: ProcessId, until: Duration) {
+        self.damaged.entry(id).and_modify(|since| *since = until.max(*since));
+    }
+
+    /// The worst time to lose a disk: some keepers have missed the newest entries, and all others
+    /// that have them are then cut off. The damaged keeper and the laggards are a majority.
+    pub(super) fn ambush(&mut self, site: &mut Site) -> Option<String> {
+        let id = self.expendable(site).filter(|_| site.is_storm())?;
+        let mut laggards = site.running(is_keeper);
+        laggards.retain(|other| *other != id);
+        site.world.rng.shuffle(&mut laggards);
+        let minority = usize::from(site.scenario.charter.shape.replicas / 2);
+        let informed = laggards.split_off(minority.min(laggards.len()));
+        let sprung_at = (site.world.now + Duration::from_millis(600)).min(self.heals_at);
+        let until = (sprung_at + Duration::from_millis(2_500)).min(self.heals_at);
+        for (keepers, until) in [(laggards, sprung_at), (informed, until)] {
+            let names: Vec<_> = keepers.iter().map(|&id| site.name(id)).collect();
+            site.tell(format!("an ambush cuts off {names:?} until {until:.3?}"));
+            let side = Side::from_iter(keepers);
+            site.world.links.trouble(side, side.others(), Trouble::Cut, until);
+            site.world.links.trouble(side.others(), side, Trouble::Cut, until);
+            if site.world.now < sprung_at {
+                self.backups.insert(id, site.hardware(id).state().storage.copy());
+                site.world.run_until(sprung_at);
+            }
+        }
+        site.world.kill(id);
+        site.hardware(id).state().storage = self.backups.get(&id)?.copy();
+        self.mark_damaged(id, until.max(site.down_until[id]));
+        Some(format!("the disk of {} is rolled back", site.name(id)))
     }
 
     pub(super) fn damage_disk(&mut self, site: &mut Site) -> Option<String> {
@@ -50,6 +91,8 @@ impl Havoc {
             site.world.kill(id);
             site.down_until[id] = until;
         }
+        // A flipped bit in use may stay unread, and so unrepaired, for any time.
+        self.mark_damaged(id, if how == 0 { Duration::MAX } else { until });
         let storage = &mut hardware.state().storage;
         let how = match (how, self.backups.get(&id)) {
             (0 | 1, _) => {
@@ -79,6 +122,7 @@ impl Havoc {
             false => Duration::MAX - Duration::from_secs(1),
         };
         self.destroyed = Some(id);
+        self.mark_damaged(id, Duration::MAX);
         Some(format!("{spare}, and {} is destroyed", site.name(id)))
     }
 }

@@ -3,9 +3,11 @@
 mod disks;
 mod operations;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seine_cluster::Request;
+use seine_cluster::status::Status;
 use seine_model::SECOND;
 use seine_rules::RuleSet;
 
@@ -33,6 +35,8 @@ pub const FAULTS: &[Deed] = &[
     Havoc::damage_disk,
     Havoc::damage_disk,
     Havoc::destroy_keeper,
+    Havoc::ambush,
+    Havoc::seal,
 ];
 
 pub use operations::OPERATIONS;
@@ -44,8 +48,8 @@ pub struct Havoc {
     pub heals_at: Duration,
     /// A keeper that is gone for good, whose replicas must be rebuilt.
     pub destroyed: Option<ProcessId>,
-    /// The keepers whose disks may be damaged. They are a minority of any group.
-    damaged: BTreeSet<ProcessId>,
+    /// The keepers whose disks may be damaged, and since when. They are a minority of any group.
+    damaged: BTreeMap<ProcessId, Duration>,
     backups: BTreeMap<ProcessId, Storage>,
     rules: RuleSet,
 }
@@ -56,6 +60,13 @@ fn is_node(job: Job) -> bool {
 
 fn is_keeper(job: Job) -> bool {
     matches!(job, Job::Keeper(_))
+}
+
+/// Whether every group has all its copies.
+pub fn is_whole(status: &Status) -> bool {
+    status.groups.iter().all(|group| {
+        !group.rebuilding && group.members.iter().all(|name| group.caught_up.contains(name))
+    })
 }
 
 impl Site {
@@ -187,6 +198,16 @@ impl Havoc {
         let feeder = Feeder::new(site.desk(second), source, entrance);
         site.world.start(second, Box::new(feeder));
         Some(format!("{} {how}", site.name(second)))
+    }
+
+    /// Its writer is not gone after all, so the source comes back, perhaps with late frames.
+    fn seal(&mut self, site: &mut Site) -> Option<String> {
+        let number = site.world.rng.usize(..site.scenario.sources.len());
+        let source = site.is_storm().then(|| site.scenario.sources[number].name.clone())?;
+        let mut record = site.record.lock();
+        record.sources[number].was_sealed = true;
+        record.requests.push_back(Request::Seal { source: source.clone() });
+        Some(format!("{source} is sealed"))
     }
 
     /// A live source's clock is its time, so its jump would change when alerts are due.

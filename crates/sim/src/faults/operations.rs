@@ -6,6 +6,7 @@ use seine_cluster::{Claim, PoolSize, Request};
 
 use super::{Deed, Havoc, is_keeper};
 use crate::rules;
+use crate::scenario::pick;
 use crate::site::{Job, Site};
 use crate::users::Trespasser;
 
@@ -24,9 +25,9 @@ pub const OPERATIONS: &[Deed] = &[
 impl Havoc {
     fn scale(&mut self, site: &mut Site) -> Option<String> {
         let workers = site.world.rng.u32(1..=site.scenario.worker_nodes.iter().sum());
-        let size = PoolSize { min: workers, max: workers };
+        let size = PoolSize { min: workers, max: workers + pick(&mut site.world.rng, &[0, 0, 3]) };
         site.record.lock().requests.push_back(Request::Scale(size));
-        Some(format!("scale to {workers}"))
+        Some(format!("scale to {workers}..{}", size.max))
     }
 
     /// The first worker node stays, so that there is always one to hand over to.

@@ -38,6 +38,8 @@ struct Feeding {
     ingress: Ingress,
     session: Session,
     file: usize,
+    /// The source's batches that were known to be accepted when this run began.
+    confirmed_before: u64,
     capture: Arc<Mutex<Capture>>,
 }
 
@@ -114,7 +116,9 @@ impl Feeder {
             more: file + 1 < files.len(),
         };
         self.desk.tell(now, format!("opens file {file} in session {}", session.number));
-        Feeding { ingress: Ingress::new(tap, session, options), session, file, capture }
+        let confirmed_before = self.desk.record.lock().sources[self.source].confirmed_batches;
+        let ingress = Ingress::new(tap, session, options);
+        Feeding { ingress, session, file, confirmed_before, capture }
     }
 
     /// Returns when it is next due, or `None` once it is over.
@@ -128,6 +132,14 @@ impl Feeder {
             }
         }
         let due = ingress.drive(now, out);
+        if let Some((batches, _)) = ingress.journalled() {
+            if batches < feeding.confirmed_before {
+                let detail = format!("of {} batches, {batches} are left", feeding.confirmed_before);
+                desk.complain(now, Promise::AppliedOnce, detail);
+            }
+            let confirmed = &mut desk.record.lock().sources[self.source].confirmed_batches;
+            *confirmed = batches.max(*confirmed);
+        }
         match ingress.phase() {
             Phase::Ready(_) => {
                 self.start(feeding, now);
@@ -141,6 +153,7 @@ impl Feeder {
             // A writer that was held up can find that another has gone on to the next file.
             Phase::Failed(
                 error @ (IngressError::Fenced
+                | IngressError::Sealed
                 | IngressError::Repeated
                 | IngressError::OtherFile { .. }),
             ) => desk.tell(now, error.to_string()),
@@ -156,7 +169,7 @@ impl Feeder {
     fn start(&self, feeding: &mut Feeding, now: Now) {
         let Feeding { ingress, session, capture, .. } = feeding;
         if self.source().feed == Feed::Live {
-            let inherited = ingress.inherited().expect("it is ready");
+            let inherited = ingress.journalled().expect("it is ready");
             let run = CaptureRun { capture: capture.clone(), inherited, receipt: None };
             self.desk.record.lock().sources[self.source].captures.insert(session.number, run);
         }

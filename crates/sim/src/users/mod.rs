@@ -41,6 +41,7 @@ pub struct Record {
 #[derive(Default)]
 pub struct Ingested {
     pub is_registered: bool,
+    pub was_sealed: bool,
     /// The session that all sources got together, until an ingress takes it.
     pub first_session: Option<Session>,
     /// The receipts of the files that are done.
@@ -48,6 +49,7 @@ pub struct Ingested {
     /// The runs of a live source, by their first session.
     pub captures: BTreeMap<u64, CaptureRun>,
     pub promised: Time,
+    pub confirmed_batches: u64,
     /// When the last file or capture ended, unless it has been opened again.
     pub finished_at: Option<Duration>,
 }
