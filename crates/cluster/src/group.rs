@@ -15,7 +15,8 @@ use crate::survey::Seen;
 use crate::tuning::ms;
 use crate::wire::{self, CallId, Kind, Path, Response, Verb};
 use crate::{
-    Actor, Address, DiskOpener, GroupId, Input, Message, Now, Outbox, Peer, Port, View, Vitals,
+    Actor, Address, DiskOpener, GroupId, Input, MemoryLimit, Message, Now, Outbox, Peer, Port,
+    View, Vitals,
 };
 
 const REOPEN_AFTER: Duration = ms(1_000);
@@ -32,9 +33,20 @@ const ENTRY_OVERHEAD_BYTES: u64 = 256;
 pub(crate) struct Seat {
     pub group: GroupId,
     pub keeper: KeeperId,
+    pub memory: Option<MemoryLimit>,
     pub view: View,
     pub disk: DiskOpener,
     pub seed: u64,
+}
+
+impl Seat {
+    /// One journal's share of what its keeper may cache.
+    fn journal_cache_bytes(&self) -> u64 {
+        let here = self.view.map.groups.iter().filter(|(group, placement)| {
+            matches!(group, GroupId::Journal(_)) && placement.holders().any(|k| k == self.keeper)
+        });
+        self.memory.map_or(u64::MAX, MemoryLimit::keeper_cache_bytes) / here.count().max(1) as u64
+    }
 }
 
 pub(crate) struct Group<M: Machine> {
@@ -82,7 +94,7 @@ impl<M: Machine> Group<M> {
         let tuning = &seat.view.map.shape.tuning;
         let founders = seat.view.map.groups[&seat.group].founders.clone();
         let mut config = Config::new(seat.keeper, founders, seat.seed);
-        let cache_bytes = tuning.journal_cache_bytes as usize;
+        let cache_bytes = tuning.journal_cache_bytes.min(seat.journal_cache_bytes()) as usize;
         if matches!(seat.group, GroupId::Journal(_)) || cache_bytes < config.cache_bytes {
             config.cache_bytes = cache_bytes;
         }

@@ -21,8 +21,8 @@ use crate::vault::Vault;
 use crate::watch::{Follower, Watcher};
 use crate::wire::{self, CallId, Kind, Path, Response, Verb};
 use crate::{
-    Actor, Address, Charter, GroupId, Input, KeeperInfo, Map, Message, Now, Outbox, Peer, Port,
-    View, Vitals,
+    Actor, Address, Charter, GroupId, Input, KeeperInfo, Map, MemoryLimit, Message, Now, Outbox,
+    Peer, Port, View, Vitals,
 };
 
 pub type DiskOpener = Box<dyn FnMut() -> io::Result<Box<dyn Disk>> + Send>;
@@ -45,6 +45,7 @@ pub struct Keeper {
     me: KeeperInfo,
     premises: Box<dyn Premises>,
     charter: Charter,
+    memory: Option<MemoryLimit>,
     nonce: u64,
     calls: Calls<()>,
     control: Follower,
@@ -74,6 +75,7 @@ impl Keeper {
             me,
             premises,
             charter,
+            memory: None,
             nonce,
             calls,
             control,
@@ -81,6 +83,10 @@ impl Keeper {
             rumours: Rumours::new(seeds),
             arranged: None,
         }
+    }
+
+    pub fn with_memory(self, limit: MemoryLimit) -> Self {
+        Self { memory: Some(limit), ..self }
     }
 
     fn arrange(&mut self, view: &View) {
@@ -121,7 +127,8 @@ impl Keeper {
     fn replica(&mut self, group: GroupId, view: View) -> Box<dyn Actor> {
         self.nonce = self.nonce.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
         let disk = self.premises.disk(group);
-        let seat = Seat { group, keeper: self.me.id(), view, disk, seed: self.nonce };
+        let (keeper, memory) = (self.me.id(), self.memory);
+        let seat = Seat { group, keeper, memory, view, disk, seed: self.nonce };
         match group {
             GroupId::Control => {
                 let charter = self.charter.clone();
@@ -203,7 +210,7 @@ impl Actor for Keeper {
             }
         }
         if !self.calls.any(|()| true) {
-            self.control.watch(Watcher::Keeper(self.me.clone()), &mut self.calls, ());
+            self.control.watch(Watcher::Keeper(self.me.clone(), self.memory), &mut self.calls, ());
         }
         self.calls.drive(now, out).min(self.rumours.drive(now, &view.map, out))
     }

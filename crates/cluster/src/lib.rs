@@ -15,6 +15,7 @@ mod journal;
 mod keeper;
 mod machine;
 mod map;
+mod memory;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod rumours;
@@ -34,6 +35,7 @@ pub use control::{Claim, Reply, Request, Session, status};
 pub use ingress::{Cut, Ingress, IngressError, IngressOptions, Opener, Pace, Phase, Tap};
 pub use keeper::{DiskOpener, Keeper, Premises};
 pub use map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Shape, View};
+pub use memory::MemoryLimit;
 #[cfg(feature = "planted-bugs")]
 pub use planted::Bug;
 pub use survey::{Survey, SurveyedKeeper};

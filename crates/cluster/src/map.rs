@@ -5,6 +5,7 @@ use std::fmt;
 use std::hash::Hasher;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use seine_capture::Zones;
 use seine_model::Time;
@@ -232,6 +233,22 @@ pub(crate) struct Clock {
     pub trim: Time,
     /// Shards whose checkpoint is older than this should take one.
     pub checkpoint_from: Time,
+    pub pressure: Pressure,
+}
+
+/// What ingress needs to know in order to admit frames.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pressure {
+    /// How long the oldest merged packet has waited for its alerts to be saved.
+    pub lag: Duration,
+    /// Shards are moving or replaying, or the pool is about to grow.
+    pub recovering: bool,
+    /// Some worker node works without a break.
+    pub saturated: bool,
+    pub hot_shards: Vec<ShardId>,
+    pub memory_is_full: bool,
+    /// How much more state each open source may cause. `None` while no limit is known.
+    pub room_bytes_per_source: Option<u64>,
 }
 
 #[derive(Clone, Debug)]

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
@@ -54,6 +55,13 @@ impl Default for Tuning {
             replace_keeper_after_ms: 60_000,
             leave_source_after_ms: 5_000,
         }
+    }
+}
+
+impl Tuning {
+    /// Batches of all sources end on one grid of packet time, so the horizon moves in few steps.
+    pub(crate) fn on_grid(&self, time: Time) -> Time {
+        time - time % (self.batch_ms * 1_000_000)
     }
 }
 

@@ -8,7 +8,7 @@ use crate::calls::{Answer, Calls};
 use crate::control::{Query, Session};
 use crate::map::{Clock, ShardId};
 use crate::wire::pack;
-use crate::{GroupId, KeeperInfo, Map, View};
+use crate::{GroupId, KeeperInfo, Map, MemoryLimit, View};
 use seine_model::Time;
 
 /// Drawn at each start of a worker node.
@@ -24,7 +24,7 @@ pub(crate) struct Watch {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Watcher {
-    Keeper(KeeperInfo),
+    Keeper(KeeperInfo, Option<MemoryLimit>),
     Worker(Heartbeat),
     Ingress(Session),
     Reader,
@@ -42,7 +42,11 @@ pub(crate) struct Heartbeat {
     pub time: Option<Time>,
     /// Leaving shards that have a fresh checkpoint.
     pub released: Vec<ShardId>,
-    /// Sent about once a second.
+    /// The share of the last moments that it spent on packets.
+    pub busy: f32,
+    pub state_bytes: u64,
+    pub memory: Option<MemoryLimit>,
+    /// Sent about twice a second.
     pub load: Option<Load>,
 }
 
@@ -50,6 +54,8 @@ pub(crate) struct Heartbeat {
 pub(crate) struct Load {
     /// The share of the time that it spent on packets.
     pub busy: f32,
+    /// Processor seconds a second.
+    pub cores: f32,
     pub packets_per_s: Vec<(ShardId, u32)>,
 }
 

@@ -11,7 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::{
-    Actor, Charter, DiskOpener, GroupId, Input, Keeper, KeeperInfo, Message, Port, Premises,
+    Actor, Charter, DiskOpener, GroupId, Input, Keeper, KeeperInfo, MemoryLimit, Message, Port,
+    Premises,
 };
 use seine_replica::FileDisk;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,7 @@ pub fn run_keeper(
     me: KeeperInfo,
     listen: &str,
     data: &Path,
+    memory: MemoryLimit,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
     let mut pages = SmallPages::start();
@@ -58,7 +60,7 @@ pub fn run_keeper(
     let premises =
         Machine { data: data.into(), wire: wire.clone(), routes, threads: HashMap::new() };
     let keeper = Keeper::new(me, charter, access.seeds.clone(), random(), Box::new(premises));
-    let mut driver = Driver::new(Box::new(keeper), wire, inputs);
+    let mut driver = Driver::new(Box::new(keeper.with_memory(memory)), wire, inputs);
     while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
         pages.tend();
     }

@@ -8,6 +8,7 @@ pub mod files;
 mod ingest;
 mod keeper;
 pub mod local;
+pub mod memory;
 mod pages;
 mod silence;
 pub mod vitals;

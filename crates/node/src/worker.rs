@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use seine_cluster::{WorkerNode, WorkerOptions};
+use rustix::time::{ClockId, clock_gettime};
+use seine_cluster::{MemoryLimit, WorkerNode, WorkerOptions};
 
 use crate::driver::{Driver, TURN, random};
 use crate::pages::SmallPages;
@@ -12,15 +13,20 @@ use crate::{Access, Error};
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(30);
 
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
 /// Runs until `stop` is set and its shards are handed over.
 pub fn run_worker(
     access: &Access,
     name: String,
     capacity: u32,
+    memory: MemoryLimit,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
     let mut pages = SmallPages::start();
-    tracing::info!(name, capacity, "worker node started");
+    tracing::info!(name, capacity, memory_bytes = memory.bytes, "worker node started");
     let options = WorkerOptions {
         name,
         capacity,
@@ -28,7 +34,8 @@ pub fn run_worker(
         nonce: random(),
         threads: true,
     };
-    let mut driver = Driver::dialing(Box::new(WorkerNode::new(options)), access)?;
+    let node = WorkerNode::new(options).with_memory(memory).with_cpu_clock(cpu_time);
+    let mut driver = Driver::dialing(Box::new(node), access)?;
     while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
         pages.tend();
     }

@@ -4,6 +4,7 @@
 mod balance;
 mod keepers;
 mod pool;
+mod pressure;
 mod report;
 mod sources;
 mod state;
@@ -20,12 +21,12 @@ use seine_net::{ConnectionId, Role};
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::sources::Saved;
 pub(crate) use self::state::Control;
 pub(crate) use self::watchers::POLL_FOR;
 use crate::journal::Progress;
 use crate::machine::{Caller, Context, Denial, Machine};
 use crate::map::{KeeperId, SourceId};
-use crate::store::Tally;
 use crate::watch::{Watch, Watcher};
 use crate::wire::{self, pack};
 use crate::{GroupId, KeeperInfo, PoolSize};
@@ -122,7 +123,7 @@ pub(crate) enum Note {
     Health { group: GroupId, leader: KeeperId, placed_since: u64, replica: seine_replica::Status },
     Journal(BTreeMap<SourceId, Progress>),
     Vault { number: u16, oldest: Time, bytes: u64 },
-    Saved { until: Time, alerts: u64, tally: Tally },
+    Saved(Saved),
 }
 
 /// What control's leader has heard. A new leader hears it all again within a second.
@@ -132,6 +133,7 @@ pub(crate) struct Leader {
     sources: sources::Tracker,
     pool: pool::Foreman,
     keepers: keepers::Steward,
+    gauge: pressure::Gauge,
     /// Callers that wait for a status.
     askers: Vec<Caller>,
 }
@@ -170,7 +172,7 @@ impl Machine for Control {
 
     fn permits_query(role: Role, query: &Query) -> bool {
         match query {
-            Query::Watch(Watch { who: Watcher::Keeper(_), .. }) | Query::Note(_) => {
+            Query::Watch(Watch { who: Watcher::Keeper(..), .. }) | Query::Note(_) => {
                 role == Role::Keeper
             }
             Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
@@ -209,7 +211,10 @@ impl Machine for Control {
             Query::Watch(watch) => {
                 leader.watchers.add(caller, &watch, now);
                 match watch.who {
-                    Watcher::Keeper(keeper) => leader.keepers.hear(keeper, now),
+                    Watcher::Keeper(keeper, memory) => {
+                        leader.gauge.hear_keeper(keeper.id(), memory);
+                        leader.keepers.hear(keeper, now);
+                    }
                     Watcher::Worker(beat) => leader.pool.hear(beat, caller.connection, now),
                     Watcher::Ingress(session) => leader.sources.hear_writer(self, session, now),
                     Watcher::Reader => {}
@@ -225,9 +230,7 @@ impl Machine for Control {
                     Note::Vault { number, oldest, bytes } => {
                         leader.sources.hear_vault(number, oldest, bytes)
                     }
-                    Note::Saved { until, alerts, tally } => {
-                        leader.sources.hear_saved(until, alerts, tally, now)
-                    }
+                    Note::Saved(saved) => leader.sources.hear_saved(saved, now),
                 }
                 context.answer(caller, &(), Vec::new());
             }
@@ -245,14 +248,16 @@ impl Machine for Control {
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
         let status_at = leader.give_status(self, context);
-        let Leader { watchers, sources, pool, keepers, .. } = leader;
-        let told_at = watchers.answer(self, sources, pool, context);
+        let Leader { watchers, sources, pool, keepers, gauge, .. } = leader;
+        gauge.read(self, sources, pool, context.now.uptime);
+        let told_at = watchers.answer(self, sources, pool, &gauge.pressure, context);
         if !context.settled {
             return told_at.min(status_at);
         }
         let due = sources.plan(self, context).min(status_at);
         let due = due.min(pool.plan(self, &sources.saved.tally, context));
-        due.min(keepers.plan(self, context)).min(watchers.answer(self, sources, pool, context))
+        let due = due.min(keepers.plan(self, context));
+        due.min(watchers.answer(self, sources, pool, &gauge.pressure, context))
     }
 
     fn caller_lost(leader: &mut Leader, connection: ConnectionId) {

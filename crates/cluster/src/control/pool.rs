@@ -17,6 +17,8 @@ use crate::{Charter, PoolSize};
 const PLAN_EVERY: Duration = ms(100);
 /// Nodes that start together are waited for, so that shards move once.
 const JOINS_SETTLE_FOR: Duration = ms(150);
+/// How long moved shards are given to catch up.
+const REPLAYS_FOR: Duration = ms(2_000);
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
 const MOVING_FLOWS: u64 = 400_000;
 
@@ -119,6 +121,7 @@ pub(super) struct Foreman {
     /// The nodes that `planned` was made for.
     balanced_for: BTreeMap<NodeId, Node>,
     nodes_changed_at: Duration,
+    shards_moved_at: Option<Duration>,
     leaving_revision: u64,
     duties: (Option<(u64, u64)>, BTreeMap<NodeId, Duty>),
     plan_at: Duration,
@@ -198,6 +201,11 @@ impl Foreman {
             && pool.nodes.keys().all(at_work)
     }
 
+    /// Whether any lag may come from moves and replays, and end with them.
+    pub fn is_recovering(&self, control: &Control, now: Duration) -> bool {
+        !self.is_settled(control) || self.shards_moved_at.is_some_and(|at| now - at < REPLAYS_FOR)
+    }
+
     pub fn plan(&mut self, control: &Control, tally: &Tally, context: &mut Context) -> Duration {
         let (pool, now) = (&control.pool, context.now.uptime);
         if now < self.plan_at {
@@ -229,6 +237,9 @@ impl Foreman {
             }
         }
         if nodes != pool.nodes || !moves.is_empty() {
+            if !moves.is_empty() && control.horizon > 0 {
+                self.shards_moved_at = Some(now);
+            }
             let nodes = (nodes != pool.nodes).then_some(nodes);
             context.propose(&Command::Pool(Change { nodes, moves }));
             self.plan_at = now;

@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seine_capture::Refusal;
+
 use super::keepers::DOWN_AFTER;
-use super::status::{Group, Keeper, Packets, Rules, Source, Standing, Status, WorkerNode};
+use super::pressure::SATURATED;
+use super::status::{Group, Keeper, Memory, Packets, Rules, Source, Standing, Status, WorkerNode};
 use super::{Control, Leader};
 use crate::machine::Context;
 use crate::map::KeeperId;
@@ -57,6 +60,12 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         checkpoint_bytes: leader.sources.checkpoint_bytes(),
         worker_state_bytes: saved.tally.worker_bytes,
         store_state_bytes: saved.tally.store_bytes,
+        memory: leader.gauge.fullest.clone(),
+        refusing: match leader.gauge.pressure.memory_is_full {
+            true => Some(Refusal::NoMemory),
+            false => leader.gauge.is_refusing(now).then_some(Refusal::Overload),
+        },
+        hot_shards: leader.gauge.pressure.hot_shards.clone(),
         zones: map.shape.zones,
         rules: Rules {
             version: scheduled.number,
@@ -167,6 +176,7 @@ fn stoppages(status: &Status) -> Vec<String> {
     if status.workers == 0 {
         problems.push("no worker node has joined".into());
     }
+    problems.extend(refusals(status));
     let furthest = status.sources.iter().map(|source| source.promised_ns).max().unwrap_or(0);
     for source in status.sources.iter().filter(|source| source.promised_ns <= status.horizon_ns) {
         let name = &source.name;
@@ -195,6 +205,24 @@ fn stoppages(status: &Status) -> Vec<String> {
         ));
     }
     problems
+}
+
+fn refusals(status: &Status) -> Option<String> {
+    if status.refusing? == Refusal::NoMemory {
+        let Memory { node, state_bytes, state_limit_bytes } = status.memory.as_ref()?;
+        return Some(format!(
+            "memory for state is full on {node} ({} of {} MiB): frames are refused until state expires; add nodes or raise --memory",
+            state_bytes >> 20,
+            state_limit_bytes >> 20
+        ));
+    }
+    let busiest = status.worker_nodes.iter().max_by(|a, b| a.busy.total_cmp(&b.busy));
+    let cause = match (busiest.filter(|node| node.busy >= SATURATED), &status.hot_shards[..]) {
+        (_, [shard, ..]) => format!("shard {shard} has more packets than one worker can take"),
+        (Some(node), _) => format!("the worker node {} is at its limit; add workers", node.name),
+        (None, _) => "the workers have time to spare, so look at ingress and the keepers".into(),
+    };
+    Some(format!("ingress is refusing frames as overload: {cause}"))
 }
 
 fn lost_slack(status: &Status) -> Vec<String> {

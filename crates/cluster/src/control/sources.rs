@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use seine_model::Time;
+use serde::{Deserialize, Serialize};
 
 use super::state::merged_time;
 use super::{Command, Control, Session};
 use crate::journal::{Progress, Standing};
 use crate::machine::Context;
-use crate::map::{Clock, SourceId};
+use crate::map::{Clock, Pressure, SourceId};
 use crate::store::Tally;
 use crate::tuning::ms;
 
@@ -26,11 +27,12 @@ const JOURNAL_PER_CHECKPOINT: u64 = 4;
 const TIMED_STEPS: usize = 4_096;
 const DELAY_OVER: Duration = ms(2_000);
 
-#[derive(Default)]
-pub(super) struct Saved {
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Saved {
     pub until: Time,
     pub alerts: u64,
     pub tally: Tally,
+    pub partition_bytes: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -70,15 +72,16 @@ impl Tracker {
         self.vaults.insert(number, (oldest, bytes));
     }
 
-    pub fn hear_saved(&mut self, until: Time, alerts: u64, tally: Tally, now: Duration) {
+    pub fn hear_saved(&mut self, saved: Saved, now: Duration) {
         self.has_heard_saved = true;
-        if until >= self.saved.until && tally.packets >= self.saved.tally.packets {
-            self.saved = Saved { until, alerts, tally };
+        let until = saved.until;
+        if until >= self.saved.until && saved.tally.packets >= self.saved.tally.packets {
             if self.steps.front().is_some_and(|(horizon, _)| *horizon <= until) {
                 self.delays.retain(|(at, _)| now - *at < DELAY_OVER);
                 self.delays.push_back((now, self.lag(now)));
             }
             self.steps.retain(|(horizon, _)| *horizon > until);
+            self.saved = saved;
         }
     }
 
@@ -108,7 +111,7 @@ impl Tracker {
         context.now.uptime - heard_at < UNATTENDED_AFTER
     }
 
-    pub fn clock(&self, control: &Control) -> Clock {
+    pub fn clock(&self, control: &Control, pressure: Pressure) -> Clock {
         Clock {
             index: control.index,
             horizon: control.horizon,
@@ -116,6 +119,7 @@ impl Tracker {
             saved: self.saved.until,
             trim: control.trim,
             checkpoint_from: self.checkpoint_from,
+            pressure,
         }
     }
 

@@ -44,6 +44,12 @@ pub struct Status {
     pub checkpoint_bytes: u64,
     pub worker_state_bytes: u64,
     pub store_state_bytes: u64,
+    /// Of the node whose state is nearest to its limit.
+    pub memory: Option<Memory>,
+    /// Why ingress is refusing frames just now: overload or no memory.
+    pub refusing: Option<Refusal>,
+    /// Shards with more packets than their worker node gets through.
+    pub hot_shards: Vec<u16>,
     pub zones: Zones,
     pub rules: Rules,
     pub sources: Vec<Source>,
@@ -63,6 +69,20 @@ pub struct Packets {
     /// Equal once every accepted packet has been applied exactly once.
     pub accepted_checksum: u64,
     pub applied_checksum: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Memory {
+    pub node: String,
+    pub state_bytes: u64,
+    /// The part of the node's memory limit that state may take.
+    pub state_limit_bytes: u64,
+}
+
+impl Memory {
+    pub fn share(&self) -> f64 {
+        self.state_bytes as f64 / self.state_limit_bytes.max(1) as f64
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use super::Control;
 use super::pool::Foreman;
 use super::sources::Tracker;
 use crate::machine::{Caller, Context};
+use crate::map::Pressure;
 use crate::tuning::ms;
 use crate::watch::{Duty, News, NodeId, Watch, Watcher};
 
@@ -36,7 +37,7 @@ pub(super) struct Watchers(Vec<Held>);
 impl Watchers {
     pub fn add(&mut self, caller: Caller, watch: &Watch, now: Duration) {
         let interest = match &watch.who {
-            Watcher::Keeper(_) | Watcher::Reader => Interest::Map,
+            Watcher::Keeper(..) | Watcher::Reader => Interest::Map,
             Watcher::Ingress(_) => Interest::Saved,
             Watcher::Worker(beat) => Interest::Work(beat.id),
         };
@@ -50,11 +51,12 @@ impl Watchers {
         control: &Control,
         sources: &Tracker,
         pool: &mut Foreman,
+        pressure: &Pressure,
         context: &mut Context,
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.version);
         let map_mark = mark((version, control.trim));
-        let saved_mark = mark((version, sources.saved.until));
+        let saved_mark = mark((version, sources.saved.until, pressure.memory_is_full));
         let work_mark =
             mark((version, control.horizon, sources.checkpoint_from, pool.revision(control)));
         let mark_of = |held: &Held| match held.interest {
@@ -71,7 +73,12 @@ impl Watchers {
             if let Some(map) = map.as_mut().filter(|_| !held.trusted) {
                 std::sync::Arc::make_mut(map).shape.secret = 0;
             }
-            let news = News { mark: mark_of(&held), map, clock: sources.clock(control), duty };
+            let news = News {
+                mark: mark_of(&held),
+                map,
+                clock: sources.clock(control, pressure.clone()),
+                duty,
+            };
             context.answer(held.caller, &news, Vec::new());
         }
         self.0.first().map_or(Duration::MAX, |oldest| oldest.until)

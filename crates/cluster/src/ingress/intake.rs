@@ -10,7 +10,7 @@ use seine_rules::Program;
 
 use super::IngressError;
 use crate::journal::{Batch, Ledger, RefusedRun};
-use crate::map::in_force;
+use crate::map::{ShardId, in_force};
 use crate::{Map, Shape};
 
 /// What a run of refused frames adds to a batch, at most.
@@ -18,6 +18,7 @@ const REFUSAL_BYTES: usize = 16;
 
 pub(super) struct Intake {
     source: Source,
+    sharder: Sharder,
     encoder: Encoder,
     /// The versions of the rules whose needs are shipped, oldest first.
     rules: Vec<u32>,
@@ -39,6 +40,7 @@ impl Intake {
         let sharder = Sharder::new(shape.secret, shape.shards);
         Ok(Self {
             source: Source::resume(shape.zones, &ledger.carry).map_err(other)?,
+            sharder,
             encoder: Encoder::new(sharder, &Needs::default()).map_err(other)?,
             rules: Vec::new(),
             rules_reported: 0,
@@ -76,6 +78,16 @@ impl Intake {
     pub fn accept(&mut self, frame: &Frame, time: Time) {
         let (stamp, packet) = self.source.accept(frame, time);
         self.encoder.push(stamp, packet.as_ref());
+    }
+
+    #[inline(never)]
+    pub fn shard_of(&self, frame: &Frame) -> Option<ShardId> {
+        self.source.peek_pair(frame).map(|(a, b)| self.sharder.shard(a, b))
+    }
+
+    /// Those accepted for the next batch.
+    pub fn frames(&self) -> u64 {
+        self.encoder.frames()
     }
 
     pub fn refuse(&mut self, first: u64, frames: u64, reason: Refusal) {

@@ -1,8 +1,11 @@
 //! Ingress for one source: it reads frames, and has each accepted by the journal or refused.
 
+mod admission;
 mod intake;
 mod outgoing;
 mod reading;
+mod shedding;
+mod trend;
 
 use std::time::Duration;
 
@@ -10,6 +13,7 @@ use seine_capture::Refusal;
 use seine_detect::SourceReceipt;
 use seine_model::{SECOND, Time};
 
+use self::admission::{Admission, Applicant, Manner};
 use self::intake::Intake;
 use self::outgoing::Outgoing;
 pub use self::reading::{Cut, Opener, Tap};
@@ -24,8 +28,6 @@ use crate::{
     Actor, Address, Claim, GroupId, Input, Now, Outbox, Port, Reply, Request, Session, View,
 };
 
-/// A shedding replay refuses the frames that it reaches this long after they were due.
-const SHED_BEHIND: Time = SECOND / 2;
 /// How long a captured frame can take to reach us from the kernel.
 const CAPTURE_SLACK: Time = SECOND / 10;
 /// A live source sends a batch at least this often, or it would be left behind.
@@ -105,6 +107,9 @@ pub struct Ingress {
     calls: Calls<Errand>,
     control: Follower,
     reading: Reading,
+    admission: Admission,
+    /// Whether the last read found its pipe or tap empty.
+    idle: bool,
     /// `None` until the journal has opened the session.
     writing: Option<(Intake, Outgoing)>,
     /// Whether the journal knows this file, so that batches go on with it.
@@ -130,6 +135,8 @@ impl Ingress {
             control: Follower::default(),
             recognition: tap.live.then_some(Recognition::New),
             reading: Reading::new(tap),
+            admission: Admission::default(),
+            idle: false,
             writing: None,
             file_begun: false,
             pace: None,
@@ -240,6 +247,7 @@ impl Ingress {
             let settled = if self.file_begun { ledger.file.mark.frames } else { 0 };
             intake.refuse(settled + 1, self.reading.mark.frames - settled, Refusal::Late);
         }
+        self.admission = Admission::default();
         self.writing = Some((intake, Outgoing::new(self.session, ledger)));
         Ok(())
     }
@@ -288,30 +296,41 @@ impl Ingress {
     fn read(&mut self, now: Now, view: &View, pace: Pace) -> Duration {
         let Some((intake, outgoing)) = &mut self.writing else { return Duration::MAX };
         let tuning = &view.map.shape.tuning;
-        let (step, step_ns) = (ms(tuning.batch_ms), tuning.batch_ms * 1_000_000);
-        let sheds = self.live || self.options.shed;
-        let has_credit = outgoing.has_credit(sheds, tuning);
-        // Batches of all sources end on one grid of packet time, so the horizon moves in few steps.
-        let on_grid = |time: Time| time - time % step_ns;
-        let (mut gate, mut shed_before, mut due) = (Time::MAX, 0, now.uptime);
+        let step = ms(tuning.batch_ms);
+        let on_grid = |time| tuning.on_grid(time);
+        let (mut gate, mut due) = (Time::MAX, now.uptime);
+        let mut schedule = self.live.then(|| now.wall.saturating_sub(CAPTURE_SLACK));
         if let Pace::Realtime { start, trace_start } = pace {
-            let schedule = (trace_start + now.uptime.as_nanos() as u64)
+            let time = (trace_start + now.uptime.as_nanos() as u64)
                 .saturating_sub(start.as_nanos() as u64);
-            (gate, shed_before) = (on_grid(schedule), schedule.saturating_sub(SHED_BEHIND));
-            due += Duration::from_nanos(gate + step_ns - schedule);
+            gate = on_grid(time);
+            schedule = Some(gate);
+            due += step - Duration::from_nanos(time - gate);
         }
-        let shed_before = match (sheds, has_credit) {
-            (false, _) => 0,
-            (true, true) => shed_before,
-            (true, false) => Time::MAX,
+        let applicant = Applicant {
+            manner: match self.live || self.options.shed {
+                false => Manner::Waits,
+                true if schedule.is_none() && !self.reading.is_pipe() => Manner::ShedsUnpaced,
+                true => Manner::Sheds { live: self.live },
+            },
+            intake,
+            outgoing,
+            read_frames: self.reading.mark.frames,
+            due: schedule.filter(|_| !self.idle),
+            next_frame: self.reading.next_frame().and_then(|frame| intake.admit(&frame).ok()),
         };
-        let stop = match has_credit || sheds {
+        let stop = match self.admission.permit(now, view, &applicant) {
             _ if self.stopping => reading::Stop::Ended,
-            true => self.reading.read(intake, gate, shed_before, tuning.batch_bytes as usize),
-            false => reading::Stop::Blocked,
+            Some(mut permit) => {
+                permit.gate = permit.gate.min(gate);
+                gate = permit.gate;
+                self.reading.read(intake, permit)
+            }
+            None => reading::Stop::Blocked,
         };
         self.blocked_at =
             self.blocked_at.or(Some(now.uptime)).filter(|_| stop == reading::Stop::Blocked);
+        self.idle = stop == reading::Stop::Idle;
         match stop {
             reading::Stop::Gate => intake.pass(gate),
             reading::Stop::Idle if self.live => intake.pass(now.wall.saturating_sub(CAPTURE_SLACK)),

@@ -10,7 +10,7 @@ use super::Errand;
 use crate::calls::Calls;
 use crate::journal::{Batch, Close, Command, FileMark, Ledger};
 use crate::wire::pack;
-use crate::{GroupId, Now, Session, Tuning};
+use crate::{GroupId, Now, Session};
 
 /// Batches that may be on their way at once.
 const WINDOW: usize = 6;
@@ -29,10 +29,12 @@ pub(super) struct Outgoing {
     unsettled: VecDeque<Unsettled>,
     /// How many of `unsettled` are on their way.
     sent: usize,
-    /// The promise and size of each batch whose alerts are not yet saved. A source that holds
+    /// The promise, size and frames of each batch whose alerts are not yet saved. A source that holds
     /// time back gets all its credit again, so admission cannot deadlock.
-    unsaved: VecDeque<(Time, u64)>,
+    unsaved: VecDeque<(Time, u64, u64)>,
     unsaved_bytes: u64,
+    unsaved_frames: u64,
+    saved_frames: u64,
     closed: bool,
 }
 
@@ -46,6 +48,8 @@ impl Outgoing {
             sent: 0,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
+            unsaved_frames: 0,
+            saved_frames: 0,
             closed: false,
         }
     }
@@ -78,16 +82,23 @@ impl Outgoing {
         self.unsettled.front().map_or(Duration::ZERO, |oldest| now.uptime - oldest.since)
     }
 
-    pub fn has_credit(&self, sheds: bool, tuning: &Tuning) -> bool {
-        match sheds {
-            true => self.unsaved_bytes < tuning.live_credit_bytes,
-            false => self.unsaved_bytes < tuning.file_credit_bytes && self.keeps_up(),
-        }
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.unsaved_bytes
+    }
+
+    pub fn unsaved_frames(&self) -> u64 {
+        self.unsaved_frames
+    }
+
+    pub fn saved_frames(&self) -> u64 {
+        self.saved_frames
     }
 
     pub fn release_credit(&mut self, saved: Time) {
-        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(promised, _)| *promised <= saved) {
+        while let Some((_, bytes, frames)) = self.unsaved.pop_front_if(|batch| batch.0 <= saved) {
             self.unsaved_bytes -= bytes;
+            self.unsaved_frames -= frames;
+            self.saved_frames += frames;
         }
     }
 
@@ -104,7 +115,8 @@ impl Outgoing {
         let batch =
             Batch { source, session, number, file, starts_file, kernel_drops, close, ..batch };
         if !slices.is_empty() {
-            self.unsaved.push_back((batch.promised, slices.len() as u64));
+            self.unsaved.push_back((batch.promised, slices.len() as u64, batch.accepted));
+            self.unsaved_frames += batch.accepted;
             self.unsaved_bytes += slices.len() as u64;
         }
         self.unsettled.push_back(Unsettled { batch, slices, since: now.uptime });

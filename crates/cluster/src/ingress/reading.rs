@@ -1,9 +1,9 @@
 //! Reads a tap, and finds where in it the journal stands.
 
-use seine_capture::{Frame, Frames, Next, ReadError, Refusal, digest};
-use seine_model::Time;
+use seine_capture::{Frame, Frames, Next, ReadError, digest};
 
 use super::IngressError;
+use super::admission::Permit;
 use super::intake::Intake;
 use crate::journal::{FileMark, Ledger};
 
@@ -139,27 +139,24 @@ impl Reading {
         Stop::Yielded
     }
 
-    /// Reads the frames before `gate`, and refuses those before `shed_before`.
-    pub fn read(
-        &mut self,
-        intake: &mut Intake,
-        gate: Time,
-        shed_before: Time,
-        batch_bytes: usize,
-    ) -> Stop {
+    pub fn read(&mut self, intake: &mut Intake, mut permit: Permit) -> Stop {
         self.each(|frame, mark| {
             match intake.admit(frame) {
-                Ok(time) if time >= gate => return Some((Stop::Gate, false)),
-                Ok(time) if time >= shed_before => intake.accept(frame, time),
+                Ok(time) if time >= permit.gate => return Some((Stop::Gate, false)),
+                Ok(time) if permit.takes(intake, frame, time) => intake.accept(frame, time),
                 Ok(time) => {
                     intake.pass(time);
-                    intake.refuse(mark.frames + 1, 1, Refusal::Overload);
+                    intake.refuse(mark.frames + 1, 1, permit.reason);
                 }
                 Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
             }
             mark.add(frame);
-            (intake.bytes() >= batch_bytes).then_some((Stop::Full, true))
+            (intake.bytes() >= permit.batch_bytes).then_some((Stop::Full, true))
         })
+    }
+
+    pub fn is_pipe(&self) -> bool {
+        self.tap.reopen.is_none()
     }
 
     pub fn look_ahead(&mut self) {

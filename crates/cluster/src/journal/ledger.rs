@@ -13,7 +13,7 @@ use crate::wire::WireError;
 /// Finished files that a source still knows again.
 const REMEMBERED_FILES: usize = 4_096;
 /// Runs of refused frames that are listed for one file or capture. Older ones are only counted.
-const LISTED_REFUSALS: usize = 4 << 20;
+pub(crate) const LISTED_REFUSALS: usize = 4 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Batch {

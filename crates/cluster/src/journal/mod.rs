@@ -13,7 +13,9 @@ use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
 pub use self::ledger::Standing;
-pub(crate) use self::ledger::{Batch, Close, FileMark, Ledger, Progress, RefusedRun, Verdict};
+pub(crate) use self::ledger::{
+    Batch, Close, FileMark, LISTED_REFUSALS, Ledger, Progress, RefusedRun, Verdict,
+};
 use self::shelf::Shelf;
 pub(crate) use self::shelf::{Pull, Pulled, PulledSource};
 use crate::View;

@@ -9,7 +9,7 @@ use seine_net::Role;
 use super::merge::{Merge, tier};
 use super::{Command, Releaser};
 use crate::alert_log::Append;
-use crate::control::Note;
+use crate::control::{Note, Saved};
 use crate::machine::{Caller, Context, Denial, Errand, Machine, Notifier};
 use crate::wire::pack;
 use crate::{GroupId, Shape};
@@ -87,7 +87,8 @@ impl Machine for Central {
             return Duration::MAX;
         }
         let until = unsaved.first().map_or(self.merge.applied(), |alert| alert.time);
-        notifier.tell(context, Note::Saved { until, alerts: offset, tally: self.merge.tally() })
+        let (tally, partition_bytes) = (self.merge.tally(), self.merge.store_bytes_by_input());
+        notifier.tell(context, Note::Saved(Saved { until, alerts: offset, tally, partition_bytes }))
     }
 
     fn snapshot(&self) -> Bytes {

@@ -78,6 +78,10 @@ impl<T: Tier> Merge<T> {
         self.inbox.tallies.iter().copied().chain([own]).sum()
     }
 
+    pub fn store_bytes_by_input(&self) -> Vec<u64> {
+        self.inbox.tallies.iter().map(|tally| tally.store_bytes).collect()
+    }
+
     /// Returns the time that the report's last input has reached.
     pub fn take(
         &mut self,

@@ -4,6 +4,7 @@
 mod checkpoints;
 mod crew;
 mod feed;
+mod meter;
 mod reports;
 mod slot;
 
@@ -18,6 +19,7 @@ use seine_model::Time;
 use self::checkpoints::Checkpointer;
 use self::crew::Crew;
 use self::feed::Feed;
+use self::meter::{CpuClock, Meter};
 use self::reports::Reports;
 use self::slot::{Round, Slot};
 use crate::calls::{Answer, Calls};
@@ -26,11 +28,12 @@ use crate::machine::Denial;
 use crate::map::{RulesVersion, ShardId, in_force};
 use crate::tuning::ms;
 use crate::vault::Checkpoints;
-use crate::watch::{Duty, Follower, Heartbeat, Load, Watcher};
+use crate::watch::{Duty, Follower, Heartbeat, Watcher};
 use crate::wire::{self, WireError, pack};
-use crate::{Actor, Address, GroupId, Input, Now, Outbox, Port, View, Vitals, WorkerVitals};
+use crate::{
+    Actor, Address, GroupId, Input, MemoryLimit, Now, Outbox, Port, View, Vitals, WorkerVitals,
+};
 
-const MEASURE_EVERY: Duration = ms(1_000);
 const RETRY_AFTER: Duration = ms(200);
 
 pub struct WorkerOptions {
@@ -72,16 +75,6 @@ pub struct WorkerNode {
     resting_until: Duration,
 }
 
-/// Measures the share of the time that goes to packets.
-#[derive(Default)]
-struct Meter {
-    since: Duration,
-    busy: Duration,
-    round_began: Option<Duration>,
-    total_busy: Duration,
-    total_packets: u64,
-}
-
 impl WorkerNode {
     pub fn new(options: WorkerOptions) -> Self {
         let WorkerOptions { name, capacity, seeds, nonce, threads } = options;
@@ -98,9 +91,19 @@ impl WorkerNode {
             checkpointer: Checkpointer::default(),
             crew: Crew::new(threads),
             draining: false,
-            meter: Meter::default(),
+            meter: Meter::new(),
             resting_until: Duration::ZERO,
         }
+    }
+
+    pub fn with_memory(mut self, limit: MemoryLimit) -> Self {
+        self.told.memory = Some(limit);
+        self
+    }
+
+    pub fn with_cpu_clock(mut self, clock: CpuClock) -> Self {
+        self.meter.cpu_clock = clock;
+        self
     }
 
     /// After [`Input::Stop`]: whether its shards have been handed over.
@@ -218,6 +221,7 @@ impl WorkerNode {
         let changes = map.rankings.range(from + 1..).map(|(at, _)| *at).take(1);
         let changes = changes.chain(map.rules.range(from + 1..).map(|(at, _)| *at).take(1));
         let to = changes.fold(self.feed.covered(&view.clock), Time::min);
+        let to = to.min(from.saturating_add(self.meter.stride));
         if to <= from {
             return Ok(false);
         }
@@ -234,6 +238,7 @@ impl WorkerNode {
             slot.run(&round)
         })?;
         self.reports.add(&mut due, to, (rules_from, &rules.rules), map.shape.partitions);
+        self.meter.count_round(to - from);
         Ok(true)
     }
 
@@ -273,26 +278,14 @@ impl WorkerNode {
         let time = self.time().filter(|_| loaded);
         self.told =
             Heartbeat { released, settled_at, time, draining: self.draining, ..told.clone() };
-        let beat = Heartbeat { load: self.measure(now), ..self.told.clone() };
+        let beat = Heartbeat {
+            busy: self.meter.busy,
+            state_bytes: self.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
+            load: self.meter.measure(now.uptime, &mut self.slots),
+            ..self.told.clone()
+        };
         self.calls.cancel(|errand| *errand == Errand::Watch);
         self.control.watch(Watcher::Worker(beat), &mut self.calls, Errand::Watch);
-    }
-
-    fn measure(&mut self, now: Now) -> Option<Load> {
-        let elapsed = now.uptime - self.meter.since;
-        (elapsed >= MEASURE_EVERY).then(|| {
-            let busy = std::mem::take(&mut self.meter.busy).div_duration_f32(elapsed);
-            self.meter.since = now.uptime;
-            let mut rate = |slot: &mut Slot| {
-                let packets = slot.take_recent_packets();
-                self.meter.total_packets += packets;
-                (packets as f64 / elapsed.as_secs_f64()) as u32
-            };
-            Load {
-                busy,
-                packets_per_s: self.slots.iter_mut().map(|(id, slot)| (*id, rate(slot))).collect(),
-            }
-        })
     }
 
     /// Starts again from the checkpoints, which is always safe.
@@ -328,10 +321,7 @@ impl Actor for WorkerNode {
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
-        if let Some(began) = self.meter.round_began.take() {
-            self.meter.busy += now.uptime - began;
-            self.meter.total_busy += now.uptime - began;
-        }
+        self.meter.tick(now.uptime);
         while let Some((errand, answer)) = self.calls.poll_answer() {
             if let Err(denial) = self.take_answer(errand, answer) {
                 self.start_over(now, denial);
@@ -341,11 +331,11 @@ impl Actor for WorkerNode {
             return self.resting_until;
         }
         self.report_to_control(now);
-        match self.work(now, out) {
-            Ok(ran) => self.meter.round_began = ran.then_some(now.uptime),
-            Err(denial) => self.start_over(now, denial),
-        }
+        let ran = self.work(now, out).unwrap_or_else(|denial| {
+            self.start_over(now, denial);
+            false
+        });
         let due = self.calls.drive(now, out).min(self.checkpointer.due(now));
-        self.meter.round_began.unwrap_or(due)
+        if ran { now.uptime } else { due }
     }
 }

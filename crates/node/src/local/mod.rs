@@ -16,14 +16,14 @@ use std::time::{Duration, Instant};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 use seine_cluster::status::Status;
-use seine_cluster::{Charter, KeeperInfo, PoolSize, Request};
+use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Request};
 use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
 pub use self::roster::{Node, Roster};
 use crate::client::problems;
 use crate::error::{At, Error};
-use crate::{Access, Client, files, found, random};
+use crate::{Access, Client, files, found, memory, random};
 
 const SETTINGS: &str = "local.json";
 /// Worker nodes may die while the pool grows.
@@ -37,6 +37,9 @@ struct Settings {
     workers_per_node: u32,
     /// Names are never used twice, so a node that is started again by hand meets no namesake.
     worker_nodes_named: u32,
+    /// Each node's limit. Without one, the nodes share the machine's memory.
+    #[serde(default)]
+    memory_bytes: Option<u64>,
 }
 
 pub struct Local {
@@ -86,7 +89,7 @@ impl Local {
         let local = Self { roster: Roster::new(&access.dir), access };
         files::write_versioned(
             &local.path(SETTINGS),
-            &Settings { workers_per_node, worker_nodes_named: 0 },
+            &Settings { workers_per_node, worker_nodes_named: 0, memory_bytes: None },
         )?;
         local.access.grant(Role::Worker, "worker", &local.path("access/worker"))?;
         let keepers = charter.founders.iter().map(|keeper| local.add_keeper(keeper));
@@ -101,6 +104,25 @@ impl Local {
         self.access.dir.join(name)
     }
 
+    /// Sets the limit of every node that starts from now on.
+    pub fn set_memory(&self, bytes: u64) -> Result<(), Error> {
+        let settings = Settings { memory_bytes: Some(bytes), ..self.settings()? };
+        files::write_versioned(&self.path(SETTINGS), &settings)
+    }
+
+    /// The limit of a node of this cluster that is given none itself.
+    pub fn memory(&self, role: Role) -> Result<MemoryLimit, Error> {
+        let keepers = self.roster.nodes()?.iter().filter(|node| node.role == Role::Keeper).count();
+        Ok(match self.settings()?.memory_bytes {
+            Some(bytes) => MemoryLimit { bytes, shared: false },
+            None => memory::default_limit(role, Some(keepers)),
+        })
+    }
+
+    fn settings(&self) -> Result<Settings, Error> {
+        files::read_versioned(&self.path(SETTINGS))
+    }
+
     pub fn add_keeper(&self, keeper: &KeeperInfo) -> Result<Node, Error> {
         let KeeperInfo { name, address } = keeper;
         let access = self.access.grant(Role::Keeper, name, &self.path("access").join(name))?;
@@ -108,7 +130,7 @@ impl Local {
     }
 
     fn add_worker_node(&self, workers: Option<u32>) -> Result<Node, Error> {
-        let mut settings: Settings = files::read_versioned(&self.path(SETTINGS))?;
+        let mut settings = self.settings()?;
         settings.worker_nodes_named += 1;
         files::write_versioned(&self.path(SETTINGS), &settings)?;
         let name = format!("worker-{}", settings.worker_nodes_named);
@@ -267,7 +289,7 @@ impl Local {
 
     /// Starts worker nodes until those that have joined can run this many workers.
     pub fn provide(&self, client: &mut Client, workers: u32) -> Result<(), Error> {
-        let Settings { workers_per_node, .. } = files::read_versioned(&self.path(SETTINGS))?;
+        let Settings { workers_per_node, .. } = self.settings()?;
         let status = client.status()?;
         let capacity: u32 = status
             .worker_nodes

@@ -1,8 +1,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use seine_capture::Zones;
-use seine_cluster::{Charter, KeeperInfo, PoolSize, Shape, Tuning};
+use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Shape, Tuning};
 use seine_node::{Access, Client, Patience, random};
 use seine_rules::RuleSet;
 
@@ -42,6 +43,13 @@ impl ClusterArgs {
 /// Says on standard error what it is waiting for.
 pub fn patience(limit: Option<Duration>) -> Patience {
     Patience::new(limit, |why| eprintln!("Waiting for the cluster: {why}"))
+}
+
+/// Reads a `--memory`, in bytes.
+pub fn memory(text: &str) -> Result<u64, String> {
+    let ByteSize(bytes) = text.parse().or(Err("give a size such as 512MiB or 16GB"))?;
+    let least = MemoryLimit::LEAST_BYTES;
+    (bytes >= least).then_some(bytes).ok_or(format!("a node needs at least {}", ByteSize(least)))
 }
 
 /// What is fixed when a cluster is founded.

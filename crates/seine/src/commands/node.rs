@@ -2,10 +2,10 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use seine_cluster::KeeperInfo;
+use seine_cluster::{KeeperInfo, MemoryLimit};
 use seine_console::Site;
 use seine_net::Role;
-use seine_node::local::{Node, Roster};
+use seine_node::local::{Local, Node, Roster};
 use seine_node::{Access, run_keeper, run_worker};
 
 use crate::args::{ClusterArgs, HttpArgs};
@@ -50,6 +50,10 @@ pub struct Args {
     #[arg(long, value_name = "W")]
     workers: Option<NonZero<u32>>,
 
+    /// The most memory that it uses, such as 16GiB [default: 80% of the machine's or its cgroup's]
+    #[arg(long, value_name = "SIZE", value_parser = crate::args::memory)]
+    memory: Option<u64>,
+
     /// The local cluster that lists this node
     #[arg(long, hide = true)]
     local: Option<PathBuf>,
@@ -64,6 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut access = args.cluster.access()?;
     access.seeds.splice(..0, args.seeds.iter().map(|seed| seed.as_str().into()));
     let credential = access.credential()?;
+    let memory = memory(&args, credential.role())?;
     match credential.role() {
         Role::Keeper => {
             let data = args.data.as_deref().ok_or_else(|| usage("a keeper needs --data FOLDER"))?;
@@ -73,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             own.seeds.insert(0, me.address.clone());
             let http = serve(&args, &me.name, Site::keeper(&me.name, own))?;
             let _listed = enter(&args, &me.name, Role::Keeper, &me.address, &http)?;
-            run_keeper(&access, me, &listen, data, &stop)?;
+            run_keeper(&access, me, &listen, data, memory, &stop)?;
         }
         Role::Worker => {
             let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
@@ -81,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let cores = std::thread::available_parallelism()?.get() as u32;
             let http = serve(&args, &name, Site::worker(&name, access.clone()))?;
             let _listed = enter(&args, &name, Role::Worker, &http, &http)?;
-            run_worker(&access, name, args.workers.map_or(cores, NonZero::get), &stop)?;
+            run_worker(&access, name, args.workers.map_or(cores, NonZero::get), memory, &stop)?;
         }
         role => {
             let advice =
@@ -90,6 +95,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn memory(args: &Args, role: Role) -> anyhow::Result<MemoryLimit> {
+    let local = args.local.as_deref().map(Local::open).transpose()?.flatten();
+    Ok(match (args.memory, local) {
+        (Some(bytes), _) => MemoryLimit { bytes, shared: false },
+        (None, Some(local)) => local.memory(role)?,
+        (None, None) => seine_node::memory::default_limit(role, None),
+    })
 }
 
 fn keeper(args: &Args, access: &Access, name: &str) -> anyhow::Result<KeeperInfo> {

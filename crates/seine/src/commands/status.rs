@@ -83,6 +83,11 @@ fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
     let (on_workers, in_store) =
         (HumanBytes(status.worker_state_bytes), HumanBytes(status.store_state_bytes));
     writeln!(out, "State    {flows} open flows, {on_workers} on workers, {in_store} in the store")?;
+    if let Some(memory) = &status.memory {
+        let (share, limit) = (100.0 * memory.share(), HumanBytes(memory.state_limit_bytes));
+        let node = memory.node.escape_debug();
+        writeln!(out, "Memory   fullest on {node}: {share:.0}% of {limit} for state")?;
+    }
     writeln!(
         out,
         "Alerts   {alerts} saved, up to {}, {} ms behind",

@@ -49,6 +49,10 @@ pub struct Pool {
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub keepers: Option<u16>,
 
+    /// The most memory that each node uses, such as 2GiB [default: they share 85% of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = crate::args::memory)]
+    pub memory: Option<u64>,
+
     #[command(flatten)]
     pub rules: RuleArgs,
 
@@ -100,6 +104,7 @@ impl Pool {
         if self.rules.rules.is_some() {
             self.rules.compile()?;
         }
+        self.memory.map(|bytes| local.set_memory(bytes)).transpose()?;
         let mut client = Client::connect(&local.access, patience(Some(READY_WITHIN)))?;
         let status = local.up(&mut client)?;
         if self.rules.given() && client.newest_rules()?.1 != self.rules.load()? {

@@ -1,0 +1,149 @@
+//! What the leader tells ingress about the load on the cluster and the room in its memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seine_capture::Refusal;
+
+use super::Control;
+use super::pool::Foreman;
+use super::sources::Tracker;
+use super::status::Memory;
+use crate::map::{KeeperId, Pressure, ShardId};
+use crate::tuning::ms;
+use crate::{GroupId, MemoryLimit};
+
+const READ_EVERY: Duration = ms(50);
+/// The share of the time on packets from which a worker node is the bottleneck.
+pub(super) const SATURATED: f32 = 0.7;
+/// Once full, memory must fall to this share, so that frames are accepted in long runs.
+const RESUME_AT: f64 = 0.9;
+/// A hot shard has this many times the packets of the median one.
+const HOT: u32 = 16;
+const MAX_HOT_SHARDS: usize = 16;
+/// How long a refusal shows in the status.
+const REFUSAL_SHOWS_FOR: Duration = ms(1_000);
+
+#[derive(Default)]
+pub(super) struct Gauge {
+    pub pressure: Pressure,
+    /// The node whose state is nearest to its limit.
+    pub fullest: Option<Memory>,
+    keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
+    /// Frames refused as overload, and when that count last grew.
+    refused: Option<(u64, Option<Duration>)>,
+    read_at: Option<Duration>,
+}
+
+impl Gauge {
+    pub fn hear_keeper(&mut self, keeper: KeeperId, limit: Option<MemoryLimit>) {
+        self.keeper_limits.extend(limit.map(|limit| (keeper, limit)));
+    }
+
+    pub fn is_refusing(&self, now: Duration) -> bool {
+        self.refused.and_then(|(_, at)| at).is_some_and(|at| now - at < REFUSAL_SHOWS_FOR)
+    }
+
+    pub fn read(&mut self, control: &Control, sources: &Tracker, pool: &Foreman, now: Duration) {
+        self.pressure.lag = sources.lag(now);
+        if self.read_at.is_some_and(|at| now - at < READ_EVERY) {
+            return;
+        }
+        self.read_at = Some(now);
+        let latest = || control.progress.keys().map(|&source| sources.latest(control, source));
+        let refused = latest().filter_map(|source| source.totals.refused.get(&Refusal::Overload));
+        let refused = refused.sum();
+        let (before, at) = self.refused.unwrap_or((refused, None));
+        self.refused = Some((refused, if refused > before { Some(now) } else { at }));
+
+        let mut fills = worker_fills(control, pool);
+        fills.extend(self.keeper_fills(control, sources));
+        let room = fills.iter().map(|(memory, share)| {
+            (memory.state_limit_bytes.saturating_sub(memory.state_bytes) as f64 / share) as u64
+        });
+        let open = latest().filter(|source| !source.standing.is_sealed()).count().max(1) as u64;
+        let room_bytes_per_source = room.min().map(|room| room / open);
+        let fills = fills.into_iter().map(|(memory, _)| memory);
+        self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
+        let full_from = if self.pressure.memory_is_full { RESUME_AT } else { 1.0 };
+        self.pressure = Pressure {
+            lag: self.pressure.lag,
+            recovering: pool.is_recovering(control, now),
+            saturated: pool.heard.values().any(|heard| heard.beat.busy >= SATURATED),
+            hot_shards: hot_shards(control, pool),
+            memory_is_full: self.fullest.as_ref().is_some_and(|node| node.share() >= full_from),
+            room_bytes_per_source,
+        };
+    }
+
+    fn keeper_fills(&self, control: &Control, sources: &Tracker) -> Vec<(Memory, f64)> {
+        let (map, saved) = (&control.map, &sources.saved);
+        let central = saved.tally.store_bytes.saturating_sub(saved.partition_bytes.iter().sum());
+        let partitions = (0..).map(GroupId::Partition).zip(saved.partition_bytes.iter().copied());
+        let mut held = BTreeMap::<KeeperId, (u64, f64)>::new();
+        for (group, bytes) in partitions.chain([(GroupId::Central, central)]) {
+            for keeper in map.groups.get(&group).into_iter().flat_map(|group| group.holders()) {
+                let (state_bytes, share) = held.entry(keeper).or_default();
+                *state_bytes += bytes;
+                *share = (*share + 1.0 / f64::from(map.shape.partitions)).min(1.0);
+            }
+        }
+        let fills = held.into_iter().filter_map(|(keeper, (state_bytes, share))| {
+            let state_limit_bytes = self.keeper_limits.get(&keeper)?.keeper_state_bytes();
+            let node = map.keepers.get(&keeper)?.name.clone();
+            Some((Memory { node, state_bytes, state_limit_bytes }, share))
+        });
+        fills.collect()
+    }
+}
+
+/// Each node's memory, with the share of all new state that it gets.
+fn worker_fills(control: &Control, pool: &Foreman) -> Vec<(Memory, f64)> {
+    let workers = f64::from(control.pool.workers().max(1));
+    let (mut fills, mut sharing) = (Vec::new(), Vec::new());
+    for (id, node) in &control.pool.nodes {
+        let Some(beat) = pool.heard.get(id).map(|heard| &heard.beat) else { continue };
+        match beat.memory {
+            Some(limit) if limit.shared => sharing.push((limit, beat.state_bytes)),
+            Some(limit) => {
+                let (state_bytes, state_limit_bytes) =
+                    (beat.state_bytes, limit.worker_state_bytes(1));
+                let memory = Memory { node: node.name.clone(), state_bytes, state_limit_bytes };
+                fills.push((memory, f64::from(node.workers.max(1)) / workers));
+            }
+            None => {}
+        }
+    }
+    fills.extend(sharing.first().map(|(limit, _)| {
+        let memory = Memory {
+            node: "the worker nodes".into(),
+            state_bytes: sharing.iter().map(|(_, bytes)| bytes).sum(),
+            state_limit_bytes: limit.worker_state_bytes(sharing.len() as u64),
+        };
+        (memory, 1.0)
+    }));
+    fills
+}
+
+/// The shards that saturate their node: each has a quarter of what one of its workers gets through.
+pub(super) fn hot_shards(control: &Control, pool: &Foreman) -> Vec<ShardId> {
+    let mut hot = Vec::new();
+    let mut saturated =
+        pool.heard.iter().filter(|(_, heard)| heard.beat.busy >= SATURATED).peekable();
+    if saturated.peek().is_none() {
+        return hot;
+    }
+    let mut rates: Vec<_> = pool.packets_per_s.values().copied().collect();
+    rates.sort_unstable();
+    let least = rates.get(rates.len() / 2).map_or(0, |median| median.saturating_mul(HOT));
+    for (id, _) in saturated {
+        let owns = |shard: ShardId| control.pool.owners.get(usize::from(shard)) == Some(&Some(*id));
+        let own = pool.packets_per_s.iter().filter(|(shard, _)| owns(**shard));
+        let total: u64 = own.clone().map(|(_, &rate)| u64::from(rate)).sum();
+        let workers = control.pool.nodes.get(id).map_or(1, |node| node.workers.max(1));
+        let is_hot = |rate: u32| rate > least && u64::from(rate) * 4 * u64::from(workers) > total;
+        hot.extend(own.filter(|(_, rate)| is_hot(**rate)).map(|(shard, _)| *shard));
+    }
+    hot.truncate(MAX_HOT_SHARDS);
+    hot
+}

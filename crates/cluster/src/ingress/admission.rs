@@ -1,0 +1,177 @@
+//! Whether a source's next frames are accepted, refused or made to wait.
+
+use std::time::Duration;
+
+use seine_capture::{Frame, Refusal};
+use seine_model::{SECOND, Time};
+
+use super::intake::Intake;
+use super::outgoing::Outgoing;
+use super::shedding::{Allowance, Position, STALE_AFTER, Shedder};
+use super::trend::Sample;
+use crate::map::ShardId;
+use crate::tuning::ms;
+use crate::{Now, View};
+
+/// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
+const STATE_PER_JOURNAL_BYTE: u64 = 16;
+const LEAST_CREDIT_BYTES: u64 = 64 << 10;
+/// While memory is full, a file is refused this far at a time, and then the state gets this long
+/// to expire. Otherwise the whole file would be gone before the first flow had.
+const EXPIRY_STEP: Time = SECOND;
+const EXPIRY_WAIT: Duration = ms(1_000);
+/// A shedding file with no schedule waits for a cluster that is less behind than this.
+const UNPACED_PATIENCE: Duration = ms(1_000);
+/// Refusing one shard's frames takes a run for nearly each. Past this many, half of what the
+/// journal lists, a file is refused in long runs again so that its receipt stays whole.
+const SHORT_RUNS: usize = crate::journal::LISTED_REFUSALS / 2;
+
+/// What a source does when the cluster is behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Manner {
+    Waits,
+    /// A file at full speed, which is refused where it would wait long.
+    ShedsUnpaced,
+    /// Its frames come at a pace of their own: on a schedule, or from a tap or a pipe.
+    Sheds {
+        live: bool,
+    },
+}
+
+/// What to do with the frames of one spell of reading.
+pub(super) struct Permit<'a> {
+    /// Read only the frames before this time.
+    pub gate: Time,
+    pub batch_bytes: usize,
+    pub reason: Refusal,
+    stale_before: Time,
+    frames: u64,
+    hot_shards: &'a [ShardId],
+}
+
+impl Permit<'_> {
+    #[inline(always)]
+    pub fn takes(&mut self, intake: &Intake, frame: &Frame, time: Time) -> bool {
+        if time < self.stale_before {
+            false
+        } else if self.frames > 0 {
+            self.frames -= 1;
+            true
+        } else {
+            // A copy, so that the caller's frame can stay in registers on the common path.
+            !self.hot_shards.is_empty()
+                && intake
+                    .shard_of(&{ *frame })
+                    .is_none_or(|shard| !self.hot_shards.contains(&shard))
+        }
+    }
+}
+
+/// A source as [`Admission`] sees it.
+pub(super) struct Applicant<'a> {
+    pub manner: Manner,
+    pub intake: &'a Intake,
+    pub outgoing: &'a Outgoing,
+    pub read_frames: u64,
+    /// The packet time that is due now, unless reading has caught up with its input.
+    pub due: Option<Time>,
+    /// The time of a frame that has been read and put back.
+    pub next_frame: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    shedder: Shedder,
+    /// The end of the stretch that a file is refused for lack of memory, and when it was set.
+    expiry: (Time, Duration),
+}
+
+impl Admission {
+    /// `None` makes the source wait.
+    pub fn permit(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Permit<'_>> {
+        let (tuning, pressure) = (&view.map.shape.tuning, &view.clock.pressure);
+        let Applicant { manner, outgoing, .. } = *source;
+        let mut permit = Permit {
+            gate: Time::MAX,
+            batch_bytes: tuning.batch_bytes as usize,
+            reason: Refusal::Overload,
+            stale_before: 0,
+            frames: 0,
+            hot_shards: &[],
+        };
+        if pressure.memory_is_full {
+            permit.reason = Refusal::NoMemory;
+            if !matches!(manner, Manner::Sheds { .. }) {
+                permit.gate = self.expiry_gate(now, view, source)?;
+            }
+        } else if let Manner::Sheds { live } = manner {
+            let Allowance { frames, hot_shards, skips_stale } =
+                self.shedder.allowance(&position(now, view, source));
+            if outgoing.unsaved_bytes() < tuning.live_credit_bytes {
+                permit.frames = frames;
+                if live || outgoing.ledger().file.refusals.len() < SHORT_RUNS {
+                    permit.hot_shards = hot_shards;
+                }
+            }
+            if let Some(due) = source.due.filter(|_| skips_stale) {
+                // On the batches' grid, which makes the refused runs long.
+                permit.stale_before =
+                    tuning.on_grid(due.saturating_sub(STALE_AFTER.as_nanos() as u64));
+            }
+        } else {
+            // What is accepted must be applied, so no more is taken than memory has room for.
+            let room = pressure.room_bytes_per_source.unwrap_or(u64::MAX) / STATE_PER_JOURNAL_BYTE;
+            let credit = tuning.file_credit_bytes.min(room.max(LEAST_CREDIT_BYTES));
+            if credit < tuning.file_credit_bytes {
+                permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
+            }
+            if outgoing.unsaved_bytes() < credit && outgoing.keeps_up() {
+                permit.frames = u64::MAX;
+            } else if manner == Manner::Waits
+                || pressure.lag.max(outgoing.waited(now)) < UNPACED_PATIENCE
+            {
+                return None;
+            }
+        }
+        Some(permit)
+    }
+
+    fn expiry_gate(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Time> {
+        let (until, since) = self.expiry;
+        let passed = source.intake.passed();
+        if passed >= until {
+            let expired = view.clock.saved >= source.intake.promised();
+            if !source.outgoing.keeps_up() || !expired && now.uptime - since < EXPIRY_WAIT {
+                return None;
+            }
+            // Time with no frames costs no refusal, so it is passed before the next frame is judged.
+            let next = source.next_frame.filter(|&next| next > passed + EXPIRY_STEP);
+            let until = next.unwrap_or(passed + EXPIRY_STEP);
+            self.expiry = (until, now.uptime);
+        }
+        Some(self.expiry.0)
+    }
+}
+
+fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
+    let Applicant { intake, outgoing, read_frames, .. } = *source;
+    let (saved_frames, unsaved_frames) =
+        (outgoing.saved_frames(), outgoing.unsaved_frames() + intake.frames());
+    let (saved, read) = (view.clock.saved, intake.passed());
+    Position {
+        sample: Sample {
+            at: now.uptime,
+            saved,
+            saved_frames,
+            read,
+            read_frames,
+            ..Sample::default()
+        },
+        refused_frames: read_frames.saturating_sub(saved_frames + unsaved_frames),
+        unsaved_frames,
+        behind: Duration::from_nanos(source.due.map_or(0, |due| due.saturating_sub(read))),
+        journal_wait: outgoing.waited(now),
+        waits_for_another: outgoing.ledger().promised > view.clock.horizon + SECOND / 2,
+        pressure: &view.clock.pressure,
+    }
+}

@@ -1,0 +1,155 @@
+//! Which frames a source that cannot wait gives up. It refuses nothing until the [`Trend`] shows
+//! overload, and then keeps only as many frames unsaved as the cluster saves in half a second.
+
+use std::time::Duration;
+
+use super::trend::{Sample, Trend};
+use crate::map::{Pressure, ShardId};
+use crate::tuning::ms;
+
+/// The work that may queue: enough to keep every stage busy, and half of the promised delay.
+const QUEUE_FOR: Duration = ms(500);
+/// On top of that, so that a quiet source loses nothing to a loud one.
+const QUEUE_FRAMES: u64 = 500;
+/// A cluster that is less behind than this has nearly run dry. Its rate then only reflects what
+/// it was given, so it gets a longer queue.
+const DRY: Duration = ms(250);
+const DRY_QUEUE_FOR: Duration = ms(750);
+/// The second is for a source that is overloaded from its start.
+const RATE_OVER: [Duration; 2] = [ms(1_200), ms(500)];
+/// Overload is over when nothing has been refused for this long.
+const OVER_AFTER: Duration = ms(2_000);
+/// A short queue that stays slower than `LATE` for this long is held up by a fault, not by load.
+const FUTILE_AFTER: Duration = ms(3_000);
+const LATE: Duration = ms(1_000);
+/// A stall this long is no recovery: that takes 14 s at most.
+const OUTAGE_AFTER: Duration = ms(20_000);
+/// How long the hot shards alone get to make room.
+const HOT_ONLY_FOR: Duration = ms(3_000);
+/// A reader that is this far behind its schedule is the bottleneck itself.
+pub(super) const STALE_AFTER: Duration = ms(200);
+/// Frames must be read to be refused. Where that alone is too slow to catch up, it would only
+/// starve detection, so it is tried for a fifth of the time.
+const SKIP_FOR: Duration = ms(200);
+const REST_FOR: Duration = ms(800);
+
+/// Where a source stands.
+pub(super) struct Position<'a> {
+    pub sample: Sample,
+    pub refused_frames: u64,
+    /// Accepted, but with alerts yet to be saved.
+    pub unsaved_frames: u64,
+    /// How far reading is behind the schedule.
+    pub behind: Duration,
+    /// How long the journal has kept the oldest batch waiting.
+    pub journal_wait: Duration,
+    /// It is well ahead of the merged time, which another source holds back.
+    pub waits_for_another: bool,
+    pub pressure: &'a Pressure,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) struct Allowance<'a> {
+    /// How many frames to accept.
+    pub frames: u64,
+    /// Beyond those, refuse only the frames of these shards; if there are none, refuse all.
+    pub hot_shards: &'a [ShardId],
+    /// Refuse what was due more than [`STALE_AFTER`] ago.
+    pub skips_stale: bool,
+}
+
+impl Allowance<'_> {
+    pub const ALL: Self = Self { frames: u64::MAX, hot_shards: &[], skips_stale: false };
+}
+
+#[derive(Default)]
+pub(super) struct Shedder {
+    trend: Trend,
+    overload: Option<Overload>,
+}
+
+#[derive(Default)]
+struct Overload {
+    /// The count of refused frames, and when it last grew.
+    refused: (u64, Duration),
+    /// When the queue last had room.
+    roomy_at: Duration,
+    late_since: Option<Duration>,
+    hot_shards: Vec<ShardId>,
+    /// When skipping began, and how far behind the reader was.
+    skipping: Option<(Duration, Duration)>,
+    resting_until: Duration,
+}
+
+impl Shedder {
+    pub fn allowance(&mut self, position: &Position) -> Allowance<'_> {
+        let Position { sample, behind, pressure, .. } = *position;
+        let (now, lag) = (sample.at, position.journal_wait + pressure.lag);
+        let saturated = pressure.saturated || behind > STALE_AFTER;
+        let moved = self.trend.add(Sample { recovering: pressure.recovering, saturated, ..sample });
+        if self.overload.as_ref().is_some_and(|overload| overload.is_over(position)) {
+            self.overload = None;
+        } else if moved && self.overload.is_none() && self.trend.shows_overload(behind + lag) {
+            let refused = (position.refused_frames, now);
+            self.overload = Some(Overload { refused, roomy_at: now, ..Overload::default() });
+        }
+        if lag >= OUTAGE_AFTER && self.trend.has_stalled(now) {
+            return Allowance { frames: 0, ..Allowance::ALL };
+        }
+        let Some(overload) = &mut self.overload else { return Allowance::ALL };
+
+        let rate = RATE_OVER.iter().find_map(|&span| self.trend.saved_frames_per_s(span));
+        let queue_for = if lag < DRY { DRY_QUEUE_FOR } else { QUEUE_FOR };
+        let queue = (rate.unwrap_or(0.0) * queue_for.as_secs_f64()) as u64 + QUEUE_FRAMES;
+        let frames = match position.waits_for_another && lag < QUEUE_FOR {
+            true => u64::MAX,
+            false => queue.saturating_sub(position.unsaved_frames),
+        };
+        overload.follow(position, frames > 0, lag);
+        let skips_stale = overload.skips_stale(now, behind);
+        let hot_only = now - overload.roomy_at < HOT_ONLY_FOR;
+        Allowance {
+            frames,
+            hot_shards: if hot_only { &overload.hot_shards } else { &[] },
+            skips_stale,
+        }
+    }
+}
+
+impl Overload {
+    fn is_over(&self, position: &Position) -> bool {
+        let now = position.sample.at;
+        now - self.refused.1 > OVER_AFTER
+            || self.late_since.is_some_and(|since| now - since > FUTILE_AFTER)
+    }
+
+    fn follow(&mut self, position: &Position, has_room: bool, lag: Duration) {
+        let now = position.sample.at;
+        if position.refused_frames > self.refused.0 {
+            self.refused = (position.refused_frames, now);
+        }
+        if has_room {
+            self.roomy_at = now;
+        }
+        self.late_since = self.late_since.or(has_room.then_some(now)).filter(|_| lag > LATE);
+        // A shard cools as it is refused, and must not come off the list for that.
+        if !position.pressure.hot_shards.is_empty() {
+            self.hot_shards.clone_from(&position.pressure.hot_shards);
+        }
+    }
+
+    fn skips_stale(&mut self, now: Duration, behind: Duration) -> bool {
+        if behind <= 2 * STALE_AFTER || now < self.resting_until {
+            self.skipping = None;
+        } else if let (since, behind_then) = *self.skipping.get_or_insert((now, behind))
+            && now - since >= SKIP_FOR
+        {
+            let gained = behind_then.saturating_sub(behind) > (now - since) / 10;
+            (self.skipping, self.resting_until) = (None, now + REST_FOR * u32::from(!gained));
+        }
+        self.resting_until <= now
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,208 @@
+//! The policy against a model: a source, one queue that is served at some rate, and a latency.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const TICK_MS: u64 = 10;
+const BATCH_MS: u64 = 200;
+/// A busy worker reports parts of a batch as it goes.
+const PART_MS: u64 = 50;
+const TOP: u64 = 1_000_000;
+
+#[derive(Clone, Copy)]
+struct Weather {
+    offered_per_s: u64,
+    served_per_s: u64,
+    latency_ms: u64,
+    recovering: bool,
+}
+
+const CALM: Weather =
+    Weather { offered_per_s: TOP * 7 / 10, served_per_s: TOP, latency_ms: 50, recovering: false };
+const TWICE: Weather = Weather { offered_per_s: 2 * TOP, ..CALM };
+
+/// What became of one part of a batch.
+#[derive(Clone, Copy, Default)]
+struct Fate {
+    cut_ms: u64,
+    end_ms: u64,
+    accepted: u64,
+    refused: u64,
+    delay_ms: u64,
+}
+
+fn run(seconds: u64, weather: impl Fn(u64) -> Weather) -> Vec<Fate> {
+    let (mut shedder, mut fates) = (Shedder::default(), Vec::<Fate>::new());
+    // The first part that is not served, the frames of it that are, and when each will be saved.
+    let (mut serving, mut served, mut saving) = (0, 0, VecDeque::new());
+    let (mut saved, mut sample) = (0, Sample::default());
+    for now_ms in (BATCH_MS..seconds * 1_000).step_by(TICK_MS as usize) {
+        let weather = weather(now_ms);
+        served += weather.served_per_s * TICK_MS / 1_000;
+        while let Some(fate) = fates.get(serving).filter(|fate| fate.accepted <= served) {
+            (serving, served) = (serving + 1, served - fate.accepted);
+            saving.push_back(now_ms + weather.latency_ms);
+        }
+        served *= u64::from(serving < fates.len());
+        while saving.pop_front_if(|at| *at <= now_ms).is_some() {
+            let fate = &mut fates[saved];
+            fate.delay_ms = now_ms + PART_MS - fate.end_ms;
+            sample.saved = fate.end_ms * 1_000_000;
+            (sample.saved_frames, saved) = (sample.saved_frames + fate.accepted, saved + 1);
+        }
+        sample.at = ms(now_ms);
+        let pressure = Pressure {
+            lag: ms(fates.get(saved).map_or(0, |oldest| now_ms - oldest.cut_ms)),
+            saturated: serving < fates.len(),
+            recovering: weather.recovering,
+            ..Pressure::default()
+        };
+        let allowed = shedder.allowance(&Position {
+            sample,
+            refused_frames: fates.iter().map(|fate| fate.refused).sum(),
+            unsaved_frames: fates[saved..].iter().map(|fate| fate.accepted).sum(),
+            behind: Duration::ZERO,
+            journal_wait: Duration::ZERO,
+            waits_for_another: false,
+            pressure: &pressure,
+        });
+        if now_ms % BATCH_MS == 0 {
+            let offered = weather.offered_per_s * BATCH_MS / 1_000;
+            let mut left = allowed.frames;
+            for end_ms in (now_ms - BATCH_MS + PART_MS..=now_ms).step_by(PART_MS as usize) {
+                let part = offered * PART_MS / BATCH_MS;
+                let accepted = part.min(left);
+                left -= accepted;
+                fates.push(Fate {
+                    cut_ms: now_ms,
+                    end_ms,
+                    accepted,
+                    refused: part - accepted,
+                    delay_ms: 0,
+                });
+            }
+            (sample.read, sample.read_frames) = (now_ms * 1_000_000, sample.read_frames + offered);
+        }
+    }
+    fates
+}
+
+/// `trouble` from `from_ms` for `for_ms`, and calm otherwise.
+fn spell(from_ms: u64, for_ms: u64, trouble: Weather) -> Vec<Fate> {
+    run(70, |now| if (from_ms..from_ms + for_ms).contains(&now) { trouble } else { CALM })
+}
+
+fn last_refusal_ms(fates: &[Fate]) -> Option<u64> {
+    fates.iter().rfind(|fate| fate.refused > 0).map(|fate| fate.cut_ms)
+}
+
+#[test]
+fn twice_the_top_rate_keeps_the_rate_and_the_delay_and_ends_with_the_load() {
+    for from_ms in [0, 10_000] {
+        let fates = spell(from_ms, 20_000, TWICE);
+        let during = fates.iter().filter(|fate| (from_ms..from_ms + 20_000).contains(&fate.cut_ms));
+        assert!(during.map(|fate| fate.accepted).sum::<u64>() >= 20 * TOP * 95 / 100);
+        let slowest_from = |from_ms| {
+            let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms >= from_ms);
+            accepted.map(|fate| fate.delay_ms).max().unwrap()
+        };
+        let (at_onset, later) = (slowest_from(0), slowest_from(from_ms + 2_000));
+        assert!(at_onset <= 1_200 && later <= 1_000, "{at_onset} ms, then {later} ms");
+        let last = last_refusal_ms(&fates).unwrap() - from_ms;
+        assert!((19_000..21_000).contains(&last), "{last} ms");
+    }
+}
+
+#[test]
+fn no_pause_is_overload() {
+    for from_ms in [0, 300, 10_000] {
+        for for_ms in [200, 400, 700, 1_500, 3_000, 8_000, 14_000] {
+            let fates = spell(from_ms, for_ms, Weather { served_per_s: 0, ..CALM });
+            assert_eq!(last_refusal_ms(&fates), None, "{for_ms} ms from {from_ms}");
+        }
+    }
+}
+
+#[test]
+fn an_outage_is_refused_until_it_ends() {
+    let fates = spell(5_000, 30_000, Weather { served_per_s: 0, ..CALM });
+    let first = fates.iter().find(|fate| fate.refused > 0).map(|fate| fate.cut_ms);
+    assert_eq!((first, last_refusal_ms(&fates)), (Some(25_000), Some(35_000)));
+}
+
+#[test]
+fn a_slow_spell_at_a_rate_that_was_held_before_is_absorbed() {
+    let fates = spell(10_000, 4_000, Weather { served_per_s: TOP / 4, ..CALM });
+    assert_eq!(last_refusal_ms(&fates), None);
+}
+
+#[test]
+fn a_lasting_loss_of_capacity_is_overload_in_the_end() {
+    let fates = spell(10_000, 40_000, Weather { served_per_s: TOP / 4, ..CALM });
+    let late = fates.iter().filter(|fate| (35_000..50_000).contains(&fate.cut_ms));
+    assert!(late.clone().all(|fate| fate.accepted == 0 || fate.delay_ms <= 1_000));
+    assert!(late.map(|fate| fate.accepted).sum::<u64>() >= 15 * TOP / 4 * 9 / 10);
+}
+
+#[test]
+fn a_surge_is_absorbed_while_the_pool_grows() {
+    let fates = run(40, |now| match now {
+        ..10_000 => CALM,
+        10_000..20_000 => Weather { recovering: true, ..TWICE },
+        _ => Weather { served_per_s: 3 * TOP, ..TWICE },
+    });
+    assert_eq!(last_refusal_ms(&fates), None);
+}
+
+#[test]
+fn latency_is_not_overload_and_does_not_prolong_it() {
+    let slow = Weather { latency_ms: 2_500, ..CALM };
+    assert_eq!(last_refusal_ms(&spell(10_000, 40_000, slow)), None);
+    let fates = run(60, |now| if now < 10_000 { TWICE } else { slow });
+    assert!(last_refusal_ms(&fates) < Some(20_000));
+}
+
+fn overloaded() -> Shedder {
+    Shedder { overload: Some(Overload::default()), ..Shedder::default() }
+}
+
+fn crowded(now_ms: u64, pressure: &Pressure) -> Position<'_> {
+    Position {
+        sample: Sample { at: ms(now_ms), ..Sample::default() },
+        refused_frames: now_ms,
+        unsaved_frames: TOP,
+        behind: Duration::ZERO,
+        journal_wait: Duration::ZERO,
+        waits_for_another: false,
+        pressure,
+    }
+}
+
+#[test]
+fn hot_shards_pay_first_and_all_only_if_that_makes_no_room() {
+    let (mut shedder, hot) =
+        (overloaded(), Pressure { hot_shards: vec![7], ..Pressure::default() });
+    assert_eq!(shedder.allowance(&crowded(1_000, &hot)).hot_shards, [7]);
+    assert_eq!(shedder.allowance(&crowded(2_000, &Pressure::default())).hot_shards, [7]);
+    let all = shedder.allowance(&crowded(3_500, &hot));
+    assert_eq!((all.frames, all.hot_shards.len()), (0, 0));
+}
+
+#[test]
+fn a_source_that_waits_for_another_is_not_refused() {
+    let pressure = Pressure::default();
+    let waiting = Position { waits_for_another: true, ..crowded(1_000, &pressure) };
+    assert_eq!(overloaded().allowance(&waiting).frames, u64::MAX);
+}
+
+#[test]
+fn a_reader_skips_for_as_long_as_that_gains_ground() {
+    let share_skipping = |behind_ms: fn(u64) -> u64| {
+        let (mut shedder, pressure) = (overloaded(), Pressure::default());
+        let position = |now| Position { behind: ms(behind_ms(now)), ..crowded(now, &pressure) };
+        (0..5_000).filter(|&now| shedder.allowance(&position(now)).skips_stale).count() / 50
+    };
+    assert_eq!(share_skipping(|now| 9_000 - now), 100);
+    assert_eq!(share_skipping(|now| 9_000 + now), 20);
+}

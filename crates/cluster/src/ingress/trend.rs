@@ -1,0 +1,120 @@
+//! Tells overload from a fault by how the saved time moves. A fault stops it, and then it races.
+//! Overload moves it steadily, but slower than the clock.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use seine_model::{SECOND, Time};
+
+use crate::tuning::ms;
+
+const KEPT_FOR: Duration = ms(10_000);
+/// A rate that the cluster has held for this long is one that it can take.
+const PROVEN_OVER: Duration = ms(2_000);
+/// Traffic this far above any proven rate is a surge.
+const SURGE: f64 = 1.25;
+
+/// How much else speaks for overload, besides lost ground.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    /// The cluster is recovering or growing.
+    Against,
+    None,
+    Surge,
+    /// A surge, and a stage that works without a break.
+    SurgeAndSaturation,
+}
+
+/// The better the evidence, the sooner it is overload: for how long ground must be lost, how
+/// far behind the alerts must be, and the packet time saved in a second that counts as losing.
+const VERDICTS: [(Evidence, Duration, Duration, f64); 4] = [
+    (Evidence::SurgeAndSaturation, ms(600), ms(300), 0.8),
+    (Evidence::Surge, ms(3_000), ms(1_500), 0.85),
+    (Evidence::None, ms(6_000), ms(4_000), 0.95),
+    (Evidence::Against, ms(6_000), ms(12_000), 1.0),
+];
+/// A wait for the next save that is longer than this, and than a third of the span, is a stall.
+const STALL: Duration = ms(450);
+
+/// A source's position when the saved time moved.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    pub at: Duration,
+    pub saved: Time,
+    pub saved_frames: u64,
+    /// How far the source has been read, refused frames included.
+    pub read: Time,
+    pub read_frames: u64,
+    pub recovering: bool,
+    pub saturated: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Trend {
+    samples: VecDeque<Sample>,
+    proven_frames_per_s: f64,
+}
+
+impl Trend {
+    /// Says whether the saved time has moved.
+    pub fn add(&mut self, sample: Sample) -> bool {
+        if self.samples.back().is_some_and(|last| last.saved >= sample.saved) {
+            return false;
+        }
+        self.samples.retain(|old| sample.at - old.at < KEPT_FOR);
+        self.samples.push_back(sample);
+        let rate = self.saved_frames_per_s(PROVEN_OVER).unwrap_or(0.0);
+        self.proven_frames_per_s = self.proven_frames_per_s.max(rate);
+        true
+    }
+
+    pub fn has_stalled(&self, now: Duration) -> bool {
+        self.samples.back().is_none_or(|last| now - last.at > STALL)
+    }
+
+    /// The newest sample that is at least `span` older than the last.
+    fn start_of(&self, span: Duration) -> Option<usize> {
+        let last = self.samples.back()?;
+        self.samples.iter().rposition(|sample| last.at - sample.at >= span)
+    }
+
+    pub fn saved_frames_per_s(&self, span: Duration) -> Option<f64> {
+        let (first, last) = (self.samples[self.start_of(span)?], self.samples.back()?);
+        Some((last.saved_frames - first.saved_frames) as f64 / (last.at - first.at).as_secs_f64())
+    }
+
+    pub fn shows_overload(&self, lag: Duration) -> bool {
+        VERDICTS.iter().any(|&(needed, span, least_lag, pace)| {
+            let Some(start) = self.start_of(span).filter(|_| lag >= least_lag) else {
+                return false;
+            };
+            let samples: Vec<_> = self.samples.range(start..).collect();
+            loses_steadily(&samples, STALL.max(span / 3), pace) && self.evidence(&samples) >= needed
+        })
+    }
+
+    fn evidence(&self, samples: &[&Sample]) -> Evidence {
+        let (first, last) = (samples[0], samples[samples.len() - 1]);
+        let seconds = last.read.saturating_sub(first.read) as f64 / SECOND as f64;
+        let frames = (last.read_frames - first.read_frames) as f64;
+        match frames > SURGE * self.proven_frames_per_s * seconds {
+            _ if samples.iter().any(|sample| sample.recovering) => Evidence::Against,
+            false => Evidence::None,
+            true if last.saturated => Evidence::SurgeAndSaturation,
+            true => Evidence::Surge,
+        }
+    }
+}
+
+/// Whether both halves lose ground, with no stall. One step up in latency loses only in one.
+fn loses_steadily(samples: &[&Sample], stall: Duration, pace: f64) -> bool {
+    let (first, last) = (samples[0], samples[samples.len() - 1]);
+    let half_time = (first.at + last.at) / 2;
+    let inner = samples.get(1..samples.len() - 1).unwrap_or_default();
+    let middle = inner.iter().min_by_key(|sample| sample.at.abs_diff(half_time));
+    let loses = |from: &Sample, to: &Sample| {
+        ((to.saved - from.saved) as f64) < pace * (to.at - from.at).as_nanos() as f64
+    };
+    samples.windows(2).all(|pair| pair[1].at - pair[0].at <= stall)
+        && middle.is_some_and(|middle| loses(first, middle) && loses(middle, last))
+}

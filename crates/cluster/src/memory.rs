@@ -1,0 +1,36 @@
+//! How a node's memory limit is spent.
+
+use serde::{Deserialize, Serialize};
+
+/// Code, threads, connections and the allocator's own slack.
+const PROCESS_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryLimit {
+    pub bytes: u64,
+    /// All the worker nodes that say so run on one machine, and have `bytes` between them.
+    pub shared: bool,
+}
+
+impl MemoryLimit {
+    /// Below this, an idle node would be at its limit.
+    pub const LEAST_BYTES: u64 = 2 * PROCESS_BYTES;
+
+    fn spendable(self, processes: u64) -> u64 {
+        self.bytes.saturating_sub(processes * PROCESS_BYTES).max(self.bytes / 4)
+    }
+
+    /// The rest is for slices, checkpoints and updates on their way, and tables that are growing.
+    pub(crate) fn worker_state_bytes(self, processes: u64) -> u64 {
+        self.spendable(processes) / 2
+    }
+
+    /// A snapshot is a second copy of the state, and updates wait for the slowest shard.
+    pub(crate) fn keeper_state_bytes(self) -> u64 {
+        self.spendable(1) / 4
+    }
+
+    pub(crate) fn keeper_cache_bytes(self) -> u64 {
+        self.spendable(1) / 6
+    }
+}

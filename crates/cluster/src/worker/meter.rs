@@ -1,0 +1,104 @@
+//! Measures a worker node's load, and keeps its rounds short.
+
+use std::time::Duration;
+
+use seine_model::Time;
+
+use super::Slots;
+use crate::tuning::ms;
+use crate::watch::Load;
+
+const MEASURE_EVERY: Duration = ms(500);
+/// Nothing is reported, not even a heartbeat, until a round ends.
+const ROUND_FOR: Duration = ms(100);
+const SHORTEST_STRIDE: Time = 1_000_000;
+/// How quickly `busy` forgets.
+const BUSY_OVER: Duration = ms(250);
+
+/// The processor time that the process has used.
+pub type CpuClock = fn() -> Duration;
+
+pub(super) struct Meter {
+    pub cpu_clock: CpuClock,
+    /// The recent share of the time that went to packets.
+    pub busy: f32,
+    /// The most packet time that the next round should cover.
+    pub stride: Time,
+    pub total_busy: Duration,
+    pub total_packets: u64,
+    /// The packet time that the round in progress covers.
+    round: Option<Time>,
+    ticked_at: Duration,
+    /// The uptime, processor time and `total_busy` at the last measurement.
+    measured: (Duration, Duration, Duration),
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        Self {
+            cpu_clock: Duration::default,
+            busy: 0.0,
+            stride: Time::MAX,
+            total_busy: Duration::ZERO,
+            total_packets: 0,
+            round: None,
+            ticked_at: Duration::ZERO,
+            measured: Default::default(),
+        }
+    }
+
+    /// The time until the next tick is that round's.
+    pub fn count_round(&mut self, covered: Time) {
+        self.round = Some(covered);
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        let kept = (-elapsed.div_duration_f32(BUSY_OVER)).exp();
+        self.busy *= kept;
+        if let Some(covered) = self.round.take() {
+            self.busy += 1.0 - kept;
+            self.total_busy += elapsed;
+            self.stride = match elapsed > ROUND_FOR / 4 {
+                true => (covered as f64 * ROUND_FOR.div_duration_f64(elapsed)) as Time,
+                false => self.stride.saturating_mul(2),
+            }
+            .max(SHORTEST_STRIDE);
+        }
+    }
+
+    pub fn measure(&mut self, now: Duration, slots: &mut Slots) -> Option<Load> {
+        let (since, cpu_then, busy_then) = self.measured;
+        let elapsed = Some(now - since).filter(|elapsed| *elapsed >= MEASURE_EVERY)?;
+        self.measured = (now, (self.cpu_clock)(), self.total_busy);
+        let rates = slots.iter_mut().map(|(id, slot)| {
+            let packets = slot.take_recent_packets();
+            self.total_packets += packets;
+            (*id, (packets as f64 / elapsed.as_secs_f64()) as u32)
+        });
+        Some(Load {
+            packets_per_s: rates.collect(),
+            busy: (self.total_busy - busy_then).div_duration_f32(elapsed),
+            cores: (self.measured.1 - cpu_then).div_duration_f32(elapsed),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seine_model::SECOND;
+
+    use super::*;
+
+    #[test]
+    fn slow_rounds_shorten_the_stride_and_quick_ones_lengthen_it() {
+        let mut meter = Meter::new();
+        meter.count_round(SECOND);
+        meter.tick(ms(1_000));
+        assert_eq!((meter.stride, meter.busy > 0.9), (SECOND / 10, true));
+        meter.count_round(SECOND / 10);
+        meter.tick(ms(1_001));
+        meter.tick(ms(2_000));
+        assert_eq!((meter.stride, meter.busy < 0.1), (SECOND / 5, true));
+    }
+}
