@@ -17,7 +17,7 @@ pub struct Operator {
     seeds: Vec<Address>,
     /// Counts down from a number that no call has.
     next_survey: u64,
-    surveyor: Option<Surveyor>,
+    surveyor: Option<Box<Surveyor>>,
 }
 
 impl Operator {
@@ -29,7 +29,7 @@ impl Operator {
     /// Keeps asking every keeper about itself, and tells each to stop waiting for those in `lost`.
     pub fn start_survey(&mut self, lost: &[String]) {
         self.next_survey -= 1;
-        self.surveyor = Some(Surveyor::new(self.seeds.clone(), self.next_survey, lost));
+        self.surveyor = Some(Surveyor::new(self.seeds.clone(), self.next_survey, lost).into());
     }
 
     pub fn stop_survey(&mut self) {

@@ -1,0 +1,92 @@
+//! `--config`.
+
+mod fixture;
+mod offline;
+
+use fixture::Lab;
+use offline::{Capture, Dir};
+
+const CONFIG: &str = r#"# Réglages de la sonde 東京
+dir = "cluster"
+
+[set.address_scan]
+threshold = 10
+ignore_servers = ["198.51.100.0/30", "2001:db8::/32"]
+
+[up]
+workers = 3
+shards = 16
+tune = { batch_ms = 50 }
+
+[ingest]
+read = ["east=scan.pcap"]
+wait = true
+shed = false
+
+[detect]
+read = "east=scan.pcap"
+"#;
+
+/// Of the 14 hosts that are scanned, the config ignores 3.
+fn site(config: impl AsRef<[u8]>) -> Dir {
+    Dir::new().with("etc/seine.toml", config).with("etc/scan.pcap", Capture::scan(14).0)
+}
+
+fn alerts(dir: &Dir, flags: &str) -> usize {
+    dir.seine(&format!("detect --config etc/seine.toml{flags}")).exits(0).alerts().len()
+}
+
+#[test]
+fn flags_override_the_file_one_setting_at_a_time() {
+    let dir = site(CONFIG).with("other.pcap", Capture::scan(5).0);
+    assert_eq!(alerts(&dir, ""), 1);
+    assert_eq!(alerts(&dir, " --set address_scan.threshold=11"), 1);
+    assert_eq!(alerts(&dir, " --set address_scan.threshold=12"), 0);
+    assert_eq!(alerts(&dir, " -r other.pcap"), 0);
+    let shown = dir.seine("--config etc/seine.toml rules --set port_scan.threshold=7 show").stdout;
+    assert!(shown.contains("address_scan.threshold=10") && shown.contains("port_scan.threshold=7"));
+}
+
+#[test]
+fn files_from_other_editors_read_the_same() {
+    let windows = format!("\u{feff}{}", CONFIG.replace('\n', "\r\n")).into_bytes();
+    let latin_1 = [b"# R\xe9glages\n", CONFIG.as_bytes()].concat();
+    for config in [windows, latin_1] {
+        assert_eq!(alerts(&site(config), ""), 1);
+    }
+}
+
+#[test]
+fn a_mistake_in_any_section_names_its_line_and_the_fix() {
+    for (right, wrong, complaint) in [
+        ("workers =", "wrokers =", ":9: unknown key `wrokers` in [up]; did you mean `workers`?"),
+        ("[ingest]", "[injest]", ":13: unknown section [injest]; did you mean `ingest`?"),
+        ("dir =", "dri =", ":2: unknown key `dri`; did you mean `dir`?"),
+        ("threshold", "treshold", "did you mean `threshold`?"),
+        ("set.address_scan", "set.adress_scan", "did you mean `address_scan`?"),
+        ("shards = 16", "shards = 0", ":10: `0` is no value for `shards`"),
+        ("wait = true", "pace = \"real-time\"", "did you mean `realtime`?"),
+        ("wait = true", "wait = \"yes\"", ":15: expected true or false"),
+        ("workers = 3", "workers = [3]", ":9: expected one value"),
+        ("workers = 3", "workers = 3\nworkers = 4", ":10: duplicate key"),
+    ] {
+        let dir = site(CONFIG.replace(right, wrong));
+        dir.seine("detect --config etc/seine.toml").exits(2).says(complaint);
+    }
+    Dir::new().seine("detect --config none.toml").exits(2).says("cannot read the config none.toml");
+    let dir = site(CONFIG.replace("batch_ms", "bach_ms"));
+    dir.seine("up --config etc/seine.toml").exits(2).says("did you mean `batch_ms`?");
+}
+
+#[test]
+fn one_file_runs_a_cluster_and_its_reference() {
+    let mut lab = Lab::new(site(CONFIG));
+    lab.cluster.dir = lab.path("etc/cluster");
+    lab.dir.seine("up --config etc/seine.toml --workers 2").exits(0);
+    lab.dir.seine("ingest --config etc/seine.toml").exits(0);
+    assert_eq!(lab.equals_reference("--config etc/seine.toml"), 1);
+    let status = lab.status();
+    assert_eq!((&status["workers"], &status["shards"]), (&2.into(), &16.into()));
+    assert_eq!(status["sources"][0]["name"], "east");
+    lab.dir.seine("rules apply --config etc/seine.toml --reset").exits(0).says("Nothing changed");
+}
