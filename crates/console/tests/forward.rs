@@ -138,8 +138,12 @@ fn the_saved_state_covers_a_file_that_was_taken_away() {
     let logs = Logs::new();
     let version_1 = r#"{"format":1,"first":2,"begun_unix_s":1799064000,"next":7,
         "last":{"offset":6,"saved_at":"1970-01-01T00:00:00.000000+0000"}}"#;
-    fs::write(logs.dir.path().join(".eve.json.state"), version_1).unwrap();
+    let folder = logs.dir.path().join(".eve.json.forwarder");
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("state.json"), version_1).unwrap();
+    fs::write(folder.join(".tmp-of-a-crash"), "{").unwrap();
     catch_up(&mut logs.open(), 9);
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 2);
     assert_eq!(logs.all(), lines(7..9));
     fs::remove_file(logs.path("")).unwrap();
     assert_eq!(logs.open().next(), 9);

@@ -50,10 +50,18 @@ impl EveFile {
     pub fn open(path: &Path, from: u64) -> Result<Self, Error> {
         let path = std::path::absolute(path).at(path)?;
         let name = path.file_name().ok_or("it names no file").at(&path)?.display();
-        // Hidden, so that a pattern such as `eve.json*` neither rotates nor ships them.
-        let [state_path, lock_path] =
-            ["state", "lock"].map(|kind| path.with_file_name(format!(".{name}.{kind}")));
+        // Hidden, so that a pattern such as `eve.json*` neither rotates nor ships it.
+        let folder = path.with_file_name(format!(".{name}.forwarder"));
+        fs::create_dir_all(&folder).at(&folder)?;
+        let [state_path, lock_path] = ["state.json", "lock"].map(|name| folder.join(name));
         let lock = files::try_lock(&lock_path)?.ok_or("another forwarder writes it").at(&path)?;
+        // A kill in the middle of saving the state leaves a temporary file.
+        for entry in fs::read_dir(&folder).at(&folder)? {
+            let left = entry.at(&folder)?.path();
+            if left != state_path && left != lock_path {
+                fs::remove_file(&left).at(&left)?;
+            }
+        }
         let place = match state_path.exists() {
             true => files::read_versioned(&state_path)?,
             false => Place { first: from, begun_unix_s: None, next: from, last: None },

@@ -60,7 +60,7 @@ fn every_node_reports_its_own_figures_and_its_readiness() {
         check_with_promtool(&lab, &get(&url(&lab, node, "/metrics"), &[]).body);
         assert!(metric(&lab, node, "process_resident_memory_bytes") > Some(0.0));
         let log = fs::read_to_string(lab.cluster.dir.join(format!("logs/{}.log", node.name)));
-        let levels = log.as_ref().unwrap().lines().map(|line| serde_json::from_str::<Value>(line));
+        let levels = log.as_ref().unwrap().lines().map(serde_json::from_str::<Value>);
         assert!(levels.map(Result::unwrap).all(|line| line["level"].is_string()));
     }
     assert_eq!(
