@@ -1,15 +1,15 @@
 //! A throwaway local cluster and a replay through it, for `demo` and `bench`.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use seine_cluster::status::Status;
 use seine_detect::{Detector, Options, Receipt, Reference, eve_json};
+use seine_drill::{Delays, Seen, compare, delay_s, unix_now};
 use seine_model::Alert;
 use seine_node::local::Local;
 use seine_node::{Alerts, Client, IngestOptions};
@@ -32,7 +32,7 @@ pub struct Outcome {
     pub receipt: Receipt,
     pub status: Status,
     /// In log order, each with the time at which a reader got it.
-    pub alerts: Vec<(Alert, SystemTime)>,
+    pub alerts: Vec<Seen>,
 }
 
 impl Rehearsal {
@@ -84,13 +84,15 @@ impl Rehearsal {
         })
     }
 
-    fn read_alerts(&self, total: &AtomicU64) -> anyhow::Result<Vec<(Alert, SystemTime)>> {
+    fn read_alerts(&self, total: &AtomicU64) -> anyhow::Result<Vec<Seen>> {
         let mut reader = Alerts::open(&self.local.access, 0, true, patience(Some(ANSWER_WITHIN)))?;
         let mut alerts = Vec::new();
         while (alerts.len() as u64) < total.load(Ordering::Relaxed) {
             let page = reader.next_page()?.unwrap_or_default();
-            let now = SystemTime::now();
-            alerts.extend(page.into_iter().map(|saved| (saved.alert, now)));
+            let arrived_s = Some(unix_now());
+            for saved in page {
+                alerts.push(Seen { arrived_s, ..eve_json(&saved.alert, None).parse()? });
+            }
         }
         Ok(alerts)
     }
@@ -105,17 +107,10 @@ impl Drop for Rehearsal {
 }
 
 impl Outcome {
-    /// Each alert's delay from when it was due on the replay's schedule, in seconds, ascending.
-    /// Empty unless the replay was paced.
-    pub fn delays(&self) -> Vec<f64> {
-        let Some(pace) = self.receipt.pace else { return Vec::new() };
-        let delay = |(alert, read_at): &(Alert, SystemTime)| {
-            let read_at = read_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            read_at.as_secs_f64() - pace.wall_start - (alert.time as f64 / 1e9 - pace.trace_start)
-        };
-        let mut delays: Vec<_> = self.alerts.iter().map(delay).collect();
-        delays.sort_by(f64::total_cmp);
-        delays
+    /// `None` unless the replay was paced and raised an alert.
+    pub fn delays(&self) -> Option<Delays> {
+        let pace = self.receipt.pace?;
+        Delays::of(self.alerts.iter().filter_map(|alert| delay_s(alert, pace)))
     }
 
     /// What one machine raises on the frames that the cluster accepted.
@@ -135,16 +130,9 @@ impl Outcome {
 
     /// Fails unless the alerts are the reference's and each accepted packet was applied once.
     pub fn check(&self, reference: &[Alert]) -> anyhow::Result<()> {
-        let saved: BTreeSet<_> =
-            self.alerts.iter().map(|(alert, _)| eve_json(alert, None)).collect();
-        let expected: BTreeSet<_> = reference.iter().map(|alert| eve_json(alert, None)).collect();
-        let (missing, extra) =
-            (expected.difference(&saved).count(), saved.difference(&expected).count());
-        let repeated = self.alerts.len() - saved.len();
-        ensure!(
-            missing + extra + repeated == 0,
-            "the alerts differ from the reference's: {missing} missing, {extra} extra, {repeated} repeated"
-        );
+        let expected = reference.iter().map(|alert| eve_json(alert, None).parse());
+        let comparison = compare(&expected.collect::<Result<Vec<_>, _>>()?, &self.alerts);
+        ensure!(comparison.is_equal(), "the alerts differ from the reference's: {comparison}");
         let packets = &self.status.packets;
         ensure!(
             (packets.accepted, packets.accepted_checksum)

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use indicatif::HumanCount;
 use seine_cluster::PoolSize;
+use seine_drill::{Delays, Limits};
 use seine_node::{IngestOptions, Schedule, random};
 
 use super::ingest::Pace;
@@ -21,9 +22,6 @@ Examples:
   seine bench
   seine bench -r gen:rate=2M,seconds=60,flows=5M --workers 60
   seine bench -r merged.pcap --pace max --suricata tuned";
-
-/// The promised delay, on the clock of a paced replay.
-const DELAY_LIMIT_S: f64 = 1.0;
 
 /// Measure a throwaway cluster on this machine, and check its alerts against the reference
 ///
@@ -104,7 +102,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     )?;
     ensure!(outcome.status.packets.refused == 0, "frames were refused");
     ensure!(
-        outcome.delays().last().is_none_or(|slowest| *slowest <= DELAY_LIMIT_S),
+        outcome.delays().is_none_or(|delays| delays.slowest_s <= Limits::PROMISED.healthy_s),
         "an alert was late"
     );
     Ok(ExitCode::SUCCESS)
@@ -152,13 +150,10 @@ fn print_figures(
         "flows             {} open at the end, {per_flow} bytes each on workers",
         HumanCount(status.flows)
     )?;
-    let delays = outcome.delays();
-    if let Some(slowest) = delays.last() {
-        let [median, p90, p99] =
-            [0.5, 0.9, 0.99].map(|share| delays[(delays.len() as f64 * share) as usize]);
+    if let Some(Delays { p50_s, p90_s, p99_s, slowest_s, .. }) = outcome.delays() {
         writeln!(
             out,
-            "alert delay       median {median:.3} s, 90% {p90:.3} s, 99% {p99:.3} s, slowest {slowest:.3} s"
+            "alert delay       median {p50_s:.3} s, 90% {p90_s:.3} s, 99% {p99_s:.3} s, slowest {slowest_s:.3} s"
         )?;
     }
     Ok(())

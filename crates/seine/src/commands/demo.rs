@@ -59,8 +59,10 @@ pub fn run(Args { seconds }: Args) -> anyhow::Result<ExitCode> {
     eprintln!("\nRunning the same packets through one big box.");
     let reference = outcome.reference(&inputs, detector.clone())?;
     outcome.check(&reference)?;
-    let (packets, slowest) =
-        (HumanCount(outcome.status.packets.accepted), outcome.delays().pop().unwrap_or(0.0));
+    let (packets, slowest) = (
+        HumanCount(outcome.status.packets.accepted),
+        outcome.delays().map_or(0.0, |delays| delays.slowest_s),
+    );
     println!(
         "The cluster saved {} alerts, each once, equal to the reference's field for field.",
         reference.len()
