@@ -91,7 +91,8 @@ impl Encoder {
     fn push_empty(&mut self, stamp: Stamp) {
         let slice = &mut self.slices[usize::from(self.last_shard)];
         let start = slice.data.len();
-        slice.put_stamp(stamp);
+        let Word { value, width } = slice.short_stamp(stamp);
+        slice.data.extend_from_slice(&value.to_le_bytes()[..width]);
         slice.data.push(kind::NO_PACKET);
         self.bytes += slice.data.len() - start;
     }
@@ -113,11 +114,11 @@ impl Encoder {
         let class = if extras == 0 { class(packet.proto, flags) } else { kind::WITH_EXTRAS };
         let kind = class | bit(reversed, kind::REVERSED) | bit(has_body, kind::BODY);
 
-        slice.put_stamp(stamp);
+        let stamp = slice.short_stamp(stamp);
         if tuple.low.is_v4() && tuple.high.is_v4() {
-            slice.put_tuple(kind, tuple.narrow(), written_at);
+            slice.put_head(stamp, kind, tuple.narrow(), written_at);
         } else {
-            slice.put_tuple(kind | kind::WIDE, tuple.wide(), written_at);
+            slice.put_head(stamp, kind | kind::WIDE, tuple.wide(), written_at);
         }
         if class >= kind::SPELLED_OUT {
             slice.data.extend_from_slice(&[packet.proto, flags]);
@@ -160,61 +161,87 @@ impl Encoder {
     }
 }
 
-impl Slice {
-    /// A store of fixed size and a truncation cost less than a branch on the width.
-    #[inline(always)]
-    fn put_word(&mut self, word: u32, width: usize) {
-        let end = self.data.len() + width;
-        self.data.extend_from_slice(&word.to_le_bytes());
-        self.data.truncate(end);
-    }
+/// Bytes that are yet to be written: the low `width` of `value`.
+#[derive(Default)]
+struct Word {
+    value: u64,
+    width: usize,
+}
 
+impl Slice {
+    /// Writes a rare form of stamp itself, and then returns no bytes.
     #[inline(always)]
-    fn put_stamp(&mut self, stamp: Stamp) {
+    fn short_stamp(&mut self, stamp: Stamp) -> Word {
         let elapsed = stamp.time.wrapping_sub(self.time);
         self.time = stamp.time;
         let ticks = if self.tick_ns == 1 { elapsed } else { elapsed / 1000 };
         if self.tick_ns == 0 || ticks * self.tick_ns != elapsed || ticks > format::MAX_TICKS {
-            return self.put_full_stamp(stamp);
+            self.put_full_stamp(stamp.time, stamp.tie);
+            return Word::default();
         }
-        let extra_bytes = u32::from(ticks >= 1 << 12) + u32::from(ticks >= 1 << 20);
-        let word = (ticks as u32) << 4 | stamp.tie.min(format::LONG_TIE) << 2 | extra_bytes;
-        self.put_word(word, 2 + extra_bytes as usize);
+        let extra_bytes = u64::from(ticks >= 1 << 12) + u64::from(ticks >= 1 << 20);
+        let value = ticks << 4 | u64::from(stamp.tie.min(format::LONG_TIE)) << 2 | extra_bytes;
+        let width = 2 + extra_bytes as usize;
         if stamp.tie >= format::LONG_TIE {
-            put_varint(&mut self.data, stamp.tie);
+            self.put_long_tie(value, width, stamp.tie);
+            return Word::default();
         }
+        Word { value, width }
     }
 
     #[cold]
-    fn put_full_stamp(&mut self, stamp: Stamp) {
+    fn put_long_tie(&mut self, stamp: u64, width: usize, tie: u32) {
+        self.data.extend_from_slice(&stamp.to_le_bytes()[..width]);
+        put_varint(&mut self.data, tie);
+    }
+
+    #[cold]
+    fn put_full_stamp(&mut self, time: Time, tie: u32) {
         if self.data.is_empty() {
             self.data.push(format::VERSION);
         }
         self.data.push(format::FULL_STAMP);
-        self.data.extend_from_slice(&stamp.time.to_le_bytes());
-        put_varint(&mut self.data, stamp.tie);
-        self.tick_ns = format::tick_ns(stamp.time);
+        self.data.extend_from_slice(&time.to_le_bytes());
+        put_varint(&mut self.data, tie);
+        self.tick_ns = format::tick_ns(time);
     }
 
+    /// Writes the stamp, the kind, and the tuple or its distance. Stores of fixed size and
+    /// truncations cost less than branches on the widths.
     #[inline(always)]
-    fn put_tuple<const N: usize>(&mut self, kind: u8, tuple: [u8; N], written_at: &mut u16) {
-        let holds = |at: usize| self.data.get(at..).and_then(<[u8]>::first_chunk) == Some(&tuple);
-        if self.tuple_at != 0 && holds(self.tuple_at) {
-            return self.data.push(kind | kind::REPEATED | kind::SAME);
-        }
-        let here = self.data.len() + 1;
+    fn put_head<const N: usize>(
+        &mut self,
+        stamp: Word,
+        kind: u8,
+        tuple: [u8; N],
+        written_at: &mut u16,
+    ) {
+        let here = self.data.len() + stamp.width + 1;
         let distance = (here as u16).wrapping_sub(*written_at);
         let earlier = here.wrapping_sub(distance.into());
-        if holds(earlier) {
-            self.tuple_at = earlier;
-            let [low, high] = distance.to_le_bytes();
-            self.data.extend_from_slice(&[kind | kind::REPEATED, low, high]);
+        let found = self.data.get(earlier..).and_then(<[u8]>::first_chunk);
+        if found.is_some_and(|found| are_equal(found, &tuple)) {
+            let same = std::mem::replace(&mut self.tuple_at, earlier) == earlier;
+            let kind = kind | kind::REPEATED | bit(same, kind::SAME);
+            let rest = u64::from(kind) | u64::from(distance) << 8;
+            self.data.extend_from_slice(&(stamp.value | rest << (8 * stamp.width)).to_le_bytes());
+            self.data.truncate(here + 2 * usize::from(!same));
         } else {
             (*written_at, self.tuple_at) = (here as u16, here);
-            self.data.push(kind);
+            let head = stamp.value | u64::from(kind) << (8 * stamp.width);
+            self.data.extend_from_slice(&head.to_le_bytes());
+            self.data.truncate(here);
             self.data.extend_from_slice(&tuple);
         }
     }
+}
+
+/// With one branch, and no call to `memcmp`.
+#[inline(always)]
+fn are_equal<const N: usize>(a: &[u8; N], b: &[u8; N]) -> bool {
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks(), b.as_chunks());
+    let words = a.iter().zip(b).map(|(a, b)| u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b));
+    (words.fold(0, |all, word| all | word) == 0) & (a_rest == b_rest)
 }
 
 /// A packet's two ends, in the same order for both directions.

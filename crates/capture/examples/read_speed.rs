@@ -5,7 +5,7 @@ use std::error::Error;
 use std::hint::black_box;
 use std::path::Path;
 
-use seine_capture::{Frame, Next, ReadError, Source, digest, open};
+use seine_capture::{Frame, Offered, ReadError, Source, digest, offer, open};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args_os().nth(1).ok_or("usage: read_speed FILE")?;
@@ -35,14 +35,18 @@ fn decode(source: &mut Source, frame: &Frame) {
 fn ns_per_frame(path: &Path, mut work: impl FnMut(&mut Source, &Frame)) -> Result<f64, ReadError> {
     let start_ns = cpu_ns();
     let (mut frames, mut source, mut count) = (open(path)?, Source::default(), 0u64);
-    loop {
-        match frames.next()? {
-            Next::Frame(frame) => work(&mut source, &frame),
-            Next::Idle => continue,
-            Next::End => return Ok((cpu_ns() - start_ns) / count as f64),
-        }
-        count += 1;
-    }
+    while offer(
+        &mut *frames,
+        usize::MAX,
+        #[inline(always)]
+        |frame| {
+            work(&mut source, frame);
+            count += 1;
+            None::<()>
+        },
+    )? != Offered::End
+    {}
+    Ok((cpu_ns() - start_ns) / count as f64)
 }
 
 /// User and system time together.

@@ -1,6 +1,6 @@
 use seine_model::Time;
 
-use crate::{ReadError, Zones, decode};
+use crate::{Buffered, ReadError, Zones, decode};
 
 /// The link types that can be decoded, by their numbers in capture files.
 pub mod link {
@@ -53,37 +53,95 @@ pub trait Frames: Send {
     /// After an error, a file or pipe gives [`Next::End`].
     fn next(&mut self) -> Result<Next<'_>, ReadError>;
 
+    /// The next frames, as far as they are in memory and a hot loop can have them without a call
+    /// for each. Those that it does not take stay unread.
+    fn buffered(&mut self) -> Option<Buffered<'_>> {
+        None
+    }
+
     /// How many frames the kernel has dropped since the capture began.
     fn kernel_drops(&mut self) -> u64 {
         0
     }
 }
 
-/// Folds a frame's time, lengths, first 128 and last 16 bytes into a running value, which tells
-/// a resumed file from another. It is stored, so it must never change.
-#[inline]
+/// Why [`offer`] returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Offered<S> {
+    Stopped(S),
+    /// As many frames as were asked for.
+    Enough,
+    Idle,
+    End,
+}
+
+/// Gives at most `most` frames to `take`, until that returns something. It is the fast way to
+/// read, if `take` is inlined.
+#[inline(always)]
+pub fn offer<S>(
+    frames: &mut dyn Frames,
+    mut most: usize,
+    mut take: impl FnMut(&Frame) -> Option<S>,
+) -> Result<Offered<S>, ReadError> {
+    loop {
+        if let Some(mut buffered) = frames.buffered() {
+            while most > 0
+                && let Some(frame) = buffered.next()
+            {
+                if let Some(stop) = take(&frame) {
+                    return Ok(Offered::Stopped(stop));
+                }
+                most -= 1;
+            }
+        }
+        if most == 0 {
+            return Ok(Offered::Enough);
+        }
+        match frames.next()? {
+            Next::Frame(frame) => match take(&frame) {
+                Some(stop) => return Ok(Offered::Stopped(stop)),
+                None => most -= 1,
+            },
+            Next::Idle => return Ok(Offered::Idle),
+            Next::End => return Ok(Offered::End),
+        }
+    }
+}
+
+/// Folds a frame's time, lengths, bytes 16 to 64 and last 16 bytes into a running value, which
+/// tells a resumed file from another. It is stored, so it must never change.
+#[inline(always)]
 pub fn digest(so_far: u64, frame: &Frame) -> u64 {
     let data = frame.data;
     let lengths = u64::from(frame.wire_len) << 32 | data.len() as u64;
-    let mut sum = mix(u128::from(frame.time) << 64 | u128::from(lengths), 0);
-    let (blocks, rest) = data[..data.len().min(128)].as_chunks::<16>();
-    // Each block is mixed by itself, so that the multiplications overlap.
-    for (place, block) in (1..).zip(blocks) {
-        sum = sum.wrapping_add(mix(u128::from_le_bytes(*block), place));
-    }
-    let last = match data.last_chunk::<16>() {
-        Some(block) => u128::from_le_bytes(*block),
-        None => rest.iter().fold(0, |block, &byte| block << 8 | u128::from(byte)),
+    let bytes = match (data[..data.len().min(64)].last_chunk(), data.last_chunk()) {
+        (Some(headers), Some(last)) => mix_ends(headers, last),
+        _ => mix_runt(data),
     };
-    (so_far.rotate_left(29) ^ sum.wrapping_add(mix(last, 9))).wrapping_mul(GOLDEN)
+    let sum = bytes.wrapping_add(frame.time.wrapping_mul(GOLDEN) ^ lengths);
+    (so_far.rotate_left(29) ^ sum).wrapping_mul(GOLDEN)
+}
+
+/// Each block is mixed by itself, so that the multiplications overlap.
+#[inline(always)]
+fn mix_ends(headers: &[u8; 48], last: &[u8; 16]) -> u64 {
+    let block = |place: usize| mix(&headers.as_chunks().0[place]);
+    block(0) ^ block(1).rotate_left(16) ^ block(2).rotate_left(32) ^ mix(last).rotate_left(48)
+}
+
+#[cold]
+fn mix_runt(data: &[u8]) -> u64 {
+    let mut padded = [0; 48];
+    padded[..data.len()].copy_from_slice(data);
+    mix_ends(&padded, &[0; 16])
 }
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
-#[inline]
-fn mix(block: u128, place: u64) -> u64 {
-    let low = block as u64 ^ GOLDEN.wrapping_mul(2 * place + 1);
-    let high = (block >> 64) as u64 ^ 0xd6e8_feb8_6659_fd93;
+#[inline(always)]
+fn mix(block: &[u8; 16]) -> u64 {
+    let block = u128::from_le_bytes(*block);
+    let (low, high) = (block as u64 ^ GOLDEN, (block >> 64) as u64 ^ 0xd6e8_feb8_6659_fd93);
     let product = u128::from(low) * u128::from(high);
     product as u64 ^ (product >> 64) as u64
 }

@@ -49,7 +49,7 @@ pub struct Family<K> {
 
 impl<K: Key> Family<K> {
     /// Starts loading a packet's flow, and gives its hash.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, common: &Common, packet: &Packet) -> u64 {
         let hash = K::of(packet).0.hash(&common.seed);
         self.table.prefetch(hash);

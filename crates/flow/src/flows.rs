@@ -34,7 +34,7 @@ impl Flows {
 
     /// Starts loading a packet's flow. It pays most for a few dozen packets in a row, before
     /// any of them goes to [`Self::packet`].
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, packet: &Packet) -> Hint {
         Hint(match Narrow::fits(packet) {
             true => self.narrow.prefetch(&self.common, packet),

@@ -75,7 +75,7 @@ impl Readers {
     }
 
     /// Whether this packet's sequence number, length or payload could matter.
-    #[inline]
+    #[inline(always)]
     pub fn reads(&self, packet: &Packet) -> bool {
         match packet.proto {
             proto::TCP => {

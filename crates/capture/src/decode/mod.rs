@@ -28,9 +28,14 @@ pub fn any<'a>(
 }
 
 /// A short cut for nearly every frame: unfragmented TCP or UDP on Ethernet, with at most one VLAN
-/// tag and no tunnel.
+/// tag and no tunnel. `then` is inlined once for each family and protocol, so each copy is
+/// compiled for constants.
 #[inline(always)]
-pub fn plain<'a>(frame: &Frame<'a>, zones: Zones) -> Option<Packet<'a>> {
+pub fn plain<'a, R>(
+    frame: &Frame<'a>,
+    zones: Zones,
+    mut then: impl FnMut(Packet<'a>) -> R,
+) -> Option<R> {
     if frame.link != crate::link::ETHERNET {
         return None;
     }
@@ -39,16 +44,25 @@ pub fn plain<'a>(frame: &Frame<'a>, zones: Zones) -> Option<Packet<'a>> {
     if kind == ether::VLAN {
         kind = link::vlan(&mut rest, zones).ok()?;
     }
-    let packet = match (kind, rest.peek::<1>().ok()?[0] >> 4) {
-        (ether::IPV4, 4) => ip::v4(rest).ok()?,
-        (ether::IPV6, 6) => ip::v6(rest).ok()?,
-        _ => return None,
-    };
-    if packet.fragment.is_some() || !matches!(packet.proto, proto::TCP | proto::UDP) {
-        return None;
+    match (kind, rest.peek::<1>().ok()?[0] >> 4) {
+        (ether::IPV4, 4) => plain_transport(ip::v4(rest).ok()?, &mut then),
+        (ether::IPV6, 6) => plain_transport(ip::v6(rest).ok()?, &mut then),
+        _ => None,
     }
-    let packet = transport::parse(Packet { fragment: None, ..packet }).ok()?;
-    if packet.proto == proto::UDP && tunnel::has_port(&packet) { None } else { Some(packet) }
+}
+
+#[inline(always)]
+fn plain_transport<'a, R>(ip: Packet<'a>, then: &mut impl FnMut(Packet<'a>) -> R) -> Option<R> {
+    match (ip.fragment, ip.proto) {
+        (None, proto::TCP) => {
+            Some(then(transport::parse(Packet { fragment: None, proto: proto::TCP, ..ip }).ok()?))
+        }
+        (None, proto::UDP) => {
+            let udp = transport::parse(Packet { fragment: None, proto: proto::UDP, ..ip }).ok()?;
+            if tunnel::has_port(&udp) { None } else { Some(then(udp)) }
+        }
+        _ => None,
+    }
 }
 
 /// The rest of a frame.

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use super::input::Input;
+use super::input::{Input, Stretch};
 use super::pcap::{self, Pcap};
 use super::pcapng::Pcapng;
 use super::record::{Parsed, Record};
@@ -17,6 +17,7 @@ pub struct CaptureFile {
     input: Input,
     format: Format,
     is_cut: bool,
+    pub is_pipe: bool,
 }
 
 enum Format {
@@ -40,6 +41,7 @@ impl CaptureFile {
             input: Input::new(tap, mapper),
             format: Format::Unknown,
             is_cut: false,
+            is_pipe,
         };
         while !is_pipe && matches!(file.format, Format::Unknown) {
             match file.refill() {
@@ -64,6 +66,13 @@ impl CaptureFile {
     #[inline(always)]
     pub fn buffered_record(&mut self) -> Option<Record> {
         self.parse().ok()?
+    }
+
+    pub fn usual_pcap(&mut self) -> Option<(Pcap, Stretch<'_>)> {
+        match self.format {
+            Format::Pcap(pcap) if pcap.is_usual() => Some((pcap, self.input.stretch())),
+            _ => None,
+        }
     }
 
     pub fn step(&mut self) -> Result<Step, ReadError> {

@@ -25,6 +25,42 @@ pub struct Input {
     end_offset: u64,
 }
 
+/// What an input has in memory. What is taken from it is taken from the input, on drop.
+pub struct Stretch<'a> {
+    bytes: &'a [u8],
+    start: usize,
+    inputs_start: &'a mut usize,
+    is_mapped: bool,
+}
+
+impl<'a> Stretch<'a> {
+    #[inline(always)]
+    pub fn unread(&self) -> &'a [u8] {
+        &self.bytes[self.start..]
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self, bytes: usize) -> usize {
+        if self.is_mapped {
+            mapped::prefetch(&self.unread()[..bytes]);
+        }
+        self.start += bytes;
+        self.start - bytes
+    }
+
+    #[inline(always)]
+    pub fn taken(&self, at: usize, bytes: usize) -> &'a [u8] {
+        &self.bytes[at..][..bytes]
+    }
+}
+
+impl Drop for Stretch<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.inputs_start = self.start;
+    }
+}
+
 impl Input {
     pub fn new(stream: impl Read + Send + 'static, mapper: Option<Mapper>) -> Self {
         Self {
@@ -52,11 +88,18 @@ impl Input {
     /// Returns where the bytes are for [`Self::taken`], until the next [`Self::refill`].
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> usize {
-        if let Some(map) = &self.map {
-            mapped::prefetch(&map[self.start..][..bytes]);
+        self.stretch().take(bytes)
+    }
+
+    #[inline(always)]
+    pub fn stretch(&mut self) -> Stretch<'_> {
+        let bytes = &self.map.as_deref().unwrap_or(&self.buffer)[..self.end];
+        Stretch {
+            bytes,
+            start: self.start,
+            inputs_start: &mut self.start,
+            is_mapped: self.map.is_some(),
         }
-        self.start += bytes;
-        self.start - bytes
     }
 
     #[inline(always)]

@@ -1,5 +1,6 @@
 //! Frames from files, directories and pipes.
 
+mod buffered;
 mod directory;
 mod file;
 mod input;
@@ -12,7 +13,8 @@ mod tap;
 use std::path::{Path, PathBuf};
 
 use crate::clock::Clock;
-use crate::{Frame, Frames, Next, ReadError};
+use crate::{Frames, Next, ReadError};
+pub use buffered::Buffered;
 use file::{CaptureFile, Step};
 use record::Record;
 
@@ -27,12 +29,12 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
     }
     let file = CaptureFile::open(later_files.pop().as_deref().unwrap_or(path))?;
     Ok(Box::new(Reader {
+        pipe_clock: file.is_pipe.then(Clock::default),
         file: Some(file),
         later_files,
         ahead: None,
         held: None,
         held_data: Vec::new(),
-        clock: Clock::default(),
         error: None,
     }))
 }
@@ -49,7 +51,7 @@ struct Reader {
     held: Option<Record>,
     held_data: Vec<u8>,
     /// Follows the source's clock, to know which frames of a pipe must wait for the next.
-    clock: Clock,
+    pipe_clock: Option<Clock>,
     /// Given after the last frame.
     error: Option<ReadError>,
 }
@@ -61,9 +63,15 @@ impl Frames for Reader {
         {
             self.ahead = Some(following);
             let data = self.file.as_ref().map_or(&[][..], |file| file.data(&record));
-            return Ok(give(&mut self.clock, record, data, Some(following)));
+            return Ok(Next::Frame(record.frame(data, Some(following), self.pipe_clock.as_mut())));
         }
         self.next_after_refill()
+    }
+
+    fn buffered(&mut self) -> Option<Buffered<'_>> {
+        let (ahead, (pcap, stretch)) = (self.ahead?, self.file.as_mut()?.usual_pcap()?);
+        let (readers_ahead, pipe_clock) = (&mut self.ahead, self.pipe_clock.as_mut());
+        Some(Buffered { pcap, stretch, ahead, readers_ahead, pipe_clock })
     }
 }
 
@@ -77,13 +85,15 @@ impl Reader {
             }
             match (self.step(), self.held) {
                 (Step::Record(following), _) => self.ahead = Some(following),
-                (Step::Idle, Some(held)) if !self.clock.doubts(held.time) => {}
+                (Step::Idle, Some(held))
+                    if self.pipe_clock.is_some_and(|clock| !clock.doubts(held.time)) => {}
                 (Step::Idle, _) => return Ok(Next::Idle),
                 (Step::End, Some(_)) => {}
                 (Step::End, None) => return self.error.take().map_or(Ok(Next::End), Err),
             }
             if let Some(record) = self.held.take() {
-                return Ok(give(&mut self.clock, record, &self.held_data, self.ahead));
+                let frame = record.frame(&self.held_data, self.ahead, self.pipe_clock.as_mut());
+                return Ok(Next::Frame(frame));
             }
         }
     }
@@ -110,14 +120,4 @@ impl Reader {
             self.error = Some(error);
         }
     }
-}
-
-#[inline(always)]
-fn give<'a>(clock: &mut Clock, record: Record, data: &'a [u8], next: Option<Record>) -> Next<'a> {
-    let Record { time, link, wire_len, .. } = record;
-    let next_time = next.map(|next| next.time);
-    if let Ok(time) = clock.admit(time, next_time) {
-        clock.stamp(time);
-    }
-    Next::Frame(Frame { time, link, data, wire_len, next_time })
 }

@@ -11,7 +11,7 @@ pub const FILE_HEADER_BYTES: usize = 24;
 const VARIANTS: [(u32, u64, usize); 3] =
     [(0xa1b2_c3d4, 1000, 16), (0xa1b2_3c4d, 1, 16), (0xa1b2_cd34, 1000, 24)];
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Pcap {
     order: ByteOrder,
     tick_ns: u64,
@@ -28,6 +28,17 @@ impl Pcap {
             let link = order.u32(header, 20).unwrap_or(0) as u16;
             Some(Self { order, tick_ns, header_bytes, link })
         })
+    }
+
+    /// Whether it is little-endian, with the standard record header.
+    pub fn is_usual(&self) -> bool {
+        *self == self.assume_usual()
+    }
+
+    /// Lets the compiler parse with constants.
+    #[inline(always)]
+    pub fn assume_usual(&self) -> Self {
+        Self { order: ByteOrder::default(), header_bytes: 16, ..*self }
     }
 
     #[inline(always)]

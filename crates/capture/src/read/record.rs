@@ -2,6 +2,9 @@
 
 use seine_model::Time;
 
+use crate::Frame;
+use crate::clock::Clock;
+
 /// A longer record is taken for damage. This also bounds the read buffer.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
 
@@ -15,6 +18,26 @@ pub struct Record {
     pub data_len: u32,
 }
 
+impl Record {
+    /// Also moves the clock on, as the frame will move its source's.
+    #[inline(always)]
+    pub fn frame<'a>(
+        self,
+        data: &'a [u8],
+        next: Option<Self>,
+        clock: Option<&mut Clock>,
+    ) -> Frame<'a> {
+        let Self { time, link, wire_len, .. } = self;
+        let next_time = next.map(|next| next.time);
+        if let Some(clock) = clock
+            && let Ok(time) = clock.admit(time, next_time)
+        {
+            clock.stamp(time);
+        }
+        Frame { time, link, data, wire_len, next_time }
+    }
+}
+
 /// What the unread bytes begin with.
 pub enum Parsed {
     Frame { record: Record, bytes: usize },
@@ -23,7 +46,7 @@ pub enum Parsed {
     Damaged(&'static str),
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct ByteOrder {
     is_big: bool,
 }

@@ -51,13 +51,33 @@ impl Source {
     /// Takes a frame at the time that [`Self::admit`] gave. The stamp's `source` is 0.
     #[inline(always)]
     pub fn accept<'a>(&'a mut self, frame: &Frame<'a>, time: Time) -> (Stamp, Option<Packet<'a>>) {
+        self.accept_then(frame, time, |stamp, packet| (stamp, packet))
+    }
+
+    /// The same, for a hot loop. If `then` is inlined, it is compiled for each common kind of
+    /// packet, which never leaves the registers.
+    #[inline(always)]
+    pub fn accept_then<'a, R>(
+        &'a mut self,
+        frame: &Frame<'a>,
+        time: Time,
+        mut then: impl FnMut(Stamp, Option<Packet<'a>>) -> R,
+    ) -> R {
         let stamp = self.clock.stamp(time);
-        let Some(packet) = decode::plain(frame, self.zones) else {
+        let plain = decode::plain(
+            frame,
+            self.zones,
+            #[inline(always)]
+            |packet| {
+                self.counts.ip_frames += 1;
+                then(stamp, Some(self.finish(packet, stamp)))
+            },
+        );
+        match plain {
+            Some(outcome) => outcome,
             // Passing the parts lets the caller keep a frame in registers.
-            return (stamp, self.accept_any(frame.link, frame.data, frame.wire_len, stamp));
-        };
-        self.counts.ip_frames += 1;
-        (stamp, Some(self.finish(packet, stamp)))
+            None => then(stamp, self.accept_any(frame.link, frame.data, frame.wire_len, stamp)),
+        }
     }
 
     /// The addresses of the packet that a frame holds. For a tunnel's fragment, the outer ones.

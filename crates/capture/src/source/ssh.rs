@@ -2,6 +2,8 @@
 //!
 //! Ingress ships payload by port. These marks add the first bytes of SSH on any other port.
 
+use std::hint::select_unpredictable;
+
 use hashbrown::HashMap;
 use seine_model::{Addr, Packet, SECOND, Time, proto};
 use serde::{Deserialize, Serialize};
@@ -67,7 +69,9 @@ impl SshMarks {
     pub fn covers(&mut self, packet: &Packet, counts: &mut Counts) -> bool {
         let Packet { src, dst, zone, src_port, dst_port, seq, payload, .. } = *packet;
         let (word, bit) = filter_place(src_port, dst_port);
-        let may_begin = payload.first() == Some(&BANNER[0]) && agrees(payload, BANNER);
+        // Whether there is a payload is a coin toss, so it is not branched on.
+        let first = select_unpredictable(payload.is_empty(), &[0][..], payload)[0];
+        let may_begin = first == BANNER[0] && agrees(payload, BANNER);
         if !may_begin && self.filter[word] & bit == 0 {
             return false;
         }

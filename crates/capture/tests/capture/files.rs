@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seine_capture::{Fault, Frame, Next, digest, link, open};
+use seine_capture::{Fault, Frame, Next, Offered, digest, link, offer, open};
 use seine_model::{SECOND, Time};
 
 use crate::build::*;
@@ -187,17 +187,36 @@ fn a_directory_is_read_past_a_cut_file_but_not_past_a_false_one() {
 }
 
 #[test]
+fn frames_are_the_same_however_many_are_offered_at_once() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, pcap(&many())).unwrap();
+    for most in [1, 7, 5000] {
+        let (mut frames, mut singly) = (open(file.path()).unwrap(), open(file.path()).unwrap());
+        let mut compare = |frame: &Frame| {
+            assert_eq!(singly.next().unwrap(), Next::Frame(*frame));
+            frame.time.is_multiple_of(13).then_some(())
+        };
+        while offer(&mut *frames, most, &mut compare).unwrap() != Offered::End {}
+        assert_eq!(singly.next().unwrap(), Next::End);
+    }
+}
+
+#[test]
 fn the_digest_is_stable_and_sees_both_ends_of_a_frame() {
     let of = |data: &[u8]| digest(1, &frame(link::ETHERNET, data));
     for len in [5, 60, 200] {
         let data: Vec<u8> = (0..len).collect();
         for at in 0..data.len() {
             let changed = join![data[..at], [0xff], data[at + 1..]];
-            assert_eq!(of(&changed) == of(&data), (128..184).contains(&at), "{at} of {len}");
+            assert_eq!(
+                of(&changed) == of(&data),
+                len == 200 && !(16..64).contains(&at) && at < 184 || len == 60 && at < 12,
+                "{at} of {len}"
+            );
         }
     }
     let frame = frame(link::ETHERNET, &[7; 150]);
     assert_ne!(digest(1, &frame), digest(2, &frame));
     assert_ne!(digest(1, &frame), digest(1, &Frame { time: 2, ..frame }));
-    assert_eq!(digest(1, &frame), 9_053_844_854_053_931_177);
+    assert_eq!(digest(1, &frame), 15_775_082_019_063_432_558);
 }

@@ -76,8 +76,12 @@ impl Intake {
 
     #[inline(always)]
     pub fn accept(&mut self, frame: &Frame, time: Time) {
-        let (stamp, packet) = self.source.accept(frame, time);
-        self.encoder.push(stamp, packet.as_ref());
+        self.source.accept_then(
+            frame,
+            time,
+            #[inline(always)]
+            |stamp, packet| self.encoder.push(stamp, packet.as_ref()),
+        );
     }
 
     #[inline(never)]

@@ -1,6 +1,6 @@
 //! Reads a tap, and finds where in it the journal stands.
 
-use seine_capture::{Frame, Frames, Next, ReadError, digest};
+use seine_capture::{Frame, Frames, Offered, ReadError, digest, offer};
 
 use super::IngressError;
 use super::admission::Permit;
@@ -63,6 +63,7 @@ struct Held {
 }
 
 impl Held {
+    #[inline(always)]
     fn new(frame: &Frame) -> Self {
         Self { frame: Frame { data: &[], ..*frame }, data: frame.data.to_vec() }
     }
@@ -73,7 +74,7 @@ impl Held {
 }
 
 impl FileMark {
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, frame: &Frame) {
         self.digest = digest(self.digest, frame);
         if self.frames == 0 {
@@ -113,46 +114,53 @@ impl Reading {
         &mut self,
         mut take: impl FnMut(&Frame, &mut FileMark) -> Option<(Stop, bool)>,
     ) -> Stop {
-        let mut held = self.held.take();
-        for _ in 0..FRAMES_AT_ONCE {
-            let earlier = held.take();
-            let frame = match &earlier {
-                Some(earlier) => earlier.frame(),
-                None if self.ended => return Stop::Ended,
-                None => match self.tap.frames.next() {
-                    Ok(Next::Frame(frame)) => {
-                        self.bytes += frame.data.len() as u64;
-                        frame
-                    }
-                    Ok(Next::Idle) => return Stop::Idle,
-                    end => {
-                        (self.ended, self.cut) = (true, end.err().map(Cut::from));
-                        return Stop::Ended;
-                    }
-                },
-            };
-            if let Some((stop, taken)) = take(&frame, &mut self.mark) {
-                self.held = (!taken).then(|| Held::new(&frame));
-                return stop;
+        if let Some(held) = self.held.take()
+            && let Some((stop, taken)) = take(&held.frame(), &mut self.mark)
+        {
+            self.held = (!taken).then_some(held);
+            return stop;
+        } else if self.ended {
+            return Stop::Ended;
+        }
+        let offered = offer(
+            &mut *self.tap.frames,
+            FRAMES_AT_ONCE,
+            #[inline(always)]
+            |frame| {
+                self.bytes += frame.data.len() as u64;
+                let (stop, taken) = take(frame, &mut self.mark)?;
+                self.held = (!taken).then(|| Held::new(frame));
+                Some(stop)
+            },
+        );
+        match offered {
+            Ok(Offered::Stopped(stop)) => stop,
+            Ok(Offered::Enough) => Stop::Yielded,
+            Ok(Offered::Idle) => Stop::Idle,
+            end => {
+                (self.ended, self.cut) = (true, end.err().map(Cut::from));
+                Stop::Ended
             }
         }
-        Stop::Yielded
     }
 
     pub fn read(&mut self, intake: &mut Intake, mut permit: Permit) -> Stop {
-        self.each(|frame, mark| {
-            match intake.admit(frame) {
-                Ok(time) if time >= permit.gate => return Some((Stop::Gate, false)),
-                Ok(time) if permit.takes(intake, frame, time) => intake.accept(frame, time),
-                Ok(time) => {
-                    intake.pass(time);
-                    intake.refuse(mark.frames + 1, 1, permit.reason);
+        self.each(
+            #[inline(always)]
+            |frame, mark| {
+                match intake.admit(frame) {
+                    Ok(time) if time >= permit.gate => return Some((Stop::Gate, false)),
+                    Ok(time) if permit.takes(intake, frame, time) => intake.accept(frame, time),
+                    Ok(time) => {
+                        intake.pass(time);
+                        intake.refuse(mark.frames + 1, 1, permit.reason);
+                    }
+                    Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
                 }
-                Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
-            }
-            mark.add(frame);
-            (intake.bytes() >= permit.batch_bytes).then_some((Stop::Full, true))
-        })
+                mark.add(frame);
+                (intake.bytes() >= permit.batch_bytes).then_some((Stop::Full, true))
+            },
+        )
     }
 
     pub fn is_pipe(&self) -> bool {

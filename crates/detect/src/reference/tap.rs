@@ -3,7 +3,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use seine_capture::{Frame, Frames, Next, Refusal, Source};
+use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer};
 use seine_flow::{Flows, Hint};
 use seine_model::{Packet, SECOND, Stamp, Time};
 
@@ -110,35 +110,37 @@ impl Tap {
         self.payloads.clear();
         self.taken = 0;
         let Some(mut frames) = self.frames.take() else { return false };
-        let (mut idle, mut ended) = (false, false);
-        for _ in 0..LOOK_AHEAD {
-            // Read before waiting: a pause after the wait says nothing about the tap.
-            let asked_at = self.live.then(wall_clock);
-            match frames.next() {
-                Ok(Next::Frame(frame)) => {
-                    progress.frames += 1;
-                    progress.captured_bytes += frame.data.len() as u64;
-                    self.offer(&frame, flows);
-                    continue;
-                }
-                Ok(Next::Idle) => {
-                    let passed = asked_at.unwrap_or(0).saturating_sub(LIVE_LAG);
-                    (self.clock_time, idle) = (self.clock_time.max(passed), true);
-                }
-                Ok(Next::End) => ended = true,
-                Err(error) => (self.summary.error, ended) = (Some(error), true),
-            }
-            break;
-        }
+        // Read before waiting: a pause after the wait says nothing about the tap.
+        let asked_at = self.live.then(wall_clock);
+        let offered = offer(
+            &mut *frames,
+            LOOK_AHEAD,
+            #[inline(always)]
+            |frame| {
+                progress.frames += 1;
+                progress.captured_bytes += frame.data.len() as u64;
+                self.take_frame(frame, flows);
+                None::<()>
+            },
+        );
         self.frames = Some(frames);
-        if ended {
-            self.end();
+        match offered {
+            Ok(Offered::Stopped(()) | Offered::Enough) => {}
+            Ok(Offered::Idle) => {
+                let passed = asked_at.unwrap_or(0).saturating_sub(LIVE_LAG);
+                self.clock_time = self.clock_time.max(passed);
+                return true;
+            }
+            end => {
+                self.summary.error = end.err();
+                self.end();
+            }
         }
-        idle
+        false
     }
 
-    #[inline]
-    fn offer(&mut self, frame: &Frame, flows: &Flows) {
+    #[inline(always)]
+    fn take_frame(&mut self, frame: &Frame, flows: &Flows) {
         self.summary.frames += 1;
         if let Some(reason) = self.listed_refusal() {
             return self.refuse(*frame, reason, true);
@@ -147,16 +149,27 @@ impl Tap {
             Ok(time) => time,
             Err(reason) => return self.refuse(*frame, reason, false),
         };
-        let (stamp, Some(packet)) = self.source.accept(frame, time) else { return };
-        let hint = flows.prefetch(&packet);
-        // Copying a payload that no reader looks at would double the cost of a packet.
-        let start = self.payloads.len();
-        let is_read = |detector: &Arc<Detector>| detector.config.readers().reads(&packet);
-        if packet.fragment.is_some() || self.detectors.iter().any(is_read) {
-            self.payloads.extend_from_slice(packet.payload);
-        }
-        let header = Packet { stamp: Stamp { source: self.rank, ..stamp }, payload: &[], ..packet };
-        self.ahead.push(Ahead { header, payload: start..self.payloads.len(), hint });
+        self.source.accept_then(
+            frame,
+            time,
+            #[inline(always)]
+            |stamp, packet| {
+                let Some(packet) = packet else { return };
+                let hint = flows.prefetch(&packet);
+                // Copying a payload that no reader looks at would double the cost of a packet.
+                let start = self.payloads.len();
+                let mut is_read = packet.fragment.is_some();
+                for detector in &self.detectors {
+                    is_read |= detector.config.readers().reads(&packet);
+                }
+                if is_read {
+                    self.payloads.extend_from_slice(packet.payload);
+                }
+                let stamp = Stamp { source: self.rank, ..stamp };
+                let header = Packet { stamp, payload: &[], ..packet };
+                self.ahead.push(Ahead { header, payload: start..self.payloads.len(), hint });
+            },
+        );
     }
 
     #[inline]

@@ -60,7 +60,7 @@ pub struct ShapeArgs {
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
     pub replicas: Option<u8>,
 
-    /// Units of work that move between worker nodes; give about five for each worker at the peak [default: 1024]
+    /// Units of work that move between worker nodes; give at least one for each worker at the peak [default: 256]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=16_384))]
     pub shards: Option<u16>,
 
@@ -99,7 +99,7 @@ impl ShapeArgs {
         }
         let shape = Shape {
             secret: random(),
-            shards: self.shards.unwrap_or(1_024),
+            shards: self.shards.unwrap_or(256),
             journals: self.journals.unwrap_or(if keepers > replicas.into() { keepers } else { 1 }),
             partitions: self.partitions.unwrap_or((2 * keepers).div_ceil(3)),
             vaults: keepers.div_ceil(3),
