@@ -15,8 +15,6 @@ pub struct Cursor {
     clock: Clock,
     /// Where the last packet's tuple is.
     tuple_at: usize,
-    /// The last record's kind.
-    kind: u8,
     /// Whether there is a frame at `clock`.
     head: Result<bool, SliceError>,
 }
@@ -35,7 +33,26 @@ pub struct Record {
     pub packet: Packet<'static>,
     /// If not, only `packet.stamp` has a meaning.
     pub has_packet: bool,
+    /// Set if the packet is no more than a tuple and common flags.
+    pub plain: Option<Plain>,
     payload: Payload,
+}
+
+/// Tells the plain packets of one slice apart without decoding them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plain {
+    /// Packets with the same id differ only in stamp and direction. It is less than 2^40.
+    pub id: u64,
+    pub reversed: bool,
+}
+
+impl Plain {
+    #[inline(always)]
+    fn of(kind: u8, tuple_at: usize) -> Option<Self> {
+        let id = u64::from(tuple_at as u32) << 8 | u64::from(kind & (kind::CLASS | kind::WIDE));
+        let is_plain = (kind & kind::BODY == 0) & (kind & kind::CLASS < kind::SPELLED_OUT);
+        is_plain.then_some(Self { id, reversed: kind & kind::REVERSED != 0 })
+    }
 }
 
 impl Record {
@@ -45,9 +62,11 @@ impl Record {
         format::checksum(stamp, self.has_packet.then_some(&self.packet))
     }
 
-    /// Makes this the record of a frame that [`Cursor::read_repeat`] read.
+    /// Makes this the record of another frame with the same [`Plain::id`].
     #[inline(always)]
-    pub fn repeat(&mut self, stamp: Stamp, turned: bool) {
+    pub fn repeat(&mut self, stamp: Stamp, reversed: bool) {
+        let turned = (self.plain.as_mut())
+            .is_some_and(|plain| std::mem::replace(&mut plain.reversed, reversed) != reversed);
         let Packet { src, dst, src_port, dst_port, .. } = &mut self.packet;
         let addresses = select_unpredictable(turned, src.0 ^ dst.0, 0);
         let ports = select_unpredictable(turned, *src_port ^ *dst_port, 0);
@@ -72,7 +91,7 @@ impl Cursor {
             Some(format::VERSION) => clock.advance(&mut fields).ok_or(SliceError::Malformed),
             Some(version) => Err(SliceError::Version(version)),
         };
-        Self { at: fields.at, slice, clock, tuple_at: 0, kind: kind::NO_PACKET, head }
+        Self { at: fields.at, slice, clock, tuple_at: 0, head }
     }
 
     /// Whether every frame has been read.
@@ -99,7 +118,6 @@ impl Cursor {
         let mut fields = Fields { data: &self.slice, at: self.at };
         let packet = Packet { stamp: self.clock.stamp(), ..Packet::default() };
         *record = Record { packet, ..Record::default() };
-        self.kind = fields.peek_u32() as u8;
         self.head = read_record(&mut fields, &mut self.tuple_at, record)
             .and_then(|()| self.clock.advance(&mut fields))
             .ok_or(SliceError::Malformed);
@@ -107,23 +125,33 @@ impl Cursor {
         self.head.map(drop)
     }
 
-    /// Reads the next frame only if its packet is the last one again, in all but its stamp and
-    /// perhaps its direction, and says whether that turned. Most packets are, since a few flows
-    /// carry most of a shard's traffic.
+    /// Reads on while frames are plain packets of tuples that the slice has had, and `take` takes
+    /// them. Most frames are, since a few flows carry most of a shard's traffic.
     #[inline(always)]
-    pub fn read_repeat(&mut self) -> Result<Option<bool>, SliceError> {
-        let Some(&kind) = self.slice.get(self.at) else { return Ok(None) };
-        let is_plain = (kind & kind::BODY == 0) & (kind & kind::CLASS < kind::SPELLED_OUT);
-        let again = self.kind | kind::REPEATED | kind::SAME | kind::REVERSED;
-        if !(is_plain & (kind | kind::REVERSED == again) & (self.kind != kind::NO_PACKET)) {
-            return Ok(None);
+    pub fn read_repeats(
+        &mut self,
+        mut take: impl FnMut(Stamp, Plain) -> bool,
+    ) -> Result<(), SliceError> {
+        let mut fields = Fields { data: &self.slice, at: self.at };
+        let (mut clock, mut tuple_at, mut more) = (self.clock, self.tuple_at, self.head?);
+        while more {
+            let [kind, low, high, _] = fields.peek_u32().to_le_bytes();
+            let same = kind & kind::SAME != 0;
+            let earlier = (fields.at + 1).wrapping_sub(u16::from_le_bytes([low, high]).into());
+            let earlier = select_unpredictable(same, tuple_at, earlier);
+            let plain = Plain::of(kind, earlier).filter(|_| kind & kind::REPEATED != 0);
+            if !plain.is_some_and(|plain| take(clock.stamp(), plain)) {
+                break;
+            }
+            (tuple_at, fields.at) = (earlier, fields.at + select_unpredictable(same, 1, 3));
+            let Some(has_frame) = clock.advance(&mut fields) else {
+                self.head = Err(SliceError::Malformed);
+                return Err(SliceError::Malformed);
+            };
+            more = has_frame;
         }
-        self.head?;
-        let turned = (std::mem::replace(&mut self.kind, kind) ^ kind) & kind::REVERSED != 0;
-        let mut fields = Fields { data: &self.slice, at: self.at + 1 };
-        self.head = self.clock.advance(&mut fields).ok_or(SliceError::Malformed);
-        self.at = fields.at;
-        self.head.map(|_| Some(turned))
+        (self.at, self.clock, self.tuple_at, self.head) = (fields.at, clock, tuple_at, Ok(more));
+        Ok(())
     }
 
     /// The payload of a record that this cursor read.
@@ -176,6 +204,7 @@ fn read_record(fields: &mut Fields, tuple_at: &mut usize, record: &mut Record) -
     record.has_packet = true;
     let packet = &mut record.packet;
     read_tuple(fields, tuple_at, kind, packet)?;
+    record.plain = Plain::of(kind, *tuple_at);
     let class = kind & kind::CLASS;
     (packet.proto, packet.flags) = match CLASSES.get(usize::from(class)) {
         Some(&common) => common,

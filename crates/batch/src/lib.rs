@@ -10,7 +10,7 @@ mod encoder;
 mod format;
 mod sharder;
 
-pub use cursor::{Cursor, Record};
+pub use cursor::{Cursor, Plain, Record};
 pub use encoder::{Batch, Encoder};
 pub use format::{SliceError, checksum};
 pub use sharder::Sharder;

@@ -18,12 +18,12 @@ impl Sharder {
         self.shards
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn shard(&self, a: Addr, b: Addr) -> u16 {
         self.shard_of(self.hash(a.min(b), a.max(b)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn hash(&self, low: Addr, high: Addr) -> u64 {
         let [k0, k1, k2, k3, k4] = self.keys;
         let hosts = fold(low.0 as u64 ^ k0, high.0 as u64 ^ k1);
@@ -31,7 +31,7 @@ impl Sharder {
         fold(hosts ^ k4, networks | 1)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn shard_of(&self, hash: u64) -> u16 {
         (((hash >> 32) * u64::from(self.shards)) >> 32) as u16
     }

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use seine_batch::{Batch, Cursor, Encoder, Record, Sharder, SliceError};
+use seine_batch::{Batch, Cursor, Encoder, Plain, Record, Sharder, SliceError};
 use seine_model::{Addr, EventKind, Fragment, Needs, Packet, SECOND, Stamp, proto, tcp};
 use seine_protocols::{FILLER, Readers};
 
@@ -33,14 +33,20 @@ fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
 fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
     let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
     let (mut frames, mut record, mut scratch) = (Vec::new(), Record::default(), Vec::new());
+    let mut plain = std::collections::HashMap::new();
     while let Some(stamp) = cursor.peek()? {
-        match cursor.read_repeat()? {
-            Some(turned) => record.repeat(stamp, turned),
-            None => cursor.read(&mut record)?,
-        }
+        cursor.read(&mut record)?;
         *checksum = checksum.wrapping_add(record.checksum(stamp));
         let payload = cursor.payload(&record, &mut scratch).to_vec();
         frames.push(Frame { stamp, packet: record.has_packet.then_some((record.packet, payload)) });
+        plain.extend(record.plain.map(|plain| (plain.id, record)));
+        cursor.read_repeats(|stamp, Plain { id, reversed }| {
+            let Some(record) = plain.get_mut(&id) else { return false };
+            record.repeat(stamp, reversed);
+            *checksum = checksum.wrapping_add(record.checksum(stamp));
+            frames.push(Frame { stamp, packet: Some((record.packet, Vec::new())) });
+            true
+        })?;
     }
     assert!(cursor.is_empty());
     Ok(frames)

@@ -49,8 +49,8 @@ impl Updates for Totals {
 fn main() -> Result<(), Box<dyn Error>> {
     let argument = |n, default: &str| std::env::args().nth(n).unwrap_or(default.into());
     let spec: Spec = argument(1, "rate=2M,seconds=5").parse()?;
-    let sharder = Sharder::new(1, argument(2, "1024").parse()?);
-    let interval = argument(3, "100").parse::<Time>()? * SECOND / 1000;
+    let sharder = Sharder::new(1, argument(2, "256").parse()?);
+    let interval = argument(3, "200").parse::<Time>()? * SECOND / 1000;
     let detector = Arc::new(Detector::compile(&RuleSet::builtin())?);
 
     // Taps take turns, so one encoder serves them all, as warm as each of their own would be.
@@ -126,9 +126,8 @@ impl Totals {
             let mut cursor = Cursor::new(data.split_to(len as usize));
             lanes[usize::from(shard)][usize::from(rank)].slices.push_back(cursor.clone());
             while !cursor.is_empty() {
-                if black_box(cursor.read_repeat()?).is_none() {
-                    cursor.read(black_box(&mut record))?;
-                }
+                cursor.read(black_box(&mut record))?;
+                cursor.read_repeats(|stamp, plain| black_box((stamp, plain, true)).2)?;
             }
         }
         self.decoding += started.elapsed();

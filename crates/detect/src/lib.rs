@@ -9,6 +9,7 @@ mod merge;
 mod receipt;
 mod reference;
 mod shard;
+mod steady;
 
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp};

@@ -1,3 +1,4 @@
+use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,8 +11,20 @@ use serde::{Deserialize, Serialize};
 use crate::Detector;
 use crate::lane::{Applied, Lane, Reader};
 use crate::merge::Merge;
+use crate::steady::Unsteady;
 
 const VERSION: u8 = 1;
+
+/// Buffers that stay in the cache from one shard to the next.
+#[derive(Default)]
+struct Scratch {
+    /// By lane.
+    readers: Vec<Reader>,
+    unsteady: Unsteady,
+    payload: Vec<u8>,
+}
+
+thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
 
 /// The flows and local rule state of one share of all address pairs.
 pub struct Shard {
@@ -71,7 +84,7 @@ impl Shard {
         out: &mut impl Updates,
     ) -> Result<(), ShardError> {
         if lanes.iter().any(|lane| !lane.slices.is_empty()) {
-            self.apply_frames(lanes, &span, out)?;
+            SCRATCH.with_borrow_mut(|scratch| self.apply_frames(scratch, lanes, &span, out))?;
         }
         let emit = &mut |event: &Event| self.rules.event(event, out);
         self.flows.advance(&self.detector.config, span.end, emit);
@@ -82,30 +95,37 @@ impl Shard {
     #[inline(never)]
     fn apply_frames(
         &mut self,
+        Scratch { readers, unsteady, payload }: &mut Scratch,
         lanes: &mut [Lane],
         span: &Range<Time>,
         out: &mut impl Updates,
     ) -> Result<(), SliceError> {
+        let config = &self.detector.config;
+        readers.resize_with(readers.len().max(lanes.len()), Reader::default);
+        let readers = &mut readers[..lanes.len()];
+        for (reader, lane) in readers.iter_mut().zip(&mut *lanes) {
+            lane.skip_to(span.start)?;
+            reader.read_ahead(lane, span.end, &self.flows, &mut self.applied)?;
+        }
+        if !readers.iter().any(Reader::is_full) {
+            unsteady.settle(readers, &mut self.flows, config, span.end);
+        }
         let mut merge = Merge::new(lanes.len());
-        let readers = lanes.iter_mut().map(|lane| Reader::new(lane, span.start));
-        let mut readers = readers.collect::<Result<Vec<_>, _>>()?;
-        for (index, reader) in readers.iter_mut().enumerate() {
-            reader.read_ahead(span.end, &self.flows, &mut self.applied)?;
-            merge.set(index, reader.next_stamp());
+        for (index, (reader, lane)) in readers.iter().zip(&*lanes).enumerate() {
+            merge.set(index, reader.next_stamp(lane));
         }
         let emit = &mut |event: &Event| self.rules.event(event, out);
-        let mut scratch = Vec::new();
         while let Some(index) = merge.first() {
-            let reader = &mut readers[index];
-            reader.take_packet(&mut scratch, |packet, hint| {
-                self.flows.packet(&self.detector.config, packet, hint, emit);
+            let (reader, lane) = (&mut readers[index], &mut lanes[index]);
+            reader.take_packet(lane, payload, |packet, hint| {
+                self.flows.packet(config, packet, hint, emit);
             });
-            if !reader.has_packet() {
-                reader.read_ahead(span.end, &self.flows, &mut self.applied)?;
+            if !reader.has_packet() && reader.is_full() {
+                reader.read_ahead(lane, span.end, &self.flows, &mut self.applied)?;
             }
-            merge.set(index, reader.next_stamp());
+            merge.set(index, reader.next_stamp(lane));
         }
-        Ok(())
+        lanes.iter_mut().try_for_each(|lane| lane.skip_to(0))
     }
 
     pub fn tally(&self) -> Tally {

@@ -1,5 +1,7 @@
 //! The life of a flow: how it starts, how its attempt is decided, and how it ends.
 
+use std::ops::Range;
+
 use seine_model::{Event, EventKind, Moment, Packet, Time, proto, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
@@ -69,25 +71,44 @@ impl<K: Key> Family<K> {
         let (key, sender) = K::of(packet);
         debug_assert_eq!(hash, key.hash(&common.seed), "the hint is another packet's");
         let now = packet.stamp.time;
-        let is_tcp = packet.proto == proto::TCP;
         let Some(flow) = self.table.get(&key, hash) else {
             return self.change(common, config, packet, hash, emit);
         };
 
         // Most packets only keep their flow alive.
-        let control = if is_tcp { tcp::SYN | tcp::RST | tcp::FIN } else { 0 };
-        let watched = bit::PENDING | bit::CLOSED | of(sender, bit::SENT);
-        if (flow.deadline <= now)
-            | (packet.flags & control != 0)
-            | (flow.state & watched != of(sender, bit::SENT))
-        {
+        if (flow.deadline <= now) | may_change(flow, packet, of(sender, bit::SENT)) {
             return self.change(common, config, packet, hash, emit);
         }
-        flow.deadline = idle_deadline(config, packet);
+        flow.deadline = idle_deadline(config, packet, now);
         if config.wants(EventKind::Packet) | config.readers().reads(packet) {
             let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
             output.packet(flow, sender, packet.flags, packet.len);
             read(flow, &mut self.timers, common, packet, sender, false, output);
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_steady(
+        &mut self,
+        config: &Config,
+        (packet, hash): (&Packet, u64),
+        both_ways: bool,
+        span: Range<Time>,
+    ) -> bool {
+        let (key, sender) = K::of(packet);
+        let senders = of(sender, bit::SENT) | of(!sender, u16::from(both_ways) * bit::SENT);
+        // A later deadline is from rules with a longer timeout, and would have to move back.
+        let deadlines = span.end..=idle_deadline(config, packet, span.start);
+        let is_silent = (packet.len == 0) & !config.wants(EventKind::Packet);
+        self.table.get(&key, hash).is_some_and(|flow| {
+            is_silent & deadlines.contains(&{ flow.deadline }) & !may_change(flow, packet, senders)
+        })
+    }
+
+    #[inline(always)]
+    pub fn keep_alive(&mut self, config: &Config, (packet, hash): (&Packet, u64), last: Time) {
+        if let Some(flow) = self.table.get(&K::of(packet).0, hash) {
+            flow.deadline = idle_deadline(config, packet, last).max(flow.deadline);
         }
     }
 
@@ -129,7 +150,7 @@ impl<K: Key> Family<K> {
         output.packet(flow, sender, packet.flags, packet.len);
         let was_closed = flow.has(bit::CLOSED);
         if !was_closed {
-            flow.deadline = idle_deadline(config, packet);
+            flow.deadline = idle_deadline(config, packet, now);
         }
 
         if let Some(segment) = segment {
@@ -212,11 +233,18 @@ impl<K: Key> Family<K> {
     }
 }
 
+/// Whether a packet may do more to a flow than move its deadline. `senders` are `SENT` bits.
+#[inline(always)]
+fn may_change(flow: &Flow, packet: &Packet, senders: u16) -> bool {
+    let control = if packet.proto == proto::TCP { tcp::SYN | tcp::RST | tcp::FIN } else { 0 };
+    (packet.flags & control != 0) | (flow.state & (bit::PENDING | bit::CLOSED | senders) != senders)
+}
+
 #[inline]
-fn idle_deadline(config: &Config, packet: &Packet) -> Time {
+fn idle_deadline(config: &Config, packet: &Packet, now: Time) -> Time {
     let limits = &config.limits;
     let idle = if packet.proto == proto::TCP { limits.tcp_idle } else { limits.other_idle };
-    packet.stamp.time.saturating_add(idle)
+    now.saturating_add(idle)
 }
 
 /// Whether a segment starts a new flow in the place of this one.

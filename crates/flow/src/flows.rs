@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use seine_capture::Defragmenter;
 use seine_model::{Event, Packet, SECOND, Time};
 
@@ -11,6 +13,14 @@ const SWEEP_INTERVAL: Time = SECOND / 4;
 /// A packet's hash, from [`Flows::prefetch`]. It holds for that packet in that table.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hint(u64);
+
+impl Hint {
+    /// Bits that are the same for all packets of a flow, and that attackers cannot choose.
+    #[inline]
+    pub fn bits(self) -> u64 {
+        self.0
+    }
+}
 
 /// Every open flow of some address pairs. Packets must come in merge order.
 ///
@@ -58,6 +68,31 @@ impl Flows {
         match packet.fragment {
             None => self.whole(config, packet, hint, emit),
             Some(_) => self.fragment(config, packet, emit),
+        }
+    }
+
+    /// Whether packets like this one, during `span` and in one direction or both, would only keep
+    /// their flow alive, unless the flow gets other packets too. The first comes at `span.start`.
+    #[inline]
+    pub fn is_steady(
+        &mut self,
+        config: &Config,
+        (packet, hint): (&Packet, Hint),
+        both_ways: bool,
+        span: Range<Time>,
+    ) -> bool {
+        match Narrow::fits(packet) {
+            true => self.narrow.is_steady(config, (packet, hint.0), both_ways, span),
+            false => self.wide.is_steady(config, (packet, hint.0), both_ways, span),
+        }
+    }
+
+    /// Takes all those packets of a steady flow at once, in any order, by the time of the `last`.
+    #[inline]
+    pub fn keep_alive(&mut self, config: &Config, (packet, hint): (&Packet, Hint), last: Time) {
+        match Narrow::fits(packet) {
+            true => self.narrow.keep_alive(config, (packet, hint.0), last),
+            false => self.wide.keep_alive(config, (packet, hint.0), last),
         }
     }
 
