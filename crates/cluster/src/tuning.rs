@@ -31,6 +31,11 @@ pub struct Tuning {
     pub log_file_bytes: u64,
     /// The pieces in which a snapshot or a backlog is sent to a replica.
     pub transfer_piece_bytes: u64,
+    /// The load that a pool with a range plans for each worker. A worker can take many times the
+    /// default, and needs that to replay a lost node's packets within seconds.
+    pub worker_packets_per_s: u64,
+    /// How long such a pool must have been too large before it shrinks.
+    pub shrink_after_ms: u64,
     pub suspect_worker_after_ms: u64,
     pub replace_keeper_after_ms: u64,
     /// How long time waits for a live source that is not heard.
@@ -51,6 +56,8 @@ impl Default for Tuning {
             journal_cache_bytes: 64 * MIB,
             log_file_bytes: 32 * MIB,
             transfer_piece_bytes: MIB,
+            worker_packets_per_s: 250_000,
+            shrink_after_ms: 10_000,
             suspect_worker_after_ms: 1_500,
             replace_keeper_after_ms: 60_000,
             leave_source_after_ms: 5_000,

@@ -23,16 +23,22 @@ pub(super) fn moves(
     for (owner, cost) in owners.iter().zip(costs) {
         owner.and_then(|owner| room.get_mut(&owner)).into_iter().for_each(|room| *room -= cost);
     }
+    // A shard that outweighs its node's whole share would overload any other as well, so the
+    // heaviest such shard stays.
+    let mut anchors = BTreeMap::new();
+    for (shard, (owner, &cost)) in owners.iter().zip(costs).enumerate() {
+        let share = owner.and_then(|owner| weights.get(&owner)).map_or(0.0, |w| w * per_weight);
+        if share > 0.0 && cost >= share {
+            let anchor = anchors.entry(*owner).or_insert(shard);
+            *anchor = if cost > costs[*anchor] { shard } else { *anchor };
+        }
+    }
     let mut loose = Vec::new();
     for (shard, (owner, &cost)) in owners.iter().zip(costs).enumerate().rev() {
-        match owner
-            .and_then(|owner| Some((weights.get(&owner)? * per_weight, room.get_mut(&owner)?)))
-        {
+        match owner.and_then(|owner| Some((*weights.get(&owner)?, room.get_mut(&owner)?))) {
             None => loose.push(shard),
-            // A shard that outweighs a node's whole share would overload any other as well.
-            Some((share, room))
-                if even_out && (share == 0.0 || cost < share && *room + cost / 2.0 < 0.0) =>
-            {
+            Some(_) if !even_out || anchors.get(owner) == Some(&shard) => {}
+            Some((weight, room)) if weight == 0.0 || *room + cost / 2.0 < 0.0 => {
                 *room += cost;
                 loose.push(shard);
             }
@@ -89,6 +95,24 @@ mod tests {
         settle(&mut owners, &costs, &[1.0; 4], false);
         assert_eq!(settle(&mut owners, &costs, &[1.0; 3], false), 30);
         assert!((0..3).all(|node| held(&owners, node) == 40));
+    }
+
+    #[test]
+    fn a_node_whose_share_is_under_one_shard_keeps_one() {
+        let (mut owners, costs) = ([None; 40], [1.0; 40]);
+        settle(&mut owners, &costs, &[1.0; 4], false);
+        assert_eq!(settle(&mut owners, &costs, &[1.0, 1.0, 1.0, 0.02], true), 9);
+        assert_eq!(settle(&mut owners, &costs, &[1.0, 1.0, 1.0, 0.02], true), 0);
+    }
+
+    #[test]
+    fn two_hot_shards_are_parted() {
+        let (mut owners, mut costs) = ([None; 40], [1.0; 40]);
+        settle(&mut owners, &costs, &[1.0; 4], false);
+        (costs[0], costs[1]) = (100.0, 90.0);
+        assert_eq!(owners[0], owners[1]);
+        settle(&mut owners, &costs, &[1.0; 4], true);
+        assert_ne!(owners[0], owners[1]);
     }
 
     #[test]

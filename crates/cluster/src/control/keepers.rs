@@ -48,6 +48,12 @@ impl Steward {
         self.heard.get(&keeper).is_some_and(|(_, at)| now - *at < DOWN_AFTER)
     }
 
+    pub fn are_all_groups_led(&self, control: &Control, now: Duration) -> bool {
+        let is_led =
+            |group| self.health.get(group).is_some_and(|heard| now - heard.at < DOWN_AFTER);
+        control.map.groups.keys().all(is_led)
+    }
+
     pub fn plan(&mut self, control: &Control, context: &mut Context) -> Duration {
         if self.plan_at <= context.now.uptime {
             self.plan_at = context.now.uptime + PLAN_EVERY;

@@ -6,9 +6,13 @@ mod keepers;
 mod pool;
 mod pressure;
 mod report;
+mod scaler;
+mod sizing;
 mod sources;
 mod state;
 pub mod status;
+mod strain;
+mod stuck;
 mod watchers;
 
 use std::collections::BTreeMap;
@@ -106,6 +110,8 @@ pub(crate) enum Command {
         group: GroupId,
         since: u64,
     },
+    /// The size that the traffic calls for, within the pool's range.
+    Target(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,6 +140,7 @@ pub(crate) struct Leader {
     pool: pool::Foreman,
     keepers: keepers::Steward,
     gauge: pressure::Gauge,
+    scaler: scaler::Scaler,
     /// Callers that wait for a status.
     askers: Vec<Caller>,
 }
@@ -192,6 +199,7 @@ impl Machine for Control {
             Command::Request(request) => return Ok(pack(&self.grant(request)?)),
             Command::Advance { progress, trim } => self.advance(progress, trim),
             Command::Pool(change) => self.pool.apply(change, index),
+            Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
             Command::Place { group, wanted } => self.place(group, wanted),
             Command::Placed { group, since } => self.finish_placing(group, since),
@@ -248,14 +256,17 @@ impl Machine for Control {
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
         let status_at = leader.give_status(self, context);
-        let Leader { watchers, sources, pool, keepers, gauge, .. } = leader;
-        gauge.read(self, sources, pool, context.now.uptime);
+        let Leader { watchers, sources, pool, keepers, gauge, scaler, .. } = leader;
+        let now = context.now.uptime;
+        gauge.read(self, sources, pool, scaler, now);
         let told_at = watchers.answer(self, sources, pool, &gauge.pressure, context);
         if !context.settled {
             return told_at.min(status_at);
         }
         let due = sources.plan(self, context).min(status_at);
-        let due = due.min(pool.plan(self, &sources.saved.tally, context));
+        let all_led = keepers.are_all_groups_led(self, now);
+        let due = due.min(scaler.plan(self, (sources, pool, &gauge.pressure), all_led, context));
+        let due = due.min(pool.plan(self, &sources.saved.tally, &gauge.pressure, all_led, context));
         let due = due.min(keepers.plan(self, context));
         due.min(watchers.answer(self, sources, pool, &gauge.pressure, context))
     }

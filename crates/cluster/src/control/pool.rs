@@ -1,14 +1,16 @@
 //! The worker nodes: who is in the pool, how many workers each runs, and who owns which shard.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use seine_net::ConnectionId;
 use serde::{Deserialize, Serialize};
 
+use super::strain::{Effort, Strain};
+use super::stuck::Bench;
 use super::{Command, Control, balance};
 use crate::machine::Context;
-use crate::map::ShardId;
+use crate::map::{Pressure, ShardId};
 use crate::store::Tally;
 use crate::tuning::ms;
 use crate::watch::{Duty, Heartbeat, NodeId};
@@ -60,7 +62,11 @@ impl Pool {
 
     pub fn resize(&mut self, size: PoolSize) {
         self.size = Some(size);
-        self.target = Some(self.workers().clamp(size.min, size.max));
+        self.aim_at(self.workers());
+    }
+
+    pub fn aim_at(&mut self, workers: u32) {
+        self.target = self.size.map(|size| workers.clamp(size.min, size.max));
     }
 
     pub fn workers(&self) -> u32 {
@@ -104,6 +110,7 @@ impl Pool {
 pub(super) struct Heard {
     pub beat: Heartbeat,
     pub busy: f32,
+    pub cores: f32,
     connection: ConnectionId,
     /// When it was last owed a heartbeat; `None` while its watch is held.
     silent_since: Option<Duration>,
@@ -114,6 +121,8 @@ pub(super) struct Heard {
 pub(super) struct Foreman {
     pub heard: BTreeMap<NodeId, Heard>,
     lost: Vec<NodeId>,
+    pub bench: Bench,
+    strain: Strain,
     pub packets_per_s: BTreeMap<ShardId, u32>,
     /// Moves that balance needs, and those of them whose old owner is taking its checkpoint.
     planned: VecDeque<(ShardId, NodeId)>,
@@ -130,18 +139,18 @@ pub(super) struct Foreman {
 impl Foreman {
     pub fn hear(&mut self, mut beat: Heartbeat, connection: ConnectionId, now: Duration) {
         let known = self.heard.get(&beat.id);
-        let mut busy = known.map_or(0.0, |known| known.busy);
+        let (mut busy, mut cores) = known.map_or((0.0, 0.0), |known| (known.busy, known.cores));
         if known.is_none_or(|known| known.beat.draining != beat.draining)
             || !beat.released.is_empty()
         {
             self.plan_at = now;
         }
         if let Some(load) = beat.load.take() {
-            busy = load.busy;
+            (busy, cores) = (load.busy, load.cores);
             self.packets_per_s.extend(load.packets_per_s);
         }
         self.lost.retain(|lost| *lost != beat.id);
-        self.heard.insert(beat.id, Heard { beat, busy, connection, silent_since: None });
+        self.heard.insert(beat.id, Heard { beat, busy, cores, connection, silent_since: None });
     }
 
     pub fn lose(&mut self, connection: ConnectionId) {
@@ -206,14 +215,23 @@ impl Foreman {
         !self.is_settled(control) || self.shards_moved_at.is_some_and(|at| now - at < REPLAYS_FOR)
     }
 
-    pub fn plan(&mut self, control: &Control, tally: &Tally, context: &mut Context) -> Duration {
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        tally: &Tally,
+        pressure: &Pressure,
+        all_groups_led: bool,
+        context: &mut Context,
+    ) -> Duration {
         let (pool, now) = (&control.pool, context.now.uptime);
         if now < self.plan_at {
             return self.plan_at;
         }
         self.plan_at = now + PLAN_EVERY;
+        let is_strained = self.review(control, pressure, all_groups_led, now);
         let nodes = self.members(control, context);
-        let weights = nodes.iter().map(|(id, node)| (*id, f64::from(node.workers))).collect();
+        let weight = |id, node: &Node| f64::from(node.workers) * self.strain.speed(id);
+        let weights = nodes.iter().map(|(&id, node)| (id, weight(id, node))).collect();
         let owned = |owner: &Option<NodeId>| owner.is_some_and(|id| nodes.contains_key(&id));
         let mut moves = Vec::new();
         if nodes != pool.nodes {
@@ -225,7 +243,9 @@ impl Foreman {
         }
         if !pool.owners.iter().all(owned) {
             moves = balance::moves(&pool.owners, &self.costs(pool), &weights, false);
-        } else if self.balanced_for != nodes && now - self.nodes_changed_at >= JOINS_SETTLE_FOR {
+        } else if is_strained && nodes == pool.nodes
+            || self.balanced_for != nodes && now - self.nodes_changed_at >= JOINS_SETTLE_FOR
+        {
             self.planned = balance::moves(&pool.owners, &self.costs(pool), &weights, true).into();
             self.balanced_for = nodes.clone();
         }
@@ -249,6 +269,29 @@ impl Foreman {
         self.plan_at.max(now + ms(1))
     }
 
+    /// Looks for nodes that hold the pool back. Says whether balancing again would help.
+    fn review(
+        &mut self,
+        control: &Control,
+        pressure: &Pressure,
+        all_groups_led: bool,
+        now: Duration,
+    ) -> bool {
+        let owners = &control.pool.owners;
+        let working: BTreeSet<_> = owners.iter().flatten().collect();
+        let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
+        let times = beats.clone().filter(|_| all_groups_led).map(|beat| (beat.id, beat.time));
+        self.bench.review(now, &times.collect::<Vec<_>>());
+        let hot = || pressure.hot_shards.iter().filter_map(|&shard| owners[usize::from(shard)]);
+        let is_steady = !self.is_recovering(control, now);
+        let efforts = beats.filter(|_| is_steady).map(|beat| Effort {
+            node: beat.id,
+            busy: beat.busy,
+            has_hot_shard: hot().any(|owner| owner == beat.id),
+        });
+        self.strain.review(now, &efforts.collect::<Vec<_>>())
+    }
+
     /// Suspicion is harmless: a node that was only slow joins again.
     fn members(&mut self, control: &Control, context: &Context) -> BTreeMap<NodeId, Node> {
         let (pool, now) = (&control.pool, context.now.uptime);
@@ -262,6 +305,7 @@ impl Foreman {
             let (name, capacity, draining) = (beat.name.clone(), beat.capacity, beat.draining);
             nodes.insert(*id, Node { name, capacity, draining, workers });
         }
+        nodes.retain(|id, _| !self.bench.holds(*id));
         pool.allot(&mut nodes);
         nodes
     }

@@ -7,6 +7,7 @@ use seine_capture::Refusal;
 
 use super::Control;
 use super::pool::Foreman;
+use super::scaler::Scaler;
 use super::sources::Tracker;
 use super::status::Memory;
 use crate::map::{KeeperId, Pressure, ShardId};
@@ -44,7 +45,14 @@ impl Gauge {
         self.refused.and_then(|(_, at)| at).is_some_and(|at| now - at < REFUSAL_SHOWS_FOR)
     }
 
-    pub fn read(&mut self, control: &Control, sources: &Tracker, pool: &Foreman, now: Duration) {
+    pub fn read(
+        &mut self,
+        control: &Control,
+        sources: &Tracker,
+        pool: &Foreman,
+        scaler: &Scaler,
+        now: Duration,
+    ) {
         self.pressure.lag = sources.lag(now);
         if self.read_at.is_some_and(|at| now - at < READ_EVERY) {
             return;
@@ -74,6 +82,7 @@ impl Gauge {
             memory_is_full: self.fullest.as_ref().is_some_and(|node| node.share() >= full_from),
             room_bytes_per_source,
         };
+        self.pressure.recovering |= scaler.is_growing(control, &self.pressure, now);
     }
 
     fn keeper_fills(&self, control: &Control, sources: &Tracker) -> Vec<(Memory, f64)> {
@@ -126,7 +135,7 @@ fn worker_fills(control: &Control, pool: &Foreman) -> Vec<(Memory, f64)> {
 }
 
 /// The shards that saturate their node: each has a quarter of what one of its workers gets through.
-pub(super) fn hot_shards(control: &Control, pool: &Foreman) -> Vec<ShardId> {
+fn hot_shards(control: &Control, pool: &Foreman) -> Vec<ShardId> {
     let mut hot = Vec::new();
     let mut saturated =
         pool.heard.iter().filter(|(_, heard)| heard.beat.busy >= SATURATED).peekable();

@@ -80,6 +80,10 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
     status.problems = stoppages(&status);
     status.keeping_up = status.problems.is_empty();
     status.problems.extend(lost_slack(&status));
+    let benched = leader.pool.heard.iter().filter(|(id, _)| leader.pool.bench.holds(**id));
+    status.problems.extend(benched.map(|(_, heard)| {
+        format!("the worker node {} did not advance, and gets no shards for now", heard.beat.name)
+    }));
     status
 }
 

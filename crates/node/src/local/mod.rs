@@ -2,6 +2,7 @@
 
 mod restart;
 mod roster;
+mod supervisor;
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -9,13 +10,13 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr as UnixAddress, UnixListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
-use seine_cluster::status::Status;
+use seine_cluster::status::{Status, WorkerNode};
 use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Request};
 use seine_net::Role;
 use serde::{Deserialize, Serialize};
@@ -177,27 +178,17 @@ impl Local {
 
     /// Starts those that are not running, and returns once each has said that it is.
     pub fn start(&self, nodes: &[Node]) -> Result<(), Error> {
-        let (logs, program) = (self.path("logs"), std::env::current_exe().at(Path::new("seine"))?);
-        fs::create_dir_all(&logs).at(&logs)?;
         let mut starting = Vec::new();
         for node in nodes {
             if !self.roster.is_running(&node.name)? {
-                let path = self.log_path(&node.name);
-                let log = File::options().create(true).append(true).open(&path).at(&path)?;
-                let mut command = Command::new(&program);
-                command
-                    .args(&node.command[1..])
-                    .process_group(0)
-                    .stdin(Stdio::null())
-                    .stdout(Stdio::null());
-                starting.push((node, command.stderr(log).spawn().at(&program)?));
+                starting.push((node, self.spawn(&node.name, &node.command[1..])?));
             }
         }
         let began = Instant::now();
         for (node, mut child) in starting {
             while !self.roster.nodes()?.iter().any(|listed| listed.pid == child.id()) {
-                if child.try_wait().at(&program)?.is_some() || began.elapsed() > START_WITHIN {
-                    return Err(self.stopped(node));
+                if !matches!(child.try_wait(), Ok(None)) || began.elapsed() > START_WITHIN {
+                    return Err(self.stopped(&node.name));
                 }
                 thread::sleep(POLL);
             }
@@ -207,15 +198,26 @@ impl Local {
         Ok(())
     }
 
+    /// Runs this program apart from its caller, with a log of its own.
+    fn spawn(&self, name: &str, arguments: &[String]) -> Result<Child, Error> {
+        let (logs, program) = (self.path("logs"), std::env::current_exe().at(Path::new("seine"))?);
+        fs::create_dir_all(&logs).at(&logs)?;
+        let path = self.log_path(name);
+        let log = File::options().create(true).append(true).open(&path).at(&path)?;
+        let mut command = Command::new(&program);
+        command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(Stdio::null());
+        command.stderr(log).spawn().at(&program)
+    }
+
     fn log_path(&self, name: &str) -> PathBuf {
         self.path("logs").join(format!("{name}.log"))
     }
 
-    fn stopped(&self, node: &Node) -> Error {
-        let path = self.log_path(&node.name);
+    fn stopped(&self, name: &str) -> Error {
+        let path = self.log_path(name);
         let log = fs::read_to_string(&path).unwrap_or_default();
         let last = log.lines().next_back().unwrap_or_default();
-        Error::Other(format!("{} has stopped; {} ends: {last}", node.name, path.display()))
+        Error::Other(format!("{name} has stopped; {} ends: {last}", path.display()))
     }
 
     /// Waits until `done` holds, and fails as soon as one of `nodes` is no longer running.
@@ -227,41 +229,46 @@ impl Local {
     ) -> Result<Status, Error> {
         let stopped =
             || nodes.iter().find(|node| matches!(self.roster.is_running(&node.name), Ok(false)));
-        let check = || stopped().map_or(Ok(()), |node| Err(self.stopped(node)));
+        let check = || stopped().map_or(Ok(()), |node| Err(self.stopped(&node.name)));
         client.wait_explaining(done, &problems, &check)
     }
 
     /// Starts every node that is not running, and returns when the cluster is ready.
     pub fn up(&self, client: &mut Client) -> Result<Status, Error> {
-        let nodes = self.roster.nodes()?;
-        self.start(&nodes)?;
-        self.wait_for(client, &nodes, |status| {
-            let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
-            nodes.iter().all(joined)
-                && status.settled
-                && status.groups.iter().all(|group| group.leader.is_some())
+        self.unsupervised(client, |client| {
+            let nodes = self.roster.nodes()?;
+            self.start(&nodes)?;
+            self.wait_for(client, &nodes, |status| {
+                let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
+                nodes.iter().all(joined)
+                    && status.settled
+                    && status.groups.iter().all(|group| group.leader.is_some())
+            })
         })
     }
 
     /// All that a node has confirmed is on disk, so each can simply be killed.
     pub fn down(&self) -> Result<usize, Error> {
+        self.stop_supervisor()?;
         self.signal(&self.roster.nodes()?, Signal::KILL)
     }
 
     /// Returns how many were running, once none is.
     pub fn signal(&self, nodes: &[Node], signal: Signal) -> Result<usize, Error> {
+        self.signal_named(&nodes.iter().map(|node| &*node.name).collect::<Vec<_>>(), signal)
+    }
+
+    fn signal_named(&self, names: &[&str], signal: Signal) -> Result<usize, Error> {
         let (began, mut signalled) = (Instant::now(), 0);
-        for node in nodes {
-            if let Some(pid) =
-                self.roster.pid(&node.name)?.and_then(|pid| Pid::from_raw(pid as i32))
-            {
+        for name in names {
+            if let Some(pid) = self.roster.pid(name)?.and_then(|pid| Pid::from_raw(pid as i32)) {
                 signalled += usize::from(kill_process(pid, signal).is_ok());
             }
         }
-        for node in nodes {
-            while self.roster.is_running(&node.name)? {
+        for name in names {
+            while self.roster.is_running(name)? {
                 if began.elapsed() > STOP_WITHIN {
-                    return Err(Error::Other(format!("{} does not stop", node.name)));
+                    return Err(Error::Other(format!("{name} does not stop")));
                 }
                 thread::sleep(POLL);
             }
@@ -271,6 +278,10 @@ impl Local {
 
     /// Sets the pool's size, with worker nodes to match, and returns when its state has moved.
     pub fn scale(&self, client: &mut Client, size: PoolSize) -> Result<Status, Error> {
+        self.unsupervised(client, |client| self.resize(client, size))
+    }
+
+    fn resize(&self, client: &mut Client, size: PoolSize) -> Result<Status, Error> {
         let workers = client.status()?.workers.clamp(size.min, size.max);
         let mut attempt = || {
             self.provide(client, workers)?;
@@ -288,7 +299,7 @@ impl Local {
     }
 
     /// Starts worker nodes until those that have joined can run this many workers.
-    pub fn provide(&self, client: &mut Client, workers: u32) -> Result<(), Error> {
+    fn provide(&self, client: &mut Client, workers: u32) -> Result<(), Error> {
         let Settings { workers_per_node, .. } = self.settings()?;
         let status = client.status()?;
         let capacity: u32 = status
@@ -298,26 +309,28 @@ impl Local {
             .map(|node| node.capacity)
             .sum();
         let missing = workers.saturating_sub(capacity).div_ceil(workers_per_node);
+        let starts = self.lock_starts()?;
         let nodes =
             (0..missing).map(|_| self.add_worker_node(None)).collect::<Result<Vec<_>, _>>()?;
         self.start(&nodes)?;
+        drop(starts);
         self.wait_for(client, &nodes, |status| nodes.iter().all(|node| has_joined(status, node)))
             .map(drop)
     }
 
     /// Stops the worker nodes that a settled pool has no work for, and forgets them and the dead.
-    pub fn stop_idle(&self, status: &Status) -> Result<(), Error> {
-        let is_idle = |node: &Node| match status
+    fn stop_idle(&self, status: &Status) -> Result<(), Error> {
+        let goes = |node: &Node| match status
             .worker_nodes
             .iter()
             .find(|joined| joined.name == node.name)
         {
-            Some(joined) => joined.workers == 0 && joined.shards.is_empty(),
+            Some(joined) => is_idle(joined),
             None => {
                 node.role == Role::Worker && matches!(self.roster.is_running(&node.name), Ok(false))
             }
         };
-        self.remove(is_idle)
+        self.remove(goes)
     }
 
     /// Stops nodes that hold nothing, and takes them off the roster.
@@ -336,6 +349,10 @@ impl Local {
         }
         self.access.save_seeds()
     }
+}
+
+fn is_idle(node: &WorkerNode) -> bool {
+    node.workers == 0 && node.shards.is_empty()
 }
 
 fn has_joined(status: &Status, node: &Node) -> bool {

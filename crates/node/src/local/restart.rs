@@ -10,6 +10,10 @@ impl Local {
     /// Stops one node and starts it again with this program, once the others can do without it.
     /// Returns when it has its share of the work back.
     pub fn restart(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
+        self.unsupervised(client, |client| self.stop_and_start(client, node))
+    }
+
+    fn stop_and_start(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
         let only = std::slice::from_ref(node);
         if self.roster.is_running(&node.name)? {
             let signal = if node.role == Role::Keeper {

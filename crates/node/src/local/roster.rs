@@ -52,7 +52,7 @@ impl Roster {
         files::write_json(&self.dir.join("nodes.json"), &nodes)
     }
 
-    fn run_file(&self, name: &str) -> Result<PathBuf, Error> {
+    pub(super) fn run_file(&self, name: &str) -> Result<PathBuf, Error> {
         let run = self.dir.join("run");
         fs::create_dir_all(&run).at(&run)?;
         Ok(run.join(name))

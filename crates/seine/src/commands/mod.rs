@@ -21,6 +21,7 @@ mod rules;
 mod scale;
 mod seal;
 mod status;
+mod supervise;
 pub mod up;
 
 use std::process::ExitCode;
@@ -49,6 +50,8 @@ pub enum Command {
     Drill(drill::Args),
     Check(check::Args),
     Completions(completions::Args),
+    #[command(hide = true)]
+    Supervise(supervise::Args),
 }
 
 impl Command {
@@ -66,6 +69,7 @@ impl Command {
             Self::Console(args) => console::run(args),
             Self::Scale(args) => scale::run(args),
             Self::Restart(args) => restart::run(args),
+            Self::Supervise(args) => supervise::run(args),
             Self::Seal(args) => seal::run(args),
             Self::Keepers(args) => keepers::run(args),
             Self::Init(args) => init::run(args),

@@ -7,6 +7,7 @@ mod offline;
 
 mod access;
 mod alerts_out;
+mod elastic;
 mod exact;
 mod faults;
 mod http;

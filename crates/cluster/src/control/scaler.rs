@@ -1,0 +1,102 @@
+//! Measures the demand on a pool with a range, and commits the size that the [`Sizer`] gives.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seine_model::{SECOND, Time};
+
+use super::pool::Foreman;
+use super::sizing::{Demand, Sizer};
+use super::sources::Tracker;
+use super::{Command, Control};
+use crate::machine::Context;
+use crate::map::{Pressure, SourceId};
+use crate::tuning::ms;
+
+const PLAN_EVERY: Duration = ms(500);
+const BACKLOG_FROM: Duration = ms(400);
+/// How long new worker nodes are expected to take.
+const GROWS_FOR: Duration = ms(5_000);
+
+#[derive(Default)]
+pub(super) struct Scaler {
+    sizer: Sizer,
+    /// Each source's offered frames and promised time at the last plan.
+    offered: BTreeMap<SourceId, (u64, Time)>,
+    grew_at: Option<Duration>,
+    plan_at: Duration,
+}
+
+impl Scaler {
+    /// Whether more workers are on their way, or will be if the workers stay this busy.
+    pub fn is_growing(&self, control: &Control, pressure: &Pressure, now: Duration) -> bool {
+        let (pool, workers) = (&control.pool, control.pool.workers());
+        let can_grow =
+            pool.size.is_some_and(|size| workers < size.max) && pool.target == Some(workers);
+        can_grow && lacks_workers(pressure) || self.grew_at.is_some_and(|at| now - at < GROWS_FOR)
+    }
+
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        (sources, pool, pressure): (&Tracker, &Foreman, &Pressure),
+        all_groups_led: bool,
+        context: &mut Context,
+    ) -> Duration {
+        let now = context.now.uptime;
+        let range = control.pool.size.filter(|size| size.min < size.max);
+        let Some((size, target)) = range.zip(control.pool.target) else {
+            *self = Self::default();
+            return Duration::MAX;
+        };
+        if self.plan_at <= now {
+            self.plan_at = now + PLAN_EVERY;
+            let demand = Demand {
+                at: now,
+                workers: control.pool.workers(),
+                largest_node: control.pool.nodes.values().map(|n| n.capacity).max().unwrap_or(0),
+                packets_per_s: self.packets_per_s(control, sources),
+                cores: pool.heard.values().map(|heard| f64::from(heard.cores)).sum(),
+                memory_workers: memory_workers(pool),
+                backlog: lacks_workers(pressure) && pressure.lag >= BACKLOG_FROM,
+                moving: pool.is_recovering(control, now),
+                troubled: !all_groups_led || pressure.lag >= 2 * BACKLOG_FROM,
+            };
+            let wanted = self.sizer.target(demand, target, size, &control.map.shape.tuning);
+            if wanted != target {
+                tracing::info!(from = target, to = wanted, ?demand, "following the traffic");
+                self.grew_at = (wanted > target).then_some(now);
+                context.propose(&Command::Target(wanted));
+            }
+        }
+        self.plan_at
+    }
+
+    /// For each second of packet time, so that the burst after a journal's failover is no surge.
+    fn packets_per_s(&mut self, control: &Control, sources: &Tracker) -> f64 {
+        let rates = control.progress.keys().filter_map(|&source| {
+            let latest = sources.latest(control, source);
+            let frames = latest.totals.accepted + latest.totals.refused.values().sum::<u64>();
+            let (before, since) = self.offered.insert(source, (frames, latest.promised))?;
+            let span = latest.promised.saturating_sub(since).max(PLAN_EVERY.as_nanos() as u64 / 2);
+            Some(frames.saturating_sub(before) as f64 * SECOND as f64 / span as f64)
+        });
+        rates.sum()
+    }
+}
+
+/// No number of workers helps with a hot shard.
+fn lacks_workers(pressure: &Pressure) -> bool {
+    pressure.saturated && pressure.hot_shards.is_empty()
+}
+
+/// Nodes that share one machine's memory get none by being more.
+fn memory_workers(pool: &Foreman) -> f64 {
+    let filled = pool.heard.values().filter_map(|heard| {
+        let (beat, limit) = (&heard.beat, heard.beat.memory.filter(|limit| !limit.shared)?);
+        Some(
+            beat.state_bytes as f64 / limit.worker_state_bytes(1) as f64 * f64::from(beat.capacity),
+        )
+    });
+    filled.sum()
+}

@@ -1,0 +1,106 @@
+//! The process that starts and stops a local cluster's worker nodes while its size is a range.
+//! It only ever starts nodes under new names, so one that has died stays dead.
+
+use std::fs::File;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use seine_cluster::status::Status;
+
+use super::{Local, POLL, SETTINGS, START_WITHIN, Signal, is_idle};
+use crate::error::{At, Error};
+use crate::{Client, Patience, files};
+
+const NAME: &str = "supervisor";
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// With no node running for this long, nobody is going to run `seine down`.
+const DESERTED_AFTER: Duration = Duration::from_secs(120);
+
+fn follows_traffic(status: &Status) -> bool {
+    status.pool_size.is_some_and(|size| size.min < size.max)
+}
+
+impl Local {
+    /// Makes a change with no supervisor in its way, and leaves one running if the size is a range.
+    pub(super) fn unsupervised<T>(
+        &self,
+        client: &mut Client,
+        change: impl FnOnce(&mut Client) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let was_supervised = self.stop_supervisor()?;
+        let changed = change(client);
+        let wanted =
+            if changed.is_ok() { follows_traffic(&client.status()?) } else { was_supervised };
+        if wanted {
+            self.start_supervisor()?;
+        }
+        changed
+    }
+
+    fn start_supervisor(&self) -> Result<(), Error> {
+        let arguments = ["supervise".into(), "--dir".into(), self.access.dir.display().to_string()];
+        let (mut child, began) = (self.spawn(NAME, &arguments)?, Instant::now());
+        while self.roster.pid(NAME)?.is_none() {
+            if !matches!(child.try_wait(), Ok(None)) || began.elapsed() > START_WITHIN {
+                return Err(self.stopped(NAME));
+            }
+            thread::sleep(POLL);
+        }
+        thread::spawn(move || child.wait());
+        Ok(())
+    }
+
+    /// Says whether one was running.
+    pub(super) fn stop_supervisor(&self) -> Result<bool, Error> {
+        let _between_starts = self.lock_starts()?;
+        Ok(self.signal_named(&[NAME], Signal::KILL)? > 0)
+    }
+
+    /// A node is on the roster only once it runs, so whoever starts it must not be killed meanwhile.
+    pub(super) fn lock_starts(&self) -> Result<File, Error> {
+        let path = self.roster.run_file("starts.lock")?;
+        let lock = files::open_lock(&path)?;
+        lock.lock().at(&path)?;
+        Ok(lock)
+    }
+
+    /// Runs until the pool's size is fixed, or the cluster is gone.
+    pub fn supervise(&self) -> Result<(), Error> {
+        let _running = self.roster.hold(NAME)?;
+        let mut client = Client::connect(&self.access, Patience::silent(ANSWER_WITHIN))?;
+        let mut alive_at = Instant::now();
+        while self.path(SETTINGS).exists() && alive_at.elapsed() < DESERTED_AFTER {
+            match client.status() {
+                Ok(status) if !follows_traffic(&status) => break,
+                Ok(status) => {
+                    alive_at = Instant::now();
+                    if let Err(error) = self.follow(&mut client, &status) {
+                        tracing::warn!(%error, "cannot follow the pool's size");
+                        thread::sleep(ANSWER_WITHIN);
+                    }
+                }
+                Err(_) if self.any_node_runs() => alive_at = Instant::now(),
+                Err(_) => {}
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+        Ok(())
+    }
+
+    fn any_node_runs(&self) -> bool {
+        let nodes = self.roster.nodes().unwrap_or_default();
+        nodes.iter().any(|node| matches!(self.roster.is_running(&node.name), Ok(true)))
+    }
+
+    fn follow(&self, client: &mut Client, status: &Status) -> Result<(), Error> {
+        if status.workers < status.workers_wanted {
+            self.provide(client, status.workers_wanted)
+        } else if status.settled && status.worker_nodes.iter().any(is_idle) {
+            let idle = || status.worker_nodes.iter().filter(|joined| is_idle(joined));
+            self.remove(|node| idle().any(|joined| joined.name == node.name))
+        } else {
+            Ok(())
+        }
+    }
+}
