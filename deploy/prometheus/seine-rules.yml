@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: The pool wants more workers than have joined. Start more worker nodes.
 
+      - alert: SeineStateNearLimit
+        expr: max by (job) (seine_cluster_state_limit_ratio) > 0.8
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A node's state is near its memory limit, at which ingress refuses packets.
+
       - alert: SeineNodeNotReady
         expr: seine_node_ready == 0
         for: 5m

@@ -25,6 +25,8 @@ let tiles = [];
 const shards = new Map();
 /** @type {{ x: number, y: number } | null} */
 let pointer = null;
+/** @type {Set<number>} */
+let hot = new Set();
 let arrangedAt = 0;
 let frame = 0;
 
@@ -119,11 +121,12 @@ function draw(colours) {
   pen.scale(devicePixelRatio, devicePixelRatio);
   pen.font = `11px ${getComputedStyle(canvas).fontFamily}`;
   for (const tile of tiles) drawTile(pen, tile, colours);
-  for (const shard of shards.values()) {
+  for (const [id, shard] of shards) {
     const { x, y, size } = placeOf(shard, now);
     const glows = now - shard.movedAt < GLOW_MS;
     pen.globalAlpha = glows ? 1 : 0.7;
-    pen.fillStyle = shard.owner === UNOWNED ? colours.bad : glows ? colours.warn : colours.calm;
+    pen.fillStyle =
+      shard.owner === UNOWNED || hot.has(id) ? colours.bad : glows ? colours.warn : colours.calm;
     pen.beginPath();
     pen.roundRect(x, y, size, size, size / 5);
     pen.fill();
@@ -176,6 +179,7 @@ function describe() {
 
 /** @param {Status} status */
 export function showShards(status) {
+  hot = new Set(status.hot_shards);
   const owned = new Set(status.worker_nodes.flatMap((node) => node.shards));
   const waiting = [...Array(status.shards).keys()].filter((shard) => !owned.has(shard));
   const nobody = {

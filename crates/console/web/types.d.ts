@@ -8,6 +8,7 @@ export interface Status {
   workers_wanted: number;
   shards: number;
   moving_shards: number;
+  hot_shards: number[];
   flows: number;
   packets: {
     offered: number;

@@ -21,6 +21,9 @@ pub(crate) fn cluster(sheet: &mut Sheet, status: Option<&Status>) {
     sheet.one("cluster_flows", "Open flows.", status.flows as f64);
     sheet.one("cluster_worker_state_bytes", "Memory of flows and rule state on workers.", status.worker_state_bytes as f64);
     sheet.one("cluster_store_state_bytes", "Memory of shared rule state, for each copy.", status.store_state_bytes as f64);
+    let fullest = status.memory.as_ref().map(|memory| ([], memory.share()));
+    sheet.family("cluster_state_limit_ratio", "State over its limit, on the node where that is highest.", [], fullest);
+    sheet.one("cluster_hot_shards", "Shards with more packets than their node gets through.", status.hot_shards.len() as f64);
     sheet.one("cluster_store_updates_total", "Updates to shared rule state.", status.store_updates as f64);
     sheet.one("cluster_journal_bytes_total", "Bytes written to journals, for each copy.", status.journal_bytes as f64);
     sheet.one("cluster_workers", "Workers that run.", status.workers.into());

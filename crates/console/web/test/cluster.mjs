@@ -47,7 +47,7 @@ export class Cluster {
   start() {
     writeFileSync(join(this.folder, "odd.seine"), RULES);
     writeFileSync(join(this.folder, "odd.pcap"), query(MARKUP, 1_800_000_010));
-    this.seine("up --workers 2 --worker-nodes 2 --rules odd.seine");
+    this.seine("up --workers 2 --worker-nodes 2 --shards 1024 --rules odd.seine");
     this.seine("ingest -r gen:rate=2k,seconds=5,start=1800000000,alerts=20 -r odd.pcap --wait");
   }
 

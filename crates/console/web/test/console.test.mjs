@@ -124,5 +124,5 @@ inPage("it shows a lost keeper, and then a lost quorum", async (page, shows) => 
   await shows("#keepers .replica.bad");
   process.kill(third.pid, "SIGKILL");
   await shows("#verdict", "No answer");
-  await shows("#problems", "quorum");
+  await shows("#problems", /does not answer.*keeper-3/s);
 });

@@ -70,7 +70,7 @@ fn every_node_reports_its_own_figures_and_its_readiness() {
     assert_eq!(metric(&lab, &keepers[2], "seine_cluster_alerts_total"), status["alerts"].as_f64());
     let sum = |series| workers.iter().map(|node| metric(&lab, node, series)).sum::<Option<f64>>();
     until("the workers' own counts", || sum("seine_worker_packets_total") >= accepted);
-    assert_eq!(sum("seine_worker_shards"), Some(1024.0));
+    assert_eq!(sum("seine_worker_shards"), status["shards"].as_f64());
     assert_eq!(sum("seine_cluster_reachable"), None);
     assert_eq!(get(&format!("http://{}/api/status", workers[0].address), &[]).code, 404);
 
