@@ -150,7 +150,7 @@ impl Run {
             Some("a source has not ended")
         } else if status.saved_ns < end {
             Some("alerts are not saved")
-        } else if (record.alerts.len() as u64) < status.alerts {
+        } else if record.saved() < status.alerts {
             Some("the follower lacks alerts")
         } else {
             self.unrepaired(status)

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use seine_cluster::{Charter, KeeperInfo, PoolSize, Shape, Tuning};
+use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Shape, Tuning};
 use seine_model::Time;
 use seine_trace::{Attacks, Encap, Spec};
 
 use crate::rules;
 use crate::traffic::{Captured, capture};
+use crate::world::up_to;
 
 /// The cluster has this long to form before the first frame is due.
 pub const WARM_UP: Duration = Duration::from_millis(1_500);
@@ -36,6 +37,8 @@ pub enum Feed {
 pub struct Source {
     pub name: String,
     pub feed: Feed,
+    /// It registers alone at this time, when the others may have gone ahead.
+    pub joins_at: Option<Duration>,
     /// All but the last are ingested with `--more`. A live source has one.
     pub files: Vec<Arc<[Captured]>>,
 }
@@ -46,6 +49,8 @@ pub struct Scenario {
     pub spare_keepers: usize,
     /// The capacity of each worker node.
     pub worker_nodes: Vec<u32>,
+    /// Of every node. Some limits are so low that frames are refused.
+    pub memory: Option<MemoryLimit>,
     pub trace: Spec,
     pub sources: Vec<Source>,
     pub latency: Duration,
@@ -77,7 +82,7 @@ impl Scenario {
             vaults: pick(rng, &[1, 1, 2]),
             replicas,
             zones: Default::default(),
-            retain_alerts: None,
+            retain_alerts: (rng.u8(..10) == 0).then(|| rng.u64(1..40)),
             tuning: tuning(weather, rng),
         };
         let founders = (0..usize::from(replicas) + pick(rng, &[0, 0, 0, 1])).map(keeper).collect();
@@ -95,12 +100,15 @@ impl Scenario {
             encap: pick(rng, &[Encap::None, Encap::None, Encap::Vxlan]),
             ..Spec::default()
         };
+        let is_tight = weather == Weather::Storm && rng.u8(..8) == 0;
+        let bytes = if is_tight { rng.u64(100_000..2_000_000) } else { 1 << 30 };
         Self {
             weather,
+            memory: (is_tight || rng.bool()).then(|| MemoryLimit { bytes, shared: rng.bool() }),
             charter: Charter { id: 1, shape, founders, rules: rules::draw(rng), workers },
             spare_keepers: pick(rng, &[0, 0, 1, 2]),
             worker_nodes: (0..pick(rng, &[2, 2, 3, 4])).map(|_| rng.u32(1..=2)).collect(),
-            sources: sources(&trace, weather, rng),
+            sources: sources(&trace, weather, is_tight, rng),
             trace,
             latency: Duration::from_micros(pick(rng, &[50, 300, 2_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 1_000, 8_000])),
@@ -110,6 +118,10 @@ impl Scenario {
     /// The true wall clock at the start of the run.
     pub fn epoch(&self) -> Time {
         self.trace.start_time() - WARM_UP.as_nanos() as Time
+    }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.memory.is_some_and(|limit| limit.bytes < MemoryLimit::LEAST_BYTES)
     }
 
     /// When the last frame is due.
@@ -146,17 +158,25 @@ fn tuning(weather: Weather, rng: &mut Rng) -> Tuning {
     }
 }
 
-fn sources(trace: &Spec, weather: Weather, rng: &mut Rng) -> Vec<Source> {
+fn sources(trace: &Spec, weather: Weather, is_tight: bool, rng: &mut Rng) -> Vec<Source> {
     let feeds = [Feed::File, Feed::Paced, Feed::Paced, Feed::Shedding, Feed::Live];
     let feeds = &feeds[usize::from(weather != Weather::Storm)..];
     let common = pick(rng, feeds);
+    // Coarse stamps tie across sources and fall on the edges of batches. Stretched ones let
+    // flows and windows expire.
+    let grain = pick(rng, &[1, 1_000_000, 50_000_000]);
+    let stretch = if common == Feed::File && !is_tight { pick(rng, &[1, 7, 100]) } else { 1 };
+    let start = trace.start_time();
+    let restamp = |time: Time| start + (time - start) / grain * grain * stretch;
     let source = |tap| {
-        let feed = if rng.u8(..4) == 0 { pick(rng, feeds) } else { common };
-        let frames = capture(trace.tap(tap), rng);
+        let feed = if stretch == 1 && rng.u8(..4) == 0 { pick(rng, feeds) } else { common };
+        let frames = capture(trace.tap(tap), restamp, feed != Feed::Live, rng);
+        let is_late = tap > 0 && weather == Weather::Storm && rng.u8(..4) == 0;
+        let joins_at = is_late.then(|| up_to(3 * WARM_UP, rng));
         let files = if feed == Feed::Live { 1 } else { pick(rng, &[1, 1, 2, 3]) };
         let files = frames.chunks(frames.len().div_ceil(files)).map(Arc::from).collect();
         // The order of names, which breaks ties, is not that of registration.
-        Source { name: format!("tap{}", (tap + 1) % trace.taps), feed, files }
+        Source { name: format!("tap{}", (tap + 1) % trace.taps), feed, joins_at, files }
     };
     (0..trace.taps).map(source).collect()
 }
@@ -167,10 +187,10 @@ impl fmt::Display for Scenario {
         let founders = charter.founders.len();
         writeln!(f, "{weather:?}; latency {latency:?}, sync {sync_time:?}; trace {}", self.trace)?;
         writeln!(f, "{founders} keepers and {spare_keepers} spare; worker nodes {worker_nodes:?}")?;
-        for Source { name, feed, files } in &self.sources {
+        for Source { name, feed, joins_at, files } in &self.sources {
             let frames: Vec<_> = files.iter().map(|file| file.len()).collect();
-            writeln!(f, "{name}: {feed:?}, frames {frames:?}")?;
+            writeln!(f, "{name}: {feed:?}, frames {frames:?}, joins at {joins_at:.3?}")?;
         }
-        write!(f, "{:?}", charter.shape)
+        write!(f, "{:?}; {:?}", self.memory, charter.shape)
     }
 }

@@ -49,7 +49,7 @@ impl Site {
             live: source.feed == Feed::Live,
             after_session: None,
         };
-        let sources = scenario.sources.iter().map(claim).collect();
+        let sources = scenario.sources.iter().filter(|s| s.joins_at.is_none()).map(claim).collect();
         let record = Record {
             requests: [Request::Register { sources, writer: 1 }].into(),
             sources: scenario.sources.iter().map(|_| Ingested::default()).collect(),
@@ -74,7 +74,7 @@ impl Site {
             site.add(Job::Worker(number), &format!("worker{number}"), at_once);
         }
         for (number, source) in scenario.sources.iter().enumerate() {
-            let from = WARM_UP - Duration::from_millis(300);
+            let from = source.joins_at.unwrap_or(WARM_UP - Duration::from_millis(300));
             site.add(Job::Feeder(number), &format!("{}-a", source.name), from);
             site.add(Job::Feeder(number), &format!("{}-b", source.name), never);
         }
@@ -148,23 +148,24 @@ impl Site {
             let name = &self.scenario.sources[source].name;
             shown.any(|s| s.name == *name && s.standing != Standing::Ended && !s.attended)
         };
-        record.sources[source].is_registered
+        record.has_registered
             && record.sources[source].finished_at.is_none_or(is_open_again)
             && self.running(|job| job == Job::Feeder(source)).is_empty()
     }
 
     pub fn start(&mut self, id: ProcessId) {
         let desk = self.desk(id);
-        let (seeds, nonce) = (desk.seeds(), desk.nonce);
+        let (seeds, nonce, memory) = (desk.seeds(), desk.nonce, self.scenario.memory);
         let program: Box<dyn Program> = match self.jobs[id] {
             Job::Keeper(number) => {
                 let (me, charter) = (scenario::keeper(number), self.scenario.charter.clone());
-                Box::new(Keeper::new(me, charter, seeds, nonce, Box::new(self.hardware(id))))
+                let keeper = Keeper::new(me, charter, seeds, nonce, Box::new(self.hardware(id)));
+                Box::new(memory.into_iter().fold(keeper, Keeper::with_memory))
             }
             Job::Worker(number) => {
                 let (name, capacity) = (desk.name.to_string(), self.scenario.worker_nodes[number]);
                 let options = WorkerOptions { name, capacity, seeds, nonce, threads: false };
-                Box::new(WorkerNode::new(options))
+                Box::new(memory.into_iter().fold(WorkerNode::new(options), WorkerNode::with_memory))
             }
             Job::Feeder(source) => {
                 let session = self.record.lock().sources[source].first_session.take();

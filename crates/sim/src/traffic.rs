@@ -19,13 +19,23 @@ impl Captured {
     }
 }
 
-/// Reads a whole tap, and stamps a few frames too early: some by more than is forgiven.
-pub fn capture(mut tap: impl Frames, rng: &mut Rng) -> Vec<Captured> {
+/// Reads a whole tap and stamps it afresh. A few stamps are too early, some by more than is
+/// forgiven, and in a file a few are far in the future.
+pub fn capture(
+    mut tap: impl Frames,
+    restamp: impl Fn(Time) -> Time,
+    is_file: bool,
+    rng: &mut Rng,
+) -> Vec<Captured> {
     let mut frames = Vec::new();
     while let Ok(Next::Frame(frame)) = tap.next() {
-        let early =
-            if frames.len() > 100 && rng.u16(..400) == 0 { rng.u64(..2 * SECOND) } else { 0 };
-        let head = Frame { time: frame.time - early, data: &[], next_time: None, ..frame };
+        let due = restamp(frame.time);
+        let time = match rng.u16(..2_000) {
+            0..5 if frames.len() > 100 => due - rng.u64(..2 * SECOND),
+            5 if is_file => due + 3_600 * SECOND,
+            _ => due,
+        };
+        let head = Frame { time, data: &[], next_time: Some(due), ..frame };
         frames.push(Captured { head, data: frame.data.into() });
     }
     frames
@@ -81,7 +91,8 @@ impl Frames for Interface {
         capture.is_idle = next.is_none();
         let Some(Captured { head, data }) = next else { return Ok(Next::Idle) };
         self.read += 1;
-        let head = Frame { time: head.time + capture.wall - capture.true_wall, ..*head };
+        let time = head.time + capture.wall - capture.true_wall;
+        let head = Frame { time, next_time: None, ..*head };
         capture.offered.push(Captured { head, data: data.clone() });
         Ok(Next::Frame(Frame { data, ..head }))
     }

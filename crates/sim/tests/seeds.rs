@@ -19,6 +19,7 @@ fn every_promise_is_kept_through_every_fault() {
         "loses power",
         "in a write",
         "is paused",
+        "is starved",
         "all machines",
         "Cut inwards",
         "Stall both ways",
@@ -47,7 +48,7 @@ fn every_promise_is_kept_through_every_fault() {
     let statuses = || outcomes.iter().filter_map(|outcome| outcome.status.as_ref());
     let reasons: BTreeSet<_> =
         statuses().flat_map(|s| s.packets.refused_by_reason.keys()).collect();
-    assert!(reasons.len() >= 3, "frames were only refused as {reasons:?}");
+    assert!(reasons.len() == 5, "frames were only refused as {reasons:?}");
     assert!(statuses().filter(|status| status.trimmed_ns > 0).count() as u64 > SEEDS / 2);
     assert!(statuses().filter(|status| status.alerts >= 10).count() as u64 > SEEDS / 2);
 }

@@ -6,7 +6,7 @@ use seine_capture::{Refusal, Zones};
 use seine_detect::{RefusedRange, SourceReceipt};
 
 use super::{Promise, Violation};
-use crate::scenario::{Feed, Source};
+use crate::scenario::{Feed, Scenario, Source};
 use crate::traffic::Captured;
 use crate::users::Ingested;
 
@@ -16,7 +16,11 @@ pub(super) struct Account {
 }
 
 impl Account {
-    pub fn settle(source: &Source, ingested: &Ingested) -> Result<Self, Violation> {
+    pub fn settle(
+        scenario: &Scenario,
+        source: &Source,
+        ingested: &Ingested,
+    ) -> Result<Self, Violation> {
         let (name, promised_ns) = (source.name.clone(), ingested.promised);
         let mut whole = SourceReceipt { name, promised_ns, ..SourceReceipt::default() };
         let mut frames = Vec::new();
@@ -41,12 +45,23 @@ impl Account {
             frames.extend(offered);
         }
         let account = Self { frames: frames.into(), receipt: whole };
-        account.recount(matches!(source.feed, Feed::Shedding | Feed::Live), ingested.was_sealed)?;
+        let may_shed = matches!(source.feed, Feed::Shedding | Feed::Live);
+        account.recount(|reason| match reason {
+            Refusal::Overload => may_shed,
+            Refusal::Late => {
+                may_shed
+                    || ingested.was_sealed
+                    || source.joins_at.is_some()
+                    || scenario.is_short_of_memory()
+            }
+            Refusal::NoMemory => scenario.is_short_of_memory(),
+            Refusal::OutOfOrder | Refusal::Future => false,
+        })?;
         Ok(account)
     }
 
     /// Works out from the frames alone which can be refused, and the checksum of the others.
-    fn recount(&self, may_shed: bool, was_sealed: bool) -> Result<(), Violation> {
+    fn recount(&self, has_cause: impl Fn(Refusal) -> bool) -> Result<(), Violation> {
         let (mut source, mut checksum) = (seine_capture::Source::new(Zones::default()), 0u64);
         let mut ranges = self.receipt.refusals.iter().peekable();
         for (number, captured) in (1..).zip(self.frames.iter()) {
@@ -59,8 +74,7 @@ impl Account {
                     checksum = checksum.wrapping_add(seine_batch::checksum(stamp, packet.as_ref()));
                 }
                 (Err(reason), Some(listed)) if reason == listed => {}
-                (_, Some(Refusal::Late | Refusal::Overload)) if may_shed => {}
-                (_, Some(Refusal::Late)) if was_sealed => {}
+                (_, Some(listed)) if has_cause(listed) => {}
                 (due, _) => {
                     let name = &self.receipt.name;
                     let detail =

@@ -57,10 +57,10 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let (_, status) = record.status.as_ref().expect("the run has converged");
     let schedule = record.rules.as_ref().expect("the run has been audited");
     let sources = scenario.sources.iter().zip(&record.sources);
-    let accounts = sources.map(|(source, ingested)| Account::settle(source, ingested));
+    let accounts = sources.map(|(source, ingested)| Account::settle(scenario, source, ingested));
     let accounts = accounts.collect::<Result<Vec<_>, _>>()?;
     refusals_are_counted(&accounts, status)?;
-    each_alert_is_saved_once(record, status)?;
+    each_alert_is_saved_once(scenario, record, status)?;
     alerts_equal_the_references(record, reference(&accounts, schedule))?;
     each_packet_is_applied_once(&accounts, status)?;
     alerts_are_on_time(scenario, record)
@@ -97,14 +97,21 @@ fn key(alert: &Alert) -> (&str, &str, u64) {
     (&alert.rule, &alert.subject, alert.window_start_s)
 }
 
-fn each_alert_is_saved_once(record: &Record, status: &Status) -> Result<(), Violation> {
-    let lengths = (record.alerts.len() as u64, record.audited, status.alerts);
+fn each_alert_is_saved_once(
+    scenario: &Scenario,
+    record: &Record,
+    status: &Status,
+) -> Result<(), Violation> {
+    let lengths = (record.saved(), record.audited, status.alerts);
     Promise::SavedOnce
         .holds(lengths == (status.alerts, Some(status.alerts), status.alerts), || {
             format!("followed, read afresh and counted: {lengths:?}")
         })?;
+    let retained = scenario.charter.shape.retain_alerts.unwrap_or(u64::MAX);
+    let hole = record.skipped.filter(|offset| *offset >= status.alerts.saturating_sub(retained));
+    Promise::SavedOnce.holds(hole.is_none(), || format!("a reader was not given {hole:?}"))?;
     let mut keys = BTreeSet::new();
-    let repeat = record.alerts.iter().find(|(saved, _)| !keys.insert(key(&saved.alert)));
+    let repeat = record.alerts.values().find(|(saved, _)| !keys.insert(key(&saved.alert)));
     Promise::SavedOnce.holds(repeat.is_none(), || format!("repeated: {repeat:?}"))
 }
 
@@ -127,18 +134,24 @@ fn reference(accounts: &[Account], schedule: &[ScheduledRules]) -> Vec<Alert> {
 }
 
 fn alerts_equal_the_references(record: &Record, expected: Vec<Alert>) -> Result<(), Violation> {
-    let saved = record.alerts.iter().map(|(saved, _)| (key(&saved.alert), &saved.alert));
+    let saved = record.alerts.values().map(|(saved, _)| (key(&saved.alert), &saved.alert));
     let mut saved: BTreeMap<_, _> = saved.collect();
+    // Those that the log dropped before anyone read them can only be counted.
+    let mut unread = record.saved() - record.alerts.len() as u64;
     for alert in &expected {
-        let found = saved.remove(&key(alert));
-        Promise::SameAlerts.holds(found == Some(alert), || format!("{alert:?} but {found:?}"))?;
+        match saved.remove(&key(alert)) {
+            None if unread > 0 => unread -= 1,
+            found => Promise::SameAlerts
+                .holds(found == Some(alert), || format!("{alert:?} but {found:?}"))?,
+        }
     }
-    Promise::SameAlerts.holds(saved.is_empty(), || format!("extra: {:?}", saved.values().next()))
+    Promise::SameAlerts
+        .holds(saved.is_empty() && unread == 0, || format!("extra: {:?}", saved.values().next()))
 }
 
 /// From when an alert's timestamp was due at ingress to when a reader first had it.
 pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
-    let delays = record.alerts.iter().map(|(saved, read_at)| {
+    let delays = record.alerts.values().map(|(saved, read_at)| {
         read_at
             .saturating_sub(Duration::from_nanos(saved.alert.time.saturating_sub(scenario.epoch())))
     });

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seine_capture::Refusal;
+use seine_cluster::SavedAlert;
 use seine_cluster::status::Status;
 use seine_detect::RefusedRange;
 
@@ -14,7 +15,9 @@ use crate::users::Record;
 fn broken_by(weather: Weather, tamper: impl FnOnce(&mut Record)) -> Option<Promise> {
     let runs = (0..).map(Run::of_seed).filter(|run| {
         let scenario = &run.site.scenario;
-        scenario.weather == weather && scenario.sources[0].feed == Feed::Paced
+        scenario.weather == weather
+            && scenario.sources[0].feed == Feed::Paced
+            && scenario.charter.shape.retain_alerts.is_none()
     });
     let mut played = runs.filter_map(|mut run| run.play().ok().map(|()| run.site));
     let site = played.find(|site| site.record.lock().alerts.len() > 2).unwrap();
@@ -26,6 +29,10 @@ fn broken_by(weather: Weather, tamper: impl FnOnce(&mut Record)) -> Option<Promi
 
 fn status(record: &mut Record) -> &mut Status {
     &mut record.status.as_mut().unwrap().1
+}
+
+fn first(record: &mut Record) -> &mut (SavedAlert, Duration) {
+    record.alerts.get_mut(&0).unwrap()
 }
 
 fn recount(record: &mut Record) {
@@ -41,25 +48,26 @@ fn assert_breaks(promise: Promise, tamper: impl FnOnce(&mut Record)) {
 #[test]
 fn a_missing_changed_or_extra_alert_is_noticed() {
     assert_breaks(Promise::SameAlerts, |record| {
-        record.alerts.pop();
+        record.alerts.pop_last();
         recount(record);
     });
-    assert_breaks(Promise::SameAlerts, |record| record.alerts[0].0.alert.time += 1);
+    assert_breaks(Promise::SameAlerts, |record| first(record).0.alert.time += 1);
     assert_breaks(Promise::SameAlerts, |record| {
-        let mut extra = record.alerts[0].clone();
+        let mut extra = record.alerts[&0].clone();
         extra.0.alert.subject = "nobody".into();
-        record.alerts.push(extra);
+        record.alerts.insert(record.saved(), extra);
         recount(record);
     });
 }
 
 #[test]
-fn a_repeated_alert_or_a_shorter_log_is_noticed() {
+fn a_repeated_alert_a_hole_or_a_shorter_log_is_noticed() {
     assert_breaks(Promise::SavedOnce, |record| {
-        record.alerts.push(record.alerts[0].clone());
+        record.alerts.insert(record.saved(), record.alerts[&0].clone());
         recount(record);
     });
     assert_breaks(Promise::SavedOnce, |record| record.audited = Some(1));
+    assert_breaks(Promise::SavedOnce, |record| record.skipped = Some(1));
 }
 
 #[test]
@@ -71,7 +79,7 @@ fn a_packet_applied_twice_or_in_anothers_place_is_noticed() {
 
 #[test]
 fn a_late_alert_is_noticed() {
-    let delay = |by| move |record: &mut Record| record.alerts[0].1 += Duration::from_secs(by);
+    let delay = |by| move |record: &mut Record| first(record).1 += Duration::from_secs(by);
     assert_breaks(Promise::OnTime, delay(2));
     assert_eq!(broken_by(Weather::OneFault, delay(15)), Some(Promise::OnTime));
 }

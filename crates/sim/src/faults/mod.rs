@@ -24,6 +24,7 @@ pub const FAULTS: &[Deed] = &[
     Havoc::crash,
     Havoc::crash,
     Havoc::pause,
+    Havoc::starve,
     Havoc::blackout,
     Havoc::isolate,
     Havoc::split,
@@ -133,6 +134,14 @@ impl Havoc {
         Some(format!("{} is paused until {until:.3?}", site.name(id)))
     }
 
+    fn starve(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.victim()?;
+        let until = self.end(site, id);
+        let turn = Duration::from_millis(pick(&mut site.world.rng, &[30, 150, 600]));
+        site.world.processes[id].starved = (turn, until);
+        Some(format!("{} is starved, {turn:?} a turn, until {until:.3?}", site.name(id)))
+    }
+
     pub fn blackout(&mut self, site: &mut Site) -> Option<String> {
         let spared = site.world.rng.bool();
         let hit = |job| job != Job::Administrator && (is_keeper(job) || !spared);
@@ -189,7 +198,9 @@ impl Havoc {
         let Job::Feeder(source) = site.jobs[first] else { return None };
         let machines = site.all(|job| job == Job::Feeder(source));
         let second = machines.into_iter().find(|&id| !site.world.is_up(id))?;
-        let (entrance, how) = if site.world.rng.bool() {
+        // A standby waits for ever for a source that was never registered.
+        let is_known = site.record.lock().sources[source].confirmed_batches > 0;
+        let (entrance, how) = if is_known && site.world.rng.bool() {
             let until = self.soon(site);
             (Entrance::Standby, format!("stands by, and {}", bring_down(site, first, until)))
         } else {

@@ -93,7 +93,7 @@ impl Feeder {
     }
 
     fn open(&self, now: Now, session: Session) -> Feeding {
-        let Source { name, feed, files } = self.source();
+        let Source { name, feed, files, .. } = self.source();
         let file = self.desk.record.lock().sources[self.source].files.len().min(files.len() - 1);
         let (frames, capture, live) = (files[file].clone(), Arc::default(), *feed == Feed::Live);
         let tap = Tap {

@@ -31,16 +31,26 @@ pub struct Record {
     pub status: Option<(Duration, Status)>,
     pub wants_rules: bool,
     pub rules: Option<Vec<ScheduledRules>>,
+    /// Whether the sources that start together have their sessions.
+    pub has_registered: bool,
     pub sources: Vec<Ingested>,
-    /// Each alert as it was first read, and when that was.
-    pub alerts: Vec<(SavedAlert, Duration)>,
+    /// Each alert by its offset, as it was first read, and when that was.
+    pub alerts: BTreeMap<u64, (SavedAlert, Duration)>,
+    /// The highest offset that a reader was not given, because the log had dropped it.
+    pub skipped: Option<u64>,
     /// How many alerts the last reader of the whole log found.
     pub audited: Option<u64>,
 }
 
+impl Record {
+    /// The length that the log is known to have.
+    pub fn saved(&self) -> u64 {
+        self.alerts.last_key_value().map_or(0, |(offset, _)| offset + 1)
+    }
+}
+
 #[derive(Default)]
 pub struct Ingested {
-    pub is_registered: bool,
     pub was_sealed: bool,
     /// The session that all sources got together, until an ingress takes it.
     pub first_session: Option<Session>,
@@ -74,8 +84,7 @@ pub struct Desk {
 
 impl Desk {
     pub fn seeds(&self) -> Vec<Address> {
-        let keepers = self.scenario.charter.founders.len() + self.scenario.spare_keepers;
-        (0..keepers).map(|number| crate::scenario::keeper(number).address).collect()
+        self.scenario.charter.founders.iter().map(|keeper| keeper.address.clone()).collect()
     }
 
     fn time(&self, now: Now) -> Duration {

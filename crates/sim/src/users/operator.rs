@@ -50,8 +50,11 @@ impl Administrator {
             }
             Ok(Reply::Rules(rules)) => record.rules = Some(rules),
             Ok(Reply::Sessions(sessions)) => {
-                for (source, session) in record.sources.iter_mut().zip(sessions) {
-                    (source.is_registered, source.first_session) = (true, Some(session));
+                record.has_registered = true;
+                let sources = record.sources.iter_mut().zip(&self.desk.scenario.sources);
+                let together = sources.filter(|(_, source)| source.joins_at.is_none());
+                for ((ingested, _), session) in together.zip(sessions) {
+                    ingested.first_session = Some(session);
                 }
             }
             _ => {}

@@ -19,7 +19,7 @@ pub struct Reader {
 impl Reader {
     /// One that follows goes on from a little before the last alert read. Any other reads all.
     pub fn new(desk: Desk, follow: bool) -> Self {
-        let saved_before = desk.record.lock().alerts.len() as u64;
+        let saved_before = desk.record.lock().saved();
         let next = if follow { saved_before.saturating_sub(5) } else { 0 };
         let log = AlertReader::new(desk.seeds(), desk.nonce, next, follow);
         Self { desk, log, next, saved_before }
@@ -27,16 +27,15 @@ impl Reader {
 
     fn see(&mut self, now: Now, saved: SavedAlert) -> Result<(), String> {
         let expected = std::mem::replace(&mut self.next, saved.offset + 1);
-        let alerts = &mut self.desk.record.lock().alerts;
-        match alerts.get(saved.offset as usize) {
-            _ if saved.offset != expected => Err(format!("{} came for {expected}", saved.offset)),
-            Some((first, _)) if *first != saved => Err(format!("{first:?} became {saved:?}")),
-            Some(_) => Ok(()),
-            None => {
-                alerts.push((saved, self.desk.time(now)));
-                Ok(())
-            }
+        let mut record = self.desk.record.lock();
+        if saved.offset < expected {
+            return Err(format!("{} came again, in place of {expected}", saved.offset));
+        } else if saved.offset > expected {
+            record.skipped = record.skipped.max(Some(saved.offset - 1));
         }
+        let read_at = self.desk.time(now);
+        let (first, _) = record.alerts.entry(saved.offset).or_insert((saved.clone(), read_at));
+        if *first == saved { Ok(()) } else { Err(format!("{first:?} became {saved:?}")) }
     }
 }
 

@@ -37,6 +37,8 @@ pub struct Process {
     pub role: Role,
     pub hardware: Option<Hardware>,
     pub paused_until: Duration,
+    /// What each turn takes on a starved machine, and until when.
+    pub starved: (Duration, Duration),
     pub wall_error_ns: i64,
     /// Without power, nothing says that its connections are gone.
     powered: bool,
@@ -96,6 +98,7 @@ impl World {
             role,
             hardware: (role == Role::Keeper).then(Hardware::default),
             paused_until: Duration::ZERO,
+            starved: Default::default(),
             wall_error_ns: 0,
             powered: true,
             started: Duration::ZERO,

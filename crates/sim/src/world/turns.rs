@@ -112,7 +112,8 @@ impl World {
             Some(mut state) => (state.now, state.has_blown(), std::mem::take(&mut state.orders)),
             None => (self.now, false, Vec::new()),
         };
-        task.busy_until = done_at + TURN;
+        let (slow_turn, starved_until) = process.starved;
+        task.busy_until = done_at + if self.now < starved_until { slow_turn } else { TURN };
         for (at, to, parts) in sent.frames {
             self.send(id, at, to, parts);
         }
