@@ -28,6 +28,8 @@ pub(super) struct Meter {
     pub total_packets: u64,
     /// The packet time that the round in progress covers.
     round: Option<Time>,
+    /// What the round before it covered and took.
+    last_round: (Time, Duration),
     ticked_at: Duration,
     /// The uptime, processor time and `total_busy` at the last measurement.
     measured: (Duration, Duration, Duration),
@@ -42,6 +44,7 @@ impl Meter {
             total_busy: Duration::ZERO,
             total_packets: 0,
             round: None,
+            last_round: Default::default(),
             ticked_at: Duration::ZERO,
             measured: Default::default(),
         }
@@ -59,7 +62,12 @@ impl Meter {
         if let Some(covered) = self.round.take() {
             self.busy += 1.0 - kept;
             self.total_busy += elapsed;
+            let (last, last_took) = std::mem::replace(&mut self.last_round, (covered, elapsed));
             self.stride = match elapsed > ROUND_FOR / 4 {
+                // A starved machine is slow however little it does, and would shrink to a halt.
+                true if covered < last && elapsed >= last_took.mul_f32(0.9) => {
+                    last.saturating_mul(2)
+                }
                 true => (covered as f64 * ROUND_FOR.div_duration_f64(elapsed)) as Time,
                 false => self.stride.saturating_mul(2),
             }
@@ -89,6 +97,17 @@ mod tests {
     use seine_model::SECOND;
 
     use super::*;
+
+    #[test]
+    fn rounds_that_are_slow_whatever_they_cover_do_not_shrink_to_nothing() {
+        let mut meter = Meter::new();
+        meter.stride = SECOND;
+        for round in 1..=10 {
+            meter.count_round(meter.stride);
+            meter.tick(ms(600 * round));
+        }
+        assert!(meter.stride >= SECOND);
+    }
 
     #[test]
     fn slow_rounds_shorten_the_stride_and_quick_ones_lengthen_it() {
