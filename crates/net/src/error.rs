@@ -18,7 +18,7 @@ pub enum Error {
     Foreign(String),
     #[error("cannot make a certificate: {0}")]
     Certificate(rcgen::Error),
-    #[error("cannot listen on {address}: {cause}")]
+    #[error("cannot listen on {address}: {cause}; give a HOST:PORT of this machine that is free")]
     Listen { address: String, cause: io::Error },
     #[error("cannot start the network thread: {0}")]
     Start(io::Error),

@@ -8,7 +8,7 @@ use seine_cluster::{Address, Charter};
 use seine_net::{Authority, Credential, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{At, Error};
+use crate::error::Error;
 use crate::files;
 
 const ADDRESSES: &str = "cluster.json";
@@ -30,7 +30,8 @@ pub struct Access {
 /// Makes a cluster's identity in `dir`, with an operator's access to it.
 pub fn found(dir: &Path, charter: &Charter) -> Result<Access, Error> {
     if Access::exists(dir) {
-        return Err(Error::Other(format!("{} already holds a cluster", dir.display())));
+        let advice = "choose another folder, or add to this one with `seine grant`";
+        return Err(Error::Other(format!("{} already holds a cluster; {advice}", dir.display())));
     }
     make_private(dir)?;
     Authority::create()?.save(dir)?;
@@ -39,8 +40,9 @@ pub fn found(dir: &Path, charter: &Charter) -> Result<Access, Error> {
     Access { dir: dir.into(), seeds }.grant(Role::Operator, "operator", dir)
 }
 
-fn make_private(dir: &Path) -> Result<(), Error> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)
+pub(crate) fn make_private(dir: &Path) -> Result<(), Error> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    made.map_err(|error| Error::Folder { path: dir.into(), error })
 }
 
 impl Access {
@@ -49,7 +51,8 @@ impl Access {
     }
 
     pub fn open(dir: &Path) -> Result<Self, Error> {
-        if !Self::exists(dir) {
+        // A folder that may not be read fails below, with the reason.
+        if matches!(dir.join(ADDRESSES).try_exists(), Ok(false)) {
             return Err(Error::NoCluster(dir.into()));
         }
         let Addresses { seeds } = files::read_versioned(&dir.join(ADDRESSES))?;
@@ -76,6 +79,18 @@ impl Access {
     /// Writes a folder for another node or client. Over an earlier one, it renews the credential,
     /// which a running process picks up. It needs the authority, which only the founder's folder has.
     pub fn grant(&self, role: Role, name: &str, dir: &Path) -> Result<Self, Error> {
+        if !self.dir.join(Authority::FILE_NAME).exists() {
+            let advice = "use the folder that `seine init` or `seine up` made";
+            return Err(Error::Other(format!("{} cannot grant; {advice}", self.dir.display())));
+        }
+        if let Ok(held) = Credential::load(&dir.join(CREDENTIAL))
+            && (held.role(), held.name()) != (role, name)
+        {
+            let (dir, role, name) = (dir.display(), held.role().as_str(), held.name());
+            return Err(Error::Other(format!(
+                "{dir} holds the credential of the {role} {name:?}; choose another folder"
+            )));
+        }
         let credential = Authority::load(&self.dir)?.issue(role, name)?;
         make_private(dir)?;
         let granted = Self { dir: dir.into(), seeds: self.seeds.clone() };

@@ -10,11 +10,13 @@ use parking_lot::RwLock;
 use seine_cluster::{Actor, Address, Input, Message, Now, Outbox, Peer};
 use seine_net::{ConnectionId, Endpoint, Incoming};
 
+use crate::silence::why_silent;
 use crate::vitals::Publisher;
 use crate::{Access, Error};
 
 /// Frames beyond this are dropped, like any that the network loses.
 const INBOX_FRAMES: usize = 65_536;
+const WARN_EVERY: Duration = Duration::from_secs(5);
 
 pub fn random() -> u64 {
     getrandom::u64().expect("the system gives random numbers")
@@ -110,12 +112,20 @@ pub(crate) struct Driver<A: ?Sized> {
     pub wire: Wire,
     inputs: Receiver<Input>,
     due: Duration,
+    heard_at: Duration,
     publisher: Publisher,
 }
 
 impl<A: Actor + ?Sized> Driver<A> {
     pub fn new(actor: Box<A>, wire: Wire, inputs: Receiver<Input>) -> Self {
-        Self { actor, wire, inputs, due: Duration::ZERO, publisher: Publisher::default() }
+        Self {
+            actor,
+            wire,
+            inputs,
+            due: Duration::ZERO,
+            heard_at: now().uptime,
+            publisher: Publisher::default(),
+        }
     }
 
     /// For an actor that only dials, with connections of its own.
@@ -127,6 +137,15 @@ impl<A: Actor + ?Sized> Driver<A> {
     /// Makes the next turn start at once, after the actor was changed from outside.
     pub fn wake(&mut self) {
         self.due = Duration::ZERO;
+    }
+
+    /// Logs why, each time that nothing has come for a while.
+    pub fn warn_of_silence(&mut self) {
+        let now = now().uptime;
+        if now.saturating_sub(self.heard_at) > WARN_EVERY {
+            self.heard_at = now;
+            tracing::warn!(why = why_silent(&self.wire), "waiting for the cluster");
+        }
     }
 
     pub fn stop_actor(&mut self) {
@@ -145,6 +164,9 @@ impl<A: Actor + ?Sized> Driver<A> {
         };
         let now = now();
         for input in first.into_iter().chain(self.inputs.try_iter().take(self.inputs.len())) {
+            if let Input::Message { .. } = input {
+                self.heard_at = now.uptime;
+            }
             self.actor.handle(now, input, &mut self.wire);
         }
         self.due = self.actor.drive(now, &mut self.wire);

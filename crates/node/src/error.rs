@@ -3,8 +3,10 @@ use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{}: {error}", path.display())]
+    #[error("{}: {error}{}", path.display(), advice(error))]
     File { path: PathBuf, error: io::Error },
+    #[error("cannot make the folder {}: {error}; choose a place where you may write", path.display())]
+    Folder { path: PathBuf, error: io::Error },
     #[error(
         "{0} holds no cluster; start one with `seine up --dir {0}`, or make one with `seine init`"
     )]
@@ -17,6 +19,14 @@ pub enum Error {
     Unreachable(String),
     #[error("{0}")]
     Other(String),
+}
+
+fn advice(error: &io::Error) -> &'static str {
+    match error.kind() {
+        io::ErrorKind::PermissionDenied => "; run this as the user who owns the folder",
+        io::ErrorKind::StorageFull => "; free some space on that disk",
+        _ => "",
+    }
 }
 
 /// Adds the path to an I/O error.

@@ -17,8 +17,9 @@ use seine_cluster::{
 use seine_replica::FileDisk;
 use serde::{Deserialize, Serialize};
 
+use crate::access::make_private;
 use crate::driver::{Driver, Inbox, TURN, Wire, random};
-use crate::error::{At, Error};
+use crate::error::Error;
 use crate::pages::SmallPages;
 use crate::{Access, files};
 
@@ -68,7 +69,7 @@ pub fn run_keeper(
 }
 
 fn claim(data: &Path, charter: &Charter, me: &KeeperInfo) -> Result<fs::File, Error> {
-    fs::create_dir_all(data).at(data)?;
+    make_private(data)?;
     let taken =
         |by: &str| Error::Other(format!("the data folder {} belongs to {by}", data.display()));
     let lock =

@@ -6,19 +6,26 @@ use crate::driver::Wire;
 
 /// Without a survey, only the connections tell anything.
 pub(crate) fn why_silent(wire: &Wire) -> String {
-    format!("it is down, recovering, or has no quorum of its keepers{}", troubles(wire))
+    let troubles = wire.troubles();
+    let listed: String = troubles.iter().map(|trouble| format!("\n  {trouble}")).collect();
+    if troubles.iter().any(|trouble| trouble.to_lowercase().contains("certificate")) {
+        let advice = "If the clocks are right, get a new folder from `seine grant`";
+        return format!("the credential is another cluster's, or out of date{listed}\n{advice}");
+    }
+    let advice = "If it is down, start it with `seine up`, or with `seine node` on each keeper";
+    format!("it is down, recovering, or has no quorum of its keepers{listed}\n{advice}")
 }
 
 pub(crate) fn explain(survey: &Survey, wire: &Wire) -> String {
     if survey.keepers.is_empty() {
-        let advice = "Start it with `seine up`, or with `seine node` on each keeper's machine";
-        return format!("no keeper can be reached{}\n{advice}", troubles(wire));
+        return why_silent(wire);
     }
-    format!("its keepers are not all ready\n{}", describe_keepers(survey))
-}
-
-fn troubles(wire: &Wire) -> String {
-    wire.troubles().iter().map(|trouble| format!("\n  {trouble}")).collect()
+    let in_quorum = |keeper: &SurveyedKeeper| keeper.up && keeper.groups_not_ready.is_empty();
+    let state = match survey.keepers.iter().any(in_quorum) {
+        true => "not all of its keepers are ready",
+        false => "its keepers have no quorum",
+    };
+    format!("{state}\n{}", describe_keepers(survey))
 }
 
 /// A line for each keeper, then the next step.
@@ -32,7 +39,7 @@ pub fn describe_keepers(survey: &Survey) -> String {
     let blocking: Vec<_> = down.into_iter().filter(|name| awaited.contains(name)).collect();
     if !blocking.is_empty() && survey.groups_without_majority.is_empty() {
         let command = format!("seine keepers presume-lost {}", blocking.join(" "));
-        lines.push(format!("If that cannot be done, `{command}` goes on without"));
+        lines.push(format!("If it is gone for good, see `{command}`"));
     }
     lines.join("\n")
 }

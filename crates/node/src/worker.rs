@@ -38,6 +38,7 @@ pub fn run_worker(
     let mut driver = Driver::dialing(Box::new(node), access)?;
     while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
         pages.tend();
+        driver.warn_of_silence();
     }
     tracing::info!("handing over all shards");
     driver.stop_actor();

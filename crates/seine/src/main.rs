@@ -1,5 +1,22 @@
 //! The `seine` command. Results go to standard output, and messages to standard error.
 
+/// Stands in for the standard macro in every module below. That one panics on a closed pipe, which
+/// would cut a change to the cluster short.
+macro_rules! eprintln {
+    ($($message:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($message)*);
+    }};
+}
+
+/// The same, for commands that must go on to clean up whether or not anyone reads.
+macro_rules! println {
+    ($($message:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stdout(), $($message)*);
+    }};
+}
+
 mod args;
 mod commands;
 mod config;

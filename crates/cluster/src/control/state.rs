@@ -72,7 +72,11 @@ impl Control {
                 return self.set_rules(rules);
             }
             Request::Seal { source } => {
-                let unknown = || Denial(format!("the cluster has no source named {source:?}"));
+                let unknown = || {
+                    Denial(format!(
+                        "the cluster has no source named {source:?}; `seine status` lists them"
+                    ))
+                };
                 let (id, _) = self.map.source_named(&source).ok_or_else(unknown)?;
                 self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
             }
@@ -203,7 +207,9 @@ impl Control {
         let others = self.map.keepers.keys().filter(|&&k| k != id && !self.retired.contains(&k));
         let replicas = self.map.shape.replicas;
         if !self.map.keepers.contains_key(&id) {
-            return Err(Denial(format!("the cluster has no keeper named {name:?}")));
+            return Err(Denial(format!(
+                "the cluster has no keeper named {name:?}; `seine status` lists them"
+            )));
         } else if !retired {
             self.retired.remove(&id);
         } else if others.count() < replicas.into() {

@@ -31,6 +31,7 @@ const PRINT_EVERY: Duration = Duration::from_secs(2);
 /// It starts a cluster on this machine, replays traffic with planted attacks, compares the saved
 /// alerts with those of one big box, and stops everything. It exits with 0 only if they are equal.
 #[derive(clap::Args)]
+#[command(after_help = "Examples:\n  seine demo\n  seine demo --seconds 120")]
 pub struct Args {
     /// How long the replay lasts
     #[arg(long, default_value_t = 36, value_parser = clap::value_parser!(u32).range(8..=3_600))]

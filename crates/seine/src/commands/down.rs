@@ -7,6 +7,7 @@ use crate::exit::usage;
 
 /// Stop the cluster on this machine. Its data stays, for `seine up`
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  seine down --dir cluster")]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,

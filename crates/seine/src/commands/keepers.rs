@@ -70,7 +70,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Add { cluster } => add(&cluster)?,
         Action::Remove { cluster, keeper } => remove(&cluster, keeper)?,
         Action::Restore { cluster, keeper } => {
-            cluster.client()?.request(Request::Retire { keeper, retired: false })?;
+            cluster
+                .client()?
+                .request(Request::Retire { keeper: keeper.clone(), retired: false })?;
+            eprintln!("{keeper} may hold replicas again.");
         }
         Action::Wait { cluster } => {
             Client::connect(&cluster.access()?, patience(None))?

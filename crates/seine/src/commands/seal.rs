@@ -9,6 +9,7 @@ use crate::args::ClusterArgs;
 /// What it has sent stays accepted. If it is ingested again, frames that the other sources have
 /// passed are refused as late.
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  seine seal --dir cluster east.pcap")]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,

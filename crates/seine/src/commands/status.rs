@@ -41,7 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Err(error @ Error::Unreachable(_)) => {
-            let problem = format!("nothing is accepted or saved without a quorum, and {error}");
+            let problem = format!("{error}.\nNothing is accepted or saved without a quorum");
             match args.json {
                 true => writeln!(
                     out,
@@ -94,8 +94,9 @@ fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
         time(status.saved_ns),
         status.lag_ms
     )?;
-    let waiting = status.rules.waiting.map(|next| format!(", version {next} waits for ingress"));
-    writeln!(out, "Rules    version {}{}", status.rules.version, waiting.unwrap_or_default())?;
+    let waiting = status.rules.waiting.map(|next| format!("; version {next} waits for ingress"));
+    let (version, from) = (status.rules.version, time(status.rules.from_ns));
+    writeln!(out, "Rules    version {version}, from {from}{}", waiting.unwrap_or_default())?;
     let (workers, wanted, nodes) =
         (status.workers, status.workers_wanted, status.worker_nodes.len());
     writeln!(

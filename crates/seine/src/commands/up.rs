@@ -62,8 +62,11 @@ pub struct Pool {
 
 pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<ExitCode> {
     let local = if Access::exists(&dir) {
-        if pool.shape.given() {
-            eprintln!("note: the cluster exists, and keeps the shape that it was made with");
+        if pool.shape.given() || pool.keepers.is_some() || pool.worker_nodes.is_some() {
+            eprintln!(
+                "note: the cluster exists, and keeps its shape and its nodes; \
+                 `seine scale` and `seine keepers` change the nodes"
+            );
         }
         Local::open(&dir)?
             .ok_or_else(|| usage("this cluster runs on other machines; use `seine node`"))?

@@ -1,10 +1,7 @@
 //! `--config`.
 
-mod fixture;
-mod offline;
-
-use fixture::Lab;
-use offline::{Capture, Dir};
+use crate::fixture::Lab;
+use crate::offline::{Capture, Dir};
 
 const CONFIG: &str = r#"# Réglages de la sonde 東京
 dir = "cluster"
@@ -89,4 +86,15 @@ fn one_file_runs_a_cluster_and_its_reference() {
     assert_eq!((&status["workers"], &status["shards"]), (&2.into(), &16.into()));
     assert_eq!(status["sources"][0]["name"], "east");
     lab.dir.seine("rules apply --config etc/seine.toml --reset").exits(0).says("Nothing changed");
+}
+
+#[test]
+fn the_shipped_file_is_valid_with_every_example_turned_on() {
+    let shipped = include_str!("../../../../deploy/seine.toml");
+    let is_example = |line: &&str| line.starts_with('[') || line.contains(" = ");
+    let lines =
+        shipped.lines().map(|line| line.strip_prefix("# ").filter(is_example).unwrap_or(line));
+    let dir = site(lines.collect::<Vec<_>>().join("\n")).with("etc/rules.d/a.seine", "use builtin");
+    let shown = dir.seine("rules show --config etc/seine.toml").exits(0).stdout;
+    assert!(shown.contains("address_scan.threshold@100.64.0.0/10=500"));
 }

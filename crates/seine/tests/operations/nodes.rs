@@ -1,13 +1,10 @@
 //! Restarts, renewals, and the way out of a lost quorum.
 
-mod fixture;
-mod offline;
-
 use std::fs;
 use std::net::TcpListener;
 
-use fixture::{Lab, finish, until};
-use offline::{Capture, Dir};
+use crate::fixture::{Lab, finish, until};
+use crate::offline::{Capture, Dir};
 use seine_drill::Signal;
 
 const TRACE: &str = "-r gen:seed=5,rate=4000,seconds=10,taps=2,attacks=light";

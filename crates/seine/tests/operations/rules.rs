@@ -1,8 +1,5 @@
 //! Changing the rules of a running cluster.
 
-mod fixture;
-mod offline;
-
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
@@ -10,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use fixture::{Lab, finish, until};
-use offline::{Capture, Dir};
+use crate::fixture::{Lab, finish, until};
+use crate::offline::{Capture, Dir};
 
 /// No built-in rule reads port 443, so ingress has to start shipping its payload.
 const WITH_TLS: &str = r#"

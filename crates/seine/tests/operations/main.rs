@@ -1,0 +1,11 @@
+//! What an operator does to a cluster, through the binary.
+
+#[path = "../fixture/mod.rs"]
+mod fixture;
+#[path = "../offline/mod.rs"]
+mod offline;
+
+mod config;
+mod mistakes;
+mod nodes;
+mod rules;
