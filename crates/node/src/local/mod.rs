@@ -213,6 +213,10 @@ impl Local {
         self.path("logs").join(format!("{name}.log"))
     }
 
+    fn has_stopped(&self, node: &Node) -> bool {
+        matches!(self.roster.is_running(&node.name), Ok(false))
+    }
+
     fn stopped(&self, name: &str) -> Error {
         let path = self.log_path(name);
         let log = fs::read_to_string(&path).unwrap_or_default();
@@ -227,24 +231,39 @@ impl Local {
         nodes: &[Node],
         done: impl Fn(&Status) -> bool,
     ) -> Result<Status, Error> {
-        let stopped =
-            || nodes.iter().find(|node| matches!(self.roster.is_running(&node.name), Ok(false)));
+        let stopped = || nodes.iter().find(|node| self.has_stopped(node));
         let check = || stopped().map_or(Ok(()), |node| Err(self.stopped(&node.name)));
         client.wait_explaining(done, &problems, &check)
     }
 
     /// Starts every node that is not running, and returns when the cluster is ready.
     pub fn up(&self, client: &mut Client) -> Result<Status, Error> {
-        self.unsupervised(client, |client| {
-            let nodes = self.roster.nodes()?;
-            self.start(&nodes)?;
-            self.wait_for(client, &nodes, |status| {
-                let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
-                nodes.iter().all(joined)
-                    && status.settled
-                    && status.groups.iter().all(|group| group.leader.is_some())
-            })
-        })
+        self.unsupervised(client, |client| self.start_all(client))
+    }
+
+    fn start_all(&self, client: &mut Client) -> Result<Status, Error> {
+        let nodes = self.roster.nodes()?;
+        let is_ready = |status: &Status| {
+            let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
+            nodes.iter().all(joined)
+                && status.settled
+                && status.groups.iter().all(|group| group.leader.is_some())
+        };
+        let mut started = Vec::new();
+        loop {
+            let stopped = nodes.iter().filter(|node| self.has_stopped(node));
+            let stopped: Vec<_> = stopped.cloned().collect();
+            if let Some(node) = stopped.iter().find(|node| started.contains(&node.name)) {
+                return Err(self.stopped(&node.name));
+            }
+            started.extend(stopped.iter().map(|node| node.name.clone()));
+            self.start(&stopped)?;
+            match self.wait_for(client, &nodes, is_ready) {
+                // One that was killed just before `up` can take a moment to go.
+                Err(_) if nodes.iter().any(|node| self.has_stopped(node)) => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// All that a node has confirmed is on disk, so each can simply be killed.
@@ -326,9 +345,7 @@ impl Local {
             .find(|joined| joined.name == node.name)
         {
             Some(joined) => is_idle(joined),
-            None => {
-                node.role == Role::Worker && matches!(self.roster.is_running(&node.name), Ok(false))
-            }
+            None => node.role == Role::Worker && self.has_stopped(node),
         };
         self.remove(goes)
     }

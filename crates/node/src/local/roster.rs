@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::error::{At, Error};
 use crate::files;
 
-/// Another process may hold a node's lock for a moment, to see whether the node runs.
-const LOCK_TRIES: u32 = 50;
+/// Another process may hold a node's lock for a moment, to see whether the node runs, and a killed
+/// node holds it until its last write has reached the disk.
+const LOCK_TRIES: u32 = 250;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {

@@ -81,6 +81,19 @@ fn up_brings_back_alerts_rules_and_open_flows_while_clients_wait() {
 }
 
 #[test]
+fn up_brings_back_nodes_that_were_still_dying() {
+    let lab = Lab::up(Dir::new(), "");
+    lab.seine(&format!("ingest {SOURCE} --wait")).exits(0);
+    let nodes = listed(&lab);
+    nodes.iter().for_each(|node| node.signal(Signal::STOP).unwrap());
+    let up = lab.spawn("up");
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    nodes.iter().for_each(|node| node.signal(Signal::KILL).unwrap());
+    finish(up).exits(0);
+    lab.equals_reference(SOURCE);
+}
+
+#[test]
 fn alerts_start_at_any_offset() {
     let lab = Lab::up(Dir::new(), "");
     assert_eq!(lab.seine("alerts").exits(0).stdout, "");
@@ -144,7 +157,7 @@ fn without_a_quorum_nothing_is_accepted_and_all_resumes_by_itself() {
     majority.iter().for_each(|keeper| keeper.kill().unwrap());
     let mut ingest = lab.spawn(&format!("ingest {SOURCE} --wait"));
     until("status to say why", || lab.seine("status").stdout.contains("quorum"));
-    until("ingest to say why", || ingest.stderr().contains("quorum"));
+    until("ingest to say why", || ingest.stderr().contains("keeper-2, keeper-3"));
     assert!(ingest.is_running());
     majority.iter().for_each(|keeper| drop(lab.cluster.start(keeper).unwrap()));
     finish(ingest).exits(0);
