@@ -77,6 +77,10 @@ impl<T> Calls<T> {
         self.map = Some(map);
     }
 
+    pub fn set_seeds(&mut self, seeds: Vec<Address>) {
+        self.seeds = seeds;
+    }
+
     pub fn command(&mut self, group: GroupId, body: Vec<Bytes>, tag: T) {
         self.call(group, Verb::Command, body, tag);
     }

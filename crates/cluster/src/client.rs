@@ -26,6 +26,20 @@ impl Operator {
         Self { calls, seeds, next_survey: u64::MAX, surveyor: None }
     }
 
+    pub fn seeds(&self) -> &[Address] {
+        &self.seeds
+    }
+
+    /// A client that runs for long can outlive all the keepers that it was first told of.
+    pub fn learn(&mut self, keepers: impl IntoIterator<Item = Address>) {
+        for keeper in keepers {
+            if !self.seeds.contains(&keeper) {
+                self.seeds.push(keeper);
+                self.calls.set_seeds(self.seeds.clone());
+            }
+        }
+    }
+
     /// Keeps asking every keeper about itself, and tells each to stop waiting for those in `lost`.
     pub fn start_survey(&mut self, lost: &[String]) {
         self.next_survey -= 1;

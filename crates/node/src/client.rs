@@ -69,6 +69,10 @@ impl Client {
         Ok(Self { driver: Driver::dialing(Box::new(operator), access)?, patience })
     }
 
+    pub(crate) fn operator(&mut self) -> &mut Operator {
+        &mut self.driver.actor
+    }
+
     fn ask(&mut self, ask: impl FnOnce(&mut Operator)) -> Result<Reply, Error> {
         self.ask_unless(ask, &|| Ok(()))
     }
@@ -152,7 +156,10 @@ impl Client {
 
     fn status_unless(&mut self, check: &dyn Fn() -> Result<(), Error>) -> Result<Status, Error> {
         match self.ask_unless(Operator::ask_status, check)? {
-            Reply::Status(status) => Ok(*status),
+            Reply::Status(status) => {
+                self.operator().learn(status.keepers.iter().map(|keeper| keeper.address.clone()));
+                Ok(*status)
+            }
             _ => Err(unexpected()),
         }
     }

@@ -8,7 +8,7 @@ use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use seine_cluster::status::{Standing, Status};
 use seine_cluster::{Claim, Ingress, IngressOptions, Pace, Phase, Reply, Request, Session, Tap};
-use seine_detect::{Receipt, SourceReceipt};
+use seine_detect::Receipt;
 use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
 
@@ -76,7 +76,7 @@ pub fn ingest(
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let mut drivers = Vec::new();
     for (tap, &session) in taps.into_iter().zip(&sessions) {
-        let (seeds, shed, more) = (access.seeds.clone(), options.shed, options.more);
+        let (seeds, shed, more) = (client.operator().seeds().to_vec(), options.shed, options.more);
         let ingress =
             Ingress::new(tap, session, IngressOptions { seeds, nonce: random(), shed, more });
         drivers.push(Driver::dialing(Box::new(ingress), access)?);
@@ -88,9 +88,10 @@ pub fn ingest(
         cuts: Vec::new(),
         failures: Vec::new(),
     };
-    for (name, (phase, receipt)) in names.iter().zip(ends) {
-        ingested.receipt.sources.push(receipt);
-        match phase {
+    for (name, ingress) in names.iter().zip(ends) {
+        client.operator().learn(ingress.keepers());
+        ingested.receipt.sources.push(ingress.receipt());
+        match ingress.phase() {
             Phase::Failed(error) => ingested.failures.push((name.clone(), error)),
             Phase::Done { cut: Some(cut) } => ingested.cuts.push((name.clone(), cut)),
             _ => {}
@@ -157,7 +158,7 @@ fn run(
     schedule: Schedule,
     stop: &AtomicBool,
     on_event: &mut dyn FnMut(IngestEvent),
-) -> (Option<seine_detect::Pace>, Vec<(Phase, SourceReceipt)>) {
+) -> (Option<seine_detect::Pace>, Vec<Ingress>) {
     let blank = || Shown {
         phase: Phase::Opening,
         progress: (0, 0),
@@ -242,7 +243,7 @@ fn run_source(
     changed: &Sender<()>,
     starts: &Receiver<Pace>,
     abort: &AtomicBool,
-) -> (Phase, SourceReceipt) {
+) -> Ingress {
     let mut started = false;
     loop {
         if !started && let Ok(pace) = starts.try_recv() {
@@ -268,7 +269,7 @@ fn run_source(
             let _ = changed.send(());
         }
         if let Phase::Done { .. } | Phase::Failed(_) = phase {
-            return (phase, driver.actor.receipt());
+            return *driver.actor;
         }
     }
 }

@@ -73,6 +73,8 @@ pub(super) struct Applicant<'a> {
     pub intake: &'a Intake,
     pub outgoing: &'a Outgoing,
     pub read_frames: u64,
+    /// How long it has been made to wait. Control's figures stand still when control does.
+    pub blocked: Duration,
     /// The packet time that is due now, unless reading has caught up with its input.
     pub due: Option<Time>,
     /// The time of a frame that has been read and put back.
@@ -128,7 +130,7 @@ impl Admission {
             if outgoing.unsaved_bytes() < credit && outgoing.keeps_up() {
                 permit.frames = u64::MAX;
             } else if manner == Manner::Waits
-                || pressure.lag.max(outgoing.waited(now)) < UNPACED_PATIENCE
+                || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < UNPACED_PATIENCE
             {
                 return None;
             }

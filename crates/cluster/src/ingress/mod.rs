@@ -165,8 +165,10 @@ impl Ingress {
                 }
             }
             _ if self.pace.is_some() => Phase::Running,
-            (_, Some((intake, _)), Some(_)) if self.live || self.reading.has_looked_ahead() => {
-                Phase::Ready(self.reading.next_frame().and_then(|frame| intake.admit(&frame).ok()))
+            (_, Some((intake, _)), Some(_))
+                if self.live || self.reading.has_looked_ahead(intake) =>
+            {
+                Phase::Ready(self.reading.next_time(intake))
             }
             _ => Phase::Opening,
         }
@@ -198,6 +200,12 @@ impl Ingress {
     pub fn journalled(&self) -> Option<(u64, SourceReceipt)> {
         let ledger = self.writing.as_ref()?.1.ledger();
         Some((ledger.next_batch, ledger.receipt()))
+    }
+
+    /// The keepers that it knows of by now.
+    pub fn keepers(&self) -> Vec<Address> {
+        let keepers = self.control.view.iter().flat_map(|view| view.map.keepers.values());
+        keepers.map(|keeper| keeper.address.clone()).collect()
     }
 
     fn ledger(&self) -> Option<&Ledger> {
@@ -279,9 +287,9 @@ impl Ingress {
                     matches!(self.recognition, Some(Recognition::Same | Recognition::Earlier));
                 now.uptime
             }
-            (Some(_), None) if self.live || self.reading.has_looked_ahead() => Duration::MAX,
+            (Some(_), None) if self.live || self.reading.has_looked_ahead(intake) => Duration::MAX,
             (Some(_), None) => {
-                self.reading.look_ahead();
+                self.reading.look_ahead(intake);
                 now.uptime
             }
             (Some(_), Some(_)) if outgoing.is_closed() => Duration::MAX,
@@ -294,6 +302,7 @@ impl Ingress {
     }
 
     fn read(&mut self, now: Now, view: &View, pace: Pace) -> Duration {
+        let blocked = self.blocked(now);
         let Some((intake, outgoing)) = &mut self.writing else { return Duration::MAX };
         let tuning = &view.map.shape.tuning;
         let step = ms(tuning.batch_ms);
@@ -316,8 +325,9 @@ impl Ingress {
             intake,
             outgoing,
             read_frames: self.reading.mark.frames,
+            blocked,
             due: schedule.filter(|_| !self.idle),
-            next_frame: self.reading.next_frame().and_then(|frame| intake.admit(&frame).ok()),
+            next_frame: self.reading.next_time(intake),
         };
         let stop = match self.admission.permit(now, view, &applicant) {
             _ if self.stopping => reading::Stop::Ended,

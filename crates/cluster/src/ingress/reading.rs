@@ -1,6 +1,7 @@
 //! Reads a tap, and finds where in it the journal stands.
 
 use seine_capture::{Frame, Frames, Offered, ReadError, digest, offer};
+use seine_model::Time;
 
 use super::IngressError;
 use super::admission::Permit;
@@ -167,16 +168,23 @@ impl Reading {
         self.tap.reopen.is_none()
     }
 
-    pub fn look_ahead(&mut self) {
-        self.each(|_, _| Some((Stop::Gate, false)));
+    /// Reads on to the first frame that is not refused for its time, where a schedule can start.
+    pub fn look_ahead(&mut self, intake: &mut Intake) {
+        self.each(|frame, mark| {
+            let Err(reason) = intake.admit(frame) else { return Some((Stop::Gate, false)) };
+            intake.refuse(mark.frames + 1, 1, reason);
+            mark.add(frame);
+            None
+        });
     }
 
-    pub fn has_looked_ahead(&self) -> bool {
-        self.held.is_some() || self.ended
+    pub fn has_looked_ahead(&self, intake: &Intake) -> bool {
+        self.next_time(intake).is_some() || self.ended
     }
 
-    pub fn next_frame(&self) -> Option<Frame<'_>> {
-        self.held.as_ref().map(Held::frame)
+    /// The time of the next frame, if that is at hand and would be admitted.
+    pub fn next_time(&self, intake: &Intake) -> Option<Time> {
+        intake.admit(&self.held.as_ref()?.frame()).ok()
     }
 
     pub fn take_kernel_drops(&mut self) -> u64 {
@@ -186,7 +194,7 @@ impl Reading {
 
     /// Compares the file with those that the journal knows. Returns `None` until it can tell.
     pub fn recognise(&mut self, ledger: &Ledger) -> Result<Option<Recognition>, IngressError> {
-        self.look_ahead();
+        self.each(|_, _| Some((Stop::Gate, false)));
         let first_digest = match &self.held {
             _ if self.mark.frames > 0 => Some(self.mark.first_digest),
             None if !self.ended => return Ok(None),

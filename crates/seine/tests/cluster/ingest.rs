@@ -176,6 +176,35 @@ fn a_paced_file_passes_time_through_its_silences() {
 }
 
 #[test]
+fn a_schedule_starts_at_the_first_frame_that_is_not_refused() {
+    let dir = Dir::new()
+        .with("first.pcap", scan(0..2, 0, 1).0)
+        .with("overlap.pcap", scan(0..3, 0, 1).syn(2 * SECOND_US, 3).0);
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r first.pcap --wait").exits(0);
+    lab.seine("ingest -r overlap.pcap --pace realtime --receipt receipt.json --wait").exits(3);
+    assert_eq!(receipt(&lab), json!([4, 1, 3, [{ "first": 1, "last": 3, "reason": "late" }]]));
+    let trace_start = &lab.dir.json("receipt.json")["pace"]["trace_start"];
+    assert_eq!(*trace_start, (START_US / SECOND_US + 2) as f64);
+}
+
+#[test]
+fn it_outlives_every_keeper_that_it_started_with() {
+    let capture = scan(0..30, 0, 1_000);
+    let lab = Lab::up(Dir::new(), POOL);
+    let mut pipe = lab.command("ingest -r - --wait");
+    let mut ingest = Process::start(pipe.stdin(Stdio::piped())).unwrap();
+    let follower = lab.spawn("alerts --follow");
+    ingest.child.stdin.as_ref().unwrap().write_all(&capture.0).unwrap();
+    lab.status_when("frames", |status| status["packets"]["accepted"] == 30);
+    (0..3).for_each(|_| drop(lab.seine("keepers add").exits(0)));
+    (1..=3).for_each(|old| drop(lab.seine(&format!("keepers remove keeper-{old}")).exits(0)));
+    drop(ingest.child.stdin.take());
+    finish(ingest).exits(0);
+    until("the follower to have the alert", || follower.stdout().contains("address_scan"));
+}
+
+#[test]
 fn a_file_waits_for_stalled_workers_unless_it_sheds() {
     let credit = "--tune file_credit_bytes=200000 --tune live_credit_bytes=200000";
     let flags = format!("--workers 1 --tune batch_bytes=50000 {credit}");
