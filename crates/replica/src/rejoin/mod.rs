@@ -100,7 +100,8 @@ impl Rejoin {
         let settled = |id| self.heard.get(&id).is_some_and(|heard| heard.floor.is_some());
         let best = if self.silent(round).all(|id| lost.contains(&id)) {
             // Any answerer may have lost its disk too, but some disk has each committed entry.
-            self.heard.values().map(|heard| heard.log).max()
+            // What a lost voter said before it went is out of reach.
+            self.heard.iter().filter(|(id, _)| !lost.contains(id)).map(|(_, heard)| heard.log).max()
         } else if self.knowledge.members.has_majority(settled) {
             // Every quorum has one of these in it, and each vouches for its own earlier runs.
             self.heard.values().filter_map(|heard| Some(heard.floor?.max(heard.log))).max()
