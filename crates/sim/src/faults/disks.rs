@@ -7,9 +7,11 @@ use crate::scenario::pick;
 use crate::site::Site;
 use crate::world::{ProcessId, Side, Storage, Trouble};
 
-/// Three replicas with one destroyed and one restarted must wait for the destroyed one. So in a
-/// storm, it comes back empty this long after the end, unless the run is over by then.
-const REPLACED_BY_HAND_AFTER: Duration = Duration::from_secs(8);
+/// Three replicas with one destroyed and one restarted must wait for the destroyed one. So this
+/// long after a storm, it comes back empty or the administrator presumes it lost.
+const RESCUE_AFTER: Duration = Duration::from_secs(8);
+/// Unlike `Duration::MAX`, which marks a spare that can still be added.
+const FOR_GOOD: Duration = Duration::from_secs(1_000_000);
 
 /// By then, no word of a keeper's health from before its damage is still on its way.
 const REPAIR_SHOWS_AFTER: Duration = Duration::from_secs(4);
@@ -117,10 +119,13 @@ impl Havoc {
         let Some(id) = self.expendable(site) else { return Some(spare) };
         site.world.cut_power(id);
         site.hardware(id).state().storage = Storage::default();
-        site.down_until[id] = match site.is_storm() {
-            true => self.heals_at + REPLACED_BY_HAND_AFTER,
-            false => Duration::MAX - Duration::from_secs(1),
-        };
+        let rescue_at = self.heals_at + RESCUE_AFTER;
+        site.down_until[id] = FOR_GOOD;
+        match (site.is_storm(), site.world.rng.bool()) {
+            (true, true) => site.down_until[id] = rescue_at,
+            (true, false) => site.record.lock().lost = Some((rescue_at, site.name(id).into())),
+            (false, _) => {}
+        }
         self.destroyed = Some(id);
         self.mark_damaged(id, Duration::MAX);
         Some(format!("{spare}, and {} is destroyed", site.name(id)))

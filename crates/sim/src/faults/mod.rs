@@ -203,6 +203,8 @@ impl Havoc {
         let (entrance, how) = if is_known && site.world.rng.bool() {
             let until = self.soon(site);
             (Entrance::Standby, format!("stands by, and {}", bring_down(site, first, until)))
+        } else if site.world.rng.bool() {
+            (Entrance::Repeat, "takes the source for an earlier file".into())
         } else {
             (Entrance::Claim, "takes the source".into())
         };

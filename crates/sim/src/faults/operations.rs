@@ -55,7 +55,9 @@ impl Havoc {
     fn retire_keeper(&mut self, site: &mut Site) -> Option<String> {
         let id = site.any(is_keeper)?;
         let keeper = site.name(id).to_owned();
-        site.record.lock().requests.push_back(Request::Retire { keeper, retired: true });
+        let mut record = site.record.lock();
+        record.retired.push(keeper.clone());
+        record.requests.push_back(Request::Retire { keeper, retired: true });
         Some(format!("{} is retired", site.name(id)))
     }
 

@@ -23,6 +23,8 @@ pub enum Entrance {
     Registered(Session),
     /// Takes the source from whoever has it.
     Claim,
+    /// The same, by mistake with the file before the right one.
+    Repeat,
     /// Takes it once its writer has gone quiet.
     Standby,
 }
@@ -46,17 +48,19 @@ struct Feeding {
 pub struct Feeder {
     desk: Desk,
     source: usize,
+    repeats: bool,
     stage: Stage,
 }
 
 impl Feeder {
     pub fn new(desk: Desk, source: usize, entrance: Entrance) -> Self {
-        let mut feeder = Self { desk, source, stage: Stage::Exited };
+        let repeats = matches!(entrance, Entrance::Repeat);
+        let mut feeder = Self { desk, source, repeats, stage: Stage::Exited };
         let mut control = Operator::new(feeder.desk.seeds(), !feeder.desk.nonce);
         feeder.stage = match entrance {
             Entrance::Registered(session) => Stage::Admitted(session),
             Entrance::Standby => Stage::Entering { control, ask_at: Duration::ZERO },
-            Entrance::Claim => {
+            Entrance::Claim | Entrance::Repeat => {
                 control.request(claim(&feeder.desk, feeder.source(), None));
                 Stage::Entering { control, ask_at: Duration::MAX }
             }
@@ -95,6 +99,7 @@ impl Feeder {
     fn open(&self, now: Now, session: Session) -> Feeding {
         let Source { name, feed, files, .. } = self.source();
         let file = self.desk.record.lock().sources[self.source].files.len().min(files.len() - 1);
+        let file = file.saturating_sub(self.repeats.into());
         let (frames, capture, live) = (files[file].clone(), Arc::default(), *feed == Feed::Live);
         let tap = Tap {
             name: name.clone(),
@@ -150,7 +155,7 @@ impl Feeder {
                 return Some(if is_idle { now.uptime + IDLE_READ } else { due });
             }
             Phase::Done { .. } => self.finish(feeding, now),
-            // A writer that was held up can find that another has gone on to the next file.
+            // A writer can find that another has gone on to the next file.
             Phase::Failed(
                 error @ (IngressError::Fenced
                 | IngressError::Sealed

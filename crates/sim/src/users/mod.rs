@@ -29,6 +29,9 @@ pub struct Record {
     pub requests: VecDeque<Request>,
     /// The newest status, and when it was asked for.
     pub status: Option<(Duration, Status)>,
+    /// A keeper that the administrator will presume lost, and when.
+    pub lost: Option<(Duration, String)>,
+    pub retired: Vec<String>,
     pub wants_rules: bool,
     pub rules: Option<Vec<ScheduledRules>>,
     /// Whether the sources that start together have their sessions.

@@ -71,11 +71,22 @@ impl Actor for Administrator {
         if let Some(reply) = self.control.poll() {
             self.hear(now, reply);
         }
+        let lost = self.desk.record.lock().lost.take_if(|(at, _)| *at <= self.desk.time(now));
+        if let Some((_, keeper)) = lost {
+            self.desk.tell(now, format!("presumes {keeper} lost"));
+            self.control.start_survey(&[keeper]);
+            // Its replicas need somewhere to go.
+            let mut record = self.desk.record.lock();
+            let recalled = std::mem::take(&mut record.retired).into_iter();
+            record
+                .requests
+                .extend(recalled.map(|keeper| Request::Retire { keeper, retired: false }));
+        }
         if self.asked.is_none() && self.next_at <= now.uptime {
             self.ask(now);
         }
         let due = self.control.drive(now, out);
-        if self.asked.is_some() { due } else { self.next_at }
+        if self.asked.is_some() { due } else { due.min(self.next_at) }
     }
 }
 
