@@ -109,7 +109,12 @@ impl Session {
         let confirmed = self.synchronised == [true; 2];
         match *start {
             Start::AtSyn | Start::AtData => {}
-            Start::Unknown => (*start, *stream) = (Start::AtData, Stream::starting_at(seq)),
+            Start::Unknown => {
+                (*start, *stream) = (Start::AtData, Stream::starting_at(seq));
+                if !reading.from_client {
+                    conversation.missed_greeting();
+                }
+            }
             Start::Announced(first_seq) => {
                 *stream = Stream::starting_at(first_seq);
                 let ahead = stream.ahead(seq);

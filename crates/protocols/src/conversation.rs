@@ -126,6 +126,13 @@ impl Conversation {
         self.started[usize::from(from_client)] = true;
     }
 
+    /// Says that the server's stream starts without its SYN, so perhaps in mid-session.
+    pub fn missed_greeting(&mut self) {
+        if let Some(reader) = &mut self.reader {
+            dispatch!(reader, protocol => protocol.missed_greeting());
+        }
+    }
+
     /// Settles the SSH tries that were held back. Call it at every FIN and RST, after that
     /// segment's data. Reading can go on afterwards, so a forged one hides nothing.
     pub fn end(&mut self, readers: &Readers, emit: &mut impl FnMut(Finding)) {

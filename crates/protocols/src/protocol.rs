@@ -26,6 +26,8 @@ pub(crate) trait Protocol {
 
     fn gap(&mut self, from_client: bool, len: u32);
 
+    fn missed_greeting(&mut self) {}
+
     fn skips(&self, _from_client: bool) -> u64 {
         0
     }

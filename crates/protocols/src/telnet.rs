@@ -10,15 +10,22 @@ const PASSWORD_PROMPTS: &[&str] = &["password:", "passcode:"];
 const REFUSALS: &[&str] = &[
     "incorrect",
     "login failed",
-    "login invalid",
-    "invalid login",
+    "invalid",
     "authentication fail",
-    "access denied",
+    "denied",
     "bad password",
-    "invalid password",
     "wrong password",
 ];
-const WELCOMES: &[&str] = &["last login", "last failed login", "welcome", "$ ", "# ", "> "];
+const WELCOMES: &[&str] = &[
+    "last login",
+    "last failed login",
+    "last unsuccessful",
+    "login success",
+    "welcome",
+    "$ ",
+    "# ",
+    "> ",
+];
 /// How a shell's prompt ends when no space follows it.
 const SHELL_PROMPT_ENDS: &[u8] = b"$#>%";
 const RECENT_BYTES: usize = 24;
@@ -112,7 +119,7 @@ impl Telnet {
         if self.phase == Phase::GavePassword {
             if asks_user || asks_password || says(REFUSALS) {
                 self.verdict(false, emit);
-            } else if says(WELCOMES) {
+            } else if says(WELCOMES) || is_device_prompt(&recent) {
                 return self.verdict(true, emit);
             }
         }
@@ -129,6 +136,14 @@ impl Telnet {
         emit(Finding::login(Service::Telnet, succeeded, &self.user));
         self.phase = if succeeded { Phase::LoggedIn } else { Phase::Idle };
     }
+}
+
+/// Whether the text ends in a line such as `Router>`.
+fn is_device_prompt(text: &[u8]) -> bool {
+    let [before @ .., b'>' | b'#' | b'$'] = text else { return false };
+    let mut line = before.iter().rev().take_while(|byte| !matches!(byte, b'\r' | b'\n'));
+    before.last().is_some_and(|&byte| byte.is_ascii_alphanumeric() || byte == b'~')
+        && line.all(u8::is_ascii_graphic)
 }
 
 impl Protocol for Telnet {

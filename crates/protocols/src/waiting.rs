@@ -47,6 +47,10 @@ impl<T> Waiting<T> {
         None
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.notable.is_empty() && self.plain_after == 0
+    }
+
     pub fn heap_bytes(&self, bytes_of: impl Fn(&T) -> usize) -> usize {
         let held: usize = self.notable.iter().map(|(_, command)| bytes_of(command)).sum();
         held + self.notable.len() * size_of::<(u32, T)>()

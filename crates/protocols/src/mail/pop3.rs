@@ -94,6 +94,10 @@ impl Pop3 {
             Some(Command::StartTls) => self.encrypted = is_ok,
             _ => {}
         }
+        // The exchange is over, so an unknown command after it is no further try.
+        if (is_ok || is_error) && self.waiting.is_empty() {
+            self.sasl = None;
+        }
     }
 }
 
@@ -118,6 +122,12 @@ impl Protocol for Pop3 {
         } else {
             (self.replies, self.in_listing, self.greeted) = (Lines::default(), false, true);
         }
+    }
+
+    /// A greeting looks like any other `+OK`. Passing over a real reply in its place would pair
+    /// every later one with the wrong command.
+    fn missed_greeting(&mut self) {
+        self.greeted = true;
     }
 
     fn is_done(&self) -> bool {

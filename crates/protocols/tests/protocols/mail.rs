@@ -57,6 +57,14 @@ fn pop3_tells_refusals_from_other_errors() {
 }
 
 #[test]
+fn an_unknown_pop3_command_after_an_exchange_is_no_try() {
+    let auth = up(format!("AUTH PLAIN {}\r\n", plain("cy")));
+    let script =
+        [down("+OK hi\r\n"), auth, down("-ERR no\r\n"), up("UTF8\r\n"), down("-ERR what\r\n")];
+    check(110, &script, &["-cy"]);
+}
+
+#[test]
 fn imap_matches_tags_in_any_order() {
     let script = [
         down("* OK hi\r\n"),

@@ -26,9 +26,19 @@ fn a_bare_prompt_is_a_success_once_the_client_uses_it() {
     let script = [
         vec![down("Username: ")],
         try_as("a\r\n", "\r\n% Login invalid\r\n\r\nUsername: "),
-        vec![up("b\r\ntyped ahead\r\n"), down("Password: \r\nRouter>"), up("show")],
+        vec![up("b\r\ntyped ahead\r\n"), down("Password: \r\nhost%"), up("show")],
     ];
     check(2323, &script.concat(), &["-a", "+b"]);
+}
+
+#[test]
+fn a_device_prompt_is_a_success_but_an_echoed_password_is_not() {
+    let script = [
+        vec![down("Username: ")],
+        try_as("a\r\n", "hunter2#\r\nPermission denied\r\nUsername: "),
+        try_as("b\r\n", "\r\nRouter>"),
+    ];
+    check(23, &script.concat(), &["-a", "+b"]);
 }
 
 #[test]
