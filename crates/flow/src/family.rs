@@ -140,14 +140,16 @@ impl<K: Key> Family<K> {
                 }
             }
         };
-        if !flow.has(of(sender, bit::SENT)) {
+        let is_first_reply = !flow.has(of(sender, bit::SENT));
+        if is_first_reply {
             flow.state |= of(sender, bit::SENT);
             common.counts.one_way_flows = common.counts.one_way_flows.saturating_sub(1);
-            if segment.is_none() {
-                flow.state &= !bit::PENDING;
-            }
         }
         output.packet(flow, sender, packet.flags, packet.len);
+        if is_first_reply && segment.is_none() && flow.has(bit::PENDING) {
+            flow.state &= !bit::PENDING;
+            output.plain(flow, EventKind::ProbeAnswered, !sender, 0);
+        }
         let was_closed = flow.has(bit::CLOSED);
         if !was_closed {
             flow.deadline = idle_deadline(config, packet, now);
@@ -274,10 +276,12 @@ fn start<K: Key>(
         (packet.proto, packet.flags),
         (proto::UDP, _) | (proto::ICMP, ECHO_REQUEST) | (proto::ICMPV6, ECHO_REQUEST_V6)
     );
+    let wants_probes =
+        config.wants(EventKind::ProbeAnswered) || config.wants(EventKind::ProbeUnanswered);
     let (client, state) = match segment {
         Some(Segment::Syn) => (sender, bit::BEGAN_WITH_SYN | bit::PENDING),
         Some(Segment::SynAck) => (!sender, bit::BEGAN_WITH_SYN_ACK),
-        None if is_probe && config.wants(EventKind::ProbeUnanswered) => (by_port, bit::PENDING),
+        None if is_probe && wants_probes => (by_port, bit::PENDING),
         _ => (by_port, 0),
     };
     let client_bit = if client == Side::High { bit::CLIENT_IS_HIGH } else { 0 };

@@ -40,6 +40,8 @@ pub enum EventKind {
     TlsHello,
     /// `number` is the pattern's index in [`Needs::patterns`](crate::Needs::patterns).
     StreamMatch,
+    /// A flow that began as for `ProbeUnanswered`, but whose other side answered in time.
+    ProbeAnswered,
 }
 
 /// The protocol that an event was read from.

@@ -35,8 +35,8 @@ slow_scan 200 900s: host/keyed host/central
 subnet_scan 100 60s: cross-flow/keyed cross-flow/keyed cross-flow/central
 unconfirmed_scan 1000 60s: host/keyed host/central
 scan_outbreak 50 60s: global/central global/central
-icmp_sweep 50 60s: host/keyed host/central
-udp_sweep 50 60s: host/keyed host/central
+icmp_sweep 50 60s: host/keyed host/keyed host/central
+udp_sweep 50 60s: host/keyed host/keyed host/central
 udp_port_scan 50 60s: pair/shard pair/shard
 stealth_scan 25 60s: host/keyed host/central
 flow_guessing 5 300s: flow/shard flow/shard

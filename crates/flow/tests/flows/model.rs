@@ -167,11 +167,10 @@ impl<'a> Model<'a> {
                 self.emit(index, AttemptFailed, now, true, 0);
                 return drop(self.flows.remove(index));
             }
-            Some(_) => {
+            Some((_, forward)) => {
                 flow.pending = None;
-                if control.is_some() {
-                    self.emit(index, AttemptAnswered, now, true, 0);
-                }
+                let kind = if control.is_some() { AttemptAnswered } else { ProbeAnswered };
+                self.emit(index, kind, now, forward, 0);
             }
             None => {}
         }

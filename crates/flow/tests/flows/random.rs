@@ -10,12 +10,13 @@ use seine_model::{Addr, Direction, Limits, Needs, Pattern, SECOND, Stamp, Time, 
 use crate::harness::*;
 use crate::model::Model;
 
-pub const KINDS: [EventKind; 9] = [
+pub const KINDS: [EventKind; 10] = [
     Packet,
     FlowStarted,
     AttemptAnswered,
     AttemptFailed,
     AttemptUnconfirmed,
+    ProbeAnswered,
     ProbeUnanswered,
     StraySegment,
     LoginFailed,

@@ -6,12 +6,13 @@ use super::Trigger;
 use crate::graph::{Value, field};
 use crate::types::Type;
 
-pub const EVENTS: [(&str, EventKind); 12] = [
+pub const EVENTS: [(&str, EventKind); 13] = [
     ("packet", EventKind::Packet),
     ("flow_started", EventKind::FlowStarted),
     ("attempt_answered", EventKind::AttemptAnswered),
     ("attempt_failed", EventKind::AttemptFailed),
     ("attempt_unconfirmed", EventKind::AttemptUnconfirmed),
+    ("probe_answered", EventKind::ProbeAnswered),
     ("probe_unanswered", EventKind::ProbeUnanswered),
     ("stray_segment", EventKind::StraySegment),
     ("login_failed", EventKind::LoginFailed),
