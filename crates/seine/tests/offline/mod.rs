@@ -1,6 +1,8 @@
 //! Runs the commands that need no cluster, on captures made here.
 #![allow(dead_code)] // Each test binary uses a part.
 
+pub mod traffic;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -16,13 +18,21 @@ pub const RST_ACK: u8 = 0x14;
 
 pub const SCANNER: [u8; 4] = [203, 0, 113, 7];
 
-/// A pcap of raw IP.
+/// A pcap, of raw IP unless it was begun as Ethernet.
 #[derive(Clone)]
 pub struct Capture(pub Vec<u8>);
 
 impl Capture {
     pub fn new() -> Self {
-        let header = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65535, 101u32];
+        Self::of_link(101)
+    }
+
+    pub fn ethernet() -> Self {
+        Self::of_link(1)
+    }
+
+    fn of_link(link: u32) -> Self {
+        let header = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65535, link];
         Self(header.map(u32::to_le_bytes).concat())
     }
 
