@@ -110,7 +110,10 @@ impl Keeper {
 
     fn describe(&self, caller: Caller, out: &mut dyn Outbox) {
         if let Some(view) = &self.control.view {
-            let seen = Seen::Keeper(self.me.id(), Box::new(Map::clone(&view.map)));
+            let mut map = Box::new(Map::clone(&view.map));
+            // Any role may ask, and the secret would let a reader aim traffic at one shard.
+            map.shape.secret = 0;
+            let seen = Seen::Keeper(self.me.id(), map);
             caller.respond(Response::Done, vec![wire::pack(&seen)], out);
         }
     }
@@ -198,7 +201,13 @@ impl Actor for Keeper {
                 tracing::error!(error, "control turned this keeper away");
             }
         }
-        let Some(view) = self.control.view.clone() else { return Duration::MAX };
+        let Some(view) = &mut self.control.view else { return Duration::MAX };
+        // Until control has heard of a move, its replicas would send callers to the old address.
+        if view.map.address(self.me.id()).is_some_and(|known| *known != self.me.address) {
+            std::sync::Arc::make_mut(&mut view.map).keepers.insert(self.me.id(), self.me.clone());
+            self.calls.set_map(view.map.clone());
+        }
+        let view = view.clone();
         let arranged = Some((view.map.version, view.clock.index > 0));
         let is_new = std::mem::replace(&mut self.arranged, arranged) != arranged;
         if is_new {

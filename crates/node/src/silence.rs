@@ -50,7 +50,7 @@ fn describe(keeper: &SurveyedKeeper) -> String {
         "is down".into()
     } else if !waiting_for.is_empty() {
         let awaited: Vec<_> = waiting_for.iter().map(String::as_str).collect();
-        format!("is up, has restarted, and waits for {}", awaited.join(", "))
+        format!("is up, and waits for {}", awaited.join(", "))
     } else if !groups_not_ready.is_empty() {
         format!("is up; replicas without a leader or catching up: {}", groups_not_ready.len())
     } else {

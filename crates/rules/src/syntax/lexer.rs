@@ -44,7 +44,7 @@ pub fn tokens(text: &str, file: usize) -> Checked<Vec<Token<'_>>> {
     let mut rest = text.trim_start();
     while !rest.is_empty() {
         if rest.starts_with('#') {
-            rest = rest.split_once('\n').map_or("", |(_, rest)| rest.trim_start());
+            rest = rest.split_once(['\r', '\n']).map_or("", |(_, rest)| rest.trim_start());
             continue;
         }
         let start = text.len() - rest.len();

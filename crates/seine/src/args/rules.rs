@@ -39,8 +39,13 @@ impl RuleArgs {
 
 pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
     let colored = io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
-    Detector::compile(rules).map(Arc::new).map_err(|error| match error {
+    let detector = Detector::compile(rules).map(Arc::new).map_err(|error| match error {
         CompileError::Rules(diagnostics) if colored => usage(diagnostics.colored()),
         error => usage(error),
-    })
+    })?;
+    // A file that was saved empty must not turn all detection off.
+    if detector.program().rules().is_empty() {
+        return Err(usage("the rule files define no rule; `use builtin` keeps the built-in ones"));
+    }
+    Ok(detector)
 }

@@ -54,6 +54,16 @@ fn files_from_other_editors_read_the_same() {
 }
 
 #[test]
+fn rule_files_from_other_editors_read_the_same() {
+    let rules = "\u{feff}use builtin\n# Réglages\nset address_scan.threshold = 7\n";
+    for line_end in ["\r\n", "\r"] {
+        let dir = Dir::new().with("mine.seine", rules.replace('\n', line_end));
+        let shown = dir.seine("rules show --rules mine.seine").exits(0).stdout;
+        assert!(shown.contains("address_scan.threshold=7"));
+    }
+}
+
+#[test]
 fn a_mistake_in_any_section_names_its_line_and_the_fix() {
     for (right, wrong, complaint) in [
         ("workers =", "wrokers =", ":9: unknown key `wrokers` in [up]; did you mean `workers`?"),

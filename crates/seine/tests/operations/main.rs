@@ -9,3 +9,4 @@ mod config;
 mod mistakes;
 mod nodes;
 mod rules;
+mod saved;

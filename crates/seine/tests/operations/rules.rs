@@ -119,6 +119,11 @@ fn settings_build_on_those_in_force_until_they_are_dropped() {
     assert!(has("address_scan.threshold=25"));
     lab.seine("rules apply --unset address_scan.threshold").exits(2).says("no --set");
 
+    let ignored = lab.seine("rules apply --set all.ignore_users=guest").exits(0).stdout;
+    assert!(ignored.starts_with("set      all.ignore_users: none -> guest\nkept"), "{ignored}");
+
+    fs::write(lab.path("empty.seine"), "").unwrap();
+    lab.seine("rules apply --rules empty.seine --reset").exits(2).says("define no rule");
     fs::write(lab.path("plain.seine"), "use builtin").unwrap();
     lab.seine("rules apply --rules plain.seine").exits(2).says("--unset");
     assert!(lab.seine("rules apply --reset").exits(0).stdout.contains("removed  tls_names"));

@@ -10,6 +10,7 @@ pub fn changes(old: &Program, new: &Program) -> Vec<String> {
     let named = |rules: &[RuleInfo], name: &str| rules.iter().position(|rule| rule.name == name);
     let removed = old_rules.iter().filter(|rule| named(&new_rules, &rule.name).is_none());
     let mut lines: Vec<_> = removed.map(|rule| format!("removed  {}", rule.name)).collect();
+    let mut rules_by_change = BTreeMap::<String, Vec<&str>>::new();
     for rule in &new_rules {
         let name = &rule.name;
         let Some(before) = named(&old_rules, name).map(|at| &old_rules[at]) else {
@@ -19,7 +20,9 @@ pub fn changes(old: &Program, new: &Program) -> Vec<String> {
         if !before.source.lines().eq(rule.source.lines()) {
             lines.push(format!("edited   {name}"));
         }
-        lines.extend(differences(name, &settings(before), &settings(rule)));
+        for change in differences(&settings(before), &settings(rule)) {
+            rules_by_change.entry(change).or_default().push(name);
+        }
         if before.enabled && rule.enabled && !new.keeps_counts(old, name) {
             lines.push(format!("emptied  {name}: a window or a key changed, so it counts afresh"));
         }
@@ -27,7 +30,15 @@ pub fn changes(old: &Program, new: &Program) -> Vec<String> {
     let limits = |program: &Program| {
         program.needs().limits.settings().map(|(name, value)| (name.to_owned(), value)).into()
     };
-    lines.extend(differences("flow", &limits(old), &limits(new)));
+    for change in differences(&limits(old), &limits(new)) {
+        rules_by_change.entry(change).or_default().push("flow");
+    }
+    for (change, mut rules) in rules_by_change {
+        if rules.len() > 1 && rules.len() == new_rules.len() {
+            rules = vec!["all"];
+        }
+        lines.extend(rules.iter().map(|rule| format!("set      {rule}.{change}")));
+    }
     lines
 }
 
@@ -38,11 +49,12 @@ fn settings(rule: &RuleInfo) -> Settings {
     settings.chain([("enabled".into(), rule.enabled.to_string())]).collect()
 }
 
-fn differences(rule: &str, old: &Settings, new: &Settings) -> Vec<String> {
+fn differences(old: &Settings, new: &Settings) -> Vec<String> {
     let names = old.keys().chain(new.keys().filter(|name| !old.contains_key(*name)));
     let changed = names.filter(|name| old.get(*name) != new.get(*name)).map(|name| {
-        let [from, to] = [old, new].map(|side| side.get(name).map_or("none", String::as_str));
-        format!("set      {rule}.{name}: {from} -> {to}")
+        let values = [old, new].map(|side| side.get(name).filter(|value| !value.is_empty()));
+        let [from, to] = values.map(|value| value.map_or("none", String::as_str));
+        format!("{name}: {from} -> {to}")
     });
     changed.collect()
 }
