@@ -5,11 +5,11 @@ mod community_id;
 mod detector;
 mod eve;
 mod lane;
-mod merge;
 mod receipt;
 mod reference;
 mod shard;
 mod steady;
+mod tournament;
 
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp};
@@ -17,3 +17,4 @@ pub use lane::Lane;
 pub use receipt::{Pace, Receipt, RefusedRange, ScheduledRules, SourceReceipt};
 pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use shard::{Shard, ShardError, Tally};
+pub use tournament::Tournament;

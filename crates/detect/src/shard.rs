@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Detector;
 use crate::lane::{Applied, Lane, Reader};
-use crate::merge::Merge;
 use crate::steady::Unsteady;
+use crate::tournament::Tournament;
 
 const VERSION: u8 = 1;
 
@@ -110,7 +110,7 @@ impl Shard {
         if !readers.iter().any(Reader::is_full) {
             unsteady.settle(readers, &mut self.flows, config, span.end);
         }
-        let mut merge = Merge::new(lanes.len());
+        let mut merge = Tournament::new(lanes.len());
         for (index, (reader, lane)) in readers.iter().zip(&*lanes).enumerate() {
             merge.set(index, reader.next_stamp(lane));
         }

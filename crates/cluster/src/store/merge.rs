@@ -8,7 +8,8 @@ use seine_model::{Order, Time};
 use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use super::report::{Report, Tally, read_update};
+use super::backlog::{Backlog, Run};
+use super::report::{Report, Tally};
 use crate::machine::Denial;
 use crate::map::in_force;
 use crate::wire::{self, WireError};
@@ -32,7 +33,7 @@ struct Inbox {
     /// Each input has reported all before its frontier.
     frontiers: Vec<Time>,
     tallies: Vec<Tally>,
-    pending: Vec<(Order, Bytes)>,
+    pending: Backlog,
     schedule: BTreeMap<Time, Arc<RuleSet>>,
     /// Everything before this is applied.
     applied: Time,
@@ -50,7 +51,7 @@ impl<T: Tier> Merge<T> {
         let inbox = Inbox {
             frontiers: vec![0; inputs.into()],
             tallies: vec![Tally::default(); inputs.into()],
-            pending: Vec::new(),
+            pending: Backlog::new(inputs),
             schedule: BTreeMap::new(),
             applied: 0,
             updates: 0,
@@ -108,16 +109,14 @@ impl<T: Tier> Merge<T> {
                         span.from
                     )));
                 }
-                let mut updates = wire::take(&mut bulk, len as usize)?;
-                while !updates.is_empty() {
-                    let (order, update) = read_update(&mut updates, span.from)?;
-                    // Two owners of a shard may report overlapping spans. Their output is the same.
-                    let is_new = order.moment.time >= *frontier;
-                    #[cfg(feature = "planted-bugs")]
-                    let is_new = is_new || crate::Bug::KeepOverlappingUpdates.is_planted();
-                    if is_new {
-                        inbox.pending.push((order, update));
-                    }
+                let mut run = Run::new(span.from, wire::take(&mut bulk, len as usize)?)?;
+                // Two owners of a shard may report overlapping spans. Their output is the same.
+                let new_from = *frontier;
+                #[cfg(feature = "planted-bugs")]
+                let new_from =
+                    if crate::Bug::KeepOverlappingUpdates.is_planted() { 0 } else { new_from };
+                if run.skip_to(new_from) {
+                    inbox.pending.push(input, run);
                 }
                 *frontier = span.to.max(*frontier);
                 reached = *frontier;
@@ -130,9 +129,6 @@ impl<T: Tier> Merge<T> {
     fn advance(&mut self, out: &mut T::Output) -> Result<(), Denial> {
         let inbox = &mut self.inbox;
         let until = inbox.frontiers.iter().copied().min().unwrap_or(0);
-        if inbox.applied < until {
-            inbox.pending.sort_by_key(|(order, _)| *order);
-        }
         while inbox.applied < until {
             if let Some(rules) = inbox.schedule.get(&inbox.applied) {
                 let program = compile(rules)?;
@@ -144,13 +140,12 @@ impl<T: Tier> Merge<T> {
             let tier = self.tier.as_mut().ok_or(WireError::Malformed)?;
             let next_rules = inbox.schedule.range(inbox.applied + 1..until).next();
             inbox.applied = next_rules.map_or(until, |(from, _)| *from);
-            let due = inbox.pending.partition_point(|(order, _)| order.moment.time < inbox.applied);
-            inbox.updates += due as u64;
-            for (order, update) in inbox.pending.drain(..due) {
-                if let Err(Denial(error)) = tier.apply(order, &update, out) {
+            inbox.pending.drain(inbox.applied, |order, update| {
+                inbox.updates += 1;
+                if let Err(Denial(error)) = tier.apply(order, update, out) {
                     tracing::error!(error, "a worker sent an update that the rules do not know");
                 }
-            }
+            });
             tier.expire(inbox.applied - 1);
         }
         Ok(())

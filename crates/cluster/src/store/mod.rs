@@ -1,6 +1,7 @@
 //! The shared store. Shards report to keyed [`Partition`]s, and those to [`Central`]. Each
 //! applies its updates in the order of one big box, once all its inputs have passed their time.
 
+mod backlog;
 mod central;
 mod merge;
 mod partition;

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use seine_model::{Moment, Order, Stamp, Time};
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{self, WireError};
+use crate::wire::WireError;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -63,11 +62,16 @@ pub(crate) fn write_update(out: &mut Vec<u8>, from: Time, order: Order, update: 
     out.extend_from_slice(update);
 }
 
-pub(super) fn read_update(bytes: &mut Bytes, from: Time) -> Result<(Order, Bytes), WireError> {
+#[inline]
+pub(super) fn read_update<'a>(
+    bytes: &mut &'a [u8],
+    from: Time,
+) -> Result<(Order, &'a [u8]), WireError> {
     let ((after, age, source, tie, step, len), rest): (UpdateHead, _) =
         postcard::take_from_bytes(bytes).or(Err(WireError::Malformed))?;
-    bytes::Buf::advance(bytes, bytes.len() - rest.len());
+    let (update, rest) = rest.split_at_checked(len).ok_or(WireError::Malformed)?;
+    *bytes = rest;
     let time = from.checked_add(after).ok_or(WireError::Malformed)?;
     let cause = Stamp { time: time.checked_sub(age).ok_or(WireError::Malformed)?, source, tie };
-    Ok((Order { moment: Moment { time, cause }, step }, wire::take(bytes, len)?))
+    Ok((Order { moment: Moment { time, cause }, step }, update))
 }

@@ -14,7 +14,7 @@ use seine_rules::Whole;
 
 pub use self::summary::{Refused, SourceSummary, Summary};
 use self::tap::Tap;
-use crate::merge::Merge;
+use crate::tournament::Tournament;
 use crate::{Detector, Receipt};
 
 /// How often, in packet time, rules free the state that has left their windows.
@@ -104,7 +104,7 @@ impl<F: FnMut(Alert)> Reference<F> {
     /// Always serves the tap that is furthest behind. If that one has no packet ready, nothing
     /// later is safe to apply, so it is waited for.
     fn merge(&mut self, taps: &mut [Tap], options: &mut Options) {
-        let mut merge = Merge::new(taps.len());
+        let mut merge = Tournament::new(taps.len());
         taps.iter().enumerate().for_each(|(index, tap)| merge.set(index, tap.next_stamp()));
         let (mut progress, mut next_report) = (Progress::default(), FRAMES_BETWEEN_REPORTS);
         let alone = taps.len() == 1;

@@ -16,6 +16,7 @@ use seine_model::{Alert, Event, Order, Time};
 use self::machine::Machine;
 pub use self::state::Ignored;
 use self::state::State;
+use crate::graph::field;
 use crate::wire::Reader;
 use crate::{Program, StateError};
 
@@ -58,10 +59,11 @@ impl Whole {
         if self.state.program.handlers_of(event).next().is_none() {
             return;
         }
-        let State { program, tables, is_large, .. } = &mut self.state;
+        let is_cold = self.state.warmth.is_cold(event.endpoints.client.0);
+        let State { program, tables, .. } = &mut self.state;
         Machine::with(event.moment.time, |machine, _| {
             machine.load_event(event);
-            for handler in program.handlers_of(event).take_while(|_| *is_large) {
+            for handler in program.handlers_of(event).take_while(|_| is_cold) {
                 machine.run(&program.handlers[handler].whole.prefetch, program, tables);
             }
             for handler in program.handlers_of(event) {
@@ -114,17 +116,8 @@ impl Keyed {
         bytes: &[u8],
         out: &mut impl Updates,
     ) -> Result<(), StateError> {
-        let State { program, tables, is_large, .. } = &mut self.state;
-        if *is_large {
-            Machine::with(order.moment.time, |machine, _| {
-                let mut parts = Reader(bytes);
-                while let Ok(Some((_, handler))) =
-                    machine.load_part(&mut parts, program, |h| &h.keyed)
-                {
-                    machine.run(&handler.keyed.prefetch, program, tables);
-                }
-            });
-        }
+        self.prefetch(order, bytes);
+        let State { program, tables, .. } = &mut self.state;
         Machine::with(order.moment.time, |machine, outbox| {
             let mut parts = Reader(bytes);
             while let Some((index, handler)) =
@@ -137,6 +130,25 @@ impl Keyed {
             outbox.updates().iter().for_each(|update| out.push(0, order, update.bytes()));
             Ok(())
         })
+    }
+
+    #[inline]
+    fn prefetch(&mut self, order: Order, bytes: &[u8]) {
+        let State { program, tables, warmth, .. } = &mut self.state;
+        if !warmth.is_large {
+            return;
+        }
+        Machine::with(order.moment.time, |machine, _| {
+            let (mut parts, mut is_cold) = (Reader(bytes), false);
+            while let Ok(Some((_, handler))) = machine.load_part(&mut parts, program, |h| &h.keyed)
+            {
+                is_cold = is_cold || warmth.is_cold(machine.get(field::CLIENT));
+                if !is_cold {
+                    break;
+                }
+                machine.run(&handler.keyed.prefetch, program, tables);
+            }
+        });
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use seine_model::{Order, SECOND, Time};
 
 use crate::table::{Kind, Spec, Table};
-use crate::wire::{Reader, put_varint};
+use crate::wire::{Reader, Word, put_varint};
 use crate::{Program, StateError};
 
 const FORMAT_VERSION: u8 = 1;
@@ -24,9 +24,23 @@ pub struct State {
     pub tables: Tables,
     /// What a shard's next update gets, if it is of the same moment as the last.
     pub next_order: Order,
+    pub warmth: Warmth,
+    swept_at: Time,
+}
+
+/// Guesses whether an event's entries are outside the cache, and so worth a prefetch.
+#[derive(Default)]
+pub struct Warmth {
     /// Whether, at the last sweep, any table had outgrown the cache.
     pub is_large: bool,
-    swept_at: Time,
+    last_client: Word,
+}
+
+impl Warmth {
+    #[inline]
+    pub fn is_cold(&mut self, client: Word) -> bool {
+        self.is_large && std::mem::replace(&mut self.last_client, client) != client
+    }
 }
 
 #[derive(Default)]
@@ -73,7 +87,7 @@ impl State {
             program,
             tables: Tables::default(),
             next_order: Order::default(),
-            is_large: false,
+            warmth: Warmth::default(),
             swept_at: 0,
         }
     }
@@ -100,7 +114,7 @@ impl State {
         {
             table.take_if(|table| !table.sweep(spec, now, elapsed_ns));
         }
-        self.is_large = of_rules.iter().flatten().any(|table| table.is_large());
+        self.warmth.is_large = of_rules.iter().flatten().any(|table| table.is_large());
         if of_rules.iter().all(Option::is_none) {
             *of_rules = Vec::new();
         }
@@ -137,6 +151,6 @@ impl State {
         let raised = by_identity.remove(&RAISED.identity).map(Box::new);
         let mut tables = Tables { of_rules: Vec::new(), raised, ignored };
         tables.adopt(&program, by_identity);
-        Ok(Self { program, tables, next_order, is_large: false, swept_at: 0 })
+        Ok(Self { tables, next_order, ..Self::new(program) })
     }
 }

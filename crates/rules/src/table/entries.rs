@@ -6,9 +6,7 @@ use std::ops::Range;
 
 use super::entry::Entry;
 use super::hash;
-
-/// Memory counts most here.
-type Index = super::index::Index<85>;
+use super::index::Index;
 
 const CHUNK: usize = 1024;
 /// The index splits into this many parts at [`SPLIT_AT`] entries, and each then grows alone.
@@ -25,6 +23,8 @@ pub struct Entries {
     parts: Vec<Index>,
     /// What the entries point to.
     spilled_bytes: usize,
+    /// Where a key was last found, which a hot key finds again without hashing.
+    recent: usize,
 }
 
 /// The entries that fill whole chunks, then the rest.
@@ -74,10 +74,14 @@ impl Entries {
     /// The key's position, or else its hash, for [`Self::add`].
     #[inline]
     pub fn find(&mut self, key: &[u8]) -> Result<usize, u64> {
+        if self.recent < self.len() && self.get(self.recent).key() == key {
+            return Ok(self.recent);
+        }
         let hash = hash(key);
         let (index, chunks) = self.index(hash);
         let found = index.find(hash, |at| chunks.get(at as usize).key() == key);
-        found.map(|at| at as usize).ok_or(hash)
+        self.recent = found.ok_or(hash)? as usize;
+        Ok(self.recent)
     }
 
     #[inline]

@@ -7,9 +7,13 @@ use seine_model::prefetch;
 
 const MIN_SLOTS: usize = 8;
 
-/// It grows when `FULL` percent of its slots are taken.
+/// The percentage of slots that are taken when it grows, after a resize, and when it shrinks.
+const FULL: usize = 85;
+const RESIZED: usize = FULL * 7 / 10;
+const SPARSE: usize = FULL / 6;
+
 #[derive(Default)]
-pub struct Index<const FULL: usize> {
+pub struct Index {
     slots: Box<[Slot]>,
     len: usize,
 }
@@ -26,19 +30,10 @@ fn tag(hash: u64) -> u32 {
     (hash >> 32) as u32 | 1
 }
 
-impl<const FULL: usize> Index<FULL> {
-    /// The load after a resize, and the load below which it shrinks.
-    const RESIZED: usize = FULL * 7 / 10;
-    const SPARSE: usize = FULL / 6;
-
+impl Index {
     pub fn with_capacity(len: usize) -> Self {
-        let slots = if len == 0 { 0 } else { (len * 100 / Self::RESIZED).max(MIN_SLOTS) };
+        let slots = if len == 0 { 0 } else { (len * 100 / RESIZED).max(MIN_SLOTS) };
         Self { slots: vec![Slot::default(); slots].into(), len: 0 }
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.len == 0
     }
 
     #[inline]
@@ -93,7 +88,7 @@ impl<const FULL: usize> Index<FULL> {
 
     /// Gives back the memory of an index that is mostly empty.
     pub fn shrink(&mut self) {
-        if self.len * 100 < self.slots.len() * Self::SPARSE && self.slots.len() > MIN_SLOTS {
+        if self.len * 100 < self.slots.len() * SPARSE && self.slots.len() > MIN_SLOTS {
             self.resize(self.len);
         }
     }

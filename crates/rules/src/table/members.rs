@@ -4,11 +4,9 @@ use std::collections::VecDeque;
 
 use seine_model::Time;
 
+use super::chains::Chains;
 use super::entry::{Blob, Window};
 use super::hash;
-
-/// A full set removes a member for each that it adds, and removal is slow in a crowded index.
-type Index = super::index::Index<40>;
 
 /// A log up to this long is searched from end to end, and has no index.
 const MAX_UNINDEXED: usize = 8;
@@ -21,8 +19,8 @@ pub struct Members {
     /// The serial number of the log's first slot. It wraps.
     first: u32,
     len: u32,
-    /// Each member's serial number, or nothing while the log is short.
-    index: Index,
+    /// Without room while the log is short.
+    index: Chains,
     blob_bytes: usize,
 }
 
@@ -85,11 +83,10 @@ impl Members {
     #[inline]
     fn position(&self, member: &[u8], hash: u64) -> Option<usize> {
         let is_at = |at: usize| self.log[at].1.as_deref() == Some(member);
-        let offset = |serial: u32| serial.wrapping_sub(self.first) as usize;
-        if self.index.is_empty() {
+        if self.index.room() == 0 {
             return (0..self.log.len()).find(|&at| is_at(at));
         }
-        self.index.find(hash, |serial| is_at(offset(serial))).map(offset)
+        self.index.find(hash, self.first..self.first.wrapping_add(self.log.len() as u32), is_at)
     }
 
     #[inline]
@@ -97,9 +94,6 @@ impl Members {
         let Some(member) = self.log[at].1.take() else { return };
         self.len -= 1;
         self.blob_bytes -= member.heap_bytes();
-        if !self.index.is_empty() {
-            self.index.remove(hash(&member), self.first.wrapping_add(at as u32));
-        }
         while self.log.front().is_some_and(|(_, member)| member.is_none()) {
             self.log.pop_front();
             self.first = self.first.wrapping_add(1);
@@ -113,11 +107,11 @@ impl Members {
         self.len += 1;
         self.blob_bytes += member.heap_bytes();
         self.log.push_back((time, Some(member)));
-        let outgrown = self.index.is_empty() && self.log.len() > MAX_UNINDEXED;
+        let outgrown = self.log.len() > self.index.room().max(MAX_UNINDEXED);
         if outgrown || self.log.len() > 2 * self.len() + 1 {
             self.rebuild();
-        } else if !self.index.is_empty() {
-            self.index.insert(hash, serial);
+        } else if self.index.room() > 0 {
+            self.index.push(hash, serial);
         }
     }
 
@@ -127,10 +121,13 @@ impl Members {
         self.log.retain(|(_, member)| member.is_some());
         self.log.shrink_to(4 * self.log.len());
         self.first = 0;
-        let indexed = if self.log.len() > MAX_UNINDEXED { self.log.len() } else { 0 };
-        let mut index = Index::with_capacity(indexed);
-        for (serial, (_, member)) in (0..).zip(self.iter().take(indexed)) {
-            index.insert(hash(member), serial);
+        self.index = Chains::default();
+        if self.log.len() <= MAX_UNINDEXED {
+            return;
+        }
+        let mut index = Chains::with_room(self.log.len() * 5 / 4);
+        for (serial, (_, member)) in (0..).zip(self.iter()) {
+            index.push(hash(member), serial);
         }
         self.index = index;
     }

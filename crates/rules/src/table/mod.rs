@@ -3,6 +3,7 @@
 //! Keys and items are encoded bytes. Time never goes back, and every operation first discounts
 //! what has left the window, so no answer depends on when memory is freed.
 
+mod chains;
 mod entries;
 mod entry;
 mod index;

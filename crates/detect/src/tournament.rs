@@ -2,14 +2,14 @@ use seine_model::Stamp;
 
 /// Says which of several ordered streams comes next: a tournament tree, whose few comparisons
 /// need no branch. Sources interleave at random, so a heap would mispredict at every packet.
-pub(crate) struct Merge {
+pub struct Tournament {
     /// The root is at 1, and the streams are the second half. Each key ends in its stream's index.
     keys: Vec<u128>,
 }
 
 const ENDED: u128 = u128::MAX;
 
-impl Merge {
+impl Tournament {
     /// At most 65,535 streams, which all start as ended.
     pub fn new(streams: usize) -> Self {
         Self { keys: vec![ENDED; 2 * streams.max(1)] }
@@ -52,7 +52,7 @@ mod tests {
                 source: n as u16 * 5 % 2,
                 tie: 100 - n as u32,
             };
-            let mut merge = Merge::new(streams);
+            let mut merge = Tournament::new(streams);
             (0..streams).for_each(|n| merge.set(n, Some(stamp(n))));
             let mut sorted: Vec<_> = (0..streams).collect();
             sorted.sort_by_key(|&n| stamp(n));

@@ -1,0 +1,148 @@
+//! Updates that wait for the slowest input. They stay encoded, and are merged as they are applied.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use seine_detect::Tournament;
+use seine_model::{Order, Stamp, Time};
+use serde::{Deserialize, Serialize};
+
+use super::report::read_update;
+use crate::wire::WireError;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Backlog {
+    /// By input, oldest first.
+    runs: Vec<VecDeque<Run>>,
+}
+
+/// One input's updates over one span. Their times ascend.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Run {
+    from: Time,
+    last: Time,
+    updates: Bytes,
+}
+
+impl Run {
+    pub fn new(from: Time, updates: Bytes) -> Result<Self, WireError> {
+        let (mut unread, mut last) = (&updates[..], from);
+        while !unread.is_empty() {
+            let time = read_update(&mut unread, from)?.0.moment.time;
+            last = Some(time).filter(|time| *time >= last).ok_or(WireError::Malformed)?;
+        }
+        Ok(Self { from, last, updates })
+    }
+
+    /// Drops the updates before `time`. Returns whether any are left.
+    pub fn skip_to(&mut self, time: Time) -> bool {
+        if self.last < time {
+            return false;
+        }
+        let (mut unread, mut kept) = (&self.updates[..], self.updates.len());
+        while read_update(&mut unread, self.from).is_ok_and(|(order, _)| order.moment.time < time) {
+            kept = unread.len();
+        }
+        self.updates.advance(self.updates.len() - kept);
+        kept > 0
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Order, &[u8])> {
+        let mut unread = &self.updates[..];
+        std::iter::from_fn(move || read_update(&mut unread, self.from).ok())
+    }
+}
+
+impl Backlog {
+    pub fn new(inputs: u16) -> Self {
+        Self { runs: vec![VecDeque::new(); inputs.into()] }
+    }
+
+    pub fn push(&mut self, input: u16, run: Run) {
+        self.runs[usize::from(input)].push_back(run);
+    }
+
+    /// Takes out the updates before `until`, in order.
+    pub fn drain(&mut self, until: Time, apply: impl FnMut(Order, &[u8])) {
+        self.merge(until, apply);
+        for runs in &mut self.runs {
+            while runs.pop_front_if(|run| !run.skip_to(until)).is_some() {}
+        }
+    }
+
+    fn merge(&self, until: Time, mut apply: impl FnMut(Order, &[u8])) {
+        let inputs = self.runs.iter().filter(|runs| !runs.is_empty());
+        let mut inputs: Vec<_> =
+            inputs.map(|runs| runs.iter().flat_map(Run::iter).peekable()).collect();
+        let due = |next: Option<&(Order, &[u8])>| {
+            let time = next.map(|(order, _)| order.moment.time).filter(|time| *time < until)?;
+            Some(Stamp { time, source: 0, tie: 0 })
+        };
+        let mut tournament = Tournament::new(inputs.len());
+        for (index, input) in inputs.iter_mut().enumerate() {
+            tournament.set(index, due(input.peek()));
+        }
+        // The tournament compares only times, so each instant's updates are sorted here.
+        let mut instant: Vec<(Order, &[u8])> = Vec::new();
+        let mut apply_all = |instant: &mut Vec<(Order, &[u8])>| {
+            instant.sort_by_key(|(order, _)| *order);
+            instant.drain(..).for_each(|(order, update)| apply(order, update));
+        };
+        while let Some(index) = tournament.first() {
+            let Some((order, update)) = inputs[index].next() else { break };
+            tournament.set(index, due(inputs[index].peek()));
+            if instant.first().is_some_and(|(first, _)| first.moment.time != order.moment.time) {
+                apply_all(&mut instant);
+            }
+            instant.push((order, update));
+        }
+        apply_all(&mut instant);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seine_model::Moment;
+
+    use super::*;
+    use crate::store::write_update;
+
+    /// Each update is a time and a tie, and its one byte is that tie.
+    fn run(from: Time, updates: &[(Time, u8)]) -> Result<Run, WireError> {
+        let mut bytes = Vec::new();
+        for &(time, tie) in updates {
+            let cause = Stamp { time, source: 0, tie: tie.into() };
+            write_update(
+                &mut bytes,
+                from,
+                Order { moment: Moment { time, cause }, step: 0 },
+                &[tie],
+            );
+        }
+        Run::new(from, bytes.into())
+    }
+
+    #[test]
+    fn updates_come_out_once_and_in_order_wherever_a_drain_stops() {
+        for stop in 0..25 {
+            let mut backlog = Backlog::new(3);
+            backlog.push(0, run(0, &[(1, 1), (5, 4), (9, 6)]).unwrap());
+            backlog.push(0, run(10, &[(10, 8), (20, 9)]).unwrap());
+            backlog.push(2, run(0, &[(0, 0), (5, 2), (5, 3), (5, 5), (10, 7)]).unwrap());
+            let mut applied = Vec::new();
+            for until in [stop, 30] {
+                backlog.drain(until, |order, update| {
+                    assert!(order.moment.time < until);
+                    applied.push(update[0]);
+                });
+            }
+            assert_eq!(applied, Vec::from_iter(0..10), "stop {stop}");
+            assert!(backlog.runs.iter().all(VecDeque::is_empty));
+        }
+    }
+
+    #[test]
+    fn a_run_whose_time_goes_back_is_refused() {
+        assert!(run(0, &[(5, 0), (4, 1)]).is_err());
+    }
+}
