@@ -39,6 +39,8 @@ pub trait Premises: Send {
     /// The map is only kept to find control again, so a lost or damaged one may be `None`.
     fn load_map(&mut self) -> Option<Bytes>;
     fn save_map(&mut self, map: &[u8]);
+    /// The room left on the disk, if that is known.
+    fn free_bytes(&mut self) -> Option<u64>;
 }
 
 pub struct Keeper {
@@ -219,7 +221,9 @@ impl Actor for Keeper {
             }
         }
         if !self.calls.any(|()| true) {
-            self.control.watch(Watcher::Keeper(self.me.clone(), self.memory), &mut self.calls, ());
+            let (me, memory) = (self.me.clone(), self.memory);
+            let who = Watcher::Keeper { me, memory, disk_free_bytes: self.premises.free_bytes() };
+            self.control.watch(who, &mut self.calls, ());
         }
         self.calls.drive(now, out).min(self.rumours.drive(now, &view.map, out))
     }

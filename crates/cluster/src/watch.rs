@@ -24,7 +24,7 @@ pub(crate) struct Watch {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Watcher {
-    Keeper(KeeperInfo, Option<MemoryLimit>),
+    Keeper { me: KeeperInfo, memory: Option<MemoryLimit>, disk_free_bytes: Option<u64> },
     Worker(Heartbeat),
     Ingress(Session),
     Reader,

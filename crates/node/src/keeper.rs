@@ -127,6 +127,10 @@ impl Premises for Machine {
         }
     }
 
+    fn free_bytes(&mut self) -> Option<u64> {
+        rustix::fs::statvfs(&self.data).ok().map(|disk| disk.f_bavail * disk.f_frsize)
+    }
+
     fn load_map(&mut self) -> Option<Bytes> {
         fs::read(self.data.join(MAP)).ok().map(Bytes::from)
     }

@@ -114,7 +114,10 @@ impl Steward {
                 .wanted
                 .iter()
                 .map(|keeper| *if keeper == replaced { spare } else { keeper });
-            Some(Command::Place { group, wanted: wanted.collect() })
+            let mut wanted: Vec<_> = wanted.collect();
+            let others = || map.groups.iter().filter(|(other, _)| **other != group);
+            wanted.sort_by_key(|keeper| others().filter(|(_, p)| p.wanted[0] == *keeper).count());
+            Some(Command::Place { group, wanted })
         })
     }
 }

@@ -2,6 +2,7 @@
 //! of all sources has come. No packet passes through it.
 
 mod balance;
+mod disks;
 mod keepers;
 mod pool;
 mod pressure;
@@ -179,7 +180,7 @@ impl Machine for Control {
 
     fn permits_query(role: Role, query: &Query) -> bool {
         match query {
-            Query::Watch(Watch { who: Watcher::Keeper(..), .. }) | Query::Note(_) => {
+            Query::Watch(Watch { who: Watcher::Keeper { .. }, .. }) | Query::Note(_) => {
                 role == Role::Keeper
             }
             Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
@@ -219,7 +220,8 @@ impl Machine for Control {
             Query::Watch(watch) => {
                 leader.watchers.add(caller, &watch, now);
                 match watch.who {
-                    Watcher::Keeper(keeper, memory) => {
+                    Watcher::Keeper { me: keeper, memory, disk_free_bytes } => {
+                        leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
                         leader.gauge.hear_keeper(keeper.id(), memory);
                         leader.keepers.hear(keeper, now);
                     }
@@ -263,7 +265,7 @@ impl Machine for Control {
         if !context.settled {
             return told_at.min(status_at);
         }
-        let due = sources.plan(self, context).min(status_at);
+        let due = sources.plan(self, gauge.disk_room, context).min(status_at);
         let all_led = keepers.are_all_groups_led(self, now);
         let due = due.min(scaler.plan(self, (sources, pool, &gauge.pressure), all_led, context));
         let due = due.min(pool.plan(self, &sources.saved.tally, &gauge.pressure, all_led, context));

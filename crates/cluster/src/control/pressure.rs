@@ -6,6 +6,7 @@ use std::time::Duration;
 use seine_capture::Refusal;
 
 use super::Control;
+use super::disks::{Disks, Room};
 use super::pool::Foreman;
 use super::scaler::Scaler;
 use super::sources::Tracker;
@@ -30,6 +31,8 @@ pub(super) struct Gauge {
     pub pressure: Pressure,
     /// The node whose state is nearest to its limit.
     pub fullest: Option<Memory>,
+    pub disks: Disks,
+    pub disk_room: Room,
     keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
     /// Frames refused as overload, and when that count last grew.
     refused: Option<(u64, Option<Duration>)>,
@@ -74,6 +77,7 @@ impl Gauge {
         let fills = fills.into_iter().map(|(memory, _)| memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         let full_from = if self.pressure.memory_is_full { RESUME_AT } else { 1.0 };
+        self.disk_room = self.disks.room(&control.map, sources.checkpoint_bytes());
         self.pressure = Pressure {
             lag: self.pressure.lag,
             recovering: pool.is_recovering(control, now),
@@ -81,6 +85,8 @@ impl Gauge {
             hot_shards: hot_shards(control, pool),
             memory_is_full: self.fullest.as_ref().is_some_and(|node| node.share() >= full_from),
             room_bytes_per_source,
+            // With no checkpoints under way there is nothing to wait for.
+            disks_are_full: self.disk_room == Room::Full && control.trim < sources.checkpoint_from,
         };
         self.pressure.recovering |= scaler.is_growing(control, &self.pressure, now);
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use seine_capture::Refusal;
 
+use super::disks::Room;
 use super::keepers::DOWN_AFTER;
 use super::pressure::SATURATED;
 use super::status::{Group, Keeper, Memory, Packets, Rules, Source, Standing, Status, WorkerNode};
@@ -80,6 +81,9 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
     status.problems = stoppages(&status);
     status.keeping_up = status.problems.is_empty();
     status.problems.extend(lost_slack(&status));
+    if leader.gauge.disk_room != Room::Plenty {
+        status.problems.push("the keepers' disks are nearly full, which slows ingress".into());
+    }
     let benched = leader.pool.heard.iter().filter(|(id, _)| leader.pool.bench.holds(**id));
     status.problems.extend(benched.map(|(_, heard)| {
         format!("the worker node {} did not advance, and gets no shards for now", heard.beat.name)

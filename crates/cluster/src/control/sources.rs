@@ -6,6 +6,7 @@ use std::time::Duration;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
+use super::disks::Room;
 use super::state::merged_time;
 use super::{Command, Control, Session};
 use crate::journal::{Progress, Standing};
@@ -23,6 +24,7 @@ const NEWS_EVERY: Duration = ms(150);
 const UNATTENDED_AFTER: Duration = ms(2_000);
 /// Journal bytes between two rounds of checkpoints, for each byte of checkpoint.
 const JOURNAL_PER_CHECKPOINT: u64 = 4;
+const SOONER_WHEN_TIGHT: u64 = 8;
 /// Steps of the horizon whose time is remembered until their alerts are saved.
 const TIMED_STEPS: usize = 4_096;
 const DELAY_OVER: Duration = ms(2_000);
@@ -123,13 +125,13 @@ impl Tracker {
         }
     }
 
-    pub fn plan(&mut self, control: &Control, context: &mut Context) -> Duration {
+    pub fn plan(&mut self, control: &Control, disk_room: Room, context: &mut Context) -> Duration {
         let now = context.now.uptime;
         let timed = self.steps.back().map_or(self.saved.until, |(horizon, _)| *horizon);
         if timed < control.horizon && self.steps.len() < TIMED_STEPS {
             self.steps.push_back((control.horizon, now));
         }
-        self.call_for_checkpoints(control, now);
+        self.call_for_checkpoints(control, disk_room, now);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
         let oldest = self.vaults.values().map(|(oldest, _)| *oldest).min().filter(|_| all_vaults);
@@ -157,12 +159,15 @@ impl Tracker {
         Duration::MAX
     }
 
-    fn call_for_checkpoints(&mut self, control: &Control, now: Duration) {
+    fn call_for_checkpoints(&mut self, control: &Control, disk_room: Room, now: Duration) {
         let tuning = &control.map.shape.tuning;
         let bytes = control.progress.values().map(|source| source.totals.bytes).sum();
         let (called_at, bytes_then) = *self.checkpoints_called.get_or_insert((now, bytes));
-        let worth =
+        let mut worth =
             tuning.checkpoint_after_bytes.max(JOURNAL_PER_CHECKPOINT * self.checkpoint_bytes());
+        if disk_room != Room::Plenty {
+            worth /= SOONER_WHEN_TIGHT;
+        }
         let due = bytes - bytes_then >= worth || now - called_at >= ms(tuning.checkpoint_after_ms);
         if due && self.checkpoint_from <= control.trim && control.trim < control.horizon {
             self.checkpoint_from = control.horizon;

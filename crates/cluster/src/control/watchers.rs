@@ -37,7 +37,7 @@ pub(super) struct Watchers(Vec<Held>);
 impl Watchers {
     pub fn add(&mut self, caller: Caller, watch: &Watch, now: Duration) {
         let interest = match &watch.who {
-            Watcher::Keeper(..) | Watcher::Reader => Interest::Map,
+            Watcher::Keeper { .. } | Watcher::Reader => Interest::Map,
             Watcher::Ingress(_) => Interest::Saved,
             Watcher::Worker(beat) => Interest::Work(beat.id),
         };
@@ -56,7 +56,8 @@ impl Watchers {
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.version);
         let map_mark = mark((version, control.trim));
-        let saved_mark = mark((version, sources.saved.until, pressure.memory_is_full));
+        let saved_mark =
+            mark((version, sources.saved.until, pressure.memory_is_full, pressure.disks_are_full));
         let work_mark =
             mark((version, control.horizon, sources.checkpoint_from, pool.revision(control)));
         let mark_of = |held: &Held| match held.interest {

@@ -109,7 +109,7 @@ impl Admission {
         } else if let Manner::Sheds { live } = manner {
             let Allowance { frames, hot_shards, skips_stale } =
                 self.shedder.allowance(&position(now, view, source));
-            if outgoing.unsaved_bytes() < tuning.live_credit_bytes {
+            if outgoing.unsaved_bytes() < tuning.live_credit_bytes && !pressure.disks_are_full {
                 permit.frames = frames;
                 if live || outgoing.ledger().file.refusals.len() < SHORT_RUNS {
                     permit.hot_shards = hot_shards;
@@ -127,7 +127,8 @@ impl Admission {
             if credit < tuning.file_credit_bytes {
                 permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
             }
-            if outgoing.unsaved_bytes() < credit && outgoing.keeps_up() {
+            if outgoing.unsaved_bytes() < credit && outgoing.keeps_up() && !pressure.disks_are_full
+            {
                 permit.frames = u64::MAX;
             } else if manner == Manner::Waits
                 || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < UNPACED_PATIENCE

@@ -17,6 +17,8 @@ use crate::{GroupId, Now, View};
 /// Routine checkpoints go in helpings, so that the journals' syncs never queue behind many.
 const HELPING_BYTES: usize = 2 << 20;
 const HELPING_EVERY: Duration = ms(50);
+/// A large node spreads its helpings over this long.
+const ALL_HELPINGS_OVER: Duration = ms(4_000);
 
 #[derive(Default)]
 pub(super) struct Checkpointer {
@@ -70,7 +72,10 @@ impl Checkpointer {
             }
         }
         if bytes > 0 {
-            self.next_at = now.uptime + HELPING_EVERY;
+            let taken: usize = self.helping.values().map(|(taken, _)| taken.len()).sum();
+            let share = ALL_HELPINGS_OVER * taken as u32 / slots.len() as u32;
+            let is_large = bytes >= HELPING_BYTES && !view.clock.pressure.disks_are_full;
+            self.next_at = now.uptime + HELPING_EVERY.max(share * u32::from(is_large));
         }
     }
 

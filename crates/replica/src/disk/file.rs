@@ -17,6 +17,8 @@ use super::{
 
 const SPARE_SUFFIX: &str = ".spare";
 const MAX_SPARES: usize = 32;
+/// On a fuller disk, other groups need the room.
+const SPARES_FROM_FREE_BYTES: u64 = 4 << 30;
 const SPARE_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct FileDisk {
@@ -138,8 +140,10 @@ impl Disk for FileDisk {
 
     fn retire(&mut self, name: &str, len: u64) -> io::Result<()> {
         let path = self.path.join(name);
+        let disk = rustix::fs::fstatvfs(&self.directory)?;
+        let is_tight = disk.f_bavail * disk.f_frsize < SPARES_FROM_FREE_BYTES;
         // A group that has gone quiet lets go of its large files.
-        if self.spares.len() == MAX_SPARES || fs::metadata(&path)?.len() > len * 2 {
+        if is_tight || self.spares.len() == MAX_SPARES || fs::metadata(&path)?.len() > len * 2 {
             return self.remove(name);
         }
         let spare = self.path.join(format!("{name}{SPARE_SUFFIX}"));

@@ -108,6 +108,11 @@ impl Premises for Hardware {
         state.orders.push(Order::Remove(group));
     }
 
+    fn free_bytes(&mut self) -> Option<u64> {
+        let state = self.state();
+        Some(if state.now < state.full_until { FULL_ROOM_BYTES } else { u64::MAX })
+    }
+
     fn load_map(&mut self) -> Option<Bytes> {
         self.state().storage.map.clone()
     }
