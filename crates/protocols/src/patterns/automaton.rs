@@ -6,6 +6,8 @@ use regex_automata::dfa::{Automaton as _, StartKind, dense};
 use regex_automata::nfa::thompson;
 use regex_automata::util::{primitives::StateID, start, syntax};
 
+use super::openings::Reading;
+
 /// The memory that building one automaton may use.
 const MAX_BUILD_BYTES: usize = 8 << 20;
 
@@ -24,6 +26,8 @@ pub(super) struct Automaton {
     class_count: usize,
     /// A row of next states for each state.
     table: Vec<State>,
+    /// Where it is between matches, once it has read something.
+    between: Option<State>,
     /// A checksum of all the above. A saved state is valid wherever this is equal.
     pub identity: u64,
 }
@@ -67,7 +71,23 @@ impl Automaton {
         }
         let words = classes.iter().map(|&class| class.into()).chain(table.iter().copied());
         let identity = checksum(words.map(u64::from));
-        Ok(Self { classes, class_count: samples.len(), table, identity })
+        Ok(Self {
+            classes,
+            class_count: samples.len(),
+            table,
+            between: numbers.get(&midway).copied(),
+            identity,
+        })
+    }
+
+    /// Like [`Self::run`], but once no match is under way it reads only `reading` of the rest.
+    #[inline]
+    pub fn skim(&self, mut state: State, mut bytes: &[u8], reading: Reading) -> State {
+        while reading != Reading::All && state > MATCHED && Some(state) != self.between {
+            let Some(byte) = bytes.split_off(..1) else { break };
+            state = self.run(state, byte);
+        }
+        self.run(state, reading.of(bytes))
     }
 
     /// The state after `bytes`. A state that is not this automaton's never matches.

@@ -1,6 +1,7 @@
 //! Regular expressions over streams, each found once in a flow and direction.
 
 mod automaton;
+mod openings;
 
 use std::collections::BTreeMap;
 
@@ -8,17 +9,22 @@ use seine_model::{Direction, EventKind, Pattern, Service};
 use serde::{Deserialize, Serialize};
 
 use self::automaton::{AT_START, Automaton, MATCHED, MIDWAY, State, checksum};
+use self::openings::Openings;
 use crate::protocol::{Emit, Finding};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use the pattern {regex:?}: {reason}")]
     Pattern { regex: String, reason: String },
+    #[error("the patterns are too many to search at once: {0}")]
+    TooMany(String),
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Patterns {
     automata: Vec<Automaton>,
+    /// `None` without patterns.
+    openings: Option<Openings>,
     ports: BTreeMap<u16, Port>,
 }
 
@@ -55,6 +61,10 @@ impl Patterns {
                 }
             }
             all.automata.push(automaton);
+        }
+        if !patterns.is_empty() {
+            let openings = Openings::new(patterns.iter().map(|pattern| pattern.regex.as_str()));
+            all.openings = Some(openings.map_err(|error| Error::TooMany(error.to_string()))?);
         }
         Ok(all)
     }
@@ -102,10 +112,16 @@ impl Searches {
         bytes: &[u8],
         emit: Emit,
     ) {
-        let Some(port) = patterns.ports.get(&server_port) else { return };
+        let Some((port, openings)) =
+            patterns.ports.get(&server_port).zip(patterns.openings.as_ref())
+        else {
+            return;
+        };
+        let mut readings = None;
         for (search, &(index, _)) in self.searches.iter_mut().zip(&port.searches) {
             if search.from_client == from_client && search.state != MATCHED {
-                search.state = patterns.automata[index].run(search.state, bytes);
+                let reading = readings.get_or_insert_with(|| openings.readings(bytes))[index];
+                search.state = patterns.automata[index].skim(search.state, bytes, reading);
                 if search.state == MATCHED {
                     let found = Finding::new(EventKind::StreamMatch, Service::None, from_client);
                     emit(Finding { number: index as u32, ..found });
