@@ -23,6 +23,8 @@ const JOINS_SETTLE_FOR: Duration = ms(150);
 const REPLAYS_FOR: Duration = ms(2_000);
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
 const MOVING_FLOWS: u64 = 400_000;
+/// The same for all nodes together, for each vault: every move is written to one and read back.
+const MOVING_FLOWS_PER_VAULT: u64 = 800_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Node {
@@ -264,7 +266,7 @@ impl Foreman {
             context.propose(&Command::Pool(Change { nodes, moves }));
             self.plan_at = now;
         } else {
-            self.start_moves(pool, tally);
+            self.start_moves(control, tally);
         }
         self.plan_at.max(now + ms(1))
     }
@@ -319,16 +321,19 @@ impl Foreman {
         (0..shards).map(|shard| base + f64::from(rate(shard))).collect()
     }
 
-    fn start_moves(&mut self, pool: &Pool, tally: &Tally) {
-        let at_once = (MOVING_FLOWS * pool.owners.len() as u64 / tally.flows.max(1)).max(1);
+    fn start_moves(&mut self, control: &Control, tally: &Tally) {
+        let (pool, shape) = (&control.pool, &control.map.shape);
+        let shards = |flows: u64| (flows * u64::from(shape.shards) / tally.flows.max(1)).max(1);
+        let at_once = shards(MOVING_FLOWS);
+        let in_all = shards(MOVING_FLOWS_PER_VAULT * u64::from(shape.vaults)) as usize;
         let ends = |shard: ShardId, to| [pool.owners[usize::from(shard)], Some(to)];
         let mut moving = BTreeMap::<_, u64>::new();
         for end in self.leaving.iter().flat_map(|(shard, to)| ends(*shard, *to)) {
             *moving.entry(end).or_default() += 1;
         }
         self.planned.retain(|&(shard, to)| {
-            let full =
-                ends(shard, to).iter().any(|end| moving.get(end).is_some_and(|n| *n >= at_once));
+            let full = self.leaving.len() >= in_all
+                || ends(shard, to).iter().any(|end| moving.get(end).is_some_and(|n| *n >= at_once));
             if !full {
                 ends(shard, to).into_iter().for_each(|end| *moving.entry(end).or_default() += 1);
                 self.leaving.insert(shard, to);

@@ -8,6 +8,9 @@ use crate::machine::Denial;
 /// Below this much work, waking other threads costs more than it saves.
 const SHARE_FROM_BYTES: usize = 2 << 20;
 
+/// Costly rules or a slow machine can fill a thread with less.
+const SHARE_FROM_BUSY: f32 = 0.5;
+
 pub(super) struct Crew {
     threads: bool,
     pool: Option<ThreadPool>,
@@ -21,11 +24,11 @@ impl Crew {
     pub fn run<T: Send, E: std::error::Error + Send>(
         &mut self,
         workers: u32,
-        bytes: usize,
+        (bytes, busy): (usize, f32),
         jobs: &mut [T],
         work: impl Fn(&mut T) -> Result<(), E> + Send + Sync,
     ) -> Result<(), Denial> {
-        if !self.threads || workers < 2 || bytes < SHARE_FROM_BYTES {
+        if !self.threads || workers < 2 || bytes < SHARE_FROM_BYTES && busy < SHARE_FROM_BUSY {
             return Ok(jobs.iter_mut().try_for_each(work)?);
         }
         let pool = match self.pool.take() {

@@ -234,9 +234,8 @@ impl WorkerNode {
             detector: self.detector(view, rules)?,
         };
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
-        self.crew.run(self.duty.workers, self.feed.bytes_before(to), &mut due, |slot| {
-            slot.run(&round)
-        })?;
+        let load = (self.feed.bytes_before(to), self.meter.busy);
+        self.crew.run(self.duty.workers, load, &mut due, |slot| slot.run(&round))?;
         self.reports.add(&mut due, to, (rules_from, &rules.rules), map.shape.partitions);
         self.meter.count_round(to - from);
         Ok(true)
