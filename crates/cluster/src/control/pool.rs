@@ -312,11 +312,16 @@ impl Foreman {
         nodes
     }
 
+    /// Unlike the mean, it is not moved by a hot shard.
+    pub fn median_packets_per_s(&self) -> u32 {
+        let mut rates: Vec<_> = self.packets_per_s.values().copied().collect();
+        rates.sort_unstable();
+        rates.get(rates.len() / 2).copied().unwrap_or(0)
+    }
+
     /// Measured load, on top of a base that stands for state and for traffic yet to come.
     fn costs(&self, pool: &Pool) -> Vec<f64> {
-        let shards = pool.owners.len();
-        let base = 1.0
-            + self.packets_per_s.values().map(|&rate| f64::from(rate)).sum::<f64>() / shards as f64;
+        let (shards, base) = (pool.owners.len(), 1.0 + f64::from(self.median_packets_per_s()));
         let rate = |shard| self.packets_per_s.get(&(shard as ShardId)).copied().unwrap_or(0);
         (0..shards).map(|shard| base + f64::from(rate(shard))).collect()
     }

@@ -1,5 +1,6 @@
 //! What the leader tells ingress about the load on the cluster and the room in its memory.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -142,16 +143,9 @@ fn worker_fills(control: &Control, pool: &Foreman) -> Vec<(Memory, f64)> {
 
 /// The shards that saturate their node: each has a quarter of what one of its workers gets through.
 fn hot_shards(control: &Control, pool: &Foreman) -> Vec<ShardId> {
-    let mut hot = Vec::new();
-    let mut saturated =
-        pool.heard.iter().filter(|(_, heard)| heard.beat.busy >= SATURATED).peekable();
-    if saturated.peek().is_none() {
-        return hot;
-    }
-    let mut rates: Vec<_> = pool.packets_per_s.values().copied().collect();
-    rates.sort_unstable();
-    let least = rates.get(rates.len() / 2).map_or(0, |median| median.saturating_mul(HOT));
-    for (id, _) in saturated {
+    let (mut hot, least) = (Vec::new(), OnceCell::new());
+    for (id, _) in pool.heard.iter().filter(|(_, heard)| heard.beat.busy >= SATURATED) {
+        let least = *least.get_or_init(|| pool.median_packets_per_s().saturating_mul(HOT));
         let owns = |shard: ShardId| control.pool.owners.get(usize::from(shard)) == Some(&Some(*id));
         let own = pool.packets_per_s.iter().filter(|(shard, _)| owns(**shard));
         let total: u64 = own.clone().map(|(_, &rate)| u64::from(rate)).sum();

@@ -27,8 +27,9 @@ enum Evidence {
 
 /// The better the evidence, the sooner it is overload: for how long ground must be lost, how
 /// far behind the alerts must be, and the packet time saved in a second that counts as losing.
-const VERDICTS: [(Evidence, Duration, Duration, f64); 4] = [
-    (Evidence::SurgeAndSaturation, ms(600), ms(300), 0.8),
+const VERDICTS: [(Evidence, Duration, Duration, f64); 5] = [
+    (Evidence::SurgeAndSaturation, ms(600), ms(300), 0.65),
+    (Evidence::SurgeAndSaturation, ms(1_200), ms(450), 0.9),
     (Evidence::Surge, ms(3_000), ms(1_500), 0.85),
     (Evidence::None, ms(6_000), ms(4_000), 0.95),
     (Evidence::Against, ms(6_000), ms(12_000), 1.0),

@@ -115,6 +115,12 @@ fn twice_the_top_rate_keeps_the_rate_and_the_delay_and_ends_with_the_load() {
 }
 
 #[test]
+fn a_slow_first_second_is_absorbed() {
+    let fates = spell(0, 1_000, Weather { served_per_s: TOP / 2, ..CALM });
+    assert_eq!(last_refusal_ms(&fates), None);
+}
+
+#[test]
 fn no_pause_is_overload() {
     for from_ms in [0, 300, 10_000] {
         for for_ms in [200, 400, 700, 1_500, 3_000, 8_000, 14_000] {
