@@ -1,14 +1,13 @@
 use std::ops::Range;
 
-use seine_model::{Addr, EventKind, Needs, Packet, Stamp, Time, proto, tcp};
+use seine_model::{EventKind, Needs, Packet, Stamp, Time, proto, tcp};
 use seine_protocols::{Error as NeedsError, Readers};
 
 use crate::format::{self, CLASSES, extra, kind, put_varint};
-use crate::sharder::{GOLDEN_RATIO, fold};
+use crate::sharder::GOLDEN_RATIO;
+use crate::tuple::Tuple;
+use crate::writer::Writer;
 use crate::{Sharder, body};
-
-/// A shard's buffer is kept for the next batch unless a burst made it larger than this.
-const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
 /// The frames of one source over some span of time, sorted by shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,7 +27,9 @@ pub struct Encoder {
     ships_lengths: bool,
     /// The TCP flags that are shipped when ACK is set and nothing reads the packet.
     flags_with_ack: u8,
-    slices: Vec<Slice>,
+    /// The class of a TCP packet that nothing reads, by its flags.
+    tcp_classes: [u8; 256],
+    slices: Vec<Writer>,
     /// By a tuple's hash, the low bits of where it was last written in its slice. Only a hint:
     /// the bytes there are compared, so the table is never cleared.
     written_at: Box<[u16; 1 << 16]>,
@@ -39,17 +40,6 @@ pub struct Encoder {
     checksum: u64,
 }
 
-#[derive(Clone, Default)]
-#[repr(align(64))]
-struct Slice {
-    data: Vec<u8>,
-    time: Time,
-    /// 0 until the first record.
-    tick_ns: u64,
-    /// Where the last packet's tuple is, or 0.
-    tuple_at: usize,
-}
-
 impl Encoder {
     pub fn new(sharder: Sharder, needs: &Needs) -> Result<Self, NeedsError> {
         Ok(Self {
@@ -57,7 +47,8 @@ impl Encoder {
             readers: Readers::new(needs)?,
             ships_lengths: needs.lengths,
             flags_with_ack: flags_with_ack(needs),
-            slices: vec![Slice::default(); sharder.shards().into()],
+            tcp_classes: tcp_classes(needs),
+            slices: vec![Writer::default(); sharder.shards().into()],
             written_at: Box::new([0; 1 << 16]),
             kept: Vec::new(),
             last_shard: 0,
@@ -72,6 +63,7 @@ impl Encoder {
         self.readers = Readers::new(needs)?;
         self.ships_lengths = needs.lengths;
         self.flags_with_ack = flags_with_ack(needs);
+        self.tcp_classes = tcp_classes(needs);
         Ok(())
     }
 
@@ -82,54 +74,79 @@ impl Encoder {
         self.checksum = self.checksum.wrapping_add(format::checksum(stamp, packet));
         match packet {
             Some(packet) => self.push_packet(stamp, packet),
-            None => self.push_empty(stamp),
+            None => self.push_empty(stamp.time, stamp.tie),
         }
     }
 
     /// Any shard can count a frame without a packet. The last one used has a slice open already.
     #[cold]
-    fn push_empty(&mut self, stamp: Stamp) {
+    fn push_empty(&mut self, time: Time, tie: u32) {
         let slice = &mut self.slices[usize::from(self.last_shard)];
         let start = slice.data.len();
-        let Word { value, width } = slice.short_stamp(stamp);
-        slice.data.extend_from_slice(&value.to_le_bytes()[..width]);
-        slice.data.push(kind::NO_PACKET);
+        slice.put_empty(Stamp { time, source: 0, tie });
         self.bytes += slice.data.len() - start;
     }
 
     #[inline(always)]
     fn push_packet(&mut self, stamp: Stamp, packet: &Packet) {
-        let (tuple, reversed) = Tuple::of(packet);
-        let pair_hash = self.sharder.hash(tuple.low, tuple.high);
-        self.last_shard = self.sharder.shard_of(pair_hash);
-        let slot = fold(pair_hash ^ u64::from(tuple.ports), GOLDEN_RATIO) as u16;
-        let written_at = &mut self.written_at[usize::from(slot)];
-        let slice = &mut self.slices[usize::from(self.last_shard)];
-        let start = slice.data.len();
+        let class = match packet.proto {
+            proto::TCP => self.tcp_classes[usize::from(packet.flags)],
+            other => class(other, packet.flags),
+        };
+        if class >= kind::SPELLED_OUT
+            || extras(packet, self.ships_lengths) != 0
+            || self.has_body(packet)
+        {
+            // A copy, so that on the common path the caller's values can stay in registers.
+            return self.push_detailed(&Packet { stamp, ..*packet });
+        }
+        self.push_head(stamp, class, packet);
+    }
 
-        let has_body = packet.fragment.is_some() | (self.readers.reads(packet) & !is_bare(packet));
-        let thinned = !has_body & (packet.proto == proto::TCP) & (packet.flags & tcp::ACK != 0);
-        let flags = packet.flags & if thinned { self.flags_with_ack } else { u8::MAX };
+    #[inline(always)]
+    fn has_body(&self, packet: &Packet) -> bool {
+        packet.fragment.is_some() || (self.readers.reads(packet) && !is_bare(packet))
+    }
+
+    #[inline(never)]
+    fn push_detailed(&mut self, packet: &Packet) {
+        let has_body = self.has_body(packet);
+        let thinned = !has_body && packet.proto == proto::TCP;
+        let flags = if thinned { thin(packet.flags, self.flags_with_ack) } else { packet.flags };
         let extras = extras(packet, self.ships_lengths && !has_body);
         let class = if extras == 0 { class(packet.proto, flags) } else { kind::WITH_EXTRAS };
-        let kind = class | bit(reversed, kind::REVERSED) | bit(has_body, kind::BODY);
+        self.push_head(packet.stamp, class | bit(has_body, kind::BODY), packet);
 
-        let stamp = slice.short_stamp(stamp);
-        if tuple.low.is_v4() && tuple.high.is_v4() {
-            slice.put_head(stamp, kind, tuple.narrow(), written_at);
-        } else {
-            slice.put_head(stamp, kind | kind::WIDE, tuple.wide(), written_at);
-        }
+        let data = &mut self.slices[usize::from(self.last_shard)].data;
+        let start = data.len();
         if class >= kind::SPELLED_OUT {
-            slice.data.extend_from_slice(&[packet.proto, flags]);
+            data.extend_from_slice(&[packet.proto, flags]);
         }
         if extras != 0 {
-            put_extras(&mut slice.data, extras, &{ *packet });
+            put_extras(data, extras, packet);
         }
         if has_body {
-            // A copy, so that the caller's packet can stay in registers on the common path.
-            body::write(&mut slice.data, &{ *packet }, &self.readers, &mut self.kept);
+            body::write(data, packet, &self.readers, &mut self.kept);
         }
+        self.bytes += data.len() - start;
+    }
+
+    #[inline(always)]
+    fn push_head(&mut self, stamp: Stamp, kind: u8, packet: &Packet) {
+        if packet.src.is_v4() && packet.dst.is_v4() {
+            self.push_tuple(stamp, kind, &Tuple::narrow(packet, &self.sharder));
+        } else {
+            self.push_tuple(stamp, kind, &Tuple::wide(packet, &self.sharder));
+        }
+    }
+
+    #[inline(always)]
+    fn push_tuple<const N: usize>(&mut self, stamp: Stamp, kind: u8, tuple: &Tuple<N>) {
+        self.last_shard = self.sharder.shard_of(tuple.hash);
+        let slot = (tuple.hash ^ u64::from(tuple.ports)).wrapping_mul(GOLDEN_RATIO) >> 48;
+        let slice = &mut self.slices[usize::from(self.last_shard)];
+        let start = slice.data.len();
+        slice.put_head(stamp, kind, tuple, &mut self.written_at[slot as usize]);
         self.bytes += slice.data.len() - start;
     }
 
@@ -151,134 +168,11 @@ impl Encoder {
             if !slice.data.is_empty() {
                 batch.slices.push((shard as u16, slice.data.len() as u32));
                 batch.data.extend_from_slice(&slice.data);
-                slice.data.clear();
-                slice.data.shrink_to(KEPT_BUFFER_BYTES);
-                (slice.tick_ns, slice.tuple_at) = (0, 0);
+                slice.clear();
             }
         }
         (self.bytes, self.frames, self.checksum) = (0, 0, 0);
         batch
-    }
-}
-
-/// Bytes that are yet to be written: the low `width` of `value`.
-#[derive(Default)]
-struct Word {
-    value: u64,
-    width: usize,
-}
-
-impl Slice {
-    /// Writes a rare form of stamp itself, and then returns no bytes.
-    #[inline(always)]
-    fn short_stamp(&mut self, stamp: Stamp) -> Word {
-        let elapsed = stamp.time.wrapping_sub(self.time);
-        self.time = stamp.time;
-        let ticks = if self.tick_ns == 1 { elapsed } else { elapsed / 1000 };
-        if self.tick_ns == 0 || ticks * self.tick_ns != elapsed || ticks > format::MAX_TICKS {
-            self.put_full_stamp(stamp.time, stamp.tie);
-            return Word::default();
-        }
-        let extra_bytes = u64::from(ticks >= 1 << 12) + u64::from(ticks >= 1 << 20);
-        let value = ticks << 4 | u64::from(stamp.tie.min(format::LONG_TIE)) << 2 | extra_bytes;
-        let width = 2 + extra_bytes as usize;
-        if stamp.tie >= format::LONG_TIE {
-            self.put_long_tie(value, width, stamp.tie);
-            return Word::default();
-        }
-        Word { value, width }
-    }
-
-    #[cold]
-    fn put_long_tie(&mut self, stamp: u64, width: usize, tie: u32) {
-        self.data.extend_from_slice(&stamp.to_le_bytes()[..width]);
-        put_varint(&mut self.data, tie);
-    }
-
-    #[cold]
-    fn put_full_stamp(&mut self, time: Time, tie: u32) {
-        if self.data.is_empty() {
-            self.data.push(format::VERSION);
-        }
-        self.data.push(format::FULL_STAMP);
-        self.data.extend_from_slice(&time.to_le_bytes());
-        put_varint(&mut self.data, tie);
-        self.tick_ns = format::tick_ns(time);
-    }
-
-    /// Writes the stamp, the kind, and the tuple or its distance. Stores of fixed size and
-    /// truncations cost less than branches on the widths.
-    #[inline(always)]
-    fn put_head<const N: usize>(
-        &mut self,
-        stamp: Word,
-        kind: u8,
-        tuple: [u8; N],
-        written_at: &mut u16,
-    ) {
-        let here = self.data.len() + stamp.width + 1;
-        let distance = (here as u16).wrapping_sub(*written_at);
-        let earlier = here.wrapping_sub(distance.into());
-        let found = self.data.get(earlier..).and_then(<[u8]>::first_chunk);
-        if found.is_some_and(|found| are_equal(found, &tuple)) {
-            let same = std::mem::replace(&mut self.tuple_at, earlier) == earlier;
-            let kind = kind | kind::REPEATED | bit(same, kind::SAME);
-            let rest = u64::from(kind) | u64::from(distance) << 8;
-            self.data.extend_from_slice(&(stamp.value | rest << (8 * stamp.width)).to_le_bytes());
-            self.data.truncate(here + 2 * usize::from(!same));
-        } else {
-            (*written_at, self.tuple_at) = (here as u16, here);
-            let head = stamp.value | u64::from(kind) << (8 * stamp.width);
-            self.data.extend_from_slice(&head.to_le_bytes());
-            self.data.truncate(here);
-            self.data.extend_from_slice(&tuple);
-        }
-    }
-}
-
-/// With one branch, and no call to `memcmp`.
-#[inline(always)]
-fn are_equal<const N: usize>(a: &[u8; N], b: &[u8; N]) -> bool {
-    let ((a, a_rest), (b, b_rest)) = (a.as_chunks(), b.as_chunks());
-    let words = a.iter().zip(b).map(|(a, b)| u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b));
-    (words.fold(0, |all, word| all | word) == 0) & (a_rest == b_rest)
-}
-
-/// A packet's two ends, in the same order for both directions.
-struct Tuple {
-    low: Addr,
-    high: Addr,
-    /// The low end's port is the low half.
-    ports: u32,
-}
-
-impl Tuple {
-    /// Also says whether the sender is the high end.
-    #[inline(always)]
-    fn of(packet: &Packet) -> (Self, bool) {
-        let reversed = packet.src > packet.dst;
-        // The direction is a coin toss, so a branch on it would be mispredicted half the time.
-        let (low, high) = (packet.src.min(packet.dst), packet.src.max(packet.dst));
-        let ports = u32::from(packet.src_port) | u32::from(packet.dst_port) << 16;
-        (Self { low, high, ports: ports.rotate_left(16 * u32::from(reversed)) }, reversed)
-    }
-
-    #[inline(always)]
-    fn narrow(&self) -> [u8; format::NARROW_TUPLE_BYTES] {
-        let addresses = u64::from(self.low.0 as u32) | (self.high.0 as u64) << 32;
-        let mut bytes = [0; format::NARROW_TUPLE_BYTES];
-        bytes[..8].copy_from_slice(&addresses.to_le_bytes());
-        bytes[8..].copy_from_slice(&self.ports.to_le_bytes());
-        bytes
-    }
-
-    #[inline(always)]
-    fn wide(&self) -> [u8; format::WIDE_TUPLE_BYTES] {
-        let mut bytes = [0; format::WIDE_TUPLE_BYTES];
-        bytes[..16].copy_from_slice(&self.low.0.to_le_bytes());
-        bytes[16..32].copy_from_slice(&self.high.0.to_le_bytes());
-        bytes[32..].copy_from_slice(&self.ports.to_le_bytes());
-        bytes
     }
 }
 
@@ -298,23 +192,18 @@ fn flags_with_ack(needs: &Needs) -> u8 {
     }
 }
 
+fn thin(flags: u8, flags_with_ack: u8) -> u8 {
+    if flags & tcp::ACK != 0 { flags & flags_with_ack } else { flags }
+}
+
+fn tcp_classes(needs: &Needs) -> [u8; 256] {
+    std::array::from_fn(|flags| class(proto::TCP, thin(flags as u8, flags_with_ack(needs))))
+}
+
 #[inline(always)]
 fn class(protocol: u8, flags: u8) -> u8 {
-    /// By whether the protocol is UDP, and by flags.
-    static TABLE: [[u8; 256]; 2] = {
-        let mut table = [[kind::SPELLED_OUT; 256]; 2];
-        let mut class = 0;
-        while class < CLASSES.len() {
-            let (protocol, flags) = CLASSES[class];
-            table[(protocol == proto::UDP) as usize][flags as usize] = class as u8;
-            class += 1;
-        }
-        table
-    };
-    match protocol {
-        proto::TCP | proto::UDP => TABLE[usize::from(protocol == proto::UDP)][usize::from(flags)],
-        _ => kind::SPELLED_OUT,
-    }
+    let common = CLASSES.iter().position(|&common| common == (protocol, flags));
+    common.map_or(kind::SPELLED_OUT, |class| class as u8)
 }
 
 #[inline(always)]

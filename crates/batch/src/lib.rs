@@ -9,6 +9,8 @@ mod cursor;
 mod encoder;
 mod format;
 mod sharder;
+mod tuple;
+mod writer;
 
 pub use cursor::{Cursor, Plain, Record};
 pub use encoder::{Batch, Encoder};

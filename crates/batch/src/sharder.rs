@@ -25,10 +25,19 @@ impl Sharder {
 
     #[inline(always)]
     pub(crate) fn hash(&self, low: Addr, high: Addr) -> u64 {
+        if low.is_v4() && high.is_v4() {
+            return self.hash_v4(low.0 as u32, high.0 as u32);
+        }
         let [k0, k1, k2, k3, k4] = self.keys;
         let hosts = fold(low.0 as u64 ^ k0, high.0 as u64 ^ k1);
         let networks = fold((low.0 >> 64) as u64 ^ k2, (high.0 >> 64) as u64 ^ k3);
         fold(hosts ^ k4, networks | 1)
+    }
+
+    #[inline(always)]
+    pub(crate) fn hash_v4(&self, low: u32, high: u32) -> u64 {
+        let [k0, k1, .., k4] = self.keys;
+        fold(u64::from(low) ^ k0, u64::from(high) ^ k1).wrapping_mul(k4 | 1)
     }
 
     #[inline(always)]

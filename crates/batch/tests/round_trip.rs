@@ -246,4 +246,6 @@ fn shards_are_even_for_a_sweep_and_depend_on_the_secret() {
 fn shards_never_change() {
     let shard = |n| Sharder::new(42, 1024).shard(Addr::v4(n), Addr(u128::from(n) << 100));
     assert_eq!([1, 2, 3, 4].map(shard), [515, 102, 286, 926]);
+    let shard = |n| Sharder::new(42, 1024).shard(Addr::v4(n), Addr::v4(n << 20));
+    assert_eq!([1, 2, 3, 4].map(shard), [648, 357, 875, 340]);
 }

@@ -53,6 +53,9 @@ impl Clock {
 
     #[inline]
     pub fn admit(&self, time: Time, next_time: Option<Time>) -> Result<Time, Refusal> {
+        if self.ties > 0 && time >= self.latest && time - self.latest <= MAX_JUMP {
+            return Ok(time);
+        }
         if self.latest.saturating_sub(time) > MAX_STEP_BACK {
             return Err(Refusal::OutOfOrder);
         }

@@ -114,34 +114,30 @@ pub fn offer<S>(
 pub fn digest(so_far: u64, frame: &Frame) -> u64 {
     let data = frame.data;
     let lengths = u64::from(frame.wire_len) << 32 | data.len() as u64;
-    let bytes = match (data[..data.len().min(64)].last_chunk(), data.last_chunk()) {
-        (Some(headers), Some(last)) => mix_ends(headers, last),
-        _ => mix_runt(data),
+    let [a, b] = match (data[..data.len().min(64)].last_chunk(), data.last_chunk()) {
+        (Some(headers), Some(last)) => sums(headers, last),
+        _ => sums_of_runt(data),
     };
-    let sum = bytes.wrapping_add(frame.time.wrapping_mul(GOLDEN) ^ lengths);
-    (so_far.rotate_left(29) ^ sum).wrapping_mul(GOLDEN)
+    let product = u128::from(a ^ frame.time ^ GOLDEN) * u128::from(b ^ lengths ^ !GOLDEN);
+    (so_far.rotate_left(29) ^ product as u64).wrapping_add((product >> 64) as u64)
 }
 
-/// Each block is mixed by itself, so that the multiplications overlap.
+/// Of the even words, and of the odd.
 #[inline(always)]
-fn mix_ends(headers: &[u8; 48], last: &[u8; 16]) -> u64 {
-    let block = |place: usize| mix(&headers.as_chunks().0[place]);
-    block(0) ^ block(1).rotate_left(16) ^ block(2).rotate_left(32) ^ mix(last).rotate_left(48)
+fn sums(headers: &[u8; 48], last: &[u8; 16]) -> [u64; 2] {
+    let word = |bytes: &[u8], at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
+    let sum = |at| {
+        let sum = word(headers, at).wrapping_add(word(headers, at + 2));
+        sum.wrapping_add(word(headers, at + 4)).wrapping_add(word(last, at).rotate_left(7))
+    };
+    [sum(0), sum(1)]
 }
 
 #[cold]
-fn mix_runt(data: &[u8]) -> u64 {
+fn sums_of_runt(data: &[u8]) -> [u64; 2] {
     let mut padded = [0; 48];
     padded[..data.len()].copy_from_slice(data);
-    mix_ends(&padded, &[0; 16])
+    sums(&padded, &[0; 16])
 }
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
-
-#[inline(always)]
-fn mix(block: &[u8; 16]) -> u64 {
-    let block = u128::from_le_bytes(*block);
-    let (low, high) = (block as u64 ^ GOLDEN, (block >> 64) as u64 ^ 0xd6e8_feb8_6659_fd93);
-    let product = u128::from(low) * u128::from(high);
-    product as u64 ^ (product >> 64) as u64
-}

@@ -21,6 +21,8 @@ pub struct Input {
     /// The unread part of `map` or `buffer`.
     start: usize,
     end: usize,
+    /// How much of `map` has been prefetched.
+    fetched: usize,
     /// The stream's offset at `end`.
     end_offset: u64,
 }
@@ -31,6 +33,7 @@ pub struct Stretch<'a> {
     start: usize,
     inputs_start: &'a mut usize,
     is_mapped: bool,
+    fetched: &'a mut usize,
 }
 
 impl<'a> Stretch<'a> {
@@ -41,10 +44,10 @@ impl<'a> Stretch<'a> {
 
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> usize {
-        if self.is_mapped {
-            mapped::prefetch(&self.unread()[..bytes]);
-        }
         self.start += bytes;
+        if self.is_mapped {
+            mapped::prefetch(self.bytes, self.start, self.fetched);
+        }
         self.start - bytes
     }
 
@@ -71,6 +74,7 @@ impl Input {
             buffer: Vec::new(),
             start: 0,
             end: 0,
+            fetched: 0,
             end_offset: 0,
         }
     }
@@ -99,6 +103,7 @@ impl Input {
             start: self.start,
             inputs_start: &mut self.start,
             is_mapped: self.map.is_some(),
+            fetched: &mut self.fetched,
         }
     }
 
@@ -121,6 +126,7 @@ impl Input {
             {
                 (self.start, self.end) = ((start_offset - offset) as usize, len);
                 (self.map, self.end_offset) = (Some(map), offset + len as u64);
+                self.fetched = 0;
                 return Ok(true);
             }
             if was_mapped {

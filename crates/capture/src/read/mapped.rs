@@ -22,7 +22,9 @@ const SPARE_FAULTS: i64 = 24;
 /// How much is then copied before mapping is tried again.
 const PAUSE_BYTES: u64 = 64 << 20;
 /// Each record's place depends on the one before, so all cache lines are fetched this far ahead.
-const PREFETCH_BYTES: usize = 8192;
+const PREFETCH_BYTES: usize = 6144;
+const PREFETCH_SLACK_BYTES: usize = 4096;
+const PREFETCH_LINES: usize = 16;
 
 pub struct Mapper {
     /// Shares its position with the file that is read.
@@ -78,17 +80,24 @@ impl Mapper {
     }
 }
 
-/// Fetches the cache lines some way past these bytes, marked as read once so that they do not
-/// push flow tables out of the cache.
+/// Fetches the cache lines some way past `at`, marked as read once so that they do not push flow
+/// tables out of the cache. `fetched` is how far that has got. Fetching the same amount for most
+/// records spares a loop whose length cannot be foreseen.
 #[inline(always)]
-pub fn prefetch(taken: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    for at in (0..taken.len()).step_by(256) {
-        use std::arch::x86_64::{_MM_HINT_NTA, _mm_prefetch};
-        for line in 0..4 {
-            let address = taken.as_ptr().wrapping_add(PREFETCH_BYTES + at + line * 64);
+pub fn prefetch(bytes: &[u8], at: usize, fetched: &mut usize) {
+    let wanted = at + PREFETCH_BYTES;
+    *fetched = (*fetched).clamp(at, wanted + PREFETCH_SLACK_BYTES);
+    loop {
+        #[cfg(target_arch = "x86_64")]
+        for line in 0..PREFETCH_LINES {
+            use std::arch::x86_64::{_MM_HINT_NTA, _mm_prefetch};
+            let address = bytes.as_ptr().wrapping_add(*fetched + line * 64);
             // SAFETY: a prefetch is a hint, and never faults.
             unsafe { _mm_prefetch::<_MM_HINT_NTA>(address.cast()) };
+        }
+        *fetched += PREFETCH_LINES * 64;
+        if *fetched >= wanted {
+            break;
         }
     }
 }

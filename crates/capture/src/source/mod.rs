@@ -76,7 +76,10 @@ impl Source {
         match plain {
             Some(outcome) => outcome,
             // Passing the parts lets the caller keep a frame in registers.
-            None => then(stamp, self.accept_any(frame.link, frame.data, frame.wire_len, stamp)),
+            None => then(
+                stamp,
+                self.accept_any(frame.link, frame.data, frame.wire_len, time, stamp.tie),
+            ),
         }
     }
 
@@ -92,9 +95,11 @@ impl Source {
         link: u16,
         data: &'a [u8],
         wire_len: u32,
-        stamp: Stamp,
+        time: Time,
+        tie: u32,
     ) -> Option<Packet<'a>> {
-        let frame = Frame { time: stamp.time, link, data, wire_len, next_time: None };
+        let stamp = Stamp { time, source: 0, tie };
+        let frame = Frame { time, link, data, wire_len, next_time: None };
         let mut depth = 0;
         match decode::any(&frame, self.zones, &mut self.counts.ip_frames, &mut depth) {
             Ok(packet @ Packet { fragment: None, .. }) => Some(self.finish(packet, stamp)),

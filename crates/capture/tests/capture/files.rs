@@ -218,5 +218,5 @@ fn the_digest_is_stable_and_sees_both_ends_of_a_frame() {
     let frame = frame(link::ETHERNET, &[7; 150]);
     assert_ne!(digest(1, &frame), digest(2, &frame));
     assert_ne!(digest(1, &frame), digest(1, &Frame { time: 2, ..frame }));
-    assert_eq!(digest(1, &frame), 15_775_082_019_063_432_558);
+    assert_eq!(digest(1, &frame), 7_084_822_830_764_610_688);
 }
