@@ -48,6 +48,9 @@ pub struct Fault {
     /// No alert can be saved until it ends, as without a quorum, so its delays count from then.
     #[serde(default)]
     pub outage: bool,
+    /// A span that lies wholly within the outage. No alert may both fall due and appear in it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub silent: Option<[f64; 2]>,
 }
 
 /// The part of `seine status --json` that the promises are about.

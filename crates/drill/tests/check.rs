@@ -100,6 +100,7 @@ fn a_repeat_a_hole_or_a_changed_log_breaks_the_second() {
     assert_eq!(broken(|r| reader(r)[2].offset = Some(3)), [2]);
     assert_eq!(broken(|r| reader(r)[1].saved_at = None), [2]);
     assert_eq!(broken(|r| r.status.alerts += 1), [2]);
+    assert_eq!(broken(|r| r.faults[0].silent = Some([WALL_START + 20.0, WALL_START + 31.0])), [2]);
 }
 
 #[test]
@@ -117,7 +118,13 @@ fn a_late_alert_breaks_the_fourth() {
     assert_eq!(broken(|r| delay(r, 1, 5.1)), [4]);
     assert_eq!(broken(|r| delay(r, 2, 0.8)), [4], "recovery is over by then");
     assert_eq!(broken(|r| r.faults.clear()), [4]);
-    let later = Fault { name: "later".into(), from: WALL_START + 7.0, until: None, outage: false };
+    let later = Fault {
+        name: "later".into(),
+        from: WALL_START + 7.0,
+        until: None,
+        outage: false,
+        silent: None,
+    };
     let late_before_a_fault = |record: &mut Record| {
         delay(record, 0, 3.0);
         record.faults.push(later);

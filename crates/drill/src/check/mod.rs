@@ -57,7 +57,11 @@ pub fn check(record: &Record, limits: Limits) -> Report {
                 "keys and offsets of {} alerts; readers: {readers}",
                 record.status.alerts
             )),
-            &[differences("repeated", |c| &c.repeated), one_log(record)],
+            &[
+                differences("repeated", |c| &c.repeated),
+                one_log(record),
+                Vec::from_iter(timing::saved_in_outage(record, receipt.pace)),
+            ],
         ),
         promise(
             "Each accepted packet counts once",

@@ -79,6 +79,18 @@ pub(super) fn check(record: &Record, pace: Option<Pace>, limits: Limits) -> (Tim
     (timing, breaches.into_iter().flatten().collect())
 }
 
+/// Alerts that were shown as saved when no majority could hold them.
+pub(super) fn saved_in_outage(record: &Record, pace: Option<Pace>) -> Option<String> {
+    let pace = pace?;
+    let impossible = record.readers.values().flatten().filter(|alert| {
+        record.faults.iter().filter_map(|fault| fault.silent).any(|[from, until]| {
+            from < due_s(alert, pace)
+                && alert.arrived_s.is_some_and(|arrived| (from..until).contains(&arrived))
+        })
+    });
+    sample("saved during an outage", &impossible.map(|alert| alert.key.clone()).collect::<Vec<_>>())
+}
+
 impl fmt::Display for Timing {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         if self.faults.is_empty() || self.all.is_none() {

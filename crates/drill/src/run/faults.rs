@@ -153,7 +153,7 @@ fn pause_ingress(stage: &mut Stage) -> Outcome {
 fn fence(stage: &mut Stage) -> Outcome {
     let session = |stage: &Stage| Ok(stage.cluster.status()?["sources"][0]["session"].as_u64());
     let (before, standby) = (session(stage)?, stage.another_ingress(&["--standby"])?);
-    stage.sleep(MIDWAY)?;
+    stage.hold()?;
     let mut old = std::mem::replace(&mut stage.ingress, standby);
     stage.begin();
     old.signal(Signal::STOP)?;

@@ -20,6 +20,8 @@ pub(super) struct Stage<'a> {
     /// The present fault's victims, and when it began.
     victims: Vec<String>,
     from: f64,
+    /// When its victims were last held down.
+    held: Option<[f64; 2]>,
     stop: &'a AtomicBool,
 }
 
@@ -54,6 +56,7 @@ impl<'a> Stage<'a> {
             receipts: 1,
             victims,
             from: 0.,
+            held: None,
             stop,
         })
     }
@@ -68,7 +71,8 @@ impl<'a> Stage<'a> {
         (kind.apply)(self).map_err(|error| failed(&error))?;
         let name = [kind.name.into()].into_iter().chain(self.victims.drain(..));
         let name = name.collect::<Vec<_>>().join(" ");
-        Ok(Fault { name, from: self.from, until: Some(unix_now()), outage: kind.outage })
+        let silent = self.held.take().filter(|_| kind.outage);
+        Ok(Fault { name, from: self.from, until: Some(unix_now()), outage: kind.outage, silent })
     }
 
     /// The fault begins now. What came before only prepared it.
@@ -103,8 +107,11 @@ impl<'a> Stage<'a> {
         Ok(())
     }
 
-    pub fn hold(&self) -> Result<(), Error> {
-        self.sleep(self.plan.hold)
+    pub fn hold(&mut self) -> Result<(), Error> {
+        let from = unix_now();
+        self.sleep(self.plan.hold)?;
+        self.held = Some([from, unix_now()]);
+        Ok(())
     }
 
     /// Draws running nodes that `suits` accepts.
