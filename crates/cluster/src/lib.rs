@@ -32,7 +32,7 @@ pub use actor::{Actor, Address, Input, Now, Outbox, Peer};
 pub use alert_log::{PAGE_ALERTS, SavedAlert};
 pub use client::{AlertReader, Operator};
 pub use control::{Claim, Reply, Request, Session, status};
-pub use ingress::{Cut, Ingress, IngressError, IngressOptions, Opener, Pace, Phase, Tap};
+pub use ingress::{Cut, Ingress, IngressError, IngressOptions, Opener, Pace, Phase, Reading, Tap};
 pub use keeper::{DiskOpener, Keeper, Premises};
 pub use map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Shape, View};
 pub use memory::MemoryLimit;

@@ -7,7 +7,9 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use seine_cluster::status::{Standing, Status};
-use seine_cluster::{Claim, Ingress, IngressOptions, Pace, Phase, Reply, Request, Session, Tap};
+use seine_cluster::{
+    Claim, Ingress, IngressOptions, Pace, Phase, Reading, Reply, Request, Session, Tap,
+};
 use seine_detect::Receipt;
 use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
@@ -72,8 +74,11 @@ pub fn ingest(
     stop: &AtomicBool,
     on_event: &mut dyn FnMut(IngestEvent),
 ) -> Result<Ingested, Error> {
-    let sessions = register(client, &taps, options.standby)?;
+    let claim = |tap: &Tap| Claim { name: tap.name.clone(), live: tap.live, after_session: None };
+    let claims: Vec<_> = taps.iter().map(claim).collect();
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
+    let mut taps: Vec<_> = taps.into_iter().map(Reading::from).collect();
+    let sessions = register(client, claims, options.standby.then_some(&mut taps), stop)?;
     let mut drivers = Vec::new();
     for (tap, &session) in taps.into_iter().zip(&sessions) {
         let (seeds, shed, more) = (client.operator().seeds().to_vec(), options.shed, options.more);
@@ -111,28 +116,46 @@ pub fn ingest(
     Ok(ingested)
 }
 
-fn register(client: &mut Client, taps: &[Tap], standby: bool) -> Result<Vec<Session>, Error> {
-    let claim = |tap: &Tap| Claim { name: tap.name.clone(), live: tap.live, after_session: None };
+/// A standby passes its taps, and registers once all their writers have gone quiet.
+fn register(
+    client: &mut Client,
+    mut claims: Vec<Claim>,
+    mut standby: Option<&mut [Reading]>,
+    stop: &AtomicBool,
+) -> Result<Vec<Session>, Error> {
+    let goes_on = || match stop.load(Ordering::Relaxed) {
+        true => Err(Error::Other("stopped before any frame was offered".into())),
+        false => Ok(()),
+    };
+    let why = |_: &Status| "standing by until the sources' present ingress goes quiet".into();
     loop {
-        let mut sources: Vec<_> = taps.iter().map(claim).collect();
-        if standby {
-            // Of several standbys, only the first finds the session that it saw.
-            client.wait_until(|status| {
-                sources.iter_mut().all(|claim| {
-                    let source = status.sources.iter().find(|source| source.name == claim.name);
-                    claim.after_session =
-                        source.filter(|source| !source.attended).map(|source| source.session);
-                    claim.after_session.is_some()
-                })
-            })?;
-        }
+        let is_time = |status: &Status| {
+            standby.as_mut().is_none_or(|taps| stand_by(status, &mut claims, taps))
+        };
+        client.wait_explaining(is_time, &why, &goes_on)?;
+        let sources = claims.clone();
         match client.request(Request::Register { sources, writer: random() }) {
             Ok(Reply::Sessions(sessions)) => return Ok(sessions),
             Ok(_) => return Err(unexpected()),
-            Err(Error::Denied(why)) if standby && why.contains("taken over") => {}
+            Err(Error::Denied(why)) if standby.is_some() && why.contains("taken over") => {}
             Err(error) => return Err(error),
         }
     }
+}
+
+/// Whether it is time to take over. Of several standbys, only the first finds the sessions that
+/// this puts in the claims.
+fn stand_by(status: &Status, claims: &mut [Claim], taps: &mut [Reading]) -> bool {
+    thread::scope(|scope| {
+        for (claim, tap) in claims.iter_mut().zip(taps) {
+            let source = status.sources.iter().find(|source| source.name == claim.name);
+            claim.after_session = source.filter(|s| !s.attended).map(|source| source.session);
+            if let Some(source) = source {
+                scope.spawn(move || tap.stand_by(source));
+            }
+        }
+    });
+    claims.iter().all(|claim| claim.after_session.is_some())
 }
 
 fn all_saved(status: &Status, names: &[String], sessions: &[Session]) -> bool {

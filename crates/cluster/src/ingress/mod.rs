@@ -16,8 +16,8 @@ use seine_model::{SECOND, Time};
 use self::admission::{Admission, Applicant, Manner};
 use self::intake::Intake;
 use self::outgoing::Outgoing;
-pub use self::reading::{Cut, Opener, Tap};
-use self::reading::{Reading, Recognition};
+use self::reading::Recognition;
+pub use self::reading::{Cut, Opener, Reading, Tap};
 use crate::calls::{Answer, Calls};
 use crate::control::Command;
 use crate::journal::{Close, Ledger, Query, Standing, Verdict};
@@ -125,7 +125,9 @@ pub struct Ingress {
 
 impl Ingress {
     /// `session` is what control replied to [`Request::Register`].
-    pub fn new(tap: Tap, session: Session, options: IngressOptions) -> Self {
+    pub fn new(tap: impl Into<Reading>, session: Session, options: IngressOptions) -> Self {
+        let reading = tap.into();
+        let tap = &reading.tap;
         Self {
             name: tap.name.clone(),
             live: tap.live,
@@ -134,7 +136,7 @@ impl Ingress {
             session,
             control: Follower::default(),
             recognition: tap.live.then_some(Recognition::New),
-            reading: Reading::new(tap),
+            reading,
             admission: Admission::default(),
             idle: false,
             writing: None,
@@ -248,6 +250,7 @@ impl Ingress {
         if ledger.session != self.session.number {
             return Err(IngressError::Fenced);
         }
+        self.reading.take_over(&ledger)?;
         let mut intake = Intake::new(&view.map.shape, &ledger)?;
         if self.live && self.reading.mark.frames > 0 {
             // The journal settles what was in doubt: whatever it does not have came too late.

@@ -7,6 +7,7 @@ use super::IngressError;
 use super::admission::Permit;
 use super::intake::Intake;
 use crate::journal::{FileMark, Ledger};
+use crate::status;
 
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 16_384;
@@ -85,21 +86,24 @@ impl FileMark {
     }
 }
 
-pub(super) struct Reading {
-    tap: Tap,
+/// A tap, and how far it has been read.
+pub struct Reading {
+    pub(super) tap: Tap,
+    stood_by: bool,
     held: Option<Held>,
     ended: bool,
     kernel_drops: u64,
     /// Covers the frames that have been accepted or refused.
-    pub mark: FileMark,
-    pub bytes: u64,
-    pub cut: Option<Cut>,
+    pub(super) mark: FileMark,
+    pub(super) bytes: u64,
+    pub(super) cut: Option<Cut>,
 }
 
-impl Reading {
-    pub fn new(tap: Tap) -> Self {
+impl From<Tap> for Reading {
+    fn from(tap: Tap) -> Self {
         Self {
             tap,
+            stood_by: false,
             held: None,
             ended: false,
             kernel_drops: 0,
@@ -108,7 +112,9 @@ impl Reading {
             cut: None,
         }
     }
+}
 
+impl Reading {
     /// Offers frames to `take` until it returns a stop, and with it whether it took that frame.
     #[inline(always)]
     fn each(
@@ -145,7 +151,7 @@ impl Reading {
         }
     }
 
-    pub fn read(&mut self, intake: &mut Intake, mut permit: Permit) -> Stop {
+    pub(super) fn read(&mut self, intake: &mut Intake, mut permit: Permit) -> Stop {
         self.each(
             #[inline(always)]
             |frame, mark| {
@@ -164,12 +170,12 @@ impl Reading {
         )
     }
 
-    pub fn is_pipe(&self) -> bool {
+    pub(super) fn is_pipe(&self) -> bool {
         self.tap.reopen.is_none()
     }
 
     /// Reads on to the first frame that is not refused for its time, where a schedule can start.
-    pub fn look_ahead(&mut self, intake: &mut Intake) {
+    pub(super) fn look_ahead(&mut self, intake: &mut Intake) {
         self.each(|frame, mark| {
             let Err(reason) = intake.admit(frame) else { return Some((Stop::Gate, false)) };
             intake.refuse(mark.frames + 1, 1, reason);
@@ -178,22 +184,25 @@ impl Reading {
         });
     }
 
-    pub fn has_looked_ahead(&self, intake: &Intake) -> bool {
+    pub(super) fn has_looked_ahead(&self, intake: &Intake) -> bool {
         self.next_time(intake).is_some() || self.ended
     }
 
     /// The time of the next frame, if that is at hand and would be admitted.
-    pub fn next_time(&self, intake: &Intake) -> Option<Time> {
+    pub(super) fn next_time(&self, intake: &Intake) -> Option<Time> {
         intake.admit(&self.held.as_ref()?.frame()).ok()
     }
 
-    pub fn take_kernel_drops(&mut self) -> u64 {
+    pub(super) fn take_kernel_drops(&mut self) -> u64 {
         let total = self.tap.frames.kernel_drops();
         total - std::mem::replace(&mut self.kernel_drops, total)
     }
 
     /// Compares the file with those that the journal knows. Returns `None` until it can tell.
-    pub fn recognise(&mut self, ledger: &Ledger) -> Result<Option<Recognition>, IngressError> {
+    pub(super) fn recognise(
+        &mut self,
+        ledger: &Ledger,
+    ) -> Result<Option<Recognition>, IngressError> {
         self.each(|_, _| Some((Stop::Gate, false)));
         let first_digest = match &self.held {
             _ if self.mark.frames > 0 => Some(self.mark.first_digest),
@@ -221,11 +230,57 @@ impl Reading {
             (self.mark, self.held, self.ended) = (newest, None, true);
             return Ok(Some(Recognition::Earlier));
         } else if alike.is_some() {
-            let spent = "this pipe begins like an earlier file and then differs; name it otherwise with -r NAME=FILE";
-            let reopen = self.tap.reopen.as_mut().ok_or(spent.to_owned())?;
-            self.tap.frames = reopen()?;
-            (self.mark, self.held, self.ended, self.cut, self.bytes) = Default::default();
+            self.start_over()?;
         }
         Ok(Some(Recognition::New))
+    }
+
+    fn start_over(&mut self) -> Result<(), IngressError> {
+        let spent = "this pipe begins like an earlier file and then differs; name it otherwise with -r NAME=FILE";
+        let reopen = self.tap.reopen.as_mut().ok_or(spent.to_owned())?;
+        self.tap.frames = reopen()?;
+        (self.mark, self.held, self.ended, self.cut, self.bytes) = Default::default();
+        Ok(())
+    }
+
+    /// Keeps a standby just behind the source's present writer. A file is then quick to take over,
+    /// and a live tap's buffer has room for the frames that a failed writer leaves unread.
+    pub fn stand_by(&mut self, source: &status::Source) {
+        self.stood_by = true;
+        if self.tap.live {
+            self.discard_before(source.promised_ns);
+            self.take_kernel_drops();
+        } else if !self.is_pipe() {
+            let skim = |frame: &Frame, mark: &mut FileMark| {
+                if mark.frames + 1 >= source.accepted + source.refused {
+                    return Some((Stop::Gate, false));
+                }
+                mark.add(frame);
+                None
+            };
+            while self.each(skim) == Stop::Yielded {}
+        }
+    }
+
+    /// Ends a standby's wait, at the place where the journal says that the last writer stopped.
+    pub(super) fn take_over(&mut self, ledger: &Ledger) -> Result<(), IngressError> {
+        let (ours, theirs) = (self.mark, ledger.file.mark);
+        if !std::mem::take(&mut self.stood_by) {
+            return Ok(());
+        } else if self.tap.live {
+            self.discard_before(ledger.last.map_or(0, |last| last + 1).max(ledger.promised));
+        } else if ours.frames > 0
+            && (ours.first_digest != theirs.first_digest || ours.frames >= theirs.frames)
+        {
+            self.start_over()?;
+        }
+        Ok(())
+    }
+
+    /// Such frames are the other writer's to account for.
+    fn discard_before(&mut self, time: Time) {
+        let is_ours =
+            |frame: &Frame, _: &mut _| (frame.time >= time).then_some((Stop::Gate, false));
+        while self.each(is_ours) == Stop::Yielded {}
     }
 }

@@ -1,6 +1,6 @@
 //! Live taps, in a network namespace of the test's own, which takes root and `ip`.
 
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::process::Command;
 
 use seine_drill::Signal;
@@ -9,18 +9,21 @@ use serde_json::Value;
 use crate::fixture::{Lab, finish, until};
 use crate::offline::Dir;
 
+fn ip(line: &str) -> bool {
+    Command::new("ip").args(line.split(' ')).status().is_ok_and(|status| status.success())
+}
+
 /// Whether this thread, and all that it starts, now has a network with nothing but loopback and
 /// two ends of one silent cable.
 fn enter_own_network() -> bool {
-    let ip = |line: &str| {
-        Command::new("ip").args(line.split(' ')).status().is_ok_and(|status| status.success())
-    };
     // SAFETY: the call takes no pointer, and moves this thread only.
     let entered = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
     entered
         && ip("link set lo up")
-        && ip("link add idle up type veth peer name dead")
-        && ip("link set dead up")
+        && ip("link add idle type veth peer name dead")
+        && ["idle", "dead"].iter().all(|end| {
+            ip(&format!("link set {end} addrgenmode none")) && ip(&format!("link set {end} up"))
+        })
 }
 
 /// Nothing listens there, so each attempt fails at once.
@@ -64,11 +67,51 @@ fn idle_and_dead_taps_do_not_hold_time_back() {
     assert_eq!(status["packets"]["applied"], status["packets"]["accepted"]);
 }
 
-#[test]
-fn live_taps() {
-    let test = || match enter_own_network() {
-        true => idle_and_dead_taps_do_not_hold_time_back(),
+fn in_own_network(test: fn()) {
+    let run = move || match enter_own_network() {
+        true => test(),
         false => eprintln!("skipped: cannot set up a network namespace"),
     };
-    std::thread::spawn(test).join().unwrap();
+    std::thread::spawn(run).join().unwrap();
+}
+
+#[test]
+fn live_taps() {
+    in_own_network(idle_and_dead_taps_do_not_hold_time_back);
+}
+
+/// The cable carries only the datagrams sent here, so each must be accepted exactly once.
+#[test]
+fn a_standby_takes_over_a_tap_with_no_frame_lost_or_doubled() {
+    in_own_network(|| {
+        let lab = Lab::up(Dir::new(), "--workers 2 --tune leave_source_after_ms=60000");
+        assert!(ip("address add 192.0.2.1/24 broadcast + dev dead"));
+        let socket = UdpSocket::bind("192.0.2.1:0").unwrap();
+        socket.set_broadcast(true).unwrap();
+        let send = || (0..100).for_each(|_| assert!(socket.send_to(b"x", "192.0.2.255:9").is_ok()));
+        let accepted = |status: &Value| status["packets"]["accepted"].as_u64().unwrap();
+
+        let mut first = lab.spawn("ingest -i idle");
+        lab.status_when("the tap", |status| standing(status, "idle") == "open");
+        let mut standby = lab.spawn("ingest -i idle --standby --wait");
+        let sockets = || std::fs::read_to_string("/proc/thread-self/net/packet").unwrap();
+        until("both to capture", || {
+            sockets().lines().filter(|l| l.contains(" 0003 ")).count() == 2
+        });
+        send();
+        lab.status_when("the first frames", |status| accepted(status) >= 100);
+        first.signal(Signal::STOP).unwrap();
+        send();
+        lab.status_when("the frames of the gap", |status| accepted(status) >= 200);
+        first.signal(Signal::CONT).unwrap();
+        finish(first).exits(1).says("taken over");
+        standby.signal(Signal::TERM).unwrap();
+        finish(standby).exits(0);
+        assert_eq!(lab.status()["packets"]["offered"], 200);
+
+        let mut never = lab.spawn("ingest -i dead --standby");
+        until("it to stand by", || never.stderr().contains("standing by"));
+        never.signal(Signal::TERM).unwrap();
+        finish(never).exits(1).says("before any frame");
+    });
 }
