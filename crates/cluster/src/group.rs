@@ -20,6 +20,8 @@ use crate::{
 };
 
 const REOPEN_AFTER: Duration = ms(1_000);
+/// Longer than a round, so that a busy group sends none.
+const HEARTBEAT_EVERY: Duration = ms(260);
 const HEALTH_EVERY: Duration = ms(1_000);
 /// A round's commands come from all nodes at nearly the same time. Waiting for the rest lets one
 /// sync and one message to each follower cover them all.
@@ -98,6 +100,7 @@ impl<M: Machine> Group<M> {
         if matches!(seat.group, GroupId::Journal(_)) || cache_bytes < config.cache_bytes {
             config.cache_bytes = cache_bytes;
         }
+        config.heartbeat = HEARTBEAT_EVERY;
         config.segment_bytes = tuning.log_file_bytes;
         config.chunk_bytes = tuning.transfer_piece_bytes as usize;
         #[cfg(feature = "planted-bugs")]

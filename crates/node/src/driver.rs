@@ -5,17 +5,15 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
 use parking_lot::RwLock;
 use seine_cluster::{Actor, Address, Input, Message, Now, Outbox, Peer};
 use seine_net::{ConnectionId, Endpoint, Incoming};
 
+use crate::inbox::{Inbox, Inputs};
 use crate::silence::why_silent;
 use crate::vitals::Publisher;
 use crate::{Access, Error};
 
-/// Frames beyond this are dropped, like any that the network loses.
-const INBOX_FRAMES: usize = 65_536;
 const WARN_EVERY: Duration = Duration::from_secs(5);
 
 pub fn random() -> u64 {
@@ -26,23 +24,6 @@ pub(crate) fn now() -> Now {
     static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Now { uptime: STARTED.elapsed(), wall: wall.as_nanos() as u64 }
-}
-
-#[derive(Clone)]
-pub(crate) struct Inbox(Sender<Input>);
-
-impl Inbox {
-    pub fn new() -> (Self, Receiver<Input>) {
-        let (sender, receiver) = crossbeam_channel::unbounded();
-        (Self(sender), receiver)
-    }
-
-    pub fn put(&self, input: Input) {
-        if self.0.len() < INBOX_FRAMES || !matches!(input, Input::Message { .. }) {
-            // An actor that has stopped needs nothing more.
-            let _ = self.0.send(input);
-        }
-    }
 }
 
 /// A process's connections, which its actors share.
@@ -110,14 +91,14 @@ impl Outbox for Wire {
 pub(crate) struct Driver<A: ?Sized> {
     pub actor: Box<A>,
     pub wire: Wire,
-    inputs: Receiver<Input>,
+    inputs: Inputs,
     due: Duration,
     heard_at: Duration,
     publisher: Publisher,
 }
 
 impl<A: Actor + ?Sized> Driver<A> {
-    pub fn new(actor: Box<A>, wire: Wire, inputs: Receiver<Input>) -> Self {
+    pub fn new(actor: Box<A>, wire: Wire, inputs: Inputs) -> Self {
         Self {
             actor,
             wire,
@@ -158,12 +139,9 @@ impl<A: Actor + ?Sized> Driver<A> {
     /// still come.
     pub fn turn(&mut self, limit: Duration) -> bool {
         let wait = self.due.saturating_sub(now().uptime).min(limit);
-        let first = match self.inputs.recv_timeout(wait) {
-            Err(error) if error.is_disconnected() => return false,
-            first => first.ok(),
-        };
+        let Some(inputs) = self.inputs.take_within(wait) else { return false };
         let now = now();
-        for input in first.into_iter().chain(self.inputs.try_iter().take(self.inputs.len())) {
+        for input in inputs {
             if let Input::Message { .. } = input {
                 self.heard_at = now.uptime;
             }

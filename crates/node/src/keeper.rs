@@ -18,8 +18,9 @@ use seine_replica::FileDisk;
 use serde::{Deserialize, Serialize};
 
 use crate::access::make_private;
-use crate::driver::{Driver, Inbox, TURN, Wire, random};
+use crate::driver::{Driver, TURN, Wire, random};
 use crate::error::Error;
+use crate::inbox::Inbox;
 use crate::pages::SmallPages;
 use crate::{Access, files};
 

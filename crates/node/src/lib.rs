@@ -5,6 +5,7 @@ mod client;
 mod driver;
 mod error;
 pub mod files;
+mod inbox;
 mod ingest;
 mod keeper;
 pub mod local;
