@@ -7,6 +7,8 @@ mod check;
 mod faults;
 mod rules;
 mod run;
+#[cfg(test)]
+mod sample;
 mod scenario;
 mod site;
 mod traffic;

@@ -98,7 +98,7 @@ impl Run {
     }
 
     /// Runs until `done` gives `Some(())` or the time comes, and says whether it did.
-    fn wait_until(
+    pub fn wait_until(
         &mut self,
         until: Duration,
         done: impl Fn(&Self) -> Option<()>,
@@ -117,7 +117,7 @@ impl Run {
         Ok(false)
     }
 
-    fn converge(&mut self) -> Result<(), Violation> {
+    pub fn converge(&mut self) -> Result<(), Violation> {
         let since = match self.site.scenario.weather {
             Weather::Storm => self.havoc.heals_at.max(self.site.world.now),
             _ => self.site.world.now,
@@ -171,7 +171,7 @@ impl Run {
     }
 
     /// Fetches the rules' schedule and, with a new reader, the whole log.
-    fn audit(&mut self) -> Result<(), Violation> {
+    pub fn audit(&mut self) -> Result<(), Violation> {
         let auditor = self.site.the(Job::Auditor);
         self.site.world.kill(auditor);
         self.site.start(auditor);

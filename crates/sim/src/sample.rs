@@ -1,0 +1,184 @@
+//! Opens the keepers' disks of a finished run, as an earlier build left them, with today's code.
+//!
+//! `SEINE_WRITE_SAMPLES=1 cargo test -p seine-sim --lib sample` writes the sample again. After a
+//! release, a new format gets a new sample beside the old one instead.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::Duration;
+
+use fastrand::Rng;
+use seine_cluster::status::Status;
+use seine_cluster::{Charter, GroupId};
+use seine_detect::eve_json;
+use seine_replica::{Disk, MemoryDisk};
+use serde::{Deserialize, Serialize};
+
+use crate::check::check;
+use crate::run::Run;
+use crate::scenario::{Scenario, Weather};
+use crate::site::{Job, Site};
+use crate::world::Storage;
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/samples/keepers-v1.zst");
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+/// Plain types only, so that the wrapping outlives any change to what it wraps.
+#[derive(Serialize, Deserialize)]
+struct Sample {
+    charter_json: String,
+    keepers: Vec<Folder>,
+    content: Content,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Folder {
+    map: Vec<u8>,
+    groups: BTreeMap<String, Files>,
+}
+
+/// What users can see of a cluster.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Content {
+    alerts: Vec<String>,
+    totals: BTreeMap<String, u64>,
+}
+
+impl Content {
+    fn of(site: &Site) -> Self {
+        let record = site.record.lock();
+        let (_, status) = record.status.as_ref().unwrap();
+        let totals = [
+            ("accepted", status.packets.accepted),
+            ("refused", status.packets.refused),
+            ("applied", status.packets.applied),
+            ("applied_checksum", status.packets.applied_checksum),
+            ("flows", status.flows),
+            ("store_updates", status.store_updates),
+            ("saved_ns", status.saved_ns),
+            ("rules_version", status.rules.version.into()),
+        ];
+        let alerts = record.alerts.values().map(|(saved, _)| saved);
+        Self {
+            alerts: alerts.map(|a| eve_json(&a.alert, Some((a.offset, a.saved_at)))).collect(),
+            totals: totals.map(|(name, total)| (name.into(), total)).into(),
+        }
+    }
+}
+
+impl Folder {
+    fn save(storage: &Storage) -> Self {
+        let files = |mut disk: MemoryDisk| {
+            let names = disk.list().unwrap().into_iter();
+            names
+                .map(|name| (name.clone(), disk.read(&name, 0, usize::MAX).unwrap().to_vec()))
+                .collect()
+        };
+        let groups = storage.disks.iter().map(|(id, disk)| (id.to_string(), files(disk.clone())));
+        Self { map: storage.map.as_ref().unwrap().to_vec(), groups: groups.collect() }
+    }
+
+    fn load(&self, charter: &Charter) -> Storage {
+        let load = |group: GroupId| {
+            let mut disk = MemoryDisk::new();
+            for (name, data) in &self.groups[&group.to_string()] {
+                disk.append(name, &[data.clone().into()]).unwrap();
+                disk.sync(name).unwrap();
+            }
+            (group, disk)
+        };
+        let disks = charter.shape.groups().map(load).collect();
+        Storage { disks, map: Some(self.map.clone().into()) }
+    }
+}
+
+fn status(site: &Site) -> Status {
+    site.record.lock().status.clone().unwrap().1
+}
+
+fn keepers(site: &Site) -> Vec<usize> {
+    site.all(|job| matches!(job, Job::Keeper(_)))
+}
+
+/// The first calm run that leaves every kind of thing on its disks: snapshots of all groups that
+/// take them, checkpoints, journal to replay after those, refusals and two versions of the rules.
+fn take_sample() -> Sample {
+    let runs = (0..).map(Run::of_seed).filter(|run| {
+        let Scenario { weather, charter, spare_keepers, sources, .. } = &*run.site.scenario;
+        (*weather, charter.founders.len(), *spare_keepers) == (Weather::Calm, 3, 0)
+            && charter.shape.retain_alerts.is_none()
+            && charter.rules.files.len() >= 5
+            && sources.len() > 1
+    });
+    let mut samples = runs.filter_map(|mut run| {
+        run.play().unwrap();
+        let (site, status) = (&run.site, status(&run.site));
+        check(&site.scenario, &site.record.lock()).unwrap();
+        let save = |id| Folder::save(&site.hardware(id).state().storage);
+        let keepers: Vec<_> = keepers(site).into_iter().map(save).collect();
+        let has_snapshots = keepers[0].groups.iter().all(|(group, files)| {
+            group == "alert-log" || files.keys().any(|name| !name.ends_with(".log"))
+        });
+        let is_rich = has_snapshots
+            && (1..status.horizon_ns - 1_500_000_000).contains(&status.trimmed_ns)
+            && status.packets.refused > 0
+            && status.rules.version > 1
+            && status.alerts > 20;
+        let charter_json = serde_json::to_string(&site.scenario.charter).unwrap();
+        is_rich.then(|| Sample { charter_json, keepers, content: Content::of(site) })
+    });
+    samples.next().unwrap()
+}
+
+/// Starts a cluster on the disks, and waits until its workers have replayed the journals.
+fn open(sample: &Sample) -> Option<Content> {
+    let mut rng = Rng::with_seed(0);
+    let charter: Charter = serde_json::from_str(&sample.charter_json).unwrap();
+    let scenario = Scenario {
+        weather: Weather::Calm,
+        charter: charter.clone(),
+        spare_keepers: 0,
+        memory: None,
+        sources: Vec::new(),
+        ..Scenario::draw(&mut rng)
+    };
+    let mut run = Run::new(Site::new(scenario, rng));
+    for (id, folder) in keepers(&run.site).into_iter().zip(&sample.keepers) {
+        run.site.hardware(id).state().storage = folder.load(&charter);
+    }
+    run.converge().ok()?;
+    let has_replayed = |run: &Run| {
+        let status = status(&run.site);
+        let mut working = status.worker_nodes.iter().filter(|node| !node.shards.is_empty());
+        working.all(|node| node.time_ns == Some(status.horizon_ns)).then_some(())
+    };
+    run.wait_until(Duration::from_secs(60), has_replayed).ok()?.then_some(())?;
+    run.audit().ok()?;
+    Some(Content::of(&run.site))
+}
+
+#[test]
+fn the_saved_disks_open_with_all_that_they_held() {
+    if std::env::var_os("SEINE_WRITE_SAMPLES").is_some() {
+        let packed = postcard::to_stdvec(&take_sample()).unwrap();
+        fs::write(PATH, zstd::encode_all(&packed[..], 19).unwrap()).unwrap();
+    }
+    let packed = zstd::decode_all(&fs::read(PATH).unwrap()[..]).unwrap();
+    let mut sample: Sample = postcard::from_bytes(&packed).unwrap();
+    assert!(
+        open(&sample).as_ref() == Some(&sample.content),
+        "a stored format has changed; the top of {} says what to do",
+        file!()
+    );
+
+    // Each group's files matter: without them, the cluster does not come up as it was.
+    for group in ["control", "journal-0", "vault-0", "partition-0", "central", "alert-log"] {
+        let take = |folder: &mut Folder| folder.groups.insert(group.into(), Files::new());
+        let taken: Vec<_> = sample.keepers.iter_mut().map(take).collect();
+        assert!(open(&sample).as_ref() != Some(&sample.content), "{group} is not missed");
+        for (folder, files) in sample.keepers.iter_mut().zip(taken) {
+            folder.groups.extend(files.map(|files| (group.into(), files)));
+        }
+    }
+}
