@@ -203,7 +203,9 @@ impl Ledger {
         self.totals.add(&batch, bytes);
         let file = &mut self.file;
         file.totals.add(&batch, bytes);
-        (file.mark, file.finished) = (batch.file, batch.close.is_some());
+        // A second run on a finished file must not reopen it, or its death would bar the next file.
+        file.finished = batch.close.is_some() || file.finished && file.mark == batch.file;
+        file.mark = batch.file;
         batch.refusals.iter().for_each(|run| run.join(&mut file.refusals));
         file.refusals.drain(..file.refusals.len().saturating_sub(LISTED_REFUSALS));
         for (key, value) in batch.carry {
