@@ -24,6 +24,8 @@ pub(crate) struct Pull {
     /// A source's batches stop after the first that promises this time, or passes `bytes`.
     pub until: Time,
     pub bytes: u64,
+    /// They go on beyond `bytes` until they span this much time.
+    pub least_span: Time,
 }
 
 /// Followed by the slices that it lists, end to end.
@@ -99,13 +101,14 @@ pub(super) fn serve(
         let next_batch = wanted.start.max(shelf.first + passed);
         let mut pulled =
             PulledSource { source: *source, next_batch, promised: 0, slices: Vec::new() };
-        let (mut sent, mut walked) = (0, 0);
+        let (mut sent, mut walked, mut least) = (0, 0, None);
         while pulled.next_batch < wanted.end
             && pulled.promised < pull.until
-            && sent < pull.bytes as usize
+            && (sent < pull.bytes as usize || Some(pulled.promised) < least)
             && walked < WALK_BYTES
             && let Some(batch) = shelf.batches.get((pulled.next_batch - shelf.first) as usize)
         {
+            least.get_or_insert(batch.promised.saturating_add(pull.least_span));
             let runs = select(batch, pull, &mut pulled.slices);
             if !runs.is_empty() {
                 let data = context.read_tail(batch.index, batch.bytes)?;

@@ -1,6 +1,7 @@
 //! Pulls the node's slices from the journals, by one path in normal running and in recovery.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use seine_batch::Cursor;
@@ -11,8 +12,29 @@ use super::{Errand, Slots};
 use crate::calls::Calls;
 use crate::journal::{Pull, PulledSource, Query};
 use crate::map::{Clock, SourceId};
+use crate::tuning::ms;
 use crate::wire::{self, WireError, pack};
 use crate::{GroupId, View};
+
+/// From here on, pulls of a fixed size may not keep up with the traffic.
+const SLOW_TRIP: Duration = ms(130);
+const LONGEST_SPAN: Duration = ms(3_000);
+
+/// The round trips to one journal.
+#[derive(Default)]
+struct Trips {
+    asked_at: Option<Duration>,
+    last_two: [Duration; 2],
+}
+
+impl Trips {
+    /// The packet time that a pull must bring for the node to gain ground. One slow trip is only
+    /// a failover.
+    fn least_span(&self) -> Time {
+        let trip = self.last_two[0].min(self.last_two[1]);
+        if trip < SLOW_TRIP { 0 } else { (3 * trip).min(LONGEST_SPAN).as_nanos() as Time }
+    }
+}
 
 /// How far one source has been fetched.
 #[derive(Default)]
@@ -29,6 +51,7 @@ pub(super) struct Feed {
     sources: BTreeMap<SourceId, Reach>,
     /// The source of each lane.
     lanes: Vec<SourceId>,
+    trips: BTreeMap<u16, Trips>,
     rewound: bool,
 }
 
@@ -68,6 +91,7 @@ impl Feed {
 
     pub fn pull(
         &mut self,
+        now: Duration,
         view: &View,
         base: Time,
         workers: u32,
@@ -79,6 +103,12 @@ impl Feed {
         }
         let (until, bytes) =
             (view.clock.horizon, view.map.shape.tuning.pull_bytes * u64::from(workers.max(1)));
+        for (&journal, trips) in &mut self.trips {
+            let is_open = calls.any(|errand| *errand == Errand::Pull { journal });
+            if let Some(asked_at) = trips.asked_at.take_if(|_| !is_open) {
+                trips.last_two = [now - asked_at, trips.last_two[0]];
+            }
+        }
         let mut journals = BTreeMap::<_, Vec<_>>::new();
         for (&source, &batches) in &view.clock.batches {
             let reach = self.sources.entry(source).or_default();
@@ -95,7 +125,10 @@ impl Feed {
         for (journal, sources) in journals {
             if !calls.any(|errand| *errand == Errand::Pull { journal }) {
                 let shards = slots.iter().map(|(id, slot)| (*id, slot.time - base)).collect();
-                let pull = Query::Pull(Pull { shards, base, sources, until, bytes });
+                let trips = self.trips.entry(journal).or_default();
+                trips.asked_at = Some(now);
+                let least_span = trips.least_span();
+                let pull = Query::Pull(Pull { shards, base, sources, until, bytes, least_span });
                 calls.query(GroupId::Journal(journal), pack(&pull), Errand::Pull { journal });
             }
         }

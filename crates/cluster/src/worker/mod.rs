@@ -247,7 +247,14 @@ impl WorkerNode {
         self.fetch_missing(&view);
         let mut ran = false;
         if let Some(from) = self.time() {
-            self.feed.pull(&view, from, self.duty.workers, &mut self.slots, &mut self.calls);
+            self.feed.pull(
+                now.uptime,
+                &view,
+                from,
+                self.duty.workers,
+                &mut self.slots,
+                &mut self.calls,
+            );
             // The next slices travel while these are worked on.
             self.calls.drive(now, out);
             ran = self.run_round(&view, from)?;
