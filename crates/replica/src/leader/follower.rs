@@ -16,7 +16,7 @@ const MAX_APPENDS_IN_FLIGHT: usize = 256;
 pub struct Follower {
     /// When it last answered an append.
     pub heard_at: Option<Duration>,
-    /// When it joined, or last restarted.
+    /// When it joined, or last restarted or stalled.
     pub steady_since: Duration,
     pub sync_time: Duration,
     pub sent_at: Duration,

@@ -17,6 +17,7 @@ const STEADY_ELECTIONS: u32 = 2;
 pub struct Leader {
     pub term: u64,
     since: Duration,
+    steered_at: Duration,
     /// The index of the term's first entry.
     opening: u64,
     /// The user leads once it has been handed everything up to here.
@@ -40,6 +41,7 @@ impl Leader {
         let mut leader = Self {
             term: consensus.term(),
             since: now,
+            steered_at: now,
             opening,
             ready_at: opening,
             followers: BTreeMap::new(),
@@ -66,8 +68,16 @@ impl Leader {
         }
     }
 
-    pub fn heard(&mut self, now: Duration, from: MemberId, sync_time: Duration) {
+    pub fn heard(&mut self, config: &Config, now: Duration, from: MemberId, sync_time: Duration) {
         if let Some(follower) = self.followers.get_mut(&from) {
+            // One that answers in fits and starts would lose the lead again, whatever its disk.
+            // The gap is only its own if this leader was running meanwhile.
+            let was_running = now <= self.steered_at + config.heartbeat * 5 / 4;
+            if was_running
+                && follower.heard_at.is_some_and(|at| now > at + config.heartbeat * 5 / 2)
+            {
+                follower.steady_since = now;
+            }
             (follower.heard_at, follower.sync_time) = (Some(now), sync_time);
         }
     }
@@ -130,6 +140,7 @@ impl Leader {
         now: Duration,
         wanted: &[MemberId],
     ) {
+        self.steered_at = now;
         if self.handover.take_if(|handover| now >= handover.until).is_some() {
             // The user saw its leadership end, so it starts again as in a new term.
             self.ready_at = consensus.last().index;

@@ -41,7 +41,7 @@ impl Replica {
                 if let (Some(leader), Step::Appended { .. } | Step::Refused { .. }) =
                     (&mut self.leader, &step)
                 {
-                    leader.heard(now, from, Duration::from_millis(sync_ms.into()));
+                    leader.heard(&self.config, now, from, Duration::from_millis(sync_ms.into()));
                 }
                 self.step(from, term, step, stamp.echo == round);
             }
