@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use super::trend::{Sample, Trend};
+use seine_model::Time;
+
+use super::trend::{PROVEN_OVER, Sample, Trend};
 use crate::map::{Pressure, ShardId};
 use crate::tuning::ms;
 
@@ -19,6 +21,10 @@ const DRY_QUEUE_FOR: Duration = ms(750);
 const RATE_OVER: [Duration; 2] = [ms(1_200), ms(500)];
 /// Overload is over when nothing has been refused for this long.
 const OVER_AFTER: Duration = ms(2_000);
+/// It is also over once the traffic is under this share of what was saved at best during it.
+/// Without that, a cluster whose latency alone fills the queue would never be trusted again.
+const EASY: f64 = 0.8;
+const OFFERED_OVER: Duration = ms(400);
 /// A short queue that stays slower than `LATE` for this long is held up by a fault, not by load.
 const FUTILE_AFTER: Duration = ms(3_000);
 const LATE: Duration = ms(1_000);
@@ -43,6 +49,8 @@ pub(super) struct Position<'a> {
     pub behind: Duration,
     /// How long the journal has kept the oldest batch waiting.
     pub journal_wait: Duration,
+    /// Full batches wait for their turn to be sent.
+    pub journal_is_full: bool,
     /// It is well ahead of the merged time, which another source holds back.
     pub waits_for_another: bool,
     pub pressure: &'a Pressure,
@@ -75,9 +83,10 @@ struct Overload {
     /// When the queue last had room.
     roomy_at: Duration,
     late_since: Option<Duration>,
+    best_frames_per_s: f64,
     hot_shards: Vec<ShardId>,
-    /// When skipping began, and how far behind the reader was.
-    skipping: Option<(Duration, Duration)>,
+    /// When skipping began, and the time that had been read.
+    skipping: Option<(Duration, Time)>,
     resting_until: Duration,
 }
 
@@ -85,9 +94,9 @@ impl Shedder {
     pub fn allowance(&mut self, position: &Position) -> Allowance<'_> {
         let Position { sample, behind, pressure, .. } = *position;
         let (now, lag) = (sample.at, position.journal_wait + pressure.lag);
-        let saturated = pressure.saturated || behind > STALE_AFTER;
+        let saturated = pressure.saturated || position.journal_is_full || behind > STALE_AFTER;
         let moved = self.trend.add(Sample { recovering: pressure.recovering, saturated, ..sample });
-        if self.overload.as_ref().is_some_and(|overload| overload.is_over(position)) {
+        if self.overload.as_ref().is_some_and(|overload| overload.is_over(now, &self.trend)) {
             self.overload = None;
         } else if moved && self.overload.is_none() && self.trend.shows_overload(behind + lag) {
             let refused = (position.refused_frames, now);
@@ -105,8 +114,12 @@ impl Shedder {
             true => u64::MAX,
             false => queue.saturating_sub(position.unsaved_frames),
         };
+        let saved_per_s = self.trend.saved_frames_per_s(PROVEN_OVER).unwrap_or(0.0);
+        if moved {
+            overload.best_frames_per_s = overload.best_frames_per_s.max(saved_per_s);
+        }
         overload.follow(position, frames > 0, lag);
-        let skips_stale = overload.skips_stale(now, behind);
+        let skips_stale = overload.skips_stale(now, behind, sample.read);
         let hot_only = now - overload.roomy_at < HOT_ONLY_FOR;
         Allowance {
             frames,
@@ -117,9 +130,10 @@ impl Shedder {
 }
 
 impl Overload {
-    fn is_over(&self, position: &Position) -> bool {
-        let now = position.sample.at;
+    fn is_over(&self, now: Duration, trend: &Trend) -> bool {
+        let offered = trend.offered_frames_per_s(OFFERED_OVER);
         now - self.refused.1 > OVER_AFTER
+            || offered.is_some_and(|offered| offered < EASY * self.best_frames_per_s)
             || self.late_since.is_some_and(|since| now - since > FUTILE_AFTER)
     }
 
@@ -138,13 +152,13 @@ impl Overload {
         }
     }
 
-    fn skips_stale(&mut self, now: Duration, behind: Duration) -> bool {
+    fn skips_stale(&mut self, now: Duration, behind: Duration, read: Time) -> bool {
         if behind <= 2 * STALE_AFTER || now < self.resting_until {
             self.skipping = None;
-        } else if let (since, behind_then) = *self.skipping.get_or_insert((now, behind))
+        } else if let (since, read_then) = *self.skipping.get_or_insert((now, read))
             && now - since >= SKIP_FOR
         {
-            let gained = behind_then.saturating_sub(behind) > (now - since) / 10;
+            let gained = Duration::from_nanos(read - read_then) > (now - since) * 11 / 10;
             (self.skipping, self.resting_until) = (None, now + REST_FOR * u32::from(!gained));
         }
         self.resting_until <= now

@@ -10,7 +10,7 @@ use crate::tuning::ms;
 
 const KEPT_FOR: Duration = ms(10_000);
 /// A rate that the cluster has held for this long is one that it can take.
-const PROVEN_OVER: Duration = ms(2_000);
+pub(super) const PROVEN_OVER: Duration = ms(2_000);
 /// Traffic this far above any proven rate is a surge.
 const SURGE: f64 = 1.25;
 
@@ -84,6 +84,11 @@ impl Trend {
         Some((last.saved_frames - first.saved_frames) as f64 / (last.at - first.at).as_secs_f64())
     }
 
+    /// For each second of packet time.
+    pub fn offered_frames_per_s(&self, span: Duration) -> Option<f64> {
+        Some(offered_between(&self.samples[self.start_of(span)?], self.samples.back()?))
+    }
+
     pub fn shows_overload(&self, lag: Duration) -> bool {
         VERDICTS.iter().any(|&(needed, span, least_lag, pace)| {
             let Some(start) = self.start_of(span).filter(|_| lag >= least_lag) else {
@@ -96,15 +101,18 @@ impl Trend {
 
     fn evidence(&self, samples: &[&Sample]) -> Evidence {
         let (first, last) = (samples[0], samples[samples.len() - 1]);
-        let seconds = last.read.saturating_sub(first.read) as f64 / SECOND as f64;
-        let frames = (last.read_frames - first.read_frames) as f64;
-        match frames > SURGE * self.proven_frames_per_s * seconds {
+        match offered_between(first, last) > SURGE * self.proven_frames_per_s {
             _ if samples.iter().any(|sample| sample.recovering) => Evidence::Against,
             false => Evidence::None,
             true if last.saturated => Evidence::SurgeAndSaturation,
             true => Evidence::Surge,
         }
     }
+}
+
+fn offered_between(first: &Sample, last: &Sample) -> f64 {
+    let span = last.read.saturating_sub(first.read).max(1);
+    (last.read_frames - first.read_frames) as f64 * SECOND as f64 / span as f64
 }
 
 /// Whether both halves lose ground, with no stall. One step up in latency loses only in one.

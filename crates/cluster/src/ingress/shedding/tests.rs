@@ -64,6 +64,7 @@ fn run(seconds: u64, weather: impl Fn(u64) -> Weather) -> Vec<Fate> {
             unsaved_frames: fates[saved..].iter().map(|fate| fate.accepted).sum(),
             behind: Duration::ZERO,
             journal_wait: Duration::ZERO,
+            journal_is_full: false,
             waits_for_another: false,
             pressure: &pressure,
         });
@@ -165,8 +166,11 @@ fn a_surge_is_absorbed_while_the_pool_grows() {
 fn latency_is_not_overload_and_does_not_prolong_it() {
     let slow = Weather { latency_ms: 2_500, ..CALM };
     assert_eq!(last_refusal_ms(&spell(10_000, 40_000, slow)), None);
-    let fates = run(60, |now| if now < 10_000 { TWICE } else { slow });
-    assert!(last_refusal_ms(&fates) < Some(20_000));
+    for latency_ms in [700, 2_500] {
+        let fates =
+            run(60, |now| if now < 10_000 { TWICE } else { Weather { latency_ms, ..CALM } });
+        assert!(last_refusal_ms(&fates) < Some(15_000), "{latency_ms} ms");
+    }
 }
 
 fn overloaded() -> Shedder {
@@ -180,6 +184,7 @@ fn crowded(now_ms: u64, pressure: &Pressure) -> Position<'_> {
         unsaved_frames: TOP,
         behind: Duration::ZERO,
         journal_wait: Duration::ZERO,
+        journal_is_full: false,
         waits_for_another: false,
         pressure,
     }
@@ -206,9 +211,13 @@ fn a_source_that_waits_for_another_is_not_refused() {
 fn a_reader_skips_for_as_long_as_that_gains_ground() {
     let share_skipping = |behind_ms: fn(u64) -> u64| {
         let (mut shedder, pressure) = (overloaded(), Pressure::default());
-        let position = |now| Position { behind: ms(behind_ms(now)), ..crowded(now, &pressure) };
+        let position = |now| {
+            let mut position = Position { behind: ms(behind_ms(now)), ..crowded(now, &pressure) };
+            position.sample.read = (9_000 + now - behind_ms(now)) * 1_000_000;
+            position
+        };
         (0..5_000).filter(|&now| shedder.allowance(&position(now)).skips_stale).count() / 50
     };
     assert_eq!(share_skipping(|now| 9_000 - now), 100);
-    assert_eq!(share_skipping(|now| 9_000 + now), 20);
+    assert_eq!(share_skipping(|now| 9_000 + now / 4), 20);
 }
