@@ -60,11 +60,11 @@ pub struct ShapeArgs {
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
     pub replicas: Option<u8>,
 
-    /// Units of work that move between worker nodes; give at least one for each worker at the peak [default: 256]
+    /// Units of work that move between worker nodes; give at least one for each worker at the peak [default: 256 on one machine, 1024 across machines]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=16_384))]
     pub shards: Option<u16>,
 
-    /// Groups that hold packets; each source writes to one [default: one for each keeper, or 1 if all keepers hold everything]
+    /// Groups that hold packets; each source writes to one [default: one for each keeper; 1 on one machine with no spare keeper]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
     pub journals: Option<u16>,
 
