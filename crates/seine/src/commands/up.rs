@@ -74,8 +74,8 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
         pool.create(&dir)?
     };
     let status = pool.bring_up(&local)?;
-    let (workers, nodes, keepers) =
-        (status.workers, status.worker_nodes.len(), status.keepers.len());
+    let (workers, nodes) = (status.workers, status.worker_nodes.len());
+    let keepers = status.keepers.iter().filter(|keeper| !keeper.retired).count();
     eprintln!("Ready. Workers: {workers}. Worker nodes: {nodes}. Keepers: {keepers}.");
     if let Some(url) = local.roster.console_url()? {
         eprintln!("Console: {url}");
