@@ -68,7 +68,10 @@ fn a_saved_keeper_goes_on_with_its_alerts_flows_and_counts() {
     until("the rest of the scan", || {
         for node in &mut nodes {
             let log = node.stderr();
-            assert!(node.is_running() && !log.contains("ERROR"), "{IF_IT_FAILS}\n{log}");
+            assert!(
+                node.is_running() && !log.contains("ERROR") && !log.contains("panicked"),
+                "{IF_IT_FAILS}\n{log}"
+            );
         }
         !ingest.is_running()
     });
