@@ -12,7 +12,7 @@ design gave each further hop a stage of its own, with every partition sending to
    The topology is fixed: three commits from a worker to a saved alert, for any rule set.
 
 The first was not built. What decided was the built-in rules: the only work that reaches the second hop is alerts, tens a
-second. In the 62 Mpps run, central was idle.
+second.
 
 ## The price
 Central is one thread. A user's rule that sends it every packet is limited to what one core applies, which is one to
