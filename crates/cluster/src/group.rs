@@ -324,13 +324,15 @@ impl<M: Machine> Open<M> {
         })?;
         // Before applying: once deposed, an index may hold another leader's entry.
         self.follow_leadership(seat, now, out);
-        while let Some(committed) = self.replica.poll_committed()? {
+        let mut has_work = self.machine.work();
+        while !has_work && let Some(committed) = self.replica.poll_committed()? {
             self.apply(seat, committed, out)?;
+            has_work = self.machine.work();
         }
         self.follow_leadership(seat, now, out);
         let errands_due = self.lead(seat, now, out);
         self.compact(seat)?;
-        Ok(errands_due.min(self.replica.deadline()))
+        Ok(if has_work { now.uptime } else { errands_due.min(self.replica.deadline()) })
     }
 
     fn follow_leadership(&mut self, seat: &Seat, now: Now, out: &mut dyn Outbox) {

@@ -30,6 +30,12 @@ pub(crate) trait Machine: Send {
     /// Returns the packed answer. An error must leave the state as it was.
     fn apply(&mut self, index: u64, command: Self::Command, bulk: Bytes) -> Result<Bytes, Denial>;
 
+    /// Does a piece of the work that the last command left, so that a long job holds up no
+    /// heartbeat. No command is applied until it returns false.
+    fn work(&mut self) -> bool {
+        false
+    }
+
     fn query(
         &mut self,
         leader: &mut Self::Leader,

@@ -29,7 +29,8 @@ pub struct Tuning {
     pub journal_cache_bytes: u64,
     /// A group's log starts a new file at this length, and is trimmed file by file.
     pub log_file_bytes: u64,
-    /// The pieces in which a snapshot or a backlog is sent to a replica.
+    /// The pieces in which a snapshot or a backlog is sent to a replica, and in which the store
+    /// applies updates between heartbeats.
     pub transfer_piece_bytes: u64,
     /// The load that a pool with a range plans for each worker. A worker can take many times the
     /// default, and needs that to replay a lost node's packets within seconds.

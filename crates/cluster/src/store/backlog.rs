@@ -62,15 +62,22 @@ impl Backlog {
         self.runs[usize::from(input)].push_back(run);
     }
 
-    /// Takes out the updates before `until`, in order.
-    pub fn drain(&mut self, until: Time, apply: impl FnMut(Order, &[u8])) {
-        self.merge(until, apply);
+    /// Takes out the updates before `until`, in order, or stops at the first new time past
+    /// `max_bytes` of them. Returns the time reached.
+    pub fn drain(
+        &mut self,
+        until: Time,
+        max_bytes: usize,
+        apply: impl FnMut(Order, &[u8]),
+    ) -> Time {
+        let until = self.merge(until, max_bytes, apply);
         for runs in &mut self.runs {
             while runs.pop_front_if(|run| !run.skip_to(until)).is_some() {}
         }
+        until
     }
 
-    fn merge(&self, until: Time, mut apply: impl FnMut(Order, &[u8])) {
+    fn merge(&self, until: Time, max_bytes: usize, mut apply: impl FnMut(Order, &[u8])) -> Time {
         let inputs = self.runs.iter().filter(|runs| !runs.is_empty());
         let mut inputs: Vec<_> =
             inputs.map(|runs| runs.iter().flat_map(Run::iter).peekable()).collect();
@@ -88,15 +95,21 @@ impl Backlog {
             instant.sort_by_key(|(order, _)| *order);
             instant.drain(..).for_each(|(order, update)| apply(order, update));
         };
+        let mut bytes = 0;
         while let Some(index) = tournament.first() {
             let Some((order, update)) = inputs[index].next() else { break };
             tournament.set(index, due(inputs[index].peek()));
             if instant.first().is_some_and(|(first, _)| first.moment.time != order.moment.time) {
                 apply_all(&mut instant);
+                if bytes >= max_bytes {
+                    return order.moment.time;
+                }
             }
+            bytes += update.len();
             instant.push((order, update));
         }
         apply_all(&mut instant);
+        until
     }
 }
 
@@ -130,11 +143,14 @@ mod tests {
             backlog.push(0, run(10, &[(10, 8), (20, 9)]).unwrap());
             backlog.push(2, run(0, &[(0, 0), (5, 2), (5, 3), (5, 5), (10, 7)]).unwrap());
             let mut applied = Vec::new();
-            for until in [stop, 30] {
-                backlog.drain(until, |order, update| {
-                    assert!(order.moment.time < until);
+            for (until, max_bytes) in [(stop, 99), (30, 2), (30, 99)] {
+                let mut times = Vec::new();
+                let reached = backlog.drain(until, max_bytes, |order, update| {
+                    times.push(order.moment.time);
                     applied.push(update[0]);
                 });
+                assert!(reached <= until && times.iter().all(|time| *time < reached));
+                assert!(times.len() <= max_bytes + 3, "four updates share a time");
             }
             assert_eq!(applied, Vec::from_iter(0..10), "stop {stop}");
             assert!(backlog.runs.iter().all(VecDeque::is_empty));

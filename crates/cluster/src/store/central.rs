@@ -27,7 +27,7 @@ pub(crate) struct Central {
 
 impl Central {
     pub fn new(shape: &Shape) -> Self {
-        Self { merge: Merge::new(shape.partitions), held: Vec::new(), offset: 0 }
+        Self { merge: Merge::new(shape.partitions, &shape.tuning), held: Vec::new(), offset: 0 }
     }
 
     fn held_before(&self, offset: u64) -> usize {
@@ -52,7 +52,7 @@ impl Machine for Central {
 
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Denial> {
         match command {
-            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk, &mut self.held)?)),
+            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
             Command::Forwarded(offset) => {
                 let done = self.held_before(offset);
                 self.held.drain(..done);
@@ -61,6 +61,10 @@ impl Machine for Central {
                 Ok(pack(&()))
             }
         }
+    }
+
+    fn work(&mut self) -> bool {
+        self.merge.work(&mut self.held)
     }
 
     fn query(

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::backlog::{Backlog, Run};
 use super::report::{Report, Tally};
+use crate::Tuning;
 use crate::machine::Denial;
 use crate::map::in_force;
 use crate::wire::{self, WireError};
@@ -44,10 +45,11 @@ pub(super) struct Merge<T> {
     inbox: Inbox,
     /// `None` until the first rules have started.
     tier: Option<T>,
+    piece_bytes: usize,
 }
 
 impl<T: Tier> Merge<T> {
-    pub fn new(inputs: u16) -> Self {
+    pub fn new(inputs: u16, tuning: &Tuning) -> Self {
         let inbox = Inbox {
             frontiers: vec![0; inputs.into()],
             tallies: vec![Tally::default(); inputs.into()],
@@ -56,7 +58,7 @@ impl<T: Tier> Merge<T> {
             applied: 0,
             updates: 0,
         };
-        Self { inbox, tier: None }
+        Self { inbox, tier: None, piece_bytes: tuning.transfer_piece_bytes as usize }
     }
 
     pub fn applied(&self) -> Time {
@@ -84,12 +86,7 @@ impl<T: Tier> Merge<T> {
     }
 
     /// Returns the time that the report's last input has reached.
-    pub fn take(
-        &mut self,
-        report: Report,
-        mut bulk: Bytes,
-        out: &mut T::Output,
-    ) -> Result<Time, Denial> {
+    pub fn take(&mut self, report: Report, mut bulk: Bytes) -> Result<Time, Denial> {
         let inbox = &mut self.inbox;
         let mut reached = 0;
         for span in report.spans {
@@ -122,11 +119,18 @@ impl<T: Tier> Merge<T> {
                 reached = *frontier;
             }
         }
-        self.advance(out)?;
         Ok(reached)
     }
 
-    fn advance(&mut self, out: &mut T::Output) -> Result<(), Denial> {
+    /// Applies what all inputs have passed, or one piece of it. Returns whether more is left.
+    pub fn work(&mut self, out: &mut T::Output) -> bool {
+        self.advance(out).unwrap_or_else(|Denial(error)| {
+            tracing::error!(error, "the store cannot go on");
+            false
+        })
+    }
+
+    fn advance(&mut self, out: &mut T::Output) -> Result<bool, Denial> {
         let inbox = &mut self.inbox;
         let until = inbox.frontiers.iter().copied().min().unwrap_or(0);
         while inbox.applied < until {
@@ -139,16 +143,19 @@ impl<T: Tier> Merge<T> {
             }
             let tier = self.tier.as_mut().ok_or(WireError::Malformed)?;
             let next_rules = inbox.schedule.range(inbox.applied + 1..until).next();
-            inbox.applied = next_rules.map_or(until, |(from, _)| *from);
-            inbox.pending.drain(inbox.applied, |order, update| {
+            let end = next_rules.map_or(until, |(from, _)| *from);
+            inbox.applied = inbox.pending.drain(end, self.piece_bytes, |order, update| {
                 inbox.updates += 1;
                 if let Err(Denial(error)) = tier.apply(order, update, out) {
                     tracing::error!(error, "a worker sent an update that the rules do not know");
                 }
             });
             tier.expire(inbox.applied - 1);
+            if inbox.applied < end {
+                return Ok(true);
+            }
         }
-        Ok(())
+        Ok(false)
     }
 
     pub fn snapshot(&self, held: &impl Serialize) -> Bytes {

@@ -42,7 +42,7 @@ pub(crate) struct Partition {
 
 impl Partition {
     pub fn new(number: u16, shape: &Shape) -> Self {
-        Self { number, merge: Merge::new(shape.shards), held: Held::default() }
+        Self { number, merge: Merge::new(shape.shards, &shape.tuning), held: Held::default() }
     }
 
     fn report_from(&self, from: Time) -> Vec<Bytes> {
@@ -85,7 +85,7 @@ impl Machine for Partition {
 
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Denial> {
         match command {
-            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk, &mut self.held)?)),
+            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
             Command::Forwarded(until) => {
                 let held = &mut self.held;
                 // The central partition may have heard from a leader that was further on.
@@ -96,6 +96,10 @@ impl Machine for Partition {
                 Ok(pack(&()))
             }
         }
+    }
+
+    fn work(&mut self) -> bool {
+        self.merge.work(&mut self.held)
     }
 
     fn query(
