@@ -38,6 +38,7 @@ impl Configs {
                 ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
                 ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
             ],
+            kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
         let mut roots = RootCertStore::empty();
