@@ -15,6 +15,10 @@ use crate::{Address, GroupId, Input, Map, Message, Now, Outbox, Peer, Port};
 /// Longer than a leader holds a long poll.
 const PROBE_AFTER: Duration = ms(400);
 const PROBE_AGAIN_AFTER: Duration = ms(100);
+/// A leader that was last heard this long ago may have been replaced since. Without an early
+/// probe, each stage of the path would find a frozen keeper out in turn.
+const DOUBT_LEADER_AFTER: Duration = ms(700);
+const PROBE_DOUBTED_AFTER: Duration = ms(40);
 /// Unanswered probes after which followers are asked to relay.
 const RELAY_AFTER_PROBES: u32 = 3;
 /// How long to go through a follower before trying the leader again.
@@ -53,6 +57,7 @@ pub(crate) struct Calls<T> {
     map: Option<Arc<Map>>,
     leaders: BTreeMap<GroupId, Address>,
     relayed_until: BTreeMap<GroupId, Duration>,
+    answered_at: BTreeMap<GroupId, Duration>,
     next_number: u64,
     open: BTreeMap<u64, Call<T>>,
     answers: VecDeque<(T, Answer)>,
@@ -67,6 +72,7 @@ impl<T> Calls<T> {
             map: None,
             leaders: BTreeMap::new(),
             relayed_until: BTreeMap::new(),
+            answered_at: BTreeMap::new(),
             next_number: nonce.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 8,
             open: BTreeMap::new(),
             answers: VecDeque::new(),
@@ -140,6 +146,9 @@ impl<T> Calls<T> {
 
     fn respond(&mut self, now: Now, id: CallId, response: Response, body: Bytes) {
         let Some(call) = self.open.get_mut(&id.number) else { return };
+        if !matches!(response, Response::NotLeader { .. }) {
+            self.answered_at.insert(call.group, now.uptime);
+        }
         let answer = match response {
             Response::Done => Ok(body),
             Response::Denied(why) => Err(why),
@@ -195,7 +204,10 @@ impl<T> Calls<T> {
                         let kind = Kind::Request(call.verb, id);
                         out.send(Peer::Keeper(keeper), wire::frame(to, kind, call.body.clone()));
                     }
-                    call.due = now.uptime + PROBE_AFTER;
+                    let answered_at = self.answered_at.get(&call.group);
+                    let doubted =
+                        answered_at.is_none_or(|at| now.uptime - *at > DOUBT_LEADER_AFTER);
+                    call.due = now.uptime + if doubted { PROBE_DOUBTED_AFTER } else { PROBE_AFTER };
                 }
             }
             next = next.min(call.due);
