@@ -1,5 +1,9 @@
-//! Memory limits, and a pool that follows the traffic.
+//! Overload, memory limits, and a pool that follows the traffic.
 
+use std::thread::sleep;
+use std::time::Duration;
+
+use seine_drill::Signal;
 use serde_json::Value;
 
 use crate::fixture::{Lab, finish, until};
@@ -10,6 +14,37 @@ fn supervisor_runs(lab: &Lab) -> bool {
     lock.is_ok_and(|lock| lock.try_lock_shared().is_err())
 }
 
+fn first_source(lab: &Lab) -> Value {
+    let receipt = std::fs::read_to_string(lab.path("receipt.json")).unwrap();
+    serde_json::from_str::<Value>(&receipt).unwrap()["sources"][0].take()
+}
+
+#[test]
+fn a_worker_that_cannot_keep_up_costs_long_runs_that_all_agree_on() {
+    // The credit makes a machine refuse that is too busy to show a steady trend.
+    let lab = Lab::up(Dir::new(), "--workers 1 --shards 16 --tune live_credit_bytes=8000000");
+    let source = "-r gen:rate=1M,seconds=4,taps=1,cut=true,attacks=light";
+    let flags = "--pace realtime --shed --receipt receipt.json";
+    let (mut ingest, worker) =
+        (lab.spawn(&format!("ingest {source} {flags}")), lab.nodes("worker").remove(0));
+    while ingest.is_running() {
+        for (signal, millis) in [(Signal::STOP, 50), (Signal::CONT, 1)] {
+            worker.signal(signal).unwrap();
+            sleep(Duration::from_millis(millis));
+        }
+    }
+    finish(ingest).exits(3);
+    let receipt = first_source(&lab);
+    let status = lab.status_when("the end", |status| {
+        status["sources"][0]["standing"] == "ended"
+            && status["saved_ns"] == status["sources"][0]["end_ns"]
+    });
+    lab.equals_reference(&format!("{source} --receipt receipt.json"));
+    assert_eq!(status["packets"]["accepted"], receipt["accepted"]);
+    assert_eq!(status["packets"]["refused_by_reason"]["overload"], receipt["refused"]);
+    assert!(receipt["refusals"].as_array().unwrap().len() < 100, "{receipt}");
+}
+
 #[test]
 fn a_flood_fills_memory_and_is_refused_until_its_state_has_expired() {
     let lab = Lab::up(Dir::new(), "--workers 2 --shards 16 --memory 64MiB");
@@ -17,8 +52,7 @@ fn a_flood_fills_memory_and_is_refused_until_its_state_has_expired() {
     lab.seine(&format!("ingest {source} --receipt receipt.json --wait")).exits(3);
     lab.equals_reference(&format!("{source} --receipt receipt.json"));
 
-    let receipt = std::fs::read_to_string(lab.path("receipt.json")).unwrap();
-    let receipt = &serde_json::from_str::<Value>(&receipt).unwrap()["sources"][0];
+    let receipt = first_source(&lab);
     let runs = receipt["refusals"].as_array().unwrap();
     assert!(runs.iter().all(|run| run["reason"] == "no_memory"));
     assert!((2..200).contains(&runs.len()), "it resumes by itself, in long runs: {runs:?}");
