@@ -4,7 +4,7 @@ use bytes::Bytes;
 use seine_model::{Addr, Fragment, Packet, Stamp, Time};
 
 use crate::body::{self, Payload};
-use crate::format::{self, CLASSES, Fields, SliceError, extra, kind};
+use crate::format::{self, CLASSES, Ends, Fields, SliceError, extra, kind};
 
 /// A place in one slice. It can stop at any frame and go on later.
 #[derive(Clone, Debug)]
@@ -36,6 +36,7 @@ pub struct Record {
     /// Set if the packet is no more than a tuple and common flags.
     pub plain: Option<Plain>,
     payload: Payload,
+    ends: Ends,
 }
 
 /// Tells the plain packets of one slice apart without decoding them.
@@ -59,7 +60,7 @@ impl Record {
     /// What this frame, or a repeat of it, adds to a checksum.
     #[inline]
     pub fn checksum(&self, stamp: Stamp) -> u64 {
-        format::checksum(stamp, self.has_packet.then_some(&self.packet))
+        self.ends.checksum(stamp)
     }
 
     /// Makes this the record of another frame with the same [`Plain::id`].
@@ -135,16 +136,18 @@ impl Cursor {
         let mut fields = Fields { data: &self.slice, at: self.at };
         let (mut clock, mut tuple_at, mut more) = (self.clock, self.tuple_at, self.head?);
         while more {
-            let [kind, low, high, _] = fields.peek_u32().to_le_bytes();
+            let word = fields.peek();
+            let (kind, distance) = (word as u8, (word >> 8) as u16);
             let same = kind & kind::SAME != 0;
-            let earlier = (fields.at + 1).wrapping_sub(u16::from_le_bytes([low, high]).into());
+            let earlier = (fields.at + 1).wrapping_sub(distance.into());
             let earlier = select_unpredictable(same, tuple_at, earlier);
             let plain = Plain::of(kind, earlier).filter(|_| kind & kind::REPEATED != 0);
             if !plain.is_some_and(|plain| take(clock.stamp(), plain)) {
                 break;
             }
             (tuple_at, fields.at) = (earlier, fields.at + select_unpredictable(same, 1, 3));
-            let Some(has_frame) = clock.advance(&mut fields) else {
+            let next = select_unpredictable(same, word >> 8, word >> 24) as u32;
+            let Some(has_frame) = clock.advance_by(next, &mut fields) else {
                 self.head = Err(SliceError::Malformed);
                 return Err(SliceError::Malformed);
             };
@@ -170,11 +173,14 @@ impl Clock {
     /// Moves to the next record's stamp, and says whether there is one.
     #[inline(always)]
     fn advance(&mut self, fields: &mut Fields) -> Option<bool> {
-        if fields.at == fields.data.len() {
-            return Some(false);
-        }
-        let word = fields.peek_u32();
+        self.advance_by(fields.peek() as u32, fields)
+    }
+
+    /// The same, given the next four bytes.
+    #[inline(always)]
+    fn advance_by(&mut self, word: u32, fields: &mut Fields) -> Option<bool> {
         let extra_bytes = word & 3;
+        let end = fields.at + 2 + extra_bytes as usize;
         if extra_bytes == u32::from(format::FULL_STAMP) {
             fields.byte()?;
             let time = u64::from_le_bytes(fields.array()?);
@@ -182,9 +188,11 @@ impl Clock {
             (self.time, self.tie) = (time, fields.varint()?);
             self.tick_ns = format::tick_ns(time);
             return Some(true);
+        } else if end > fields.data.len() {
+            return (fields.at == fields.data.len()).then_some(false);
         }
-        fields.bytes(2 + extra_bytes as usize)?;
-        let word = word & u32::MAX >> (16 - 8 * extra_bytes);
+        fields.at = end;
+        let word = word & [0xffff, 0xff_ffff, u32::MAX, 0][extra_bytes as usize];
         self.time = self.time.checked_add(u64::from(word >> 4) * self.tick_ns)?;
         self.tie = match word >> 2 & 3 {
             format::LONG_TIE => fields.varint()?,
@@ -204,6 +212,7 @@ fn read_record(fields: &mut Fields, tuple_at: &mut usize, record: &mut Record) -
     record.has_packet = true;
     let packet = &mut record.packet;
     read_tuple(fields, tuple_at, kind, packet)?;
+    record.ends = Ends::of(Some(packet));
     record.plain = Plain::of(kind, *tuple_at);
     let class = kind & kind::CLASS;
     (packet.proto, packet.flags) = match CLASSES.get(usize::from(class)) {
@@ -224,7 +233,7 @@ fn read_tuple(fields: &mut Fields, at: &mut usize, kind: u8, packet: &mut Packet
     let [wide, repeated, same] =
         [kind::WIDE, kind::REPEATED, kind::SAME].map(|bit| kind & bit != 0);
     let tuple_bytes = if wide { format::WIDE_TUPLE_BYTES } else { format::NARROW_TUPLE_BYTES };
-    let distance = select_unpredictable(repeated, usize::from(fields.peek_u32() as u16), 0);
+    let distance = select_unpredictable(repeated, usize::from(fields.peek() as u16), 0);
     *at = select_unpredictable(same, *at, fields.at.wrapping_sub(distance));
     let tuple = fields.data.get(*at..)?;
     fields.bytes(select_unpredictable(repeated, 2 * usize::from(!same), tuple_bytes))?;

@@ -83,10 +83,25 @@ pub(crate) fn tick_ns(time: Time) -> u64 {
 /// the direction nor the source's rank, which changes as sources come and go.
 #[inline]
 pub fn checksum(stamp: Stamp, packet: Option<&Packet>) -> u64 {
-    let ends = packet.map_or(0, |packet| {
-        (packet.src.0 ^ packet.dst.0) as u64 ^ u64::from(packet.src_port ^ packet.dst_port) << 32
-    });
-    fold(stamp.time ^ GOLDEN_RATIO, ends.wrapping_add(u64::from(stamp.tie) << 1) ^ !GOLDEN_RATIO)
+    Ends::of(packet).checksum(stamp)
+}
+
+/// The part of a checksum that a packet shares with its repeats.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Ends(u64);
+
+impl Ends {
+    #[inline(always)]
+    pub fn of(packet: Option<&Packet>) -> Self {
+        let Some(Packet { src, dst, src_port, dst_port, .. }) = packet else { return Self(0) };
+        Self((src.0 ^ dst.0) as u64 ^ u64::from(src_port ^ dst_port) << 32)
+    }
+
+    #[inline(always)]
+    pub fn checksum(self, stamp: Stamp) -> u64 {
+        let ends = self.0.wrapping_add(u64::from(stamp.tie) << 1);
+        fold(stamp.time ^ GOLDEN_RATIO, ends ^ !GOLDEN_RATIO)
+    }
 }
 
 #[inline]
@@ -122,13 +137,16 @@ impl<'a> Fields<'a> {
         self.array().map(|[byte]| byte)
     }
 
-    /// The next four bytes, with zeros beyond the end, without moving on.
-    #[inline]
-    pub fn peek_u32(&self) -> u32 {
-        let rest = self.data.get(self.at..).unwrap_or_default();
-        match rest.first_chunk() {
-            Some(&word) => u32::from_le_bytes(word),
-            None => rest.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte)),
+    /// The next eight bytes, with zeros beyond the end, without moving on.
+    #[inline(always)]
+    pub fn peek(&self) -> u64 {
+        #[cold]
+        fn padded(rest: &[u8]) -> u64 {
+            rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte))
+        }
+        match self.data.get(self.at..self.at + 8).and_then(<[u8]>::first_chunk) {
+            Some(&word) => u64::from_le_bytes(word),
+            None => padded(self.data.get(self.at..).unwrap_or_default()),
         }
     }
 

@@ -43,9 +43,17 @@ pub(crate) struct Run {
     /// The slice's place in the lane, and a plain packet's id.
     key: u64,
     pub last_time: Time,
-    pub both_ways: bool,
+    /// A bit for each direction that it has.
+    directions: u8,
     /// Whether it has been applied as a whole.
     pub settled: bool,
+}
+
+impl Run {
+    #[inline]
+    pub fn goes_both_ways(&self) -> bool {
+        self.directions == 3
+    }
 }
 
 /// One packet of a run.
@@ -179,7 +187,7 @@ impl Reader {
             let Plain { id, reversed } =
                 run.record.plain.unwrap_or(Plain { id: NO_ID, reversed: false });
             (run.hint, run.key) = (flows.prefetch(&run.record.packet), slice_key | id);
-            (run.last_time, run.both_ways, run.settled) = (time, false, false);
+            (run.last_time, run.directions, run.settled) = (time, 1 + u8::from(reversed), false);
             self.recent[recent_place(run.key)] = self.filled as u16;
             self.steps.push(Step { time, tie, run: self.filled as u16, reversed });
             self.filled += 1;
@@ -204,7 +212,7 @@ impl Reader {
                 return false;
             }
             run.last_time = time;
-            run.both_ways |= run.record.plain.is_some_and(|first| first.reversed != reversed);
+            run.directions |= 1 + u8::from(reversed);
             sum.add(&run.record, stamp);
             self.steps.push(Step { time, tie, run: at, reversed });
             true

@@ -31,11 +31,11 @@ impl Unsteady {
         self.words.resize((runs * BITS_PER_RUN / 64).next_power_of_two(), 0);
         let mut has_fragments = false;
         for reader in &mut *readers {
-            for Run { record, hint, both_ways, .. } in reader.runs() {
+            for run @ Run { record, hint, .. } in &*reader.runs() {
                 let (packet, span) = (&record.packet, record.packet.stamp.time..end);
                 let is_steady = record.plain.is_some()
                     && !self.has(hint.bits())
-                    && flows.is_steady(config, (packet, *hint), *both_ways, span);
+                    && flows.is_steady(config, (packet, *hint), run.goes_both_ways(), span);
                 self.mark(hint.bits(), !is_steady);
                 // A fragment does not show its ports, so it may belong to any flow of its pair.
                 if packet.fragment.is_some() {

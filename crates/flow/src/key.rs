@@ -133,14 +133,14 @@ impl PartialEq for Narrow {
 impl Key for Narrow {
     const SAVED_BYTES: usize = 13;
 
-    #[inline]
+    #[inline(always)]
     fn of(packet: &Packet) -> (Self, Side) {
         let src = u64::from(packet.src.0 as u32) << 16 | u64::from(packet.src_port);
         let dst = u64::from(packet.dst.0 as u32) << 16 | u64::from(packet.dst_port);
         (Self::new(src.min(dst), src.max(dst), packet.proto), Side::high_if(src > dst))
     }
 
-    #[inline]
+    #[inline(always)]
     fn hash(&self, Seed(seed): &Seed) -> u64 {
         folded_multiply(folded_multiply(self.low ^ seed[0], self.high() ^ seed[1]), seed[2] | 1)
     }
@@ -183,7 +183,7 @@ pub struct Wide {
 impl Key for Wide {
     const SAVED_BYTES: usize = 41;
 
-    #[inline]
+    #[inline(always)]
     fn of(packet: &Packet) -> (Self, Side) {
         let (src, dst) = ((packet.src.0, packet.src_port), (packet.dst.0, packet.dst_port));
         let (low, high) = std::hint::select_unpredictable(src > dst, (dst, src), (src, dst));
@@ -192,7 +192,7 @@ impl Key for Wide {
         (key, Side::high_if(src > dst))
     }
 
-    #[inline]
+    #[inline(always)]
     fn hash(&self, Seed(seed): &Seed) -> u64 {
         let low = folded_multiply(self.low as u64 ^ seed[0], (self.low >> 64) as u64 ^ seed[1]);
         let high = folded_multiply(self.high as u64 ^ seed[2], (self.high >> 64) as u64 ^ seed[3]);
