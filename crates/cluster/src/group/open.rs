@@ -1,0 +1,175 @@
+//! A replica that is running: it applies what commits, follows leadership and takes snapshots.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_replica::{Committed, Replica};
+
+use super::Seat;
+use super::term::Term;
+use crate::control::{Note, Query};
+use crate::machine::{Denial, Errand, Machine};
+use crate::tuning::ms;
+use crate::wire::{self, Kind, Response};
+use crate::{GroupId, Now, Outbox, Peer, Port};
+
+const HEALTH_EVERY: Duration = ms(1_000);
+/// A round's commands come from all nodes at nearly the same time. Waiting for the rest lets one
+/// sync and one message to each follower cover them all.
+const LINGER: Duration = ms(8);
+/// What an entry costs in the log beyond its bytes.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
+
+pub(super) struct Open<M: Machine> {
+    pub replica: Replica,
+    pub machine: M,
+    pub applied: u64,
+    pub term: Option<Term<M>>,
+    /// Snapshots that wait until the machine no longer reads the entries they would replace.
+    pub snapshots: VecDeque<(u64, Bytes)>,
+    pub bytes_until_snapshot: u64,
+    pub presumed_until: Option<Duration>,
+}
+
+impl<M: Machine> Open<M> {
+    pub fn observe(&mut self, seat: &Seat) {
+        self.replica.want_members(&seat.view.map.groups[&seat.group].wanted);
+        self.machine.observe(&seat.view);
+        if let Some(term) = &mut self.term {
+            term.calls.set_map(seat.view.map.clone());
+        }
+    }
+
+    pub fn drive(
+        &mut self,
+        seat: &Seat,
+        now: Now,
+        out: &mut dyn Outbox,
+    ) -> Result<Duration, Denial> {
+        if let Some(term) = &mut self.term
+            && let Some(since) = term.lingering_since.take()
+            && M::GATHERS
+            && now.uptime < since + LINGER
+        {
+            return Ok(*term.lingering_since.insert(since) + LINGER);
+        }
+        if self.presumed_until.take_if(|until| *until <= now.uptime).is_some() {
+            self.replica.presume_lost(&[]);
+        }
+        self.replica.drive(now.uptime, &mut |member, message| {
+            if let Some(address) = seat.view.map.address(member) {
+                let kind = Kind::Raft { from: seat.keeper };
+                let frame = wire::frame(Port::Group(seat.group), kind, message);
+                out.send(Peer::Keeper(address.clone()), frame);
+            }
+        })?;
+        // Before applying: once deposed, an index may hold another leader's entry.
+        self.follow_leadership(seat, now, out);
+        let mut has_work = self.machine.work();
+        while !has_work && let Some(committed) = self.replica.poll_committed()? {
+            self.apply(seat, committed, out)?;
+            has_work = self.machine.work();
+        }
+        self.follow_leadership(seat, now, out);
+        let errands_due = self.lead(seat, now, out);
+        self.compact(seat)?;
+        Ok(if has_work { now.uptime } else { errands_due.min(self.replica.deadline()) })
+    }
+
+    fn follow_leadership(&mut self, seat: &Seat, now: Now, out: &mut dyn Outbox) {
+        let leading = self.replica.leading();
+        if leading == self.term.as_ref().map(|term| term.number) {
+            return;
+        }
+        tracing::info!(group = %seat.group, term = leading, leads = leading.is_some(), "leadership");
+        let next = leading.map(|number| Term::new(number, seat, now));
+        if let Some(ended) = std::mem::replace(&mut self.term, next) {
+            for caller in ended.waiting.into_callers() {
+                caller.respond(
+                    Response::NotLeader { hint: self.leader_address(seat) },
+                    Vec::new(),
+                    out,
+                );
+            }
+        }
+    }
+
+    fn apply(
+        &mut self,
+        seat: &Seat,
+        committed: Committed,
+        out: &mut dyn Outbox,
+    ) -> Result<(), Denial> {
+        match committed {
+            Committed::Snapshot { index, data } => {
+                self.applied = index;
+                self.snapshots.clear();
+                self.bytes_until_snapshot = snapshot_interval_bytes(seat, &data);
+                self.machine.restore(data)?;
+            }
+            Committed::Entry { index, data } => {
+                self.applied = index;
+                let cost = data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+                self.bytes_until_snapshot = self.bytes_until_snapshot.saturating_sub(cost);
+                // The leader unpacked this before proposing it, so only a newer format fails here,
+                // and to skip that would split the replicas.
+                let (command, bulk) = wire::unpack(&data)?;
+                let answer = self.machine.apply(index, command, bulk);
+                if let Some(term) = &mut self.term
+                    && let Some(caller) = term.proposers.remove(&index)
+                {
+                    term.waiting.answer(caller, answer.map(|body| vec![body]), out);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self, seat: &Seat, now: Now, out: &mut dyn Outbox) -> Duration {
+        let Some(term) = &mut self.term else { return Duration::MAX };
+        while let Some((errand, answer)) = term.calls.poll_answer() {
+            match answer.value() {
+                Ok(forwarded) if errand == Errand::Forward => term.forwarded = forwarded,
+                Err(error) if errand == Errand::Forward => tracing::error!(error, "not forwarded"),
+                _ => {}
+            }
+        }
+        if term.health_at <= now.uptime {
+            term.health_at = now.uptime + HEALTH_EVERY;
+            let note = Note::Health {
+                group: seat.group,
+                leader: seat.keeper,
+                placed_since: seat.view.map.groups[&seat.group].since,
+                replica: self.replica.status(),
+            };
+            term.calls.cancel(|errand| *errand == Errand::Health);
+            term.calls.query(GroupId::Control, wire::pack(&Query::Note(note)), Errand::Health);
+        }
+        let (leader, mut context) = term.context(seat, now, &mut self.replica, self.applied, out);
+        let due = self.machine.lead(leader, &mut context);
+        due.min(term.calls.drive(now, out)).min(term.health_at)
+    }
+
+    fn compact(&mut self, seat: &Seat) -> Result<(), Denial> {
+        if self.bytes_until_snapshot == 0 {
+            let snapshot = self.machine.snapshot();
+            self.bytes_until_snapshot = snapshot_interval_bytes(seat, &snapshot);
+            self.snapshots.push_back((self.applied, snapshot));
+        }
+        if self.snapshots.is_empty() {
+            return Ok(());
+        }
+        let needed = self.machine.oldest_needed().unwrap_or(u64::MAX);
+        let usable = self.snapshots.partition_point(|(index, _)| *index < needed);
+        match self.snapshots.drain(..usable).next_back() {
+            Some((index, snapshot)) => Ok(self.replica.compact(index, snapshot)?),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Keeps the cost of snapshots below that of the log that they replace.
+fn snapshot_interval_bytes(seat: &Seat, snapshot: &Bytes) -> u64 {
+    seat.view.map.shape.tuning.snapshot_after_bytes.max(2 * snapshot.len() as u64)
+}

@@ -1,0 +1,160 @@
+//! What a replica does with its input: Raft's messages, and callers' requests.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_net::Role;
+
+use super::Seat;
+use super::open::Open;
+use crate::machine::{Caller, Denial, Machine};
+use crate::map::KeeperId;
+use crate::survey::Seen;
+use crate::tuning::ms;
+use crate::wire::{self, CallId, Kind, Path, Response, Verb};
+use crate::{Address, Input, Message, Now, Outbox, Peer, Port};
+
+/// An operator's word that keepers are lost lapses, so that it cannot excuse a later silence.
+const PRESUMED_FOR: Duration = ms(10_000);
+
+impl<M: Machine> Open<M> {
+    pub fn handle(&mut self, seat: &Seat, now: Now, input: Input, out: &mut dyn Outbox) {
+        match input {
+            Input::View(_) => return self.observe(seat),
+            Input::Message {
+                role: Role::Keeper,
+                message: Message { kind: Kind::Raft { from }, body, .. },
+                ..
+            } => return self.replica.handle(now.uptime, from, body),
+            Input::Message {
+                connection,
+                role,
+                message: Message { kind: Kind::Request(Verb::Visit, call), body, .. },
+            } => {
+                let (response, body) = match self.visit(seat, now, role, &body) {
+                    Ok(seen) => (Response::Done, vec![wire::pack(&seen)]),
+                    Err(Denial(why)) => (Response::Denied(why), Vec::new()),
+                };
+                return Caller { connection, call }.respond(response, body, out);
+            }
+            Input::Message {
+                connection,
+                role,
+                message: Message { kind: Kind::Request(verb, call), body, .. },
+            } => {
+                return self.request(
+                    seat,
+                    now,
+                    (Caller { connection, call }, role),
+                    verb,
+                    body,
+                    out,
+                );
+            }
+            Input::Lost(Peer::Keeper(ref address)) => {
+                let keepers = seat.view.map.keepers.iter();
+                for (&id, _) in keepers.filter(|(_, keeper)| keeper.address == *address) {
+                    self.replica.peer_down(now.uptime, id);
+                }
+            }
+            _ => {}
+        }
+        if let Some(term) = &mut self.term {
+            match input {
+                Input::Lost(Peer::Caller(connection)) => {
+                    M::caller_lost(&mut term.leader, connection)
+                }
+                input => term.calls.handle(now, input),
+            }
+        }
+    }
+
+    fn visit(&mut self, seat: &Seat, now: Now, role: Role, body: &Bytes) -> Result<Seen, Denial> {
+        let (mut lost, _): (Vec<KeeperId>, _) = wire::unpack(body)?;
+        if !lost.is_empty() && role != Role::Operator {
+            return Err(forbidden(role));
+        }
+        let status = self.replica.status();
+        lost.retain(|keeper| status.waiting_for.contains(keeper));
+        if !lost.is_empty() {
+            tracing::warn!(group = %seat.group, "rejoining without keepers that are presumed lost");
+            self.replica.presume_lost(&lost);
+            self.presumed_until = Some(now.uptime + PRESUMED_FOR);
+        }
+        Ok(Seen::Replica(seat.keeper, seat.group, status))
+    }
+
+    fn request(
+        &mut self,
+        seat: &Seat,
+        now: Now,
+        (caller, role): (Caller, Role),
+        verb: Verb,
+        body: Bytes,
+        out: &mut dyn Outbox,
+    ) {
+        let leading = self.replica.leading();
+        let Some(term) = self.term.as_mut().filter(|term| Some(term.number) == leading) else {
+            return match self.leader_address(seat) {
+                Some(leader) if caller.call.path == Path::Relayed => {
+                    let call = CallId { path: Path::For(caller.connection, role), ..caller.call };
+                    let relayed = Kind::Request(verb, call);
+                    out.send(
+                        Peer::Keeper(leader),
+                        wire::frame(Port::Group(seat.group), relayed, [body]),
+                    );
+                }
+                hint => caller.respond(Response::NotLeader { hint }, Vec::new(), out),
+            };
+        };
+        let role = match (role, caller.call.path) {
+            (Role::Keeper, Path::For(_, role)) | (role, _) => role,
+        };
+        if term.waiting.holds(caller) {
+            return;
+        }
+        let forbidden = || forbidden(role);
+        let taken = match verb {
+            Verb::Probe | Verb::Visit => {
+                if let Some(here) = seat.view.map.address(seat.keeper) {
+                    caller.respond(
+                        Response::Resend { to: here.clone(), relay: false },
+                        Vec::new(),
+                        out,
+                    );
+                }
+                return;
+            }
+            Verb::Command => wire::unpack(&body).map_err(Denial::from).and_then(|(command, _)| {
+                M::permits_command(role, &command).then_some(()).ok_or_else(forbidden)?;
+                // A leader that is handing over drops proposals; the caller's probe finds out.
+                if let Some(index) = self.replica.propose(body) {
+                    term.waiting.hold(caller);
+                    term.proposers.insert(index, caller);
+                    term.lingering_since.get_or_insert(now.uptime);
+                }
+                Ok(())
+            }),
+            Verb::Query => wire::unpack(&body).map_err(Denial::from).and_then(|(query, _)| {
+                M::permits_query(role, &query).then_some(()).ok_or_else(forbidden)?;
+                term.waiting.hold(caller);
+                let (leader, mut context) = term.context(seat, now, &mut self.replica, 0, out);
+                self.machine.query(leader, &mut context, caller, query)
+            }),
+        };
+        if let Err(denial) = taken {
+            term.waiting.answer(caller, Err(denial), out);
+        }
+    }
+
+    pub fn leader_address(&self, seat: &Seat) -> Option<Address> {
+        let leader = self.replica.leader().filter(|leader| *leader != seat.keeper)?;
+        seat.view.map.address(leader).cloned()
+    }
+}
+
+fn forbidden(role: Role) -> Denial {
+    let advice =
+        "use the folder that `seine init` or `seine up` made, or get one from `seine grant`";
+    Denial(format!("a credential with the role {role:?} may not do this; {advice}"))
+}
