@@ -1,0 +1,109 @@
+# The simulator
+
+## The problem
+
+The cluster's logic had only run on a few happy paths. Its promises concern faults that overlap in
+rare orders, and a run on real processes takes many seconds and cannot be repeated. We wanted 100,000
+runs in minutes, and any failure to come back on demand.
+
+## Choices
+
+**Real actors, checked from outside.** The simulator holds the same `Keeper`, `WorkerNode`, `Ingress`,
+`Operator` and `AlertReader` as the product. Its checkers read only receipts, alerts and the status.
+We considered checking the groups' inner state, which would find a bug nearer to its cause. We did
+not build it: the inner types were changing by the minute, and the promises are about what users see.
+One accessor was added, `Ingress::journalled`. A killed live ingress leaves no receipt, and without
+its successor's view of the journal the reference cannot know which frames were accepted.
+
+**Every fault carries its end time.** Healing is then no step of its own, and a run's only fault can
+simply outlast the run. That is what makes the 14 s check mean something. If faults healed within a
+few seconds, a cluster with no failover at all would pass.
+
+**Time passes only in syncs and on links.** A sync moves the clock of the actor that made it, so what
+it sends afterwards leaves later, and not at all if its power fails first. A fuse can cut the power
+between two disk operations of one turn.
+
+**Small runs.** About 2,600 packets, 10 s of virtual time and 8,000 turns a seed. The first version
+cost 31 ms of CPU a seed, against an aim of 100 ms, so nothing was tuned. Each seed draws only some of
+the rule files, since every replica of the store compiles them at each start.
+
+**Storms of few kinds.** Each storm draws from a random subset of the fault kinds, so that some runs
+have five power cuts and nothing else.
+
+## Bugs that it found
+
+A seed names a run of the working tree in which the bug was found. Later changes to the simulator and
+to the cluster's messages give that seed another run. None of these gave a wrong alert. Five stopped
+a group or a source for good.
+
+| seed | what happened | fix |
+|---|---|---|
+| 0, 488, 1637 | A keeper came back empty, with the founding map. Control had gained a member since, whose address is only in the newer map. The keeper could not rejoin without that member's answer, and control could not hand out the map without a leader. **Control never came back.** | Keepers compare maps while control is silent (`rumours.rs`). |
+| 124 | A bit flipped under a running leader of the alert log. The failed read was logged and nothing else, so it led on. **The log stayed unreadable**, and a reader asked 266,277 times in 40 s. | A failed read fails the replica's next turn, so it hands over, reopens and is repaired. |
+| 71, 304 | After an election in control, the status showed 0 alerts and 0 packets applied. A new leader of the central partition also took saved alerts for unsaved ones. | A new leader holds the status until it has heard from all groups, 1.2 s at most. |
+| 457, 3056 | On a starved worker node, a round took 150 ms whatever it covered. Each round was cut to fit 100 ms, down to 1 ms of packet time. **The node stood still** while its heartbeats went on. | A cut that saves no time is undone. |
+| 5269, 5969 | A restarted replica heard of a leader's uncommitted entries, and that leader was then destroyed. Presuming it lost did not drop its answer. **The group waited for ever** for entries that no disk had. | The answers of lost voters are ignored. |
+| 1003368 | A finished file was run again, sent one empty batch and died. The journal now took the file for unfinished, and **turned the next file away**. | A file stays finished until its mark moves. |
+| 1007381, 1004337, 1047625 | A worker node with 600 ms turns had one pull of a fixed size in flight, which carried less than the traffic. Alerts took 14.0 to 16.9 s. | Over a slow round trip, a pull spans three trips of packet time. The same seeds then took 4.5 to 6.5 s. |
+| 1047872 | A starved keeper lost each election, and got the lead back 1.6 s later because it was preferred and its disk was fast. 14.7 s. | A member whose answers stall is not steady. 7.9 s. |
+
+The last two only broke the limit with the simulator's 300-byte pulls. It was tempting to call that an
+overload and draw larger pulls. But the cap of one pull a round trip is the same at 1 MiB and real
+rates, and the second case had another cause altogether, which a larger pull would have hidden.
+
+## Where the simulator was wrong
+
+- It cut short the answers that keepers send to clients, and ingress gave up on them (29 of the first
+  41 failures). Only the dialled keeper can write on such a connection, so strangers now reach keepers only.
+- It lost the news that a connection had closed, and let the sender use it for ever. A kernel answers
+  the next frame with a reset.
+- A stranger's copy of a frame arrived *before* the real one, took its call number and delayed it by
+  400 ms. A copy cannot come first.
+- It retired the only spare keeper and then expected a destroyed one to be replaced (43 of 8,000
+  seeds). Control does accept that retirement, because it counts keepers that are down. We left that,
+  since it can be undone, and the simulated administrator now undoes it.
+
+## Would it notice?
+
+Failing seeds out of 500, with each planted bug:
+
+| bug | wrong answer | no convergence | panic |
+|---|---|---|---|
+| overlapping updates are kept | 67 | 0 | 0 |
+| acknowledgement before the sync | 41 | 81 | 4 |
+| journal trimmed early | 0 | 59 | 0 |
+| vote from an old disk | 2 | 29 | 2 |
+
+We guessed that random storms would show the old disk's vote as a wrong answer. They gave none in
+3,000 seeds: it needs a lagging follower, a roll-back and a cut-off leader within about a second. A
+fault that sets up exactly this gives the last row.
+
+A clean sweep proved less than it seemed. The first 20,000 clean seeds came before the simulator had
+starved machines, sources that join late, tied stamps, keepers presumed lost and repeated files. Five
+of the eight bugs came from adding those. Line coverage pointed at the last two: 3,200 seeds ran 92%
+of the lines of `seine-cluster`, and the rest listed what was never drawn.
+
+## Delay through one fault
+
+The slowest alert of each run, in virtual time, over the one-fault runs among 12,000 seeds. Work takes
+no time here, so this is the protocol's share only. Batches were 200 ms.
+
+| fault | runs | median | worst |
+|---|---|---|---|
+| keeper killed | 83 | 0.3 s | 0.4 s |
+| keeper loses power | 76 | 1.2 s | 2.3 s |
+| keeper paused | 73 | 1.2 s | 2.6 s |
+| keeper destroyed | 65 | 1.4 s | 2.7 s |
+| keeper cut off both ways | 36 | 1.3 s | 2.3 s |
+| keeper hears nobody | 16 | 0.9 s | 4.0 s |
+| keeper's disk full | 138 | 0.5 s | 1.9 s |
+| keeper's syncs take 1 s | 29 | 1.9 s | 3.9 s |
+| keeper's disk rolled back | 150 | 0.3 s | 0.7 s |
+| keeper starved, 600 ms a turn | 30 | 2.4 s | 8.5 s |
+| worker node killed | 64 | 0.3 s | 0.4 s |
+| worker node loses power | 37 | 1.7 s | 2.0 s |
+| worker node starved, 600 ms a turn | 15 | 1.0 s | 3.2 s |
+| all machines lose power for up to 7 s | 70 | 2.8 s | 8.1 s |
+
+A starved keeper is the worst of those that the cluster could route around. It keeps the lead as long
+as its heartbeats beat the election timeout.
