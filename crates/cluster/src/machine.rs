@@ -181,15 +181,20 @@ pub(crate) struct Notifier {
 
 impl Notifier {
     const AGAIN_AFTER: Duration = Duration::from_millis(500);
+    /// A leader that hands over takes with it what it has heard and not committed. This is just
+    /// longer than a batch, so steady traffic causes no repeats.
+    const NEWS_AGAIN_AFTER: Duration = Duration::from_millis(230);
 
     pub fn tell(&mut self, context: &mut Context, note: Note) -> Duration {
         if context.is_running(Errand::Note) {
             return Duration::MAX;
         }
-        if self.last.as_ref() != Some(&note) || self.again_at <= context.now.uptime {
+        let is_news = self.last.as_ref() != Some(&note);
+        if is_news || self.again_at <= context.now.uptime {
+            let again_after = if is_news { Self::NEWS_AGAIN_AFTER } else { Self::AGAIN_AFTER };
             let query = wire::pack(&Query::Note(note.clone()));
             context.calls.query(GroupId::Control, query, Errand::Note);
-            (self.last, self.again_at) = (Some(note), context.now.uptime + Self::AGAIN_AFTER);
+            (self.last, self.again_at) = (Some(note), context.now.uptime + again_after);
         }
         self.again_at
     }
