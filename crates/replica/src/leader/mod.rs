@@ -73,9 +73,8 @@ impl Leader {
             // One that answers in fits and starts would lose the lead again, whatever its disk.
             // The gap is only its own if this leader was running meanwhile.
             let was_running = now <= self.steered_at + config.heartbeat * 5 / 4;
-            if was_running
-                && follower.heard_at.is_some_and(|at| now > at + config.heartbeat * 5 / 2)
-            {
+            let silent_since = follower.heard_at.unwrap_or(follower.steady_since);
+            if was_running && now > silent_since + config.heartbeat * 5 / 2 {
                 follower.steady_since = now;
             }
             (follower.heard_at, follower.sync_time) = (Some(now), sync_time);
