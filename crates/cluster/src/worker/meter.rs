@@ -11,6 +11,8 @@ use crate::watch::Load;
 const MEASURE_EVERY: Duration = ms(500);
 /// Nothing is reported, not even a heartbeat, until a round ends.
 const ROUND_FOR: Duration = ms(100);
+/// Twice this is still too short for the node to be suspected.
+const LONGEST_OVERHEAD: Duration = ms(650);
 const SHORTEST_STRIDE: Time = 1_000_000;
 /// How quickly `busy` forgets.
 const BUSY_OVER: Duration = ms(250);
@@ -30,6 +32,8 @@ pub(super) struct Meter {
     round: Option<Time>,
     /// What the round before it covered and took.
     last_round: (Time, Duration),
+    /// What a round takes however short it is, where that is more than a round should take.
+    overhead: Duration,
     ticked_at: Duration,
     /// The uptime, processor time and `total_busy` at the last measurement.
     measured: (Duration, Duration, Duration),
@@ -45,6 +49,7 @@ impl Meter {
             total_packets: 0,
             round: None,
             last_round: Default::default(),
+            overhead: Duration::ZERO,
             ticked_at: Duration::ZERO,
             measured: Default::default(),
         }
@@ -63,12 +68,17 @@ impl Meter {
             self.busy += 1.0 - kept;
             self.total_busy += elapsed;
             let (last, last_took) = std::mem::replace(&mut self.last_round, (covered, elapsed));
-            self.stride = match elapsed > ROUND_FOR / 4 {
-                // A starved machine is slow however little it does, and would shrink to a halt.
-                true if covered < last && elapsed >= last_took.mul_f32(0.9) => {
-                    last.saturating_mul(2)
-                }
-                true => (covered as f64 * ROUND_FOR.div_duration_f64(elapsed)) as Time,
+            // A starved machine is slow however little it does, and would shrink to a halt.
+            let cut_was_futile =
+                covered <= last / 8 * 7 && elapsed > ROUND_FOR.max(last_took.mul_f32(0.95));
+            self.overhead = if cut_was_futile {
+                elapsed.min(LONGEST_OVERHEAD)
+            } else {
+                self.overhead.min(elapsed)
+            };
+            let round_for = ROUND_FOR.max(2 * self.overhead);
+            self.stride = match elapsed > (ROUND_FOR / 4).max(self.overhead.mul_f32(1.1)) {
+                true => (covered as f64 * round_for.div_duration_f64(elapsed)) as Time,
                 false => self.stride.saturating_mul(2),
             }
             .max(SHORTEST_STRIDE);
