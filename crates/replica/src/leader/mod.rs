@@ -18,6 +18,8 @@ pub struct Leader {
     pub term: u64,
     since: Duration,
     steered_at: Duration,
+    /// By how much its turns have lately missed the heartbeat. One long turn counts for little.
+    lateness: Duration,
     /// The index of the term's first entry.
     opening: u64,
     /// The user leads once it has been handed everything up to here.
@@ -42,6 +44,7 @@ impl Leader {
             term: consensus.term(),
             since: now,
             steered_at: now,
+            lateness: Duration::ZERO,
             opening,
             ready_at: opening,
             followers: BTreeMap::new(),
@@ -74,7 +77,7 @@ impl Leader {
             // The gap is only its own if this leader was running meanwhile.
             let was_running = now <= self.steered_at + config.heartbeat * 5 / 4;
             let silent_since = follower.heard_at.unwrap_or(follower.steady_since);
-            if was_running && now > silent_since + config.heartbeat * 5 / 2 {
+            if was_running && now > silent_since + config.heartbeat + config.slow_sync {
                 follower.steady_since = now;
             }
             (follower.heard_at, follower.sync_time) = (Some(now), sync_time);
@@ -139,7 +142,8 @@ impl Leader {
         now: Duration,
         wanted: &[MemberId],
     ) {
-        self.steered_at = now;
+        let late = now.saturating_sub(self.steered_at + config.heartbeat).min(config.slow_sync * 2);
+        (self.steered_at, self.lateness) = (now, (self.lateness * 3 + late) / 4);
         if self.handover.take_if(|handover| now >= handover.until).is_some() {
             // The user saw its leadership end, so it starts again as in a new term.
             self.ready_at = consensus.last().index;
@@ -167,7 +171,8 @@ impl Leader {
         now: Duration,
         wanted: &[MemberId],
     ) -> Option<MemberId> {
-        let own_sync = consensus.store().sync_time();
+        // A starved machine holds up its group as a slow disk does.
+        let own_sync = consensus.store().sync_time().max(self.lateness);
         let is_slow = own_sync > config.slow_sync;
         let is_unwanted = !wanted.is_empty() && !wanted.contains(&config.id);
         let is_better = |id: &MemberId| {
