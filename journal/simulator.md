@@ -41,15 +41,29 @@ a group or a source for good.
 | 0, 488, 1637 | A keeper came back empty, with the founding map. Control had gained a member since, whose address is only in the newer map. The keeper could not rejoin without that member's answer, and control could not hand out the map without a leader. **Control never came back.** | Keepers compare maps while control is silent (`rumours.rs`). |
 | 124 | A bit flipped under a running leader of the alert log. The failed read was logged and nothing else, so it led on. **The log stayed unreadable**, and a reader asked 266,277 times in 40 s. | A failed read fails the replica's next turn, so it hands over, reopens and is repaired. |
 | 71, 304 | After an election in control, the status showed 0 alerts and 0 packets applied. A new leader of the central partition also took saved alerts for unsaved ones. | A new leader holds the status until it has heard from all groups, 1.2 s at most. |
-| 457, 3056 | On a starved worker node, a round took 150 ms whatever it covered. Each round was cut to fit 100 ms, down to 1 ms of packet time. **The node stood still** while its heartbeats went on. | A cut that saves no time is undone. |
+| 457, 3056 | On a starved worker node, a round took 150 ms whatever it covered. Each round was cut to fit 100 ms, down to 1 ms of packet time. **The node stood still** while its heartbeats went on. | A cut that saves no time shows the cost of a round, and rounds are sized to twice that. Merely undoing the cut was not enough (seed 58015, 14.1 s). |
 | 5269, 5969 | A restarted replica heard of a leader's uncommitted entries, and that leader was then destroyed. Presuming it lost did not drop its answer. **The group waited for ever** for entries that no disk had. | The answers of lost voters are ignored. |
 | 1003368 | A finished file was run again, sent one empty batch and died. The journal now took the file for unfinished, and **turned the next file away**. | A file stays finished until its mark moves. |
 | 1007381, 1004337, 1047625 | A worker node with 600 ms turns had one pull of a fixed size in flight, which carried less than the traffic. Alerts took 14.0 to 16.9 s. | Over a slow round trip, a pull spans three trips of packet time. The same seeds then took 4.5 to 6.5 s. |
-| 1047872 | A starved keeper lost each election, and got the lead back 1.6 s later because it was preferred and its disk was fast. 14.7 s. | A member whose answers stall is not steady. 7.9 s. |
+| 1047872 | A starved keeper lost each election, and got the lead back 1.6 s later because it was preferred and its disk was fast. 14.7 s. | A member whose answers stall is not steady, and a leader whose turns keep coming late hands over. |
+| 89902 | With no fault at all, control's leader answered a journal's last note and handed over before committing it. The note was repeated after 500 ms, and an alert took 1.017 s. | News is repeated once after 230 ms. |
 
-The last two only broke the limit with the simulator's 300-byte pulls. It was tempting to call that an
+The slow pulls and the starved keeper first showed only with the simulator's 300-byte pulls. It was tempting to call that an
 overload and draw larger pulls. But the cap of one pull a round trip is the same at 1 MiB and real
 rates, and the second case had another cause altogether, which a larger pull would have hidden.
+
+The starved keeper took three tries. The first fix passed its seed, and seed 64762 then failed the same
+way at 15.5 s. One seed proves little, so we forced the fault in 3,000 runs, of which 764 starved a
+keeper to 600 ms a turn:
+
+| change | worst | over 14 s |
+|---|---|---|
+| a gap of 2.5 heartbeats ends a member's steadiness | 17.7 s | 5 |
+| and a late leader hands over | 30.5 s | 12 |
+| and the gap is one heartbeat plus 250 ms | 8.3 s | 0 |
+
+The cluster's heartbeat is 260 ms, not the replica's default of 200 ms, so the first rule never fired
+at 600 ms. Handing over more readily then only made the lead change hands more often.
 
 ## Where the simulator was wrong
 
@@ -80,12 +94,13 @@ fault that sets up exactly this gives the last row.
 
 A clean sweep proved less than it seemed. The first 20,000 clean seeds came before the simulator had
 starved machines, sources that join late, tied stamps, keepers presumed lost and repeated files. Five
-of the eight bugs came from adding those. Line coverage pointed at the last two: 3,200 seeds ran 92%
+of the nine bugs came from adding those. Line coverage pointed at the last two of them: 3,200 seeds ran 92%
 of the lines of `seine-cluster`, and the rest listed what was never drawn.
 
 ## Delay through one fault
 
-The slowest alert of each run, in virtual time, over the one-fault runs among 12,000 seeds. Work takes
+The slowest alert of each run, in virtual time, over the one-fault runs among 12,000 seeds,
+before the last changes for starved machines. Work takes
 no time here, so this is the protocol's share only. Batches were 200 ms.
 
 | fault | runs | median | worst |
@@ -105,5 +120,5 @@ no time here, so this is the protocol's share only. Batches were 200 ms.
 | worker node starved, 600 ms a turn | 15 | 1.0 s | 3.2 s |
 | all machines lose power for up to 7 s | 70 | 2.8 s | 8.1 s |
 
-A starved keeper is the worst of those that the cluster could route around. It keeps the lead as long
-as its heartbeats beat the election timeout.
+A starved keeper is the worst of those that the cluster could route around. At 300 ms a turn it still
+keeps the lead, and alerts took up to 7.5 s.
