@@ -4,6 +4,8 @@
 //! [`simulate`] gives the same [`Outcome`] for it every time. `docs/simulator.md` has the rest.
 
 mod check;
+#[cfg(test)]
+mod elections;
 mod faults;
 mod rules;
 mod run;

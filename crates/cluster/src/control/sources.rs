@@ -51,8 +51,8 @@ pub(super) struct Tracker {
     /// When recent steps were saved, and how long each had waited.
     delays: VecDeque<(Duration, Duration)>,
     pub checkpoint_from: Time,
-    /// The uptime and the journals' total bytes at the last call for checkpoints.
-    checkpoints_called: Option<(Duration, u64)>,
+    /// The latest uptime for the next call for checkpoints, and the journals' bytes at the last.
+    next_checkpoints: Option<(Duration, u64)>,
 }
 
 impl Tracker {
@@ -162,16 +162,21 @@ impl Tracker {
     fn call_for_checkpoints(&mut self, control: &Control, disk_room: Room, now: Duration) {
         let tuning = &control.map.shape.tuning;
         let bytes = control.progress.values().map(|source| source.totals.bytes).sum();
-        let (called_at, bytes_then) = *self.checkpoints_called.get_or_insert((now, bytes));
+        let every = ms(tuning.checkpoint_after_ms);
+        // A new leader goes by the checkpoints' age in packet time. If it began the wait afresh,
+        // a run of elections would put them off for ever.
+        let age = Duration::from_nanos(control.horizon.saturating_sub(control.trim));
+        let (due_at, bytes_then) =
+            *self.next_checkpoints.get_or_insert((now + every.saturating_sub(age), bytes));
         let mut worth =
             tuning.checkpoint_after_bytes.max(JOURNAL_PER_CHECKPOINT * self.checkpoint_bytes());
         if disk_room != Room::Plenty {
             worth /= SOONER_WHEN_TIGHT;
         }
-        let due = bytes - bytes_then >= worth || now - called_at >= ms(tuning.checkpoint_after_ms);
+        let due = bytes - bytes_then >= worth || due_at <= now;
         if due && self.checkpoint_from <= control.trim && control.trim < control.horizon {
             self.checkpoint_from = control.horizon;
-            self.checkpoints_called = Some((now, bytes));
+            self.next_checkpoints = Some((now + every, bytes));
         }
     }
 }

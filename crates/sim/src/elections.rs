@@ -1,0 +1,36 @@
+//! Elections that follow each other for longer than a seed's storm lasts.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::run::Run;
+use crate::scenario::{Scenario, WARM_UP, Weather};
+use crate::site::Site;
+
+#[test]
+fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
+    let mut draws = (0..).map(Rng::with_seed).map(|mut rng| (Scenario::draw(&mut rng), rng));
+    let (mut scenario, rng) = draws
+        .find(|(scenario, _)| {
+            let Scenario { weather, trace, sources, memory, .. } = scenario;
+            (*weather, trace.seconds, sources.len()) == (Weather::Calm, 20.0, 1) && memory.is_none()
+        })
+        .unwrap();
+    let tuning = &mut scenario.charter.shape.tuning;
+    (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (6_000, u64::MAX);
+    let mut run = Run::new(Site::new(scenario, rng));
+    let status = |run: &Run| run.site.record.lock().status.clone().unwrap().1;
+
+    for round in 0..6 {
+        run.wait_until(WARM_UP + Duration::from_secs(3 * round), |_| None).unwrap();
+        let control = status(&run).groups.into_iter().find(|group| group.name == "control");
+        let leader = run.site.world.find(&control.unwrap().leader.unwrap()).unwrap();
+        run.site.world.kill(leader);
+    }
+
+    let status = status(&run);
+    assert!(status.horizon_ns > 0);
+    let replay = Duration::from_nanos(status.horizon_ns - status.trimmed_ns);
+    assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
+}
