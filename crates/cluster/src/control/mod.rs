@@ -148,12 +148,15 @@ pub(crate) struct Leader {
 
 impl Leader {
     const INFORMED_AFTER: Duration = Duration::from_millis(1_200);
+    /// The totals can take elections in two more groups. `seine status` waits a little longer.
+    const TOTALS_AFTER: Duration = Duration::from_millis(4_000);
 
     /// A new leader first hears from the other groups, or its totals would fall to zero.
     fn give_status(&mut self, control: &Control, context: &mut Context) -> Duration {
-        let informed_at = context.since + Self::INFORMED_AFTER;
-        let has_heard =
-            self.sources.has_heard_saved && self.keepers.health.len() == control.map.groups.len();
+        let has_totals = self.sources.has_heard_saved;
+        let informed_at =
+            context.since + if has_totals { Self::INFORMED_AFTER } else { Self::TOTALS_AFTER };
+        let has_heard = has_totals && self.keepers.health.len() == control.map.groups.len();
         if !has_heard && context.now.uptime < informed_at {
             return informed_at;
         }

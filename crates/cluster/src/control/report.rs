@@ -79,6 +79,11 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         groups: groups(control, leader, now),
     };
     status.problems = stoppages(&status);
+    if !leader.sources.has_heard_saved {
+        status
+            .problems
+            .push("the store has not reported since an election: its totals read 0".into());
+    }
     status.keeping_up = status.problems.is_empty();
     status.problems.extend(lost_slack(&status));
     if leader.gauge.disk_room != Room::Plenty {

@@ -45,8 +45,15 @@ impl Administrator {
         self.next_at = now.uptime;
         match reply {
             Ok(Reply::Status(status)) => {
+                let had_totals = record.status.as_ref().is_some_and(|(_, was)| was.saved_ns > 0);
+                let says_so = status.problems.iter().any(|text| text.contains("totals read 0"));
+                let misleads = had_totals && status.saved_ns == 0 && !says_so;
                 record.status = Some((asked_at, *status));
                 self.next_at += ASK_EVERY;
+                drop(record);
+                if misleads {
+                    self.desk.complain(now, Promise::AppliedOnce, "the totals fell to 0".into());
+                }
             }
             Ok(Reply::Rules(rules)) => record.rules = Some(rules),
             Ok(Reply::Sessions(sessions)) => {
