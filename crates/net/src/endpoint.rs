@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use bytes::Bytes;
@@ -18,6 +19,9 @@ use crate::connection::Connection;
 use crate::reactor::{FLUSH_TIMEOUT, Reactor};
 use crate::tls::CredentialFile;
 use crate::{Error, Role};
+
+/// A process that was just killed can give up its locks before its port.
+const PORT_FREED_WITHIN: Duration = Duration::from_secs(2);
 
 /// Never zero, and never reused by one endpoint.
 pub type ConnectionId = u64;
@@ -153,7 +157,13 @@ fn bind(address: &str) -> io::Result<TcpListener> {
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
-    socket.bind(&address.into())?;
+    let began = Instant::now();
+    while let Err(error) = socket.bind(&address.into()) {
+        if error.kind() != io::ErrorKind::AddrInUse || began.elapsed() > PORT_FREED_WITHIN {
+            return Err(error);
+        }
+        thread::sleep(PORT_FREED_WITHIN / 100);
+    }
     socket.listen(LISTEN_BACKLOG)?;
     Ok(TcpListener::from_std(socket.into()))
 }
@@ -213,5 +223,22 @@ impl Shared {
 
     pub fn take_requests(&self) -> Vec<Request> {
         mem::take(&mut self.requests.lock())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_is_waited_for_but_not_for_ever() {
+        let holder = bind("127.0.0.1:0").unwrap();
+        let address = holder.local_addr().unwrap().to_string();
+        assert_eq!(bind(&address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+
+        let successor = thread::spawn(move || bind(&address));
+        thread::sleep(PORT_FREED_WITHIN / 20);
+        drop(holder);
+        successor.join().unwrap().unwrap();
     }
 }
