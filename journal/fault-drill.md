@@ -66,5 +66,5 @@ checkpoints would shorten the replay, but every healthy second would pay for the
 ## A wrong guess
 A killed keeper once took 22 s to catch up at only 100 kpps, with leaders changing all the time. It looked like a bug
 in the handover. Later, two unrelated clusters stalled in the same seconds, and then a bare loop of syncs beside a
-drill stalled with it, for up to 1.8 s a sync. Other work was filling the disk. Three of ten drills at 2 Mpps broke the
+drill stalled with it, for up to 1.8 s a sync. Other work was filling the disk. Three of twelve drills at 2 Mpps broke the
 healthy limit on that machine, and single faults there took up to 7.3 s.
