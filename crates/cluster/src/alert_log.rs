@@ -74,8 +74,10 @@ impl Machine for AlertLog {
     type Query = u64;
     type Leader = Followers;
 
+    const TAKES_BULK: bool = false;
+
     fn permits_command(role: Role, append: &Append) -> bool {
-        role == Role::Keeper || append.alerts.is_empty()
+        role == Role::Keeper || append.alerts.is_empty() && Self::permits_query(role, &0)
     }
 
     fn permits_query(role: Role, _: &u64) -> bool {

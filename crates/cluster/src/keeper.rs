@@ -113,8 +113,8 @@ impl Keeper {
     fn describe(&self, caller: Caller, out: &mut dyn Outbox) {
         if let Some(view) = &self.control.view {
             let mut map = Box::new(Map::clone(&view.map));
-            // Any role may ask, and the secret would let a reader aim traffic at one shard.
-            map.shape.secret = 0;
+            // Any role may ask.
+            map.redact();
             let seen = Seen::Keeper(self.me.id(), map);
             caller.respond(Response::Done, vec![wire::pack(&seen)], out);
         }

@@ -14,6 +14,8 @@ mod ingress;
 mod journal;
 mod keeper;
 mod machine;
+#[cfg(test)]
+mod malformed;
 mod map;
 mod memory;
 #[cfg(feature = "planted-bugs")]

@@ -23,6 +23,9 @@ pub(crate) trait Machine: Send {
     /// Whether commands come from many callers at once.
     const GATHERS: bool = false;
 
+    /// Whether bytes may follow a command. They are stored with it.
+    const TAKES_BULK: bool = true;
+
     fn permits_command(role: Role, command: &Self::Command) -> bool;
 
     fn permits_query(role: Role, query: &Self::Query) -> bool;

@@ -79,15 +79,22 @@ pub struct PoolSize {
     pub max: u32,
 }
 
+impl PoolSize {
+    pub(crate) const ADVICE: &str =
+        "give a number of workers from 1 up, or a range such as 20..200";
+
+    pub(crate) fn is_sound(self) -> bool {
+        1 <= self.min && self.min <= self.max
+    }
+}
+
 impl FromStr for PoolSize {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (min, max) = text.split_once("..").unwrap_or((text, text));
-        match (min.parse(), max.parse()) {
-            (Ok(min), Ok(max)) if 1 <= min && min <= max => Ok(Self { min, max }),
-            _ => Err("give a number of workers from 1 up, or a range such as 20..200".into()),
-        }
+        let size = min.parse().ok().zip(max.parse().ok()).map(|(min, max)| Self { min, max });
+        size.filter(|size| size.is_sound()).ok_or(Self::ADVICE.into())
     }
 }
 
@@ -193,6 +200,31 @@ impl Map {
             rules: BTreeMap::from([(0, rules)]),
             next_rules: None,
         }
+    }
+
+    /// Whether a map from a peer has all that the code takes for granted.
+    pub(crate) fn is_sound(&self) -> bool {
+        let Shape { shards, journals, partitions, vaults, tuning, .. } = &self.shape;
+        [shards, journals, partitions, vaults].iter().all(|count| **count > 0)
+            && tuning.check().is_ok()
+            && self.groups.len() == self.shape.groups().count()
+            && (self.shape.groups())
+                .all(|group| self.groups.get(&group).is_some_and(|at| !at.wanted.is_empty()))
+            && !self.rules.is_empty()
+    }
+
+    /// Whether it is sound, and has the same shards and groups.
+    pub(crate) fn may_follow(&self, earlier: &Self) -> bool {
+        self.is_sound()
+            && self.shape.shards == earlier.shape.shards
+            && self.groups.keys().eq(earlier.groups.keys())
+    }
+
+    /// For a reader, who could aim traffic at one shard with the secret, and number its calls as an
+    /// ingress does with a writer's nonce.
+    pub(crate) fn redact(&mut self) {
+        self.shape.secret = 0;
+        self.sources.values_mut().for_each(|source| source.writer = 0);
     }
 
     pub(crate) fn address(&self, keeper: KeeperId) -> Option<&Address> {

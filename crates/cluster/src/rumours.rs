@@ -55,7 +55,7 @@ pub(crate) fn hear(
         out.send(from, rumour(mine, None));
     }
     let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
-    (theirs.version > mine.version).then_some(theirs)
+    (theirs.version > mine.version && theirs.may_follow(mine)).then_some(theirs)
 }
 
 fn rumour(map: &Map, packed: Option<Bytes>) -> Vec<Bytes> {

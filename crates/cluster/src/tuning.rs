@@ -67,6 +67,20 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    pub fn check(&self) -> Result<(), &'static str> {
+        if !(1..1 << 40).contains(&self.batch_ms) {
+            Err("batch_ms is out of range")
+        } else if self.log_file_bytes > 1024 * MIB {
+            // Places in a log file have 32 bits.
+            Err("log_file_bytes is at most 1 GiB")
+        } else if !(1..=64 * MIB).contains(&self.transfer_piece_bytes) {
+            // A piece must fit in a frame.
+            Err("transfer_piece_bytes is at most 64 MiB")
+        } else {
+            Ok(())
+        }
+    }
+
     /// Batches of all sources end on one grid of packet time, so the horizon moves in few steps.
     pub(crate) fn on_grid(&self, time: Time) -> Time {
         time - time % (self.batch_ms * 1_000_000)

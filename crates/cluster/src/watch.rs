@@ -112,7 +112,14 @@ impl Follower {
         if known.is_some_and(|view| news.clock.index < view.clock.index.max(view.map.version)) {
             return Ok(None);
         }
-        let map = news.map.or(known.map(|view| view.map.clone())).ok_or("control sent no map")?;
+        let is_sound = |map: &Map| map.may_follow(known.map_or(map, |view| &view.map));
+        let map = match news.map {
+            Some(map) => Some(map).filter(|map| is_sound(map)),
+            None => known.map(|view| view.map.clone()),
+        };
+        let map =
+            map.filter(|map| news.clock.batches.keys().all(|id| map.sources.contains_key(id)));
+        let map = map.ok_or("control sent no usable map")?;
         calls.set_map(map.clone());
         self.view = Some(View { map, clock: news.clock });
         Ok(Some(news.duty))

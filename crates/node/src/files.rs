@@ -1,7 +1,7 @@
 //! Small files that are replaced in one step, and locks that last as long as their process.
 
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -24,7 +24,12 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
     let mut file = tempfile::NamedTempFile::new_in(folder).at(path)?;
     file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at(path)?;
     file.persist(path).at(path)?;
-    File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
+    sync_name(path).at(folder)
+}
+
+/// Makes a new name survive a power loss, which syncing the file or folder itself does not.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {

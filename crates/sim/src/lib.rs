@@ -7,6 +7,8 @@ mod check;
 #[cfg(test)]
 mod elections;
 mod faults;
+#[cfg(test)]
+mod garbled;
 mod rules;
 mod run;
 #[cfg(test)]

@@ -108,13 +108,17 @@ impl Run {
             self.site.world.run_until(until.min(self.site.world.now + SUPERVISE_EVERY));
             if let Some(violation) = self.site.record.lock().violations.pop() {
                 return Err(violation);
-            } else if self.site.world.turns > MOST_TURNS {
+            } else if self.spins() {
                 return Err(Promise::Converges.broken("some actor spins".into()));
             } else if done(self).is_some() {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    pub fn spins(&self) -> bool {
+        self.site.world.turns > MOST_TURNS
     }
 
     pub fn converge(&mut self) -> Result<(), Violation> {

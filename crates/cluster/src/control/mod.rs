@@ -33,7 +33,7 @@ use crate::journal::Progress;
 use crate::machine::{Caller, Context, Denial, Machine};
 use crate::map::{KeeperId, SourceId};
 use crate::watch::{Watch, Watcher};
-use crate::wire::{self, pack};
+use crate::wire::{self, WireError, pack};
 use crate::{GroupId, KeeperInfo, PoolSize};
 
 /// What a client can ask control to change.
@@ -168,10 +168,17 @@ impl Leader {
     }
 }
 
+/// A sum of figures from peers.
+fn total(figures: impl IntoIterator<Item = u64>) -> u64 {
+    figures.into_iter().fold(0, u64::saturating_add)
+}
+
 impl Machine for Control {
     type Command = Command;
     type Query = Query;
     type Leader = Leader;
+
+    const TAKES_BULK: bool = false;
 
     fn permits_command(role: Role, command: &Command) -> bool {
         matches!(
@@ -202,9 +209,10 @@ impl Machine for Control {
         match command {
             Command::Request(request) => return Ok(pack(&self.grant(request)?)),
             Command::Advance { progress, trim } => self.advance(progress, trim),
-            Command::Pool(change) => self.pool.apply(change, index),
+            Command::Pool(change) => self.pool.apply(change, index)?,
             Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
+            Command::Place { wanted, .. } if wanted.is_empty() => Err(WireError::Malformed)?,
             Command::Place { group, wanted } => self.place(group, wanted),
             Command::Placed { group, since } => self.finish_placing(group, since),
         }
@@ -285,7 +293,8 @@ impl Machine for Control {
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Denial> {
-        *self = wire::unpack(&snapshot)?.0;
+        let (restored, _): (Self, _) = wire::unpack(&snapshot)?;
+        *self = restored.may_follow(self).then_some(restored).ok_or(WireError::Malformed)?;
         Ok(())
     }
 }

@@ -14,6 +14,7 @@ use crate::map::{Pressure, ShardId};
 use crate::store::Tally;
 use crate::tuning::ms;
 use crate::watch::{Duty, Heartbeat, NodeId};
+use crate::wire::WireError;
 use crate::{Charter, PoolSize};
 
 const PLAN_EVERY: Duration = ms(100);
@@ -75,7 +76,10 @@ impl Pool {
         self.nodes.values().map(|node| node.workers).sum()
     }
 
-    pub fn apply(&mut self, change: Change, index: u64) {
+    pub fn apply(&mut self, change: Change, index: u64) -> Result<(), WireError> {
+        if change.moves.iter().any(|(shard, _)| usize::from(*shard) >= self.owners.len()) {
+            return Err(WireError::Malformed);
+        }
         if let Some(nodes) = change.nodes {
             self.owners
                 .iter_mut()
@@ -86,6 +90,7 @@ impl Pool {
             self.owners[usize::from(shard)] = Some(node);
         }
         self.changed_at = index;
+        Ok(())
     }
 
     /// Brings the nodes' workers to the target with the least change. It fills the first nodes

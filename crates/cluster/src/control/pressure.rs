@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use seine_capture::Refusal;
 
-use super::Control;
 use super::disks::{Disks, Room};
 use super::pool::Foreman;
 use super::scaler::Scaler;
 use super::sources::Tracker;
 use super::status::Memory;
+use super::{Control, total};
 use crate::map::{KeeperId, Pressure, ShardId};
 use crate::tuning::ms;
 use crate::{GroupId, MemoryLimit};
@@ -64,7 +64,7 @@ impl Gauge {
         self.read_at = Some(now);
         let latest = || control.progress.keys().map(|&source| sources.latest(control, source));
         let refused = latest().filter_map(|source| source.totals.refused.get(&Refusal::Overload));
-        let refused = refused.sum();
+        let refused = total(refused.copied());
         let (before, at) = self.refused.unwrap_or((refused, None));
         self.refused = Some((refused, if refused > before { Some(now) } else { at }));
 
@@ -94,13 +94,14 @@ impl Gauge {
 
     fn keeper_fills(&self, control: &Control, sources: &Tracker) -> Vec<(Memory, f64)> {
         let (map, saved) = (&control.map, &sources.saved);
-        let central = saved.tally.store_bytes.saturating_sub(saved.partition_bytes.iter().sum());
+        let central =
+            saved.tally.store_bytes.saturating_sub(total(saved.partition_bytes.iter().copied()));
         let partitions = (0..).map(GroupId::Partition).zip(saved.partition_bytes.iter().copied());
         let mut held = BTreeMap::<KeeperId, (u64, f64)>::new();
         for (group, bytes) in partitions.chain([(GroupId::Central, central)]) {
             for keeper in map.groups.get(&group).into_iter().flat_map(|group| group.holders()) {
                 let (state_bytes, share) = held.entry(keeper).or_default();
-                *state_bytes += bytes;
+                *state_bytes = state_bytes.saturating_add(bytes);
                 *share = (*share + 1.0 / f64::from(map.shape.partitions)).min(1.0);
             }
         }
@@ -133,7 +134,7 @@ fn worker_fills(control: &Control, pool: &Foreman) -> Vec<(Memory, f64)> {
     fills.extend(sharing.first().map(|(limit, _)| {
         let memory = Memory {
             node: "the worker nodes".into(),
-            state_bytes: sharing.iter().map(|(_, bytes)| bytes).sum(),
+            state_bytes: total(sharing.iter().map(|(_, bytes)| *bytes)),
             state_limit_bytes: limit.worker_state_bytes(sharing.len() as u64),
         };
         (memory, 1.0)

@@ -9,7 +9,7 @@ use super::disks::Room;
 use super::keepers::DOWN_AFTER;
 use super::pressure::SATURATED;
 use super::status::{Group, Keeper, Memory, Packets, Rules, Source, Standing, Status, WorkerNode};
-use super::{Control, Leader};
+use super::{Control, Leader, total};
 use crate::machine::Context;
 use crate::map::KeeperId;
 use crate::tuning::ms;
@@ -28,15 +28,16 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         ..Packets::default()
     };
     for totals in latest().map(|progress| &progress.totals) {
-        packets.accepted += totals.accepted;
+        packets.accepted = total([packets.accepted, totals.accepted]);
         packets.accepted_checksum = packets.accepted_checksum.wrapping_add(totals.checksum);
-        packets.kernel_drops += totals.kernel_drops;
+        packets.kernel_drops = total([packets.kernel_drops, totals.kernel_drops]);
         for (reason, frames) in &totals.refused {
-            *packets.refused_by_reason.entry(*reason).or_default() += frames;
-            packets.refused += frames;
+            let so_far = packets.refused_by_reason.entry(*reason).or_default();
+            *so_far = total([*so_far, *frames]);
         }
     }
-    packets.offered = packets.accepted + packets.refused;
+    packets.refused = total(packets.refused_by_reason.values().copied());
+    packets.offered = total([packets.accepted, packets.refused]);
     let mut status = Status {
         index: control.index,
         keeping_up: true,
@@ -56,7 +57,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         trimmed_ns: control.trim,
         lag_ms: leader.sources.lag(now).as_millis() as u64,
         delay_ms: leader.sources.delay(now).as_millis() as u64,
-        journal_bytes: latest().map(|progress| progress.totals.bytes).sum(),
+        journal_bytes: total(latest().map(|progress| progress.totals.bytes)),
         store_updates: saved.tally.updates,
         checkpoint_bytes: leader.sources.checkpoint_bytes(),
         worker_state_bytes: saved.tally.worker_bytes,
@@ -108,7 +109,7 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             promised_ns: progress.promised,
             end_ns: progress.end(),
             accepted: progress.totals.accepted,
-            refused: progress.totals.refused.values().sum(),
+            refused: total(progress.totals.refused.values().copied()),
             kernel_drops: progress.totals.kernel_drops,
             rules_version: progress.rules,
         }

@@ -8,7 +8,7 @@ use seine_model::{SECOND, Time};
 use super::pool::Foreman;
 use super::sizing::{Demand, Sizer};
 use super::sources::Tracker;
-use super::{Command, Control};
+use super::{Command, Control, total};
 use crate::machine::Context;
 use crate::map::{Pressure, SourceId};
 use crate::tuning::ms;
@@ -76,7 +76,8 @@ impl Scaler {
     fn packets_per_s(&mut self, control: &Control, sources: &Tracker) -> f64 {
         let rates = control.progress.keys().filter_map(|&source| {
             let latest = sources.latest(control, source);
-            let frames = latest.totals.accepted + latest.totals.refused.values().sum::<u64>();
+            let frames =
+                total(latest.totals.refused.values().copied().chain([latest.totals.accepted]));
             let (before, since) = self.offered.insert(source, (frames, latest.promised))?;
             let span = latest.promised.saturating_sub(since).max(PLAN_EVERY.as_nanos() as u64 / 2);
             Some(frames.saturating_sub(before) as f64 * SECOND as f64 / span as f64)

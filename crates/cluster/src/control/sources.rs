@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disks::Room;
 use super::state::merged_time;
-use super::{Command, Control, Session};
+use super::{Command, Control, Session, total};
 use crate::journal::{Progress, Standing};
 use crate::machine::Context;
 use crate::map::{Clock, Pressure, SourceId};
@@ -99,7 +99,7 @@ impl Tracker {
     }
 
     pub fn checkpoint_bytes(&self) -> u64 {
-        self.vaults.values().map(|(_, bytes)| bytes).sum()
+        total(self.vaults.values().map(|(_, bytes)| *bytes))
     }
 
     /// The newest that is known of a source, committed here or not.
@@ -161,19 +161,20 @@ impl Tracker {
 
     fn call_for_checkpoints(&mut self, control: &Control, disk_room: Room, now: Duration) {
         let tuning = &control.map.shape.tuning;
-        let bytes = control.progress.values().map(|source| source.totals.bytes).sum();
+        let bytes = total(control.progress.values().map(|source| source.totals.bytes));
         let every = ms(tuning.checkpoint_after_ms);
         // A new leader goes by the checkpoints' age in packet time. If it began the wait afresh,
         // a run of elections would put them off for ever.
         let age = Duration::from_nanos(control.horizon.saturating_sub(control.trim));
         let (due_at, bytes_then) =
             *self.next_checkpoints.get_or_insert((now + every.saturating_sub(age), bytes));
-        let mut worth =
-            tuning.checkpoint_after_bytes.max(JOURNAL_PER_CHECKPOINT * self.checkpoint_bytes());
+        let mut worth = tuning
+            .checkpoint_after_bytes
+            .max(self.checkpoint_bytes().saturating_mul(JOURNAL_PER_CHECKPOINT));
         if disk_room != Room::Plenty {
             worth /= SOONER_WHEN_TIGHT;
         }
-        let due = bytes - bytes_then >= worth || due_at <= now;
+        let due = bytes.saturating_sub(bytes_then) >= worth || due_at <= now;
         if due && self.checkpoint_from <= control.trim && control.trim < control.horizon {
             self.checkpoint_from = control.horizon;
             self.next_checkpoints = Some((now + every, bytes));

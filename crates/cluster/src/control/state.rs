@@ -13,7 +13,7 @@ use super::{Claim, Reply, Request, Session};
 use crate::journal::{Progress, Standing};
 use crate::machine::Denial;
 use crate::map::{KeeperId, RulesVersion, SourceId, SourceInfo, in_force, keeper_id};
-use crate::{Charter, GroupId, Map};
+use crate::{Charter, GroupId, Map, PoolSize};
 
 const MAX_SOURCES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 255;
@@ -53,6 +53,14 @@ impl Control {
         }
     }
 
+    /// Whether a snapshot has all that the code takes for granted.
+    pub(super) fn may_follow(&self, earlier: &Self) -> bool {
+        self.map.may_follow(&earlier.map)
+            && self.pool.owners.len() == earlier.pool.owners.len()
+            && self.pool.size.is_none_or(PoolSize::is_sound)
+            && self.progress.keys().eq(self.map.sources.keys())
+    }
+
     pub(super) fn edit_map(&mut self) -> &mut Map {
         let map = Arc::make_mut(&mut self.map);
         map.version = self.index;
@@ -80,7 +88,8 @@ impl Control {
                 let (id, _) = self.map.source_named(&source).ok_or_else(unknown)?;
                 self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
             }
-            Request::Scale(size) => self.pool.resize(size),
+            Request::Scale(size) if size.is_sound() => self.pool.resize(size),
+            Request::Scale(_) => return Err(Denial(PoolSize::ADVICE.into())),
             Request::Retire { keeper, retired } => self.retire(&keeper, retired)?,
         }
         Ok(Reply::Done { index: self.index })
@@ -88,7 +97,7 @@ impl Control {
 
     fn register(&mut self, claims: Vec<Claim>, writer: u64) -> Result<Reply, Denial> {
         let new = claims.iter().filter(|claim| self.map.source_named(&claim.name).is_none());
-        if self.map.sources.len() + new.count() > MAX_SOURCES {
+        if claims.len() > MAX_SOURCES || self.map.sources.len() + new.count() > MAX_SOURCES {
             return Err(Denial(format!(
                 "a cluster has at most {MAX_SOURCES} sources; give the files of one tap one name"
             )));
@@ -151,7 +160,10 @@ impl Control {
         if self.progress.values().all(ships) {
             let shipped = self.progress.values().filter_map(|source| source.last);
             let scheduled = self.map.rules.keys().copied();
-            let from = shipped.map(|last| last + 1).chain(scheduled).fold(self.horizon, Time::max);
+            let from = shipped
+                .map(|last| last.saturating_add(1))
+                .chain(scheduled)
+                .fold(self.horizon, Time::max);
             let map = self.edit_map();
             map.rules.insert(from, next);
             map.next_rules = None;

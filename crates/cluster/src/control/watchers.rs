@@ -27,7 +27,6 @@ struct Held {
     map_version: Option<u64>,
     seen: u64,
     until: Duration,
-    /// The secret would let a reader aim traffic at one shard.
     trusted: bool,
 }
 
@@ -72,7 +71,7 @@ impl Watchers {
             };
             let mut map = (held.map_version != Some(version)).then(|| control.map.clone());
             if let Some(map) = map.as_mut().filter(|_| !held.trusted) {
-                std::sync::Arc::make_mut(map).shape.secret = 0;
+                std::sync::Arc::make_mut(map).redact();
             }
             let news = News {
                 mark: mark_of(&held),

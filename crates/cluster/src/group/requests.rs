@@ -11,7 +11,7 @@ use crate::machine::{Caller, Denial, Machine};
 use crate::map::KeeperId;
 use crate::survey::Seen;
 use crate::tuning::ms;
-use crate::wire::{self, CallId, Kind, Path, Response, Verb};
+use crate::wire::{self, CallId, Kind, Path, Response, Verb, WireError};
 use crate::{Address, Input, Message, Now, Outbox, Peer, Port};
 
 /// An operator's word that keepers are lost lapses, so that it cannot excuse a later silence.
@@ -125,16 +125,19 @@ impl<M: Machine> Open<M> {
                 }
                 return;
             }
-            Verb::Command => wire::unpack(&body).map_err(Denial::from).and_then(|(command, _)| {
-                M::permits_command(role, &command).then_some(()).ok_or_else(forbidden)?;
-                // A leader that is handing over drops proposals; the caller's probe finds out.
-                if let Some(index) = self.replica.propose(body) {
-                    term.waiting.hold(caller);
-                    term.proposers.insert(index, caller);
-                    term.lingering_since.get_or_insert(now.uptime);
-                }
-                Ok(())
-            }),
+            Verb::Command => {
+                wire::unpack(&body).map_err(Denial::from).and_then(|(command, bulk)| {
+                    M::permits_command(role, &command).then_some(()).ok_or_else(forbidden)?;
+                    (M::TAKES_BULK || bulk.is_empty()).then_some(()).ok_or(WireError::Malformed)?;
+                    // A leader that is handing over drops proposals; the caller's probe finds out.
+                    if let Some(index) = self.replica.propose(body) {
+                        term.waiting.hold(caller);
+                        term.proposers.insert(index, caller);
+                        term.lingering_since.get_or_insert(now.uptime);
+                    }
+                    Ok(())
+                })
+            }
             Verb::Query => wire::unpack(&body).map_err(Denial::from).and_then(|(query, _)| {
                 M::permits_query(role, &query).then_some(()).ok_or_else(forbidden)?;
                 term.waiting.hold(caller);

@@ -2,18 +2,23 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
+use seine_batch::Cursor;
 use seine_capture::Refusal;
 use seine_detect::{RefusedRange, SourceReceipt};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{ShardId, SourceId};
-use crate::wire::WireError;
+use crate::wire::{WireError, take};
 
 /// Finished files that a source still knows again.
 const REMEMBERED_FILES: usize = 4_096;
 /// Runs of refused frames that are listed for one file or capture. Older ones are only counted.
 pub(crate) const LISTED_REFUSALS: usize = 4 << 20;
+/// Beyond any capture's time, and any count in one batch. Sums of these do not overflow.
+const MAX_TIME: Time = 3 << 62;
+const MAX_FRAMES: u64 = 1 << 44;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -37,6 +42,23 @@ pub(crate) struct Batch {
     pub carry: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     pub slices: Vec<(ShardId, u32)>,
     pub close: Option<Close>,
+}
+
+impl Batch {
+    /// Of each slice it checks only the start. To read them all would cost as much as a worker.
+    fn is_sound(&self, mut slices: Bytes) -> bool {
+        let starts_well = |&(_, len): &(ShardId, u32)| {
+            take(&mut slices, len as usize).is_ok_and(|slice| Cursor::new(slice).peek().is_ok())
+        };
+        let mut runs = self.refusals.iter();
+        self.slices.iter().all(starts_well)
+            && slices.is_empty()
+            && self.slices.is_sorted_by(|a, b| a.0 < b.0)
+            && self.last.unwrap_or(0).max(self.promised) <= MAX_TIME
+            && self.accepted.max(self.kernel_drops) <= MAX_FRAMES
+            && runs
+                .all(|run| run.first <= i64::MAX as u64 && (1..=MAX_FRAMES).contains(&run.frames))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,12 +132,13 @@ pub(crate) struct Totals {
 
 impl Totals {
     fn add(&mut self, batch: &Batch, bytes: usize) {
-        self.accepted += batch.accepted;
+        self.accepted = self.accepted.saturating_add(batch.accepted);
         self.checksum = self.checksum.wrapping_add(batch.checksum);
-        self.kernel_drops += batch.kernel_drops;
-        self.bytes += bytes as u64;
+        self.kernel_drops = self.kernel_drops.saturating_add(batch.kernel_drops);
+        self.bytes = self.bytes.saturating_add(bytes as u64);
         for run in &batch.refusals {
-            *self.refused.entry(run.reason).or_default() += run.frames;
+            let refused = self.refused.entry(run.reason).or_default();
+            *refused = refused.saturating_add(run.frames);
         }
     }
 }
@@ -175,7 +198,7 @@ impl Ledger {
     }
 
     /// The verdict on a batch that must not be recorded.
-    pub fn screen(&self, batch: &Batch, bytes: usize) -> Result<Option<Verdict>, WireError> {
+    pub fn screen(&self, batch: &Batch, slices: &Bytes) -> Result<Option<Verdict>, WireError> {
         Ok(Some(if batch.session != self.session {
             Verdict::Fenced
         } else if batch.number < self.next_batch {
@@ -185,10 +208,8 @@ impl Ledger {
         } else if batch.number > self.next_batch {
             Verdict::TooEarly
         } else {
-            let sliced: u64 = batch.slices.iter().map(|(_, len)| u64::from(*len)).sum();
-            let sound = sliced == bytes as u64
-                && batch.slices.is_sorted_by(|a, b| a.0 < b.0)
-                && batch.last.map_or(bytes == 0, |last| last >= self.promised)
+            let sound = batch.is_sound(slices.clone())
+                && batch.last.map_or(slices.is_empty(), |last| last >= self.promised)
                 && batch.promised >= self.promised;
             return if sound { Ok(None) } else { Err(WireError::Malformed) };
         }))
@@ -215,7 +236,7 @@ impl Ledger {
             };
         }
         self.next_batch += 1;
-        self.stored += u64::from(batch.last.is_some());
+        self.stored = self.stored.saturating_add(batch.last.is_some().into());
         (self.promised, self.last, self.rules) =
             (batch.promised, batch.last.or(self.last), batch.rules);
         self.standing = match batch.close {

@@ -25,6 +25,9 @@ use crate::map::SourceId;
 use crate::tuning::ms;
 use crate::wire::{self, pack};
 
+/// Callers that may wait for a session at once. One that control never granted would wait for ever.
+const MAX_OPENING: usize = 8_192;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Starts the session that control has granted, and fences the one before.
@@ -125,7 +128,7 @@ impl Machine for Journal {
                 let Some(ledger) = self.ledgers.get_mut(&batch.source) else {
                     return Err(Denial("this journal has no such source".into()));
                 };
-                if let Some(verdict) = ledger.screen(&batch, bulk.len())? {
+                if let Some(verdict) = ledger.screen(&batch, &bulk)? {
                     return Ok(pack(&verdict));
                 }
                 self.shelves.entry(batch.source).or_default().add(index, &batch);
@@ -144,7 +147,13 @@ impl Machine for Journal {
         query: Query,
     ) -> Result<(), Denial> {
         match query {
-            Query::Ledger { source, session } => leader.opening.push((caller, source, session)),
+            Query::Ledger { source, session } => {
+                leader.opening.push((caller, source, session));
+                if leader.opening.len() > MAX_OPENING {
+                    let why = Denial("no such session has been opened".into());
+                    context.waiting.answer(leader.opening.remove(0).0, Err(why), context.out);
+                }
+            }
             Query::Pull(pull) => {
                 let (pulled, slices) = shelf::serve(&self.shelves, &pull, context)?;
                 context.answer(caller, &pulled, slices);

@@ -34,6 +34,10 @@ impl Run {
         Ok(Self { from, last, updates })
     }
 
+    pub fn ends_before(&self, time: Time) -> bool {
+        self.updates.is_empty() || self.last < time
+    }
+
     /// Drops the updates before `time`. Returns whether any are left.
     pub fn skip_to(&mut self, time: Time) -> bool {
         if self.last < time {
@@ -56,6 +60,19 @@ impl Run {
 impl Backlog {
     pub fn new(inputs: u16) -> Self {
         Self { runs: vec![VecDeque::new(); inputs.into()] }
+    }
+
+    /// Whether each input's updates ascend, and end before its frontier.
+    pub fn is_behind(&self, frontiers: &[Time]) -> bool {
+        let is_sound = |(runs, &frontier): (&VecDeque<Run>, &Time)| {
+            let times = runs.iter().flat_map(Run::iter).map(|(order, _)| order.moment.time);
+            runs.iter().all(|run| run.ends_before(frontier))
+                && (runs.iter()).all(|run| {
+                    Run::new(run.from, run.updates.clone()).is_ok_and(|r| r.last == run.last)
+                })
+                && times.is_sorted()
+        };
+        self.runs.len() == frontiers.len() && self.runs.iter().zip(frontiers).all(is_sound)
     }
 
     pub fn push(&mut self, input: u16, run: Run) {

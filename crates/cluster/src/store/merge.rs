@@ -9,7 +9,7 @@ use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::backlog::{Backlog, Run};
-use super::report::{Report, Tally};
+use super::report::{Report, Span, Tally};
 use crate::Tuning;
 use crate::machine::Denial;
 use crate::map::in_force;
@@ -85,11 +85,13 @@ impl<T: Tier> Merge<T> {
         self.inbox.tallies.iter().map(|tally| tally.store_bytes).collect()
     }
 
-    /// Returns the time that the report's last input has reached.
+    /// Returns the time that the report's last input has reached. After an error, the spans
+    /// before the faulty one are taken.
     pub fn take(&mut self, report: Report, mut bulk: Bytes) -> Result<Time, Denial> {
-        let inbox = &mut self.inbox;
         let mut reached = 0;
         for span in report.spans {
+            let runs = self.screen(&span, &mut bulk)?;
+            let inbox = &mut self.inbox;
             for (input, tally) in span.tallies {
                 if inbox.frontiers.get(usize::from(input)).is_some_and(|&at| at <= span.to) {
                     inbox.tallies[usize::from(input)] = tally;
@@ -97,16 +99,8 @@ impl<T: Tier> Merge<T> {
             }
             let unseen = span.rules.into_iter().filter(|(from, _)| *from >= inbox.frontiers[0]);
             inbox.schedule.extend(unseen);
-            for (input, len) in span.inputs {
-                let frontier =
-                    inbox.frontiers.get_mut(usize::from(input)).ok_or(WireError::Malformed)?;
-                if span.from > *frontier {
-                    return Err(Denial(format!(
-                        "input {input} skips from {frontier} to {}",
-                        span.from
-                    )));
-                }
-                let mut run = Run::new(span.from, wire::take(&mut bulk, len as usize)?)?;
+            for ((input, _), mut run) in span.inputs.into_iter().zip(runs) {
+                let frontier = &mut inbox.frontiers[usize::from(input)];
                 // Two owners of a shard may report overlapping spans. Their output is the same.
                 let new_from = *frontier;
                 #[cfg(feature = "planted-bugs")]
@@ -120,6 +114,26 @@ impl<T: Tier> Merge<T> {
             }
         }
         Ok(reached)
+    }
+
+    /// Returns each input's updates, unless taking the span would stop the merge for good.
+    fn screen(&self, span: &Span, bulk: &mut Bytes) -> Result<Vec<Run>, Denial> {
+        let Inbox { frontiers, schedule, .. } = &self.inbox;
+        for (_, rules) in span.rules.iter().filter(|(from, _)| *from >= frontiers[0]) {
+            compile(rules)?;
+        }
+        let has_rules = schedule.contains_key(&0) || span.rules.iter().any(|(from, _)| *from == 0);
+        let runs = span.inputs.iter().map(|&(input, len)| {
+            let frontier = *frontiers.get(usize::from(input)).ok_or(WireError::Malformed)?;
+            if span.from > frontier {
+                let from = span.from;
+                return Err(Denial(format!("input {input} skips from {frontier} to {from}")));
+            }
+            let run = Run::new(span.from, wire::take(bulk, len as usize)?)?;
+            let is_sound = run.ends_before(span.to) && (has_rules || (input, frontier) != (0, 0));
+            Ok(is_sound.then_some(run).ok_or(WireError::Malformed)?)
+        });
+        runs.collect()
     }
 
     /// Applies what all inputs have passed, or one piece of it. Returns whether more is left.
@@ -170,6 +184,12 @@ impl<T: Tier> Merge<T> {
         snapshot: &Bytes,
     ) -> Result<H, Denial> {
         let ((inbox, held), saved): ((Inbox, H), _) = wire::unpack(snapshot)?;
+        let inputs = self.inbox.frontiers.len();
+        if (inbox.frontiers.len(), inbox.tallies.len()) != (inputs, inputs)
+            || !inbox.pending.is_behind(&inbox.frontiers)
+        {
+            return Err(WireError::Malformed.into());
+        }
         let rules = inbox.applied.checked_sub(1).and_then(|last| in_force(&inbox.schedule, last));
         self.tier = rules.map(|(_, rules)| T::load(compile(rules)?, &saved)).transpose()?;
         self.inbox = inbox;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::merge::{Merge, tier};
 use super::{Command, Releaser, Report, Span, write_update};
 use crate::machine::{Caller, Context, Denial, Errand, Machine};
-use crate::wire::pack;
+use crate::wire::{WireError, pack};
 use crate::{GroupId, Shape};
 
 /// A report to the central partition ends at the first new time past this size.
@@ -126,7 +126,11 @@ impl Machine for Partition {
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Denial> {
-        self.held = self.merge.restore(&snapshot)?;
+        let held: Held = self.merge.restore(&snapshot)?;
+        let mut moments = held.updates.iter().map(|(order, _)| order.moment);
+        let is_sound = moments.clone().map(|moment| moment.time).is_sorted()
+            && moments.all(|moment| moment.cause.time <= moment.time);
+        self.held = is_sound.then_some(held).ok_or(WireError::Malformed)?;
         Ok(())
     }
 }

@@ -40,13 +40,13 @@ pub(crate) struct Tally {
 impl std::iter::Sum for Tally {
     fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
         tallies.fold(Self::default(), |a, b| Self {
-            packets: a.packets + b.packets,
+            packets: a.packets.saturating_add(b.packets),
             checksum: a.checksum.wrapping_add(b.checksum),
-            flows: a.flows + b.flows,
-            worker_bytes: a.worker_bytes + b.worker_bytes,
-            store_bytes: a.store_bytes + b.store_bytes,
-            updates: a.updates + b.updates,
-            ignored: a.ignored + b.ignored,
+            flows: a.flows.saturating_add(b.flows),
+            worker_bytes: a.worker_bytes.saturating_add(b.worker_bytes),
+            store_bytes: a.store_bytes.saturating_add(b.store_bytes),
+            updates: a.updates.saturating_add(b.updates),
+            ignored: a.ignored.saturating_add(b.ignored),
         })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_batch::Cursor;
+use seine_batch::{Cursor, Record, SliceError};
 use seine_detect::Lane;
 use seine_model::Time;
 
@@ -53,13 +53,16 @@ pub(super) struct Feed {
     lanes: Vec<SourceId>,
     trips: BTreeMap<u16, Trips>,
     rewound: bool,
+    /// A slice has turned out malformed, so each is read once before it is used. To stop at it
+    /// again at every replay would stop the cluster.
+    pub is_wary: bool,
 }
 
 impl Feed {
     /// Forgets what was fetched, because a shard has come that did not get it.
     pub fn rewind(&mut self, calls: &mut Calls<Errand>) {
         calls.cancel(|errand| matches!(errand, Errand::Pull { .. }));
-        *self = Self { rewound: true, ..Self::default() };
+        *self = Self { rewound: true, is_wary: self.is_wary, ..Self::default() };
     }
 
     /// The time up to which the lanes hold every frame.
@@ -147,10 +150,12 @@ impl Feed {
             }
             let lane = self.lanes.iter().position(|fed| *fed == source).unwrap_or(0);
             for (shard, len) in slices {
-                let slice = wire::take(&mut data, len as usize)?;
-                if let Some(slot) = slots.get_mut(&shard) {
+                let slice = Cursor::new(wire::take(&mut data, len as usize)?);
+                if self.is_wary && read_through(slice.clone()) == Err(SliceError::Malformed) {
+                    tracing::error!(source, shard, "leaving out a malformed slice from ingress");
+                } else if let Some(slot) = slots.get_mut(&shard) {
                     slot.lanes.resize_with(self.lanes.len(), Lane::default);
-                    slot.lanes[lane].slices.push_back(Cursor::new(slice));
+                    slot.lanes[lane].slices.push_back(slice);
                 }
             }
             let reach = self.sources.entry(source).or_default();
@@ -159,4 +164,11 @@ impl Feed {
         }
         Ok(())
     }
+}
+
+fn read_through(mut slice: Cursor) -> Result<(), SliceError> {
+    while !slice.is_empty() {
+        slice.read(&mut Record::default())?;
+    }
+    Ok(())
 }

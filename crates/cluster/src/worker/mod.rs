@@ -218,8 +218,9 @@ impl WorkerNode {
     /// Runs every shard as far as the slices at hand allow, under one ranking and one rule set.
     fn run_round(&mut self, view: &View, from: Time) -> Result<bool, Denial> {
         let map = &view.map;
-        let changes = map.rankings.range(from + 1..).map(|(at, _)| *at).take(1);
-        let changes = changes.chain(map.rules.range(from + 1..).map(|(at, _)| *at).take(1));
+        let after = from.saturating_add(1);
+        let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
+        let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));
         let to = changes.fold(self.feed.covered(&view.clock), Time::min);
         let to = to.min(from.saturating_add(self.meter.stride));
         if to <= from {
@@ -235,7 +236,8 @@ impl WorkerNode {
         };
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let load = (self.feed.bytes_before(to), self.meter.busy);
-        self.crew.run(self.duty.workers, load, &mut due, |slot| slot.run(&round))?;
+        let ran = self.crew.run(self.duty.workers, load, &mut due, |slot| slot.run(&round));
+        ran.inspect_err(|_| self.feed.is_wary = true)?;
         self.reports.add(&mut due, to, (rules_from, &rules.rules), map.shape.partitions);
         self.meter.count_round(to - from);
         Ok(true)
@@ -299,7 +301,8 @@ impl WorkerNode {
         tracing::error!(error, "reloading all shards");
         self.calls.cancel(|_| true);
         self.slots.clear();
-        (self.feed, self.reports, self.checkpointer) = Default::default();
+        self.feed.rewind(&mut self.calls);
+        (self.reports, self.checkpointer) = Default::default();
         self.resting_until = now.uptime + RETRY_AFTER;
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seine_detect::{Detector, Lane, Shard, ShardError};
-use seine_model::{Order, Time};
+use seine_model::{Moment, Order, Time};
 use seine_rules::Updates;
 
 use crate::Shape;
@@ -24,11 +24,19 @@ pub(super) struct Round {
 pub(super) struct Output {
     pub from: Time,
     pub partitions: Vec<Vec<u8>>,
+    /// The time of the last update for each.
+    latest: Vec<Time>,
 }
 
 impl Updates for Output {
     fn push(&mut self, route: u64, order: Order, update: &[u8]) {
         let partition = (route % self.partitions.len() as u64) as usize;
+        let Moment { time, cause } = order.moment;
+        // Only a malformed batch does this. The partition would refuse the report at every replay.
+        if time < self.latest[partition].max(self.from).max(cause.time) {
+            return tracing::error!(time, "leaving out an update that is out of order");
+        }
+        self.latest[partition] = time;
         write_update(&mut self.partitions[partition], self.from, order, update);
     }
 }
@@ -69,7 +77,11 @@ impl Slot {
             rules,
             time,
             lanes: Vec::new(),
-            output: Output { from: time, partitions: vec![Vec::new(); shape.partitions.into()] },
+            output: Output {
+                from: time,
+                partitions: vec![Vec::new(); shape.partitions.into()],
+                latest: vec![0; shape.partitions.into()],
+            },
             tally,
             tally_reported: None,
             packets_measured: tally.packets,

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 
 use super::{
     Disk,
@@ -46,7 +47,8 @@ impl FileDisk {
         let path = std::path::absolute(directory)?;
         let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         fs::create_dir_all(&path)?;
-        for parent in path.ancestors().skip(1).take(missing) {
+        // An earlier run may have made the directory, and ended before this sync.
+        for parent in path.ancestors().skip(1).take(missing.max(1)) {
             File::open(parent)?.sync_all()?;
         }
         let mut disk = Self {
@@ -58,8 +60,14 @@ impl FileDisk {
             appenders: Vec::new(),
             spares: VecDeque::new(),
         };
-        for name in disk.list()?.iter().filter(|name| name.ends_with(SPARE_SUFFIX)) {
-            disk.remove(name)?;
+        for name in disk.list()? {
+            if name.ends_with(SPARE_SUFFIX) {
+                disk.remove(&name)?;
+            } else {
+                // After a failed sync, Linux keeps the unwritten pages and calls them clean. Where
+                // writes are not direct, recovery would take them for what is on the disk.
+                fadvise(File::open(disk.path.join(name))?, 0, None, Advice::DontNeed)?;
+            }
         }
         Ok(disk)
     }

@@ -137,6 +137,8 @@ impl ShapeArgs {
             }
             settings.insert(name.into(), value.into());
         }
-        serde_json::from_value(settings.into()).map_err(|error| usage(format!("--tune: {error}")))
+        let tuning: Tuning = serde_json::from_value(settings.into())?;
+        tuning.check().map_err(|why| usage(format!("--tune: {why}")))?;
+        Ok(tuning)
     }
 }

@@ -30,7 +30,7 @@ pub enum Entrance {
 }
 
 enum Stage {
-    Entering { control: Operator, ask_at: Duration },
+    Entering { control: Box<Operator>, ask_at: Duration },
     Admitted(Session),
     Feeding(Box<Feeding>),
     Exited,
@@ -59,10 +59,12 @@ impl Feeder {
         let mut control = Operator::new(feeder.desk.seeds(), !feeder.desk.nonce);
         feeder.stage = match entrance {
             Entrance::Registered(session) => Stage::Admitted(session),
-            Entrance::Standby => Stage::Entering { control, ask_at: Duration::ZERO },
+            Entrance::Standby => {
+                Stage::Entering { control: control.into(), ask_at: Duration::ZERO }
+            }
             Entrance::Claim | Entrance::Repeat => {
                 control.request(claim(&feeder.desk, feeder.source(), None));
-                Stage::Entering { control, ask_at: Duration::MAX }
+                Stage::Entering { control: control.into(), ask_at: Duration::MAX }
             }
         };
         feeder
@@ -76,7 +78,7 @@ impl Feeder {
         let Stage::Entering { control, ask_at } = &mut self.stage else { return now.uptime };
         let source = &self.desk.scenario.sources[self.source];
         match control.poll() {
-            Some(Ok(Reply::Sessions(sessions))) => {
+            Some(Ok(Reply::Sessions(sessions))) if sessions.len() == 1 => {
                 self.stage = Stage::Admitted(sessions[0]);
                 return now.uptime;
             }

@@ -22,6 +22,8 @@ pub use self::turns::whose_turn;
 use self::turns::{Body, Task};
 
 pub type ProcessId = usize;
+/// May give a changed copy of a frame, which arrives first and keeps its sender's role.
+pub type Garble = fn(Role, &[u8], &mut Rng) -> Option<Vec<u8>>;
 
 /// A process's main actor.
 pub trait Program: Actor {
@@ -61,6 +63,7 @@ pub struct World {
     pub processes: Vec<Process>,
     /// Until then, malformed and forbidden frames come with the real ones.
     pub strangers_until: Duration,
+    pub garble: Garble,
     pub turns: u64,
     /// The true wall clock at the start.
     epoch: Time,
@@ -81,6 +84,7 @@ impl World {
             links,
             processes: Vec::new(),
             strangers_until: Duration::ZERO,
+            garble: |_, _, _| None,
             turns: 0,
             epoch,
             connections: Vec::new(),

@@ -126,6 +126,9 @@ impl World {
                     self.processes[to.process].name,
                     format!("{:?}", Message::decode(&frame))
                 );
+                if let Some(garbled) = (self.garble)(role, &frame, &mut self.rng) {
+                    self.receive(to.process, connection, role, &garbled.into());
+                }
                 self.receive(to.process, connection, role, &frame);
                 // The sender may have missed the news.
                 if !self.connections[connection as usize].open {

@@ -1,0 +1,264 @@
+//! What a faulty peer could send or a snapshot could hold, and what each role may do. The simulator
+//! garbles the frames of whole clusters.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seine_model::{Moment, Order, Stamp, Time};
+use seine_net::Role;
+use seine_replica::MemoryDisk;
+use seine_rules::RuleSet;
+use serde::Serialize;
+
+use crate::alert_log::{AlertLog, Append};
+use crate::control::{self, Control};
+use crate::group::{Group, Seat};
+use crate::journal::{self, Batch, Journal};
+use crate::machine::{Denial, Machine};
+use crate::store::{self, Central, Partition, Report, Span, write_update};
+use crate::tuning::ms;
+use crate::watch::{News, Watch, Watcher};
+use crate::wire::{self, CallId, Kind, Path, Response, Verb, pack};
+use crate::*;
+
+fn charter() -> Charter {
+    let shape = Shape {
+        secret: 7,
+        shards: 2,
+        journals: 1,
+        partitions: 2,
+        vaults: 1,
+        replicas: 1,
+        zones: Default::default(),
+        retain_alerts: None,
+        tuning: Tuning::default(),
+    };
+    let founders = vec![KeeperInfo { name: "k".into(), address: "k".into() }];
+    let rules = RuleSet { files: Vec::new(), settings: Vec::new() };
+    Charter { id: 1, shape, founders, rules, workers: Some(PoolSize { min: 1, max: 3 }) }
+}
+
+fn register() -> control::Command {
+    let sources = vec![Claim { name: "tap".into(), live: false, after_session: None }];
+    control::Command::Request(Request::Register { sources, writer: 9 })
+}
+
+/// A group of one replica, which leads.
+struct Desk<M: Machine> {
+    group: Group<M>,
+    now: Now,
+    answer: Option<Result<Bytes, String>>,
+}
+
+impl Outbox for Option<Result<Bytes, String>> {
+    fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
+        let Message { kind, body, .. } = Message::decode(&parts.concat().into()).unwrap();
+        match (to, kind) {
+            (Peer::Caller(_), Kind::Response(_, Response::Done)) => *self = Some(Ok(body)),
+            (Peer::Caller(_), Kind::Response(_, Response::Denied(why))) => *self = Some(Err(why)),
+            _ => {}
+        }
+    }
+}
+
+impl<M: Machine> Desk<M> {
+    fn new(group: GroupId, machine: impl Fn(&View) -> M + Send + 'static) -> Self {
+        let view = View { map: Arc::new(Map::founding(&charter())), clock: Default::default() };
+        let disk = Box::new(|| Ok(Box::new(MemoryDisk::default()) as _));
+        let seat =
+            Seat { group, keeper: charter().founders[0].id(), memory: None, view, disk, seed: 1 };
+        let now = Now { uptime: ms(0), wall: 0 };
+        let mut desk = Self { group: Group::new(seat, machine), now, answer: None };
+        desk.wait();
+        desk
+    }
+
+    fn wait(&mut self) {
+        for _ in 0..50 {
+            self.now.uptime += ms(100);
+            self.group.drive(self.now, &mut self.answer);
+        }
+    }
+
+    fn call(&mut self, role: Role, path: Path, verb: Verb, body: Bytes) -> Result<Bytes, String> {
+        let call = CallId { port: Port::Node, number: 1, attempt: 0, path };
+        let message = Message { to: Port::Node, kind: Kind::Request(verb, call), body };
+        let input = Input::Message { connection: 1, role, message };
+        self.group.handle(self.now, input, &mut self.answer);
+        self.wait();
+        self.answer.take().expect("the leader answers")
+    }
+
+    fn command(&mut self, role: Role, command: &impl Serialize, bulk: &[u8]) -> bool {
+        let body = [&pack(command), bulk].concat().into();
+        self.call(role, Path::Direct, Verb::Command, body).is_ok()
+    }
+}
+
+#[test]
+fn a_reader_cannot_store_bytes_in_the_alert_log() {
+    let mut log = Desk::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
+    assert!(log.command(Role::Reader, &Append::default(), &[]));
+    assert!(!log.command(Role::Reader, &Append::default(), &[0; 1000]));
+    assert!(!log.command(Role::Ingress, &Append::default(), &[]));
+}
+
+#[test]
+fn only_a_keeper_can_speak_for_another_role() {
+    let mut control = Desk::new(GroupId::Control, |_| Control::new(&charter()));
+    let scale = pack(&control::Command::Request(Request::Scale(PoolSize { min: 2, max: 2 })));
+    for (role, claimed) in Role::ALL.into_iter().flat_map(|a| Role::ALL.map(|b| (a, b))) {
+        let done = control.call(role, Path::For(5, claimed), Verb::Command, scale.clone()).is_ok();
+        let acting = if role == Role::Keeper { claimed } else { role };
+        assert_eq!(done, acting == Role::Operator, "{role} as {claimed}");
+    }
+}
+
+#[test]
+fn a_reader_learns_no_secret_and_no_nonce() {
+    let mut control = Desk::new(GroupId::Control, |_| Control::new(&charter()));
+    assert!(control.command(Role::Ingress, &register(), &[]));
+    let mut watch = |role, who| {
+        let watch = pack(&control::Query::Watch(Watch { who, map_version: None, seen: 0 }));
+        let news = control.call(role, Path::Direct, Verb::Query, watch).ok()?;
+        let map = wire::unpack::<News>(&news).unwrap().0.map.unwrap();
+        Some((map.shape.secret, map.sources[&0].writer))
+    };
+    let ingress = || Watcher::Ingress(Session { source: 0, number: 0 });
+    assert_eq!(watch(Role::Ingress, ingress()), Some((7, 9)));
+    assert_eq!(watch(Role::Reader, Watcher::Reader), Some((0, 0)));
+    assert_eq!(watch(Role::Reader, ingress()), None);
+    assert_eq!(watch(Role::Reader, Watcher::Worker(Default::default())), None);
+}
+
+#[test]
+fn a_pool_size_that_runs_backwards_is_refused() {
+    let mut control = Desk::new(GroupId::Control, |_| Control::new(&charter()));
+    for (min, max, is_taken) in [(3, 2, false), (0, 0, false), (2, 3, true)] {
+        let scale = control::Command::Request(Request::Scale(PoolSize { min, max }));
+        assert_eq!(control.command(Role::Operator, &scale, &[]), is_taken);
+    }
+}
+
+/// One frame without a packet, at time 5.
+fn slice() -> Vec<u8> {
+    let sharder = seine_batch::Sharder::new(7, 1);
+    let mut encoder = seine_batch::Encoder::new(sharder, &Default::default()).unwrap();
+    encoder.push(Stamp { time: 5, source: 0, tie: 0 }, None);
+    encoder.finish().data
+}
+
+fn append(journal: &mut Journal, batch: Batch, slice: &[u8]) -> Result<Bytes, Denial> {
+    journal.apply(1, journal::Command::Open { source: 0, session: 1, start: 0 }, Bytes::new())?;
+    let batch = Batch { session: 1, slices: vec![(0, slice.len() as u32)], ..batch };
+    journal.apply(2, journal::Command::Append(batch.into()), slice.to_vec().into())
+}
+
+#[test]
+fn a_journal_refuses_a_batch_that_workers_could_not_get_past() {
+    let sound = || Batch { last: Some(5), ..Batch::default() };
+    let takes = |batch, slice: &[u8]| append(&mut Journal::new(0), batch, slice).is_ok();
+    assert!(takes(sound(), &slice()));
+    assert!(!takes(sound(), &[&[200], &slice()[1..]].concat()));
+    assert!(!takes(Batch { promised: Time::MAX, ..sound() }, &slice()));
+    assert!(!takes(Batch { accepted: u64::MAX, ..sound() }, &slice()));
+}
+
+/// One input's span, with an update at each of these times.
+fn report<M: Machine<Command = store::Command>>(
+    store: &mut M,
+    (input, from, to): (u16, Time, Time),
+    rules: Option<RuleSet>,
+    times: &[Time],
+) -> bool {
+    let mut bulk = Vec::new();
+    for &time in times {
+        let moment = Moment { time, cause: Stamp { time, source: 0, tie: 0 } };
+        write_update(&mut bulk, from, Order { moment, step: 0 }, &[1]);
+    }
+    let (inputs, rules) = (vec![(input, bulk.len() as u32)], rules.map(|r| (from, r.into())));
+    let span = Span { from, to, inputs, tallies: Vec::new(), rules: rules.into_iter().collect() };
+    let report = store::Command::Report(Report { spans: vec![span] });
+    let is_taken = store.apply(1, report, bulk.into()).is_ok();
+    assert!((0..100).any(|_| !store.work()), "the work never ends");
+    is_taken
+}
+
+#[test]
+fn a_partition_refuses_a_span_that_would_stop_it_and_takes_the_next() {
+    let (mut partition, rules) = (Partition::new(0, &charter().shape), charter().rules);
+    let broken = RuleSet { files: vec![("a".into(), "rule {".into())], settings: Vec::new() };
+    let before = partition.snapshot();
+    assert!(!report(&mut partition, (0, 0, 10), None, &[]));
+    assert!(!report(&mut partition, (0, 0, 10), Some(broken), &[]));
+    assert!(!report(&mut partition, (0, 0, 10), Some(rules.clone()), &[5, 10]));
+    assert!(!report(&mut partition, (2, 0, 10), Some(rules.clone()), &[]));
+    assert_eq!(partition.snapshot(), before);
+    assert!(report(&mut partition, (0, 0, 10), Some(rules), &[5, 9]));
+}
+
+/// Changes each byte of a machine's snapshot in turn, and has every copy that loads go on.
+fn survives_damage<M: Machine>(new: impl Fn() -> M, go_on: impl Fn(&mut M, u64)) {
+    let (mut machine, mut rng) = (new(), fastrand::Rng::with_seed(1));
+    go_on(&mut machine, 0);
+    let (whole, mut refused) = (machine.snapshot(), 0);
+    new().restore(whole.clone()).unwrap();
+    for at in 0..whole.len() {
+        for byte in [0, 1, 2, 0x7f, rng.u8(..), rng.u8(..)] {
+            for removed in 0..3 {
+                let rest = whole.get(at + removed..).unwrap_or_default();
+                let mut copy = new();
+                match copy.restore([&whole[..at], &[byte], rest].concat().into()) {
+                    Ok(()) => go_on(&mut copy, 1),
+                    Err(_) => refused += 1,
+                }
+            }
+        }
+    }
+    assert!(refused > 0);
+}
+
+fn report_both<M: Machine<Command = store::Command>>(store: &mut M, round: u64) {
+    let at = 20 * round;
+    report(store, (0, at, at + 20), (round == 0).then(|| charter().rules), &[at + 3, at + 15]);
+    report(store, (1, at.saturating_sub(10), at + 10), None, &[at + 4]);
+    store.apply(2, store::Command::Forwarded(at), Bytes::new()).unwrap();
+}
+
+#[test]
+fn a_damaged_snapshot_is_an_error_or_harmless() {
+    let shape = charter().shape;
+    survives_damage(|| Partition::new(0, &shape), report_both);
+    survives_damage(|| Central::new(&shape), report_both);
+    survives_damage(
+        || AlertLog::new(&shape),
+        |log, _| {
+            log.apply(1, Append::default(), Bytes::new()).unwrap();
+        },
+    );
+    survives_damage(
+        || Journal::new(0),
+        |journal, number| {
+            let _ = append(journal, Batch { number, last: Some(5), ..Batch::default() }, &slice());
+        },
+    );
+    survives_damage(
+        || Control::new(&charter()),
+        |control, _| {
+            let rules = control::Command::Request(Request::SetRules(charter().rules));
+            let advance = control::Command::Advance { progress: Vec::new(), trim: 1 };
+            for command in [register(), rules, advance, control::Command::Target(2)] {
+                let _ = control.apply(9, command, Bytes::new());
+            }
+        },
+    );
+}
+
+#[test]
+fn a_snapshot_of_another_shape_is_refused() {
+    let wider = Shape { shards: 3, ..charter().shape };
+    let snapshot = Partition::new(0, &charter().shape).snapshot();
+    assert!(Partition::new(0, &wider).restore(snapshot).is_err());
+    let snapshot = Control::new(&charter()).snapshot();
+    assert!(Control::new(&Charter { shape: wider, ..charter() }).restore(snapshot).is_err());
+}

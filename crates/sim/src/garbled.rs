@@ -1,0 +1,78 @@
+//! Wrong frames from peers whose role allows them. The alerts may then be wrong too, so the usual
+//! promises are not checked.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use seine_net::Role;
+
+use crate::run::Run;
+use crate::scenario::pick;
+use crate::world::Garble;
+
+fn failing(usual_seeds: u64, fails: impl Fn(u64) -> bool + Sync) -> Vec<u64> {
+    let seeds = std::env::var("GARBLED_SEEDS").map_or(usual_seeds, |n| n.parse().unwrap());
+    (0..seeds).into_par_iter().filter(|seed| fails(*seed)).collect()
+}
+
+/// Nearly every field is a varint, so replacing one mostly leaves a frame that can still be read.
+fn field<const ONE_IN: u32>(_: Role, frame: &[u8], rng: &mut Rng) -> Option<Vec<u8>> {
+    (rng.u32(..ONE_IN) == 0).then_some(())?;
+    let starts = (0..frame.len()).filter(|&at| at == 0 || frame[at - 1] < 0x80);
+    let starts: Vec<_> = starts.take(if rng.bool() { 60 } else { usize::MAX }).collect();
+    let field = rng.usize(..starts.len());
+    let (start, end) = (starts[field], starts.get(field + 1).copied().unwrap_or(frame.len()));
+    let bits = pick(rng, &[1, 2, 7, 16, 32, 64]);
+    let mut number = if rng.bool() { u64::MAX } else { rng.u64(..) } >> (64 - bits);
+    let mut garbled = frame[..start].to_vec();
+    while number >= 0x80 {
+        garbled.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    Some([&garbled[..], &[number as u8], &frame[end..]].concat())
+}
+
+/// A batch's slices are at its end.
+fn slice(role: Role, frame: &[u8], rng: &mut Rng) -> Option<Vec<u8>> {
+    let mut garbled = (role == Role::Ingress && frame.len() > 1_000).then(|| frame.to_vec())?;
+    garbled[frame.len() - rng.usize(1..100)] = rng.u8(..);
+    Some(garbled)
+}
+
+#[test]
+fn no_garbled_frame_makes_a_node_panic() {
+    let panics = |seed| {
+        let mut run = Run::of_seed(seed);
+        let garbles: [Garble; 3] = [field::<10>, field::<50>, field::<300>];
+        run.site.world.garble = pick(&mut run.site.world.rng, &garbles);
+        let end = run.site.scenario.traffic_end();
+        let play = || while run.wait_until(end, |_| None).is_err() && !run.spins() {};
+        // The release build has no overflow checks. There, an absurd figure gives another.
+        catch_unwind(AssertUnwindSafe(play)).is_err_and(|panic| {
+            !panic.downcast_ref::<&str>().is_some_and(|why| why.ends_with("with overflow"))
+        })
+    };
+    assert_eq!(failing(150, panics), [0; 0]);
+}
+
+#[test]
+fn a_malformed_batch_does_not_stop_the_cluster() {
+    let stops = |seed| {
+        let mut run = Run::of_seed(seed);
+        if run.site.scenario.is_short_of_memory() {
+            return false;
+        }
+        run.site.world.garble = slice;
+        let end = run.site.scenario.traffic_end();
+        while run.wait_until(end, |_| None).is_err() && !run.spins() {}
+        run.site.world.garble = |_, _, _| None;
+        let status = |run: &Run| run.site.record.lock().status.clone().map(|(_, status)| status);
+        let horizon = status(&run).map_or(0, |status| status.horizon_ns);
+        let passed = |run: &Run| status(run).filter(|status| status.saved_ns >= horizon).map(drop);
+        let mut waits = (0..100).map(|_| run.wait_until(end + Duration::from_secs(30), passed));
+        waits.find_map(Result::ok) != Some(true)
+    };
+    assert_eq!(failing(40, stops), [0; 0]);
+}
