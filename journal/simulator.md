@@ -47,6 +47,7 @@ a group or a source for good.
 | 1007381, 1004337, 1047625 | A worker node with 600 ms turns had one pull of a fixed size in flight, which carried less than the traffic. Alerts took 14.0 to 16.9 s. | Over a slow round trip, a pull spans three trips of packet time. The same seeds then took 4.5 to 6.5 s. |
 | 1047872 | A starved keeper lost each election, and got the lead back 1.6 s later because it was preferred and its disk was fast. 14.7 s. | A member whose answers stall is not steady, and a leader whose turns keep coming late hands over. |
 | 89902 | With no fault at all, control's leader answered a journal's last note and handed over before committing it. The note was repeated after 500 ms, and an alert took 1.017 s. | News is repeated once after 230 ms. |
+| 25677, 25874 | A live ingress that was left behind and then replaced stopped, rightly, but with an untyped error in place of `Fenced`. | It reports `Fenced`. |
 
 The slow pulls and the starved keeper first showed only with the simulator's 300-byte pulls. It was tempting to call that an
 overload and draw larger pulls. But the cap of one pull a round trip is the same at 1 MiB and real
@@ -94,7 +95,7 @@ fault that sets up exactly this gives the last row.
 
 A clean sweep proved less than it seemed. The first 20,000 clean seeds came before the simulator had
 starved machines, sources that join late, tied stamps, keepers presumed lost and repeated files. Five
-of the nine bugs came from adding those. Line coverage pointed at the last two of them: 3,200 seeds ran 92%
+of the ten bugs came from adding those. Line coverage pointed at the last two of them: 3,200 seeds ran 92%
 of the lines of `seine-cluster`, and the rest listed what was never drawn.
 
 ## Delay through one fault

@@ -217,8 +217,8 @@ impl Ingress {
     fn take_answer(&mut self, errand: Errand, answer: Answer) -> Result<(), IngressError> {
         match (errand, &mut self.writing) {
             (Errand::Watch, _) => drop(self.control.hear(answer, &mut self.calls)?),
-            (Errand::Register, _) => match answer.value()? {
-                Reply::Sessions(sessions) if sessions.len() == 1 => self.session = sessions[0],
+            (Errand::Register, _) => match answer.value() {
+                Ok(Reply::Sessions(sessions)) if sessions.len() == 1 => self.session = sessions[0],
                 _ => return Err(IngressError::Fenced),
             },
             (Errand::Ledger, _) => self.open(answer.value()?)?,
