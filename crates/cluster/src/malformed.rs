@@ -80,11 +80,15 @@ impl<M: Machine> Desk<M> {
         }
     }
 
-    fn call(&mut self, role: Role, path: Path, verb: Verb, body: Bytes) -> Result<Bytes, String> {
-        let call = CallId { port: Port::Node, number: 1, attempt: 0, path };
+    fn send(&mut self, number: u64, role: Role, path: Path, verb: Verb, body: Bytes) {
+        let call = CallId { port: Port::Node, number, attempt: 0, path };
         let message = Message { to: Port::Node, kind: Kind::Request(verb, call), body };
         let input = Input::Message { connection: 1, role, message };
         self.group.handle(self.now, input, &mut self.answer);
+    }
+
+    fn call(&mut self, role: Role, path: Path, verb: Verb, body: Bytes) -> Result<Bytes, String> {
+        self.send(1, role, path, verb, body);
         self.wait();
         self.answer.take().expect("the leader answers")
     }
@@ -261,4 +265,34 @@ fn a_snapshot_of_another_shape_is_refused() {
     assert!(Partition::new(0, &wider).restore(snapshot).is_err());
     let snapshot = Control::new(&charter()).snapshot();
     assert!(Control::new(&Charter { shape: wider, ..charter() }).restore(snapshot).is_err());
+}
+
+#[test]
+fn a_journal_does_not_hold_every_call_for_a_session_that_never_opens() {
+    let mut journal = Desk::new(GroupId::Journal(0), |_| Journal::new(0));
+    let query = pack(&journal::Query::Ledger { source: 0, session: 1 });
+    let turned_away = (0..10_000).find(|&number| {
+        journal.send(number, Role::Ingress, Path::Direct, Verb::Query, query.clone());
+        matches!(journal.answer, Some(Err(_)))
+    });
+    assert_eq!(turned_away, Some(8_192));
+}
+
+#[test]
+fn a_map_that_lacks_what_nodes_rely_on_is_not_followed() {
+    let founding = Map::founding(&charter());
+    let changes: [fn(&mut Map); 6] = [
+        |map| map.rules.clear(),
+        |map| _ = map.groups.remove(&GroupId::Central),
+        |map| map.shape.shards += 1,
+        |map| map.shape.tuning.batch_ms = 0,
+        |map| map.shape.tuning.log_file_bytes = 1 << 32,
+        |map| map.shape.tuning.transfer_piece_bytes = 1 << 28,
+    ];
+    assert!(founding.may_follow(&founding));
+    for change in changes {
+        let mut map = founding.clone();
+        change(&mut map);
+        assert!(!map.may_follow(&founding));
+    }
 }

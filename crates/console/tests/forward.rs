@@ -99,6 +99,17 @@ fn a_line_torn_at_any_byte_is_written_again() {
 }
 
 #[test]
+fn a_hole_that_a_power_cut_leaves_in_the_last_write_is_filled() {
+    let logs = Logs::new();
+    catch_up(&mut logs.open(), 2);
+    let mut unsynced = lines(2..40);
+    unsynced.replace_range(4_096..8_192, &"\0".repeat(4_096));
+    logs.scribble(&unsynced);
+    catch_up(&mut logs.open(), 40);
+    assert_eq!(logs.all(), lines(0..40));
+}
+
+#[test]
 fn what_copytruncate_drops_is_written_again() {
     let mut logs = Logs::new();
     let mut file = logs.open();

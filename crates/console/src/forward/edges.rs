@@ -9,6 +9,8 @@ use serde_json::Value;
 
 /// Evidence is bounded, so this holds many lines.
 const EDGE_BYTES: u64 = 1 << 20;
+/// More than one write holds.
+const UNSYNCED_BYTES: u64 = 32 << 20;
 const LINE_START: &[u8] = br#"{"timestamp":""#;
 
 /// Tells one saved alert from any other, also from another cluster's.
@@ -43,6 +45,18 @@ impl Edges {
         file.read_exact_at(&mut head, 0)?;
         file.read_exact_at(&mut tail, len.saturating_sub(EDGE_BYTES))?;
         Ok(Self::of(&head, &tail))
+    }
+
+    /// A power cut can keep the later blocks of a write and leave zeros before them. Returns the
+    /// length before such a hole, if that part has every alert before `synced`.
+    pub fn before_hole(file: &File, len: u64, synced: u64) -> io::Result<Option<u64>> {
+        let start = len.saturating_sub(UNSYNCED_BYTES);
+        let mut tail = vec![0; (len - start) as usize];
+        file.read_exact_at(&mut tail, start)?;
+        let Some(hole) = tail.iter().position(|byte| *byte == 0) else { return Ok(None) };
+        let len = start + hole as u64;
+        let alerts = Self::of_file(file, len)?.and_then(|edges| edges.alerts);
+        Ok(alerts.is_some_and(|(_, last)| last.offset + 1 >= synced).then_some(len))
     }
 
     pub fn of_stream(mut stream: impl Read) -> io::Result<Option<Self>> {

@@ -132,7 +132,8 @@ fn try_recover(path: &Path, was: &Place) -> io::Result<(File, u64, Place)> {
     let file = File::options().read(true).append(true).create(true).mode(FILE_MODE).open(path)?;
     let found_len = file.metadata()?.len();
     let foreign = || io::Error::other("it holds lines that no forwarder wrote; name another file");
-    let Edges { alerts, torn_bytes } = Edges::of_file(&file, found_len)?.ok_or_else(foreign)?;
+    let sound_len = Edges::before_hole(&file, found_len, was.next)?.unwrap_or(found_len);
+    let Edges { alerts, torn_bytes } = Edges::of_file(&file, sound_len)?.ok_or_else(foreign)?;
     let start = alerts.as_ref().map_or(u64::MAX, |(start, _)| *start);
     let rotated = match start == was.first {
         true => None,
@@ -143,7 +144,7 @@ fn try_recover(path: &Path, was: &Place) -> io::Result<(File, u64, Place)> {
         (_, Some(rotated)) if rotated.offsets.end < start => {
             (0, rotated.offsets.end, rotated.offsets.end, rotated.last)
         }
-        (Some((first, last)), _) => (found_len - torn_bytes, first, last.offset + 1, Some(last)),
+        (Some((first, last)), _) => (sound_len - torn_bytes, first, last.offset + 1, Some(last)),
         (None, _) => (0, was.next, was.next, was.last.clone()),
     };
     if len < found_len {
