@@ -34,7 +34,6 @@ pub struct Encoder {
     /// the bytes there are compared, so the table is never cleared.
     written_at: Box<[u16; 1 << 16]>,
     kept: Vec<Range<u32>>,
-    by_tuple: bool,
     last_shard: u16,
     bytes: usize,
     frames: u64,
@@ -52,7 +51,6 @@ impl Encoder {
             slices: vec![Writer::default(); sharder.shards().into()],
             written_at: Box::new([0; 1 << 16]),
             kept: Vec::new(),
-            by_tuple: seine_model::Variant::FiveTuple.is_chosen(),
             last_shard: 0,
             bytes: 0,
             frames: 0,
@@ -144,11 +142,7 @@ impl Encoder {
 
     #[inline(always)]
     fn push_tuple<const N: usize>(&mut self, stamp: Stamp, kind: u8, tuple: &Tuple<N>) {
-        self.last_shard = if self.by_tuple {
-            self.sharder.shard_of_flow(tuple.hash, tuple.ports)
-        } else {
-            self.sharder.shard_of(tuple.hash)
-        };
+        self.last_shard = self.sharder.shard_of(tuple.hash);
         let slot = (tuple.hash ^ u64::from(tuple.ports)).wrapping_mul(GOLDEN_RATIO) >> 48;
         let slice = &mut self.slices[usize::from(self.last_shard)];
         let start = slice.data.len();

@@ -24,18 +24,6 @@ impl Sharder {
     }
 
     #[inline(always)]
-    pub fn shard_by_tuple(&self, packet: &seine_model::Packet) -> u16 {
-        let (a, b) = ((packet.src, packet.src_port), (packet.dst, packet.dst_port));
-        let (low, high) = (a.min(b), a.max(b));
-        self.shard_of_flow(self.hash(low.0, high.0), u32::from(low.1) | u32::from(high.1) << 16)
-    }
-
-    #[inline(always)]
-    pub(crate) fn shard_of_flow(&self, pair_hash: u64, ports: u32) -> u16 {
-        self.shard_of(fold(pair_hash ^ u64::from(ports), GOLDEN_RATIO))
-    }
-
-    #[inline(always)]
     pub(crate) fn hash(&self, low: Addr, high: Addr) -> u64 {
         if low.is_v4() && high.is_v4() {
             return self.hash_v4(low.0 as u32, high.0 as u32);

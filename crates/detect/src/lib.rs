@@ -8,7 +8,6 @@ mod lane;
 mod receipt;
 mod reference;
 mod shard;
-mod shared_flows;
 mod steady;
 mod tournament;
 
@@ -18,5 +17,4 @@ pub use lane::Lane;
 pub use receipt::{Pace, Receipt, RefusedRange, ScheduledRules, SourceReceipt};
 pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use shard::{Shard, ShardError, Tally};
-pub use shared_flows::SharedFlows;
 pub use tournament::Tournament;

@@ -107,22 +107,18 @@ impl Shard {
             lane.skip_to(span.start)?;
             reader.read_ahead(lane, span.end, &self.flows, &mut self.applied)?;
         }
-        let mut sender =
-            seine_model::Variant::shares_flows().then(crate::shared_flows::Sender::default);
-        if sender.is_none() && !readers.iter().any(Reader::is_full) {
+        if !readers.iter().any(Reader::is_full) {
             unsteady.settle(readers, &mut self.flows, config, span.end);
         }
         let mut merge = Tournament::new(lanes.len());
         for (index, (reader, lane)) in readers.iter().zip(&*lanes).enumerate() {
             merge.set(index, reader.next_stamp(lane));
         }
+        let emit = &mut |event: &Event| self.rules.event(event, out);
         while let Some(index) = merge.first() {
             let (reader, lane) = (&mut readers[index], &mut lanes[index]);
-            reader.take_packet(lane, payload, |packet, hint| match &mut sender {
-                Some(sender) => sender.send(&self.detector, packet, out),
-                None => self.flows.packet(config, packet, hint, &mut |event: &Event| {
-                    self.rules.event(event, out)
-                }),
+            reader.take_packet(lane, payload, |packet, hint| {
+                self.flows.packet(config, packet, hint, emit);
             });
             if !reader.has_packet() && reader.is_full() {
                 reader.read_ahead(lane, span.end, &self.flows, &mut self.applied)?;

@@ -8,7 +8,6 @@ mod needs;
 mod order;
 mod packet;
 mod prefetch;
-mod variant;
 
 pub use addr::Addr;
 pub use alert::Alert;
@@ -18,4 +17,3 @@ pub use needs::{Direction, Needs, Pattern};
 pub use order::{Moment, Order, SECOND, Stamp, Time};
 pub use packet::{Fragment, Packet, proto, tcp};
 pub use prefetch::prefetch;
-pub use variant::Variant;

@@ -50,7 +50,6 @@ impl<M: Machine> Open<M> {
         if let Some(term) = &mut self.term
             && let Some(since) = term.lingering_since.take()
             && M::GATHERS
-            && !seine_model::Variant::RoundTrip.is_chosen()
             && now.uptime < since + LINGER
         {
             return Ok(*term.lingering_since.insert(since) + LINGER);

@@ -19,7 +19,7 @@ const APPEND_ALERTS: usize = 2_048;
 tier!(seine_rules::Central => Vec<Alert>);
 
 pub(crate) struct Central {
-    merge: Merge<super::variants::Second>,
+    merge: Merge<seine_rules::Central>,
     /// Alerts that the log may not have yet, from `offset` on.
     held: Vec<Alert>,
     offset: u64,
@@ -53,7 +53,6 @@ impl Machine for Central {
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Denial> {
         match command {
             Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
-            Command::Single(..) => Err(crate::wire::WireError::Malformed.into()),
             Command::Forwarded(offset) => {
                 let done = self.held_before(offset);
                 self.held.drain(..done);

@@ -24,7 +24,6 @@ pub(super) trait Tier: Sized {
     fn save(&self, out: &mut Vec<u8>);
     fn set_program(&mut self, program: Arc<Program>);
     fn apply(&mut self, order: Order, update: &[u8], out: &mut Self::Output) -> Result<(), Denial>;
-    fn advance(&mut self, _until: Time, _out: &mut Self::Output) {}
     fn expire(&mut self, now: Time);
     fn memory_bytes(&self) -> usize;
 }
@@ -84,11 +83,6 @@ impl<T: Tier> Merge<T> {
 
     pub fn store_bytes_by_input(&self) -> Vec<u64> {
         self.inbox.tallies.iter().map(|tally| tally.store_bytes).collect()
-    }
-
-    pub fn take_single(&mut self, input: u16, from: Time, update: Bytes) -> Result<(), Denial> {
-        self.inbox.pending.push(input, Run::new(from, update)?);
-        Ok(())
     }
 
     /// Returns the time that the report's last input has reached. After an error, the spans
@@ -170,7 +164,6 @@ impl<T: Tier> Merge<T> {
                     tracing::error!(error, "a worker sent an update that the rules do not know");
                 }
             });
-            tier.advance(inbox.applied, out);
             tier.expire(inbox.applied - 1);
             if inbox.applied < end {
                 return Ok(true);

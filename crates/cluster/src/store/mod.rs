@@ -6,7 +6,6 @@ mod central;
 mod merge;
 mod partition;
 mod report;
-mod variants;
 
 use seine_model::Time;
 use seine_net::Role;
@@ -14,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::central::Central;
 pub(crate) use self::partition::Partition;
-pub(crate) use self::report::{Report, Span, Tally, read_update, write_update};
+pub(crate) use self::report::{Report, Span, Tally, write_update};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -22,13 +21,11 @@ pub(crate) enum Command {
     Report(Report),
     /// Output before this time or offset is committed downstream, and can be dropped.
     Forwarded(u64),
-    /// One update of this input, whose span starts at this time and is reported later.
-    Single(u16, Time),
 }
 
 impl Command {
     fn is_report_from(&self, role: Role, reporter: Role) -> bool {
-        role == reporter && matches!(self, Self::Report(_) | Self::Single(..))
+        role == reporter && matches!(self, Self::Report(_))
     }
 }
 

@@ -36,7 +36,7 @@ tier!(Keyed => Held);
 
 pub(crate) struct Partition {
     number: u16,
-    merge: Merge<super::variants::First>,
+    merge: Merge<Keyed>,
     held: Held,
 }
 
@@ -86,7 +86,6 @@ impl Machine for Partition {
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Denial> {
         match command {
             Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
-            Command::Single(input, from) => Ok(pack(&self.merge.take_single(input, from, bulk)?)),
             Command::Forwarded(until) => {
                 let held = &mut self.held;
                 // The central partition may have heard from a leader that was further on.

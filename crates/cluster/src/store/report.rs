@@ -63,7 +63,7 @@ pub(crate) fn write_update(out: &mut Vec<u8>, from: Time, order: Order, update: 
 }
 
 #[inline]
-pub(crate) fn read_update<'a>(
+pub(super) fn read_update<'a>(
     bytes: &mut &'a [u8],
     from: Time,
 ) -> Result<(Order, &'a [u8]), WireError> {

@@ -50,7 +50,6 @@ pub struct WorkerOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Errand {
     Watch,
-    Single { partition: u16 },
     Load { vault: u16 },
     Pull { journal: u16 },
     Report { partition: u16 },
@@ -129,10 +128,6 @@ impl WorkerNode {
                     self.drop_slots(|_, slot| Some(slot.time) == slowest);
                 }
             },
-            Errand::Single { partition } => {
-                answer.value::<()>().map_err(Denial)?;
-                self.reports.acknowledge_single(partition);
-            }
             Errand::Report { partition } => {
                 answer.value::<Time>().map_err(Denial)?;
                 self.reports.acknowledge(partition);
@@ -266,7 +261,6 @@ impl WorkerNode {
             self.calls.drive(now, out);
             ran = self.run_round(&view, from)?;
         }
-        self.reports.send_singly(self.duty.workers, &mut self.calls);
         self.reports.send(&mut self.calls);
         self.checkpointer.tend(now, &view, &mut self.slots, &self.reports, &mut self.calls);
         Ok(ran)

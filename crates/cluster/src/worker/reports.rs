@@ -22,8 +22,6 @@ struct Link {
     unsent: VecDeque<(u64, Span, Bytes)>,
     /// The first round of the report that is on its way.
     sending: Option<u64>,
-    /// Updates on their way alone.
-    singles: u32,
 }
 
 #[derive(Default)]
@@ -81,11 +79,9 @@ impl Reports {
             (0..).zip(&mut self.links).filter(|(_, link)| link.sending.is_none())
         {
             let (mut report, mut bulk, mut bytes) = (Report::default(), Vec::new(), 0);
-            while let Some((round, span, updates)) = link.unsent.pop_front_if(|(.., updates)| {
-                let waits = seine_model::Variant::RoundTrip.is_chosen()
-                    && (link.singles > 0 || !updates.is_empty());
-                bytes < REPORT_BYTES && !waits
-            }) {
+            while let Some((round, span, updates)) =
+                link.unsent.pop_front_if(|_| bytes < REPORT_BYTES)
+            {
                 link.sending.get_or_insert(round);
                 bytes += updates.len() + 4 * span.inputs.len();
                 report.spans.push(span);
@@ -96,34 +92,6 @@ impl Reports {
                 calls.command(GroupId::Partition(partition), bulk, Errand::Report { partition });
             }
         }
-    }
-
-    /// Keeps one update of each worker on its way. A span is reported once its updates have gone.
-    pub fn send_singly(&mut self, workers: u32, calls: &mut Calls<Errand>) {
-        while seine_model::Variant::RoundTrip.is_chosen()
-            && self.links.iter().map(|link| link.singles).sum::<u32>() < workers
-        {
-            let ready = (0..).zip(&mut self.links).filter(|(_, link)| {
-                link.unsent.front().is_some_and(|(.., updates)| !updates.is_empty())
-            });
-            let Some((partition, link)) = ready.min_by_key(|(_, link)| link.singles) else {
-                return;
-            };
-            let (_, span, updates) = &mut link.unsent[0];
-            let mut rest = &updates[..];
-            crate::store::read_update(&mut rest, span.from).expect("this node wrote it");
-            let update = updates.split_to(updates.len() - rest.len());
-            let (input, len) =
-                span.inputs.iter_mut().find(|(_, len)| *len > 0).expect("bytes are left");
-            *len -= update.len() as u32;
-            link.singles += 1;
-            let body = vec![pack(&Command::Single(*input, span.from)), update];
-            calls.command(GroupId::Partition(partition), body, Errand::Single { partition });
-        }
-    }
-
-    pub fn acknowledge_single(&mut self, partition: u16) {
-        self.links[usize::from(partition)].singles -= 1;
     }
 
     pub fn acknowledge(&mut self, partition: u16) {

@@ -54,9 +54,7 @@ impl Layout {
     pub fn of(rule: &Rule) -> Self {
         let tables = (0..rule.tables.len()).map(|table| {
             let on_alert = uses(rule, table).find(|used| first_tier(used.handler) == Tier::Central);
-            let may_stay = !seine_model::Variant::FiveTuple.is_chosen()
-                || super::scope::scope(rule, table) == crate::Scope::Flow;
-            let (tier, reason) = match (on_alert, pair_columns(rule, table).filter(|_| may_stay)) {
+            let (tier, reason) = match (on_alert, pair_columns(rule, table)) {
                 (Some(used), _) => (Tier::Central, Reason::OnAlert(used.handler.span)),
                 (None, Some(columns)) => (Tier::Shard, Reason::Pair(columns)),
                 _ if rule.tables[table].kind == Kind::Fired => (Tier::Shard, Reason::Decided),
