@@ -23,9 +23,9 @@ const JOINS_SETTLE_FOR: Duration = ms(150);
 /// How long moved shards are given to catch up.
 const REPLAYS_FOR: Duration = ms(2_000);
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
-const MOVING_FLOWS: u64 = 400_000;
+const MOVING_FLOWS: u64 = 200_000;
 /// The same for all nodes together, for each vault: every move is written to one and read back.
-const MOVING_FLOWS_PER_VAULT: u64 = 800_000;
+const MOVING_FLOWS_PER_VAULT: u64 = 600_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Node {
@@ -149,6 +149,8 @@ impl Foreman {
         let (mut busy, mut cores) = known.map_or((0.0, 0.0), |known| (known.busy, known.cores));
         if known.is_none_or(|known| known.beat.draining != beat.draining)
             || !beat.released.is_empty()
+            || !self.planned.is_empty()
+                && known.is_some_and(|known| known.beat.settled_at < beat.settled_at)
         {
             self.plan_at = now;
         }
@@ -342,7 +344,11 @@ impl Foreman {
             *moving.entry(end).or_default() += 1;
         }
         self.planned.retain(|&(shard, to)| {
-            let full = self.leaving.len() >= in_all
+            // A node that is still loading would only queue more, and their alerts would wait.
+            let is_loading =
+                self.heard.get(&to).is_none_or(|heard| heard.beat.settled_at < pool.changed_at);
+            let full = is_loading
+                || self.leaving.len() >= in_all
                 || ends(shard, to).iter().any(|end| moving.get(end).is_some_and(|n| *n >= at_once));
             if !full {
                 ends(shard, to).into_iter().for_each(|end| *moving.entry(end).or_default() += 1);
