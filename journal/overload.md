@@ -1,0 +1,45 @@
+# Telling overload from a fault
+
+## The problem
+Ingress refused a source that was 0.5 s behind its schedule, or 1 GiB ahead of the saved alerts. The first
+fired on any pause of the ingress process. The second, at 6 bytes a packet, let 170M packets queue. Wanted: a
+1 s delay at twice the top rate, and no refusal in a failover, which may put alerts 14 s behind. No
+threshold on the lag does both.
+
+Most figures here come from processes slowed by SIGSTOP and SIGCONT every 20 ms, on a machine with a load
+average of 25 to 90. `ingress/shedding/tests.rs` has a queue model that runs 70 s of traffic in milliseconds.
+
+## When to begin
+The lag cannot tell the two apart, but its shape can. A fault stops the saved time, which then races. Overload
+moves it steadily, slower than the clock. So ingress asks that both halves of a span lose ground, with no long
+gap; one step up in latency loses ground in one half only. The span depends on other evidence: traffic above
+any rate held so far, and a saturated stage.
+
+- A saturated worker took all that was waiting in each round, so by reasoning its rounds double until they look
+  like stalls. Rounds are now cut to about 100 ms of work.
+- Asking for 450 ms of lag gave a slowest alert of 1.15 s in the model. Lag is read just after a save, at the
+  bottom of its sawtooth. 300 ms kept it within 1 s with batches of 100 ms, and 1.2 s with 200 ms.
+- At the start of a run no rate is proven, so everything is a surge. The quickest verdict therefore asks for a
+  pace under 0.65, not 0.8: a cluster at 70% of its top rate may run at half speed for its first second.
+
+## How much to accept
+Refusing while the lag is over T was rejected on paper: under k-fold overload the queue then holds kT of work,
+and runs dry once a cycle. Instead each source keeps unsaved what it gets saved in 0.5 s, plus 500 frames.
+
+- That rate only reflects what the cluster was given. After a hiccup the worker sat at 50 to 75% busy. A cluster
+  under 250 ms behind now gets 0.75 s. Accepted at twice the top rate: 97% and 116% of the top (measured apart,
+  so noisy), and 60% in a run where the keepers stalled for 7 s.
+- **Wrong guess:** that refusals stop by themselves when the load falls. With keepers slowed to 4%, latency alone
+  filled the window, and 1.5 Mpps, taken whole before, was refused in part for the remaining 12 s. Overload now
+  also ends when the offered rate is under 80% of the best rate saved during it. With keepers at 8%, refusals
+  then ended with the load.
+
+## What to refuse
+Stretches of time make about 10 runs a second. Refusing by shard keeps conversations whole, but made 812,000 runs
+in 12 s, so it is kept for hot shards. There the other taps lost 8,035 frames and the elephant's tap 43M.
+
+## When ingress is the bottleneck
+The old rule refuses for ever, and accepts nothing, once reading alone is too slow for the schedule. A throttled
+ingress with a top rate of 1.2 Mpps was offered 2.4. Judging each 200 ms of skipping by the distance to the
+schedule, which moves in steps of 200 ms, accepted 0.3 to 0.9 Mpps. Judging by packet time read accepts 0.8 to 1.1.
+Alerts were over 5 s late either way. Nothing in ingress can fix that.
