@@ -3,6 +3,7 @@
 
 mod balance;
 mod disks;
+mod foreman;
 mod keepers;
 mod pool;
 mod pressure;
@@ -138,7 +139,7 @@ pub(crate) enum Note {
 pub(crate) struct Leader {
     watchers: watchers::Watchers,
     sources: sources::Tracker,
-    pool: pool::Foreman,
+    pool: foreman::Foreman,
     keepers: keepers::Steward,
     gauge: pressure::Gauge,
     scaler: scaler::Scaler,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use seine_capture::Refusal;
 
 use super::disks::{Disks, Room};
-use super::pool::Foreman;
+use super::foreman::Foreman;
 use super::scaler::Scaler;
 use super::sources::Tracker;
 use super::status::Memory;

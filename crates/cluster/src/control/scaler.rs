@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
-use super::pool::Foreman;
+use super::foreman::Foreman;
 use super::sizing::{Demand, Sizer};
 use super::sources::Tracker;
 use super::{Command, Control, total};

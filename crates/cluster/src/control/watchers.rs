@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use super::Control;
-use super::pool::Foreman;
+use super::foreman::Foreman;
 use super::sources::Tracker;
 use crate::machine::{Caller, Context};
 use crate::map::Pressure;
