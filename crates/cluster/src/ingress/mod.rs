@@ -4,13 +4,13 @@ mod admission;
 mod intake;
 mod outgoing;
 mod reading;
+mod report;
+mod session;
 mod shedding;
 mod trend;
 
 use std::time::Duration;
 
-use seine_capture::Refusal;
-use seine_detect::SourceReceipt;
 use seine_model::{SECOND, Time};
 
 use self::admission::{Admission, Applicant, Manner};
@@ -18,15 +18,13 @@ use self::intake::Intake;
 use self::outgoing::Outgoing;
 use self::reading::Recognition;
 pub use self::reading::{Cut, Opener, Reading, Tap};
-use crate::calls::{Answer, Calls};
-use crate::control::Command;
-use crate::journal::{Close, Ledger, Query, Standing, Verdict};
+pub use self::report::{IngressError, Phase};
+use crate::calls::Calls;
+use crate::journal::{Close, Query};
 use crate::tuning::ms;
 use crate::watch::{Follower, Watcher};
 use crate::wire::pack;
-use crate::{
-    Actor, Address, Claim, GroupId, Input, Now, Outbox, Port, Reply, Request, Session, View,
-};
+use crate::{Actor, Address, GroupId, Input, Now, Outbox, Port, Session, View};
 
 /// How long a captured frame can take to reach us from the kernel.
 const CAPTURE_SLACK: Time = SECOND / 10;
@@ -52,43 +50,6 @@ pub enum Pace {
         start: Duration,
         trace_start: Time,
     },
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Phase {
-    /// Finding out where the source stands.
-    Opening,
-    /// Waiting for [`Ingress::start`], with the time of the next frame if that is at hand.
-    Ready(Option<Time>),
-    Running,
-    /// Every frame is settled. A file that could not be read to its end says why.
-    Done {
-        cut: Option<Cut>,
-    },
-    Failed(IngressError),
-}
-
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum IngressError {
-    #[error("another ingress has taken over this source")]
-    Fenced,
-    #[error("an operator has sealed this source")]
-    Sealed,
-    #[error(
-        "a different file under this name stopped after {frames} frames; ingest that file again to \
-         finish it, end it with `seine seal`, or name this one otherwise with -r NAME=FILE"
-    )]
-    OtherFile { frames: u64 },
-    #[error("this file was ingested before, and the source has since gone on to another")]
-    Repeated,
-    #[error("{0}")]
-    Other(String),
-}
-
-impl From<String> for IngressError {
-    fn from(message: String) -> Self {
-        Self::Other(message)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,7 +85,7 @@ pub struct Ingress {
 }
 
 impl Ingress {
-    /// `session` is what control replied to [`Request::Register`].
+    /// `session` is what control replied to [`crate::Request::Register`].
     pub fn new(tap: impl Into<Reading>, session: Session, options: IngressOptions) -> Self {
         let reading = tap.into();
         let tap = &reading.tap;
@@ -155,112 +116,6 @@ impl Ingress {
 
     pub fn is_stopping(&self) -> bool {
         self.stopping
-    }
-
-    pub fn phase(&self) -> Phase {
-        match (&self.failure, &self.writing, self.recognition) {
-            (Some(failure), ..) => Phase::Failed(failure.clone()),
-            (_, Some((_, outgoing)), Some(recognition)) if outgoing.is_finished() => {
-                match recognition {
-                    Recognition::Earlier => Phase::Failed(IngressError::Repeated),
-                    _ => Phase::Done { cut: self.reading.cut.clone() },
-                }
-            }
-            _ if self.pace.is_some() => Phase::Running,
-            (_, Some((intake, _)), Some(_))
-                if self.live || self.reading.has_looked_ahead(intake) =>
-            {
-                Phase::Ready(self.reading.next_time(intake))
-            }
-            _ => Phase::Opening,
-        }
-    }
-
-    /// The frames that the journal has settled, and the bytes that have been read.
-    pub fn progress(&self) -> (u64, u64) {
-        (self.ledger().map_or(0, |ledger| ledger.file.mark.frames), self.reading.bytes)
-    }
-
-    /// How long the oldest batch has waited for the journal.
-    pub fn waited(&self, now: Now) -> Duration {
-        self.writing.as_ref().map_or(Duration::ZERO, |(_, outgoing)| outgoing.waited(now))
-    }
-
-    /// How long a file has waited for the cluster to catch up.
-    pub fn blocked(&self, now: Now) -> Duration {
-        self.blocked_at.map_or(Duration::ZERO, |at| now.uptime - at)
-    }
-
-    /// Covers what the journal has settled of this file, from its first frame.
-    pub fn receipt(&self) -> SourceReceipt {
-        let name = self.name.clone();
-        SourceReceipt { name, ..self.ledger().map(Ledger::receipt).unwrap_or_default() }
-    }
-
-    /// How many batches the journal has of this source, and its receipt for the newest file or
-    /// capture. Before [`Self::start`], that is the last writer's, which may have died without one.
-    pub fn journalled(&self) -> Option<(u64, SourceReceipt)> {
-        let ledger = self.writing.as_ref()?.1.ledger();
-        Some((ledger.next_batch, ledger.receipt()))
-    }
-
-    /// The keepers that it knows of by now.
-    pub fn keepers(&self) -> Vec<Address> {
-        let keepers = self.control.view.iter().flat_map(|view| view.map.keepers.values());
-        keepers.map(|keeper| keeper.address.clone()).collect()
-    }
-
-    fn ledger(&self) -> Option<&Ledger> {
-        self.writing.as_ref().filter(|_| self.file_begun).map(|(_, outgoing)| outgoing.ledger())
-    }
-
-    fn take_answer(&mut self, errand: Errand, answer: Answer) -> Result<(), IngressError> {
-        match (errand, &mut self.writing) {
-            (Errand::Watch, _) => drop(self.control.hear(answer, &mut self.calls)?),
-            (Errand::Register, _) => match answer.value() {
-                Ok(Reply::Sessions(sessions)) if sessions.len() == 1 => self.session = sessions[0],
-                _ => return Err(IngressError::Fenced),
-            },
-            (Errand::Ledger, _) => self.open(answer.value()?)?,
-            (Errand::Append(_), None) => {}
-            (Errand::Append(number), Some((_, outgoing))) => match answer.value()? {
-                Verdict::Accepted => self.file_begun |= outgoing.accept_through(number),
-                Verdict::TooEarly => outgoing.send_again(&mut self.calls),
-                Verdict::Sealed(Standing::LeftBehind) => self.register_again(),
-                Verdict::Sealed(_) => return Err(IngressError::Sealed),
-                Verdict::Fenced => return Err(IngressError::Fenced),
-            },
-        }
-        Ok(())
-    }
-
-    /// A source that was left behind returns above the horizon.
-    fn register_again(&mut self) {
-        self.calls.cancel(|errand| matches!(errand, Errand::Append(_)));
-        self.writing = None;
-        let claim =
-            Claim { name: self.name.clone(), live: true, after_session: Some(self.session.number) };
-        let writer = self.options.nonce.wrapping_add(self.session.number);
-        let register = Command::Request(Request::Register { sources: vec![claim], writer });
-        self.calls.command(GroupId::Control, vec![pack(&register)], Errand::Register);
-    }
-
-    fn open(&mut self, ledger: Ledger) -> Result<(), IngressError> {
-        let Some(view) = &self.control.view else { return Ok(()) };
-        if ledger.session != self.session.number {
-            return Err(IngressError::Fenced);
-        }
-        self.reading.take_over(&ledger)?;
-        let mut intake = Intake::new(&view.map.shape, &ledger)?;
-        if self.live && self.reading.mark.frames > 0 {
-            // The journal settles what was in doubt: whatever it does not have came too late.
-            self.file_begun = ledger.file.mark.first_digest == self.reading.mark.first_digest;
-            let settled = if self.file_begun { ledger.file.mark.frames } else { 0 };
-            intake.refuse(settled + 1, self.reading.mark.frames - settled, Refusal::Late);
-        }
-        self.admission = Admission::default();
-        self.writing = Some((intake, Outgoing::new(self.session, ledger)));
-        Ok(())
     }
 
     /// Returns when there is more to read.

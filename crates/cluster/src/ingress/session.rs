@@ -1,0 +1,68 @@
+//! An ingress's standing as its source's only writer, as control and the journal answer it.
+
+use seine_capture::Refusal;
+
+use super::admission::Admission;
+use super::intake::Intake;
+use super::outgoing::Outgoing;
+use super::{Errand, Ingress, IngressError};
+use crate::calls::Answer;
+use crate::control::Command;
+use crate::journal::{Ledger, Standing, Verdict};
+use crate::wire::pack;
+use crate::{Claim, GroupId, Reply, Request};
+
+impl Ingress {
+    pub(super) fn take_answer(
+        &mut self,
+        errand: Errand,
+        answer: Answer,
+    ) -> Result<(), IngressError> {
+        match (errand, &mut self.writing) {
+            (Errand::Watch, _) => drop(self.control.hear(answer, &mut self.calls)?),
+            (Errand::Register, _) => match answer.value() {
+                Ok(Reply::Sessions(sessions)) if sessions.len() == 1 => self.session = sessions[0],
+                _ => return Err(IngressError::Fenced),
+            },
+            (Errand::Ledger, _) => self.open(answer.value()?)?,
+            (Errand::Append(_), None) => {}
+            (Errand::Append(number), Some((_, outgoing))) => match answer.value()? {
+                Verdict::Accepted => self.file_begun |= outgoing.accept_through(number),
+                Verdict::TooEarly => outgoing.send_again(&mut self.calls),
+                Verdict::Sealed(Standing::LeftBehind) => self.register_again(),
+                Verdict::Sealed(_) => return Err(IngressError::Sealed),
+                Verdict::Fenced => return Err(IngressError::Fenced),
+            },
+        }
+        Ok(())
+    }
+
+    /// A source that was left behind returns above the horizon.
+    fn register_again(&mut self) {
+        self.calls.cancel(|errand| matches!(errand, Errand::Append(_)));
+        self.writing = None;
+        let claim =
+            Claim { name: self.name.clone(), live: true, after_session: Some(self.session.number) };
+        let writer = self.options.nonce.wrapping_add(self.session.number);
+        let register = Command::Request(Request::Register { sources: vec![claim], writer });
+        self.calls.command(GroupId::Control, vec![pack(&register)], Errand::Register);
+    }
+
+    fn open(&mut self, ledger: Ledger) -> Result<(), IngressError> {
+        let Some(view) = &self.control.view else { return Ok(()) };
+        if ledger.session != self.session.number {
+            return Err(IngressError::Fenced);
+        }
+        self.reading.take_over(&ledger)?;
+        let mut intake = Intake::new(&view.map.shape, &ledger)?;
+        if self.live && self.reading.mark.frames > 0 {
+            // The journal settles what was in doubt: whatever it does not have came too late.
+            self.file_begun = ledger.file.mark.first_digest == self.reading.mark.first_digest;
+            let settled = if self.file_begun { ledger.file.mark.frames } else { 0 };
+            intake.refuse(settled + 1, self.reading.mark.frames - settled, Refusal::Late);
+        }
+        self.admission = Admission::default();
+        self.writing = Some((intake, Outgoing::new(self.session, ledger)));
+        Ok(())
+    }
+}
