@@ -1,23 +1,20 @@
 //! A cluster on this machine, each node its own process.
 
+mod process;
 mod restart;
 mod roster;
+mod scale;
 mod supervisor;
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::TcpListener;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr as UnixAddress, UnixListener};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
-use std::thread;
-use std::time::{Duration, Instant};
 
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process};
-use seine_cluster::status::{Status, WorkerNode};
-use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Request};
+use seine_cluster::status::Status;
+use seine_cluster::{Charter, KeeperInfo, MemoryLimit};
 use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +24,6 @@ use crate::error::{At, Error};
 use crate::{Access, Client, files, found, memory, random};
 
 const SETTINGS: &str = "local.json";
-/// Worker nodes may die while the pool grows.
-const SCALE_RETRIES: u32 = 3;
-const POLL: Duration = Duration::from_millis(10);
-const START_WITHIN: Duration = Duration::from_secs(60);
-const STOP_WITHIN: Duration = Duration::from_secs(40);
 
 #[derive(Serialize, Deserialize)]
 struct Settings {
@@ -176,54 +168,6 @@ impl Local {
         })
     }
 
-    /// Starts those that are not running, and returns once each has said that it is.
-    pub fn start(&self, nodes: &[Node]) -> Result<(), Error> {
-        let mut starting = Vec::new();
-        for node in nodes {
-            if !self.roster.is_running(&node.name)? {
-                starting.push((node, self.spawn(&node.name, &node.command[1..])?));
-            }
-        }
-        let began = Instant::now();
-        for (node, mut child) in starting {
-            while !self.roster.nodes()?.iter().any(|listed| listed.pid == child.id()) {
-                if !matches!(child.try_wait(), Ok(None)) || began.elapsed() > START_WITHIN {
-                    return Err(self.stopped(&node.name));
-                }
-                thread::sleep(POLL);
-            }
-            // A caller that lives on must not keep dead nodes as zombies.
-            thread::spawn(move || child.wait());
-        }
-        Ok(())
-    }
-
-    /// Runs this program apart from its caller, with a log of its own.
-    fn spawn(&self, name: &str, arguments: &[String]) -> Result<Child, Error> {
-        let (logs, program) = (self.path("logs"), std::env::current_exe().at(Path::new("seine"))?);
-        fs::create_dir_all(&logs).at(&logs)?;
-        let path = self.log_path(name);
-        let log = File::options().create(true).append(true).open(&path).at(&path)?;
-        let mut command = Command::new(&program);
-        command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(Stdio::null());
-        command.stderr(log).spawn().at(&program)
-    }
-
-    fn log_path(&self, name: &str) -> PathBuf {
-        self.path("logs").join(format!("{name}.log"))
-    }
-
-    fn has_stopped(&self, node: &Node) -> bool {
-        matches!(self.roster.is_running(&node.name), Ok(false))
-    }
-
-    fn stopped(&self, name: &str) -> Error {
-        let path = self.log_path(name);
-        let log = fs::read_to_string(&path).unwrap_or_default();
-        let last = log.lines().next_back().unwrap_or_default();
-        Error::Other(format!("{name} has stopped; {} ends: {last}", path.display()))
-    }
-
     /// Waits until `done` holds, and fails as soon as one of `nodes` is no longer running.
     fn wait_for(
         &self,
@@ -272,84 +216,6 @@ impl Local {
         self.signal(&self.roster.nodes()?, Signal::KILL)
     }
 
-    /// Returns how many were running, once none is.
-    pub fn signal(&self, nodes: &[Node], signal: Signal) -> Result<usize, Error> {
-        self.signal_named(&nodes.iter().map(|node| &*node.name).collect::<Vec<_>>(), signal)
-    }
-
-    fn signal_named(&self, names: &[&str], signal: Signal) -> Result<usize, Error> {
-        let (began, mut signalled) = (Instant::now(), 0);
-        for name in names {
-            if let Some(pid) = self.roster.pid(name)?.and_then(|pid| Pid::from_raw(pid as i32)) {
-                signalled += usize::from(kill_process(pid, signal).is_ok());
-            }
-        }
-        for name in names {
-            while self.roster.is_running(name)? {
-                if began.elapsed() > STOP_WITHIN {
-                    return Err(Error::Other(format!("{name} does not stop")));
-                }
-                thread::sleep(POLL);
-            }
-        }
-        Ok(signalled)
-    }
-
-    /// Sets the pool's size, with worker nodes to match, and returns when its state has moved.
-    pub fn scale(&self, client: &mut Client, size: PoolSize) -> Result<Status, Error> {
-        self.unsupervised(client, |client| self.resize(client, size))
-    }
-
-    fn resize(&self, client: &mut Client, size: PoolSize) -> Result<Status, Error> {
-        let workers = client.status()?.workers.clamp(size.min, size.max);
-        let mut attempt = || {
-            self.provide(client, workers)?;
-            client.change(Request::Scale(size), |status| status.settled)
-        };
-        let mut status = attempt();
-        for _ in 0..SCALE_RETRIES {
-            if !status.as_ref().is_ok_and(|status| status.workers >= size.min) {
-                status = attempt();
-            }
-        }
-        let status = status?;
-        self.stop_idle(&status)?;
-        Ok(status)
-    }
-
-    /// Starts worker nodes until those that have joined can run this many workers.
-    fn provide(&self, client: &mut Client, workers: u32) -> Result<(), Error> {
-        let Settings { workers_per_node, .. } = self.settings()?;
-        let status = client.status()?;
-        let capacity: u32 = status
-            .worker_nodes
-            .iter()
-            .filter(|node| !node.draining)
-            .map(|node| node.capacity)
-            .sum();
-        let missing = workers.saturating_sub(capacity).div_ceil(workers_per_node);
-        let starts = self.lock_starts()?;
-        let nodes =
-            (0..missing).map(|_| self.add_worker_node(None)).collect::<Result<Vec<_>, _>>()?;
-        self.start(&nodes)?;
-        drop(starts);
-        self.wait_for(client, &nodes, |status| nodes.iter().all(|node| has_joined(status, node)))
-            .map(drop)
-    }
-
-    /// Stops the worker nodes that a settled pool has no work for, and forgets them and the dead.
-    fn stop_idle(&self, status: &Status) -> Result<(), Error> {
-        let goes = |node: &Node| match status
-            .worker_nodes
-            .iter()
-            .find(|joined| joined.name == node.name)
-        {
-            Some(joined) => is_idle(joined),
-            None => node.role == Role::Worker && self.has_stopped(node),
-        };
-        self.remove(goes)
-    }
-
     /// Stops nodes that hold nothing, and takes them off the roster.
     pub fn remove(&self, goes: impl Fn(&Node) -> bool) -> Result<(), Error> {
         let gone: Vec<_> = self.roster.nodes()?.into_iter().filter(goes).collect();
@@ -366,10 +232,6 @@ impl Local {
         }
         self.access.save_seeds()
     }
-}
-
-fn is_idle(node: &WorkerNode) -> bool {
-    node.workers == 0 && node.shards.is_empty()
 }
 
 fn has_joined(status: &Status, node: &Node) -> bool {

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use seine_cluster::status::Status;
 
-use super::{Local, POLL, SETTINGS, START_WITHIN, Signal, is_idle};
+use super::scale::is_idle;
+use super::{Local, SETTINGS, Signal};
 use crate::error::{At, Error};
 use crate::{Client, Patience, files};
 
@@ -40,15 +41,8 @@ impl Local {
 
     fn start_supervisor(&self) -> Result<(), Error> {
         let arguments = ["supervise".into(), "--dir".into(), self.access.dir.display().to_string()];
-        let (mut child, began) = (self.spawn(NAME, &arguments)?, Instant::now());
-        while self.roster.pid(NAME)?.is_none() {
-            if !matches!(child.try_wait(), Ok(None)) || began.elapsed() > START_WITHIN {
-                return Err(self.stopped(NAME));
-            }
-            thread::sleep(POLL);
-        }
-        thread::spawn(move || child.wait());
-        Ok(())
+        let child = self.spawn(NAME, &arguments)?;
+        self.await_start(NAME, child, Instant::now(), |_| Ok(self.roster.pid(NAME)?.is_some()))
     }
 
     /// Says whether one was running.

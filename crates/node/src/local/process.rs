@@ -1,0 +1,103 @@
+//! Starting and stopping a local cluster's processes.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Local, Node};
+use crate::error::{At, Error};
+
+const POLL: Duration = Duration::from_millis(10);
+const START_WITHIN: Duration = Duration::from_secs(60);
+const STOP_WITHIN: Duration = Duration::from_secs(40);
+
+impl Local {
+    /// Starts those that are not running, and returns once each has said that it is.
+    pub fn start(&self, nodes: &[Node]) -> Result<(), Error> {
+        let mut starting = Vec::new();
+        for node in nodes {
+            if !self.roster.is_running(&node.name)? {
+                starting.push((node, self.spawn(&node.name, &node.command[1..])?));
+            }
+        }
+        let began = Instant::now();
+        for (node, child) in starting {
+            let is_listed = |pid| Ok(self.roster.nodes()?.iter().any(|listed| listed.pid == pid));
+            self.await_start(&node.name, child, began, is_listed)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until `has_started` holds of the child's pid, and fails if the child ends first.
+    pub(super) fn await_start(
+        &self,
+        name: &str,
+        mut child: Child,
+        began: Instant,
+        has_started: impl Fn(u32) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        while !has_started(child.id())? {
+            if !matches!(child.try_wait(), Ok(None)) || began.elapsed() > START_WITHIN {
+                return Err(self.stopped(name));
+            }
+            thread::sleep(POLL);
+        }
+        // A caller that lives on must not keep dead nodes as zombies.
+        thread::spawn(move || child.wait());
+        Ok(())
+    }
+
+    /// Runs this program apart from its caller, with a log of its own.
+    pub(super) fn spawn(&self, name: &str, arguments: &[String]) -> Result<Child, Error> {
+        let (logs, program) = (self.path("logs"), std::env::current_exe().at(Path::new("seine"))?);
+        fs::create_dir_all(&logs).at(&logs)?;
+        let path = self.log_path(name);
+        let log = File::options().create(true).append(true).open(&path).at(&path)?;
+        let mut command = Command::new(&program);
+        command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(Stdio::null());
+        command.stderr(log).spawn().at(&program)
+    }
+
+    fn log_path(&self, name: &str) -> PathBuf {
+        self.path("logs").join(format!("{name}.log"))
+    }
+
+    pub(super) fn has_stopped(&self, node: &Node) -> bool {
+        matches!(self.roster.is_running(&node.name), Ok(false))
+    }
+
+    pub(super) fn stopped(&self, name: &str) -> Error {
+        let path = self.log_path(name);
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        let last = log.lines().next_back().unwrap_or_default();
+        Error::Other(format!("{name} has stopped; {} ends: {last}", path.display()))
+    }
+
+    /// Returns how many were running, once none is.
+    pub fn signal(&self, nodes: &[Node], signal: Signal) -> Result<usize, Error> {
+        self.signal_named(&nodes.iter().map(|node| &*node.name).collect::<Vec<_>>(), signal)
+    }
+
+    pub(super) fn signal_named(&self, names: &[&str], signal: Signal) -> Result<usize, Error> {
+        let (began, mut signalled) = (Instant::now(), 0);
+        for name in names {
+            if let Some(pid) = self.roster.pid(name)?.and_then(|pid| Pid::from_raw(pid as i32)) {
+                signalled += usize::from(kill_process(pid, signal).is_ok());
+            }
+        }
+        for name in names {
+            while self.roster.is_running(name)? {
+                if began.elapsed() > STOP_WITHIN {
+                    return Err(Error::Other(format!("{name} does not stop")));
+                }
+                thread::sleep(POLL);
+            }
+        }
+        Ok(signalled)
+    }
+}
