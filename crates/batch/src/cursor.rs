@@ -101,11 +101,6 @@ impl Cursor {
         self.head == Ok(false)
     }
 
-    /// About how many bytes are still unread.
-    pub fn remaining_bytes(&self) -> usize {
-        self.slice.len() - self.at
-    }
-
     /// The next frame's stamp, with source 0.
     #[inline]
     pub fn peek(&self) -> Result<Option<Stamp>, SliceError> {

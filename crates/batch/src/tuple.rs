@@ -40,7 +40,7 @@ impl Tuple<4> {
 }
 
 impl<const N: usize> Tuple<N> {
-    pub const BYTES: usize = 8 * N + 4;
+    const BYTES: usize = 8 * N + 4;
 
     /// The direction is a coin toss, so a branch on it would be mispredicted half the time.
     #[inline(always)]

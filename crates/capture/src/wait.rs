@@ -2,7 +2,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 /// How long a pipe or an interface is silent before it is called idle.
-pub const IDLE_MS: libc::c_int = 20;
+const IDLE_MS: libc::c_int = 20;
 
 /// Waits at most [`IDLE_MS`] for data, the end or an error, and says whether one came.
 pub fn until_readable(fd: BorrowedFd) -> io::Result<bool> {

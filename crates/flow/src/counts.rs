@@ -21,11 +21,6 @@ pub struct Counts {
 }
 
 impl Counts {
-    /// The share of flows seen in one direction only, from 0 to 1.
-    pub fn one_way_share(&self) -> f64 {
-        self.one_way_flows as f64 / self.flows_started.max(1) as f64
-    }
-
     /// What could not be read, by reason.
     pub fn unread(&self) -> [(&'static str, u64); 6] {
         [

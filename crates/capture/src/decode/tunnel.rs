@@ -9,7 +9,7 @@ use super::{Rest, be16, be32, ip, transport};
 use crate::Undecoded::{self, NotIp};
 use crate::Zones;
 
-pub const MAX_DEPTH: u8 = 8;
+const MAX_DEPTH: u8 = 8;
 
 const IPV4_IN_IP: u8 = 4;
 const IPV6_IN_IP: u8 = 41;

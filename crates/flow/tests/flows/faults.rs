@@ -101,5 +101,5 @@ fn flows_seen_in_one_direction_are_counted() {
     talk.ends.zone = 7;
     talk.flags(UP, 0);
     let counts = talk.run(&config(&[])).1;
-    assert_eq!((counts.flows_started, counts.one_way_share()), (4, 0.75));
+    assert_eq!((counts.flows_started, counts.one_way_flows), (4, 3));
 }

@@ -201,7 +201,7 @@ impl Consensus {
     }
 
     /// A commit index alone is not worth a sync, unless it puts a membership in force.
-    pub fn needs_flush(&self) -> bool {
+    fn needs_flush(&self) -> bool {
         let saved = self.store().state();
         !self.store().is_written()
             || (saved.term, saved.vote) != (self.raft.term, self.raft.vote)
