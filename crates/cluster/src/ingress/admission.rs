@@ -16,6 +16,9 @@ use crate::{Now, View};
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
 const LEAST_CREDIT_BYTES: u64 = 64 << 10;
+/// A paced file reads on through a fault, with this many times the credit. Work that it put off
+/// would compete with the recovery.
+const PACED_CREDITS: u64 = 8;
 /// While memory is full, a file is refused this far at a time, and then the state gets this long
 /// to expire. Otherwise the whole file would be gone before the first flow had.
 const EXPIRY_STEP: Time = SECOND;
@@ -29,7 +32,9 @@ const SHORT_RUNS: usize = crate::journal::LISTED_REFUSALS / 2;
 /// What a source does when the cluster is behind.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Manner {
-    Waits,
+    Waits {
+        paced: bool,
+    },
     /// A file at full speed, which is refused where it would wait long.
     ShedsUnpaced,
     /// Its frames come at a pace of their own: on a schedule, or from a tap or a pipe.
@@ -123,14 +128,19 @@ impl Admission {
         } else {
             // What is accepted must be applied, so no more is taken than memory has room for.
             let room = pressure.room_bytes_per_source.unwrap_or(u64::MAX) / STATE_PER_JOURNAL_BYTE;
-            let credit = tuning.file_credit_bytes.min(room.max(LEAST_CREDIT_BYTES));
+            let paced = manner == Manner::Waits { paced: true };
+            let most =
+                tuning.file_credit_bytes.saturating_mul(if paced { PACED_CREDITS } else { 1 });
+            let credit = most.min(room.max(LEAST_CREDIT_BYTES));
             if credit < tuning.file_credit_bytes {
                 permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
             }
-            if outgoing.unsaved_bytes() < credit && outgoing.keeps_up() && !pressure.disks_are_full
+            if outgoing.unsaved_bytes() < credit
+                && (paced || outgoing.keeps_up())
+                && !pressure.disks_are_full
             {
                 permit.frames = u64::MAX;
-            } else if manner == Manner::Waits
+            } else if manner != Manner::ShedsUnpaced
                 || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < UNPACED_PATIENCE
             {
                 return None;

@@ -176,7 +176,7 @@ impl Ingress {
         }
         let applicant = Applicant {
             manner: match self.live || self.options.shed {
-                false => Manner::Waits,
+                false => Manner::Waits { paced: schedule.is_some() },
                 true if schedule.is_none() && !self.reading.is_pipe() => Manner::ShedsUnpaced,
                 true => Manner::Sheds { live: self.live },
             },

@@ -230,6 +230,20 @@ fn a_file_waits_for_stalled_workers_unless_it_sheds() {
 }
 
 #[test]
+fn a_paced_file_reads_on_past_a_files_credit_while_workers_stall() {
+    let flags = "--workers 1 --tune batch_bytes=50000 --tune file_credit_bytes=300000";
+    let source = "-r gen:rate=60k,seconds=2,taps=1,attacks=light";
+    let lab = Lab::up(Dir::new(), flags);
+    let worker = &lab.nodes("worker")[0];
+    worker.signal(Signal::STOP).unwrap();
+    finish(lab.spawn(&format!("ingest {source} --pace realtime"))).exits(0);
+    lab.status_when("more than the credit", |s| s["journal_bytes"].as_u64() > Some(400_000));
+    worker.signal(Signal::CONT).unwrap();
+    lab.seine(&format!("ingest {source} --wait")).exits(0);
+    lab.equals_reference(source);
+}
+
+#[test]
 fn an_abandoned_file_holds_time_until_it_is_sealed() {
     let dir = Dir::new()
         .with("slow.pcap", scan(100..102, 0, 1).syn(50 * SECOND_US, 102).0)
