@@ -1,0 +1,93 @@
+//! Prints what the compiler makes of the rules.
+
+use std::io::{self, Write};
+
+use seine_rules::{Placement, Program, RuleSet};
+
+use crate::exit::usage;
+
+pub fn check(program: &Program, out: &mut impl Write) -> io::Result<()> {
+    let (rules, states) = (program.rules(), program.explain());
+    let enabled = rules.iter().filter(|rule| rule.enabled).count();
+    let local = states.iter().filter(|state| state.placement == Placement::Worker).count();
+    writeln!(out, "No errors. Rules enabled: {enabled} of {}.", rules.len())?;
+    writeln!(out, "Tables on workers: {local}. In the store: {}.", states.len() - local)
+}
+
+/// Says whether a rule is among `names`, which is every rule if there are none.
+fn selection(program: &Program, names: &[String]) -> anyhow::Result<impl Fn(&String) -> bool> {
+    let rules = program.rules();
+    match names.iter().find(|name| rules.iter().all(|rule| rule.name != **name)) {
+        Some(name) => {
+            Err(usage(format!("no rule is named `{name}`; `seine rules show` lists them")))
+        }
+        None => Ok(|rule: &String| names.is_empty() || names.contains(rule)),
+    }
+}
+
+pub fn explain(
+    program: &Program,
+    names: &[String],
+    json: bool,
+    out: &mut impl Write,
+) -> anyhow::Result<()> {
+    let selected = selection(program, names)?;
+    let mut states = program.explain();
+    states.retain(|state| selected(&state.rule));
+    if json {
+        return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&states)?)?);
+    }
+    for table in &states {
+        let seine_rules::Explanation { rule, state, scope, placement, tier, reason, .. } = table;
+        writeln!(out, "{rule}.{state}: scope {scope}, placement {placement} ({tier})\n  {reason}")?;
+        if let Some(values) = table.keeps {
+            writeln!(out, "  Each key keeps its newest {values} values.")?;
+        }
+        for line in &table.lines {
+            writeln!(out, "    {}:{}: {}", line.file, line.line, line.text.trim())?;
+            writeln!(out, "      ^ {}", line.note)?;
+        }
+        writeln!(out)?;
+    }
+    Ok(())
+}
+
+/// Prints rules with their comments, each file's after the constants at its top, so that the output
+/// can be edited and used.
+pub fn source(
+    rules: &RuleSet,
+    program: &Program,
+    names: &[String],
+    out: &mut impl Write,
+) -> anyhow::Result<()> {
+    let (selected, all) = (selection(program, names)?, program.rules());
+    for (file, text) in &rules.files {
+        let lines: Vec<_> = text.lines().collect();
+        let mut top = None;
+        for rule in all.iter().filter(|rule| rule.file == *file) {
+            let above = &lines[..rule.first_line as usize - 1];
+            let comment =
+                above.iter().rposition(|line| !line.starts_with('#')).map_or(0, |at| at + 1);
+            let top = top.get_or_insert(&above[..comment]);
+            if selected(&rule.name) {
+                let mut before = std::mem::replace(top, &[""]).iter().chain(&above[comment..]);
+                before.try_for_each(|line| writeln!(out, "{line}"))?;
+                writeln!(out, "{}", rule.source.trim_end())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn list(program: &Program, out: &mut impl Write) -> io::Result<()> {
+    for rule in program.rules() {
+        let disabled = if rule.enabled { "" } else { ", disabled" };
+        writeln!(out, "{}: {} (id {}{disabled})", rule.name, rule.title, rule.signature_id)?;
+        for setting in &rule.settings {
+            writeln!(out, "  {}.{}={}", rule.name, setting.name, setting.value)?;
+        }
+    }
+    writeln!(out, "flow: timeouts and limits of every flow")?;
+    let limits = program.needs().limits.settings();
+    limits.iter().try_for_each(|(name, value)| writeln!(out, "  flow.{name}={value}"))
+}
