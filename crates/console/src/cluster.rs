@@ -1,7 +1,7 @@
 //! Questions to control, asked only when somebody looks, and shared by all who look at once.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use seine_cluster::status::Status;
@@ -52,8 +52,7 @@ impl Cluster {
             return sampled.clone();
         }
         let sampled = self.ask(Client::status).map(|status| {
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            Arc::new(Sample { sampled_unix_ms: now.as_millis() as u64, status })
+            Arc::new(Sample { sampled_unix_ms: seine_detect::wall_clock() / 1_000_000, status })
         });
         last.insert((Instant::now(), sampled)).1.clone()
     }

@@ -18,3 +18,8 @@ pub use receipt::{Pace, Receipt, RefusedRange, ScheduledRules, SourceReceipt};
 pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use shard::{Shard, ShardError, Tally};
 pub use tournament::Tournament;
+
+/// This machine's clock, on the scale of packet time.
+pub fn wall_clock() -> seine_model::Time {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as seine_model::Time)
+}

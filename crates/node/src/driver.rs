@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -22,8 +22,7 @@ pub fn random() -> u64 {
 
 pub(crate) fn now() -> Now {
     static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Now { uptime: STARTED.elapsed(), wall: wall.as_nanos() as u64 }
+    Now { uptime: STARTED.elapsed(), wall: seine_detect::wall_clock() }
 }
 
 /// A process's connections, which its actors share.

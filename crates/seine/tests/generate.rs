@@ -1,28 +1,23 @@
 //! `seine gen`, as a user runs it.
 
+mod offline;
+
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
-use std::process::{Command, Output};
 
+use offline::Dir;
 use serde_json::Value;
 
 const SPEC: &str = "seed=3,rate=2k,seconds=3,taps=2,attacks=light";
 
-fn seine(folder: &Path, arguments: &[&str]) -> Output {
-    Command::new(env!("CARGO_BIN_EXE_seine")).current_dir(folder).args(arguments).output().unwrap()
-}
-
-fn stdout(folder: &Path, arguments: &[&str]) -> Vec<u8> {
-    let output = seine(folder, arguments);
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    output.stdout
-}
-
 #[test]
 fn files_and_the_generator_raise_what_planted_json_lists() {
-    let folder = tempfile::tempdir().unwrap();
-    let run = |arguments: &[&str]| stdout(folder.path(), arguments);
+    let folder = Dir::new();
+    let run = |arguments: &[&str]| {
+        let output = folder.command(&arguments.join(" ")).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    };
     let read = |name: &str| fs::read(folder.path().join(name)).unwrap();
     run(&["gen", SPEC, "--out", "taps"]);
     run(&["gen", SPEC, "--merged", "all.pcap"]);
@@ -49,9 +44,8 @@ fn files_and_the_generator_raise_what_planted_json_lists() {
 
 #[test]
 fn wrong_usage_exits_with_2_and_an_unwritable_file_with_1() {
-    let folder = tempfile::tempdir().unwrap();
-    let code = |arguments: &[&str]| seine(folder.path(), arguments).status.code();
-    assert_eq!(code(&["gen", SPEC]), Some(2));
-    assert_eq!(code(&["gen", "rat=1", "--out", "taps"]), Some(2));
-    assert_eq!(code(&["gen", SPEC, "--merged", "no/such/folder.pcap"]), Some(1));
+    let folder = Dir::new();
+    folder.seine(&format!("gen {SPEC}")).exits(2);
+    folder.seine("gen rat=1 --out taps").exits(2);
+    folder.seine(&format!("gen {SPEC} --merged no/such/folder.pcap")).exits(1);
 }

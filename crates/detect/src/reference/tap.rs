@@ -1,7 +1,6 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer};
 use seine_flow::{Flows, Hint};
@@ -111,7 +110,7 @@ impl Tap {
         self.taken = 0;
         let Some(mut frames) = self.frames.take() else { return false };
         // Read before waiting: a pause after the wait says nothing about the tap.
-        let asked_at = self.live.then(wall_clock);
+        let asked_at = self.live.then(crate::wall_clock);
         let offered = offer(
             &mut *frames,
             LOOK_AHEAD,
@@ -196,8 +195,4 @@ impl Tap {
         self.summary.undecoded = self.source.counts().undecoded().collect();
         self.summary
     }
-}
-
-fn wall_clock() -> Time {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as Time)
 }
