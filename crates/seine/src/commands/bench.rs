@@ -23,12 +23,15 @@ Examples:
   seine bench -r gen:rate=2M,seconds=60,flows=5M --workers 60
   seine bench -r merged.pcap --pace max --suricata tuned";
 
+const WORKERS_HELP: &str =
+    "How many workers to run, or MIN..MAX to follow the traffic [default: 20, on 4 worker nodes]";
+
 /// Measure a throwaway cluster on this machine, and check its alerts against the reference
 ///
 /// By default, 20 workers on 4 worker nodes and 3 keepers take 2 Mpps from 4 generated sources
 /// for 60 s. It fails if a frame is refused, an alert differs, or a paced alert takes over 1 s.
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, mut_arg("workers", |arg| arg.help(WORKERS_HELP)))]
 pub struct Args {
     /// A source, as for `seine ingest` [default: gen:rate=2M,seconds=60,taps=4 with a fresh seed]
     #[arg(short = 'r', long = "read", value_name = "[NAME=]FILE")]
