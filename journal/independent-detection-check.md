@@ -7,7 +7,7 @@ rule that both misread would pass everything.
 
 ## Method
 
-A second detector was written in Python from the requirements alone, before reading Seine's code: a
+A second detector was written in Python from the intended behaviour alone, before reading Seine's code: a
 dictionary entry for each waiting byte, a list of every event for each window, no thinning. It covers
 time, fragments, flows, streams, FTP, HTTP, DNS and the twelve rules with fixed answers. It was used
 once and is not kept; what it found is now Rust tests.
@@ -31,7 +31,7 @@ The comparison takes each alert's key, time and endpoints, the summary's counts 
 
 This is the last run, after the second detector had adopted the readings marked * below. No difference
 was a fault in Seine. One was a fault in the second detector, which ran two holes' timers of one instant
-ahead of a flow's end that had been set between them. The rest are points that the requirements leave
+ahead of a flow's end that had been set between them. The rest are points that had been left
 open, and Seine's reading stayed in each:
 
 | Point | Seine | Why |

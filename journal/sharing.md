@@ -4,7 +4,7 @@
 The starting design said to share only what analysis finds, and to hash by address pair. Neither had
 been measured against the simpler choices. Commit `fc63bd5` builds those on the real cluster, chosen
 by `SEINE_VARIANT`, and `b91071d` removes them. The figures were taken just before that commit was
-rebased over others' unrelated changes.
+rebased over unrelated changes.
 
 All runs are `seine bench --pace max` with 20 workers on 4 nodes and 3 keepers, on a 32-core virtual
 machine that ran nothing else but was slow. A time limit cut one of three rounds short, so most
