@@ -123,3 +123,18 @@ no time here, so this is the protocol's share only. Batches were 200 ms.
 
 A starved keeper is the worst of those that the cluster could route around. At 300 ms a turn it still
 keeps the lead, and alerts took up to 7.5 s.
+
+## The long runs
+
+Seeds 0 to 99,999 each time, on 10 threads of a busy 32-core AMD EPYC virtual machine.
+
+| commit | failed | what |
+|---|---|---|
+| 056dc1f | 3 | late alerts: seeds 58015, 64762 and 89902 |
+| 6ae7a36 | 2 | the untyped error: seeds 25677 and 25874 |
+| 2f83c5b | **0** | |
+
+The last took 564 s, and 53 ms of CPU a seed. It covered 12 days of virtual time, 264 million accepted
+packets, 16 million refused ones and 8.0 million alerts. The slowest alert took 0.84 s when calm and
+10.0 s through one fault. No seed of any sweep gave a wrong, missing or repeated alert in a run that
+converged.
