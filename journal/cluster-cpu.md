@@ -24,7 +24,7 @@ but the total could not be told from the noise (378-423). What was left: ingress
 
 ## Ingress
 
-The guess was that it waits for memory, since a packet is 880 bytes of file. It does not. With the
+The guess was that it waits for memory, since a packet is 880 bytes of file. Mostly not: with the
 offsets known in advance, and only each frame's headers prefetched, reading and encoding took 63-69
 against 59-64. It was executing about 570 instructions a frame, and that was after the first row below.
 
@@ -99,6 +99,21 @@ and not X25519 as we had believed. Each handshake took milliseconds, or 4 ns a p
 
 ## Result
 
+Before the changes above (`dfab3de`) and after, alternately, on a virtual machine that ran nothing else,
+though its host was shared. 20M packets at 2 Mpps in 4 files; the median and range of three runs.
+
+| | before | after |
+|---|---|---|
+| cluster, real time | 361 (347-408) | 271 (261-293) |
+| cluster, full speed | 303 (283-406) | 267 (230-280) |
+| cluster, real time, files written in 4 KiB pieces | 437 (407-466) | 348 (331-450) |
+| `seine detect`, one file | 134 (123-141) | 107 (103-112) |
+| `seine detect`, written in 4 KiB pieces | 192 (191-200) | 160 (159-208) |
+
+Ingress cost more there than in the runs below. Its user time was 104-116 on mapped files and 80-105
+on copied ones, so on that host it did wait for memory. We did not find out why.
+
+Against Suricata, on the busy machine:
 `seine bench -r merged.pcap --suricata ...`, 14M packets at 2 Mpps in one cached file, three runs each.
 Alerts equalled the reference's in all. The ratios are Suricata's CPU time over ours.
 
