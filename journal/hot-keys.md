@@ -3,7 +3,8 @@
 ## The problem
 One key's updates are applied in order, on one thread of each of three replicas. The aims were that
 quiet attacks keep their delay under a hot key, and that a scanner at 50,000 destinations a second
-costs at most 10% of full speed. The first holds. **The second does not.**
+costs at most 10% of full speed. The first holds. The second holds for 50,000 a second of wall time, and
+**not when the scanner is sped up with the replay**, to about 400,000 a second.
 
 ## Delay
 `seine bench -r gen:rate=2M,seconds=15,OPTION`, three runs each, on a busy 32-core machine.
@@ -42,6 +43,11 @@ What remains is mostly the evaluator: four additions and the claims of the rules
 three replicas. Pruning on workers was not built. A shard sees about 40 of the scanner's attempts in
 a round, and `slow_scan` keeps 200, so it could drop none. Skipping within a partition's batch could
 work, and is the next thing to try.
+
+Those runs replay a 2 Mpps trace nine times faster than it was captured, scanner included. With a trace whose own rate is
+near the cluster's top (`--pace max -r gen:rate=25M,seconds=3`), the scanner stays near 50,000 a second of wall time. Four
+alternating pairs on the busy machine, in Mpps, plain and then with `scan=50k`: 19.1 and 24.5, 23.8 and 21.0, 17.9 and 16.7,
+18.2 and 21.0. Any loss is below that noise; the scanner is then 0.2% of the packets.
 
 ## A flood cost a partition its leader
 With `flood=1M` at full speed, a run reported a partition without a leader. The slowest worker's
