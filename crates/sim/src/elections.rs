@@ -10,6 +10,15 @@ use crate::site::Site;
 
 #[test]
 fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
+    let (_, journal_bytes) = replay_after_elections(6_000, u64::MAX);
+    for (after_ms, after_bytes) in [(6_000, u64::MAX), (u64::MAX / 1_000_000, journal_bytes / 3)] {
+        let (replay, _) = replay_after_elections(after_ms, after_bytes);
+        assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
+    }
+}
+
+/// The age of the oldest checkpoint, and the size of all that the journals took.
+fn replay_after_elections(after_ms: u64, after_bytes: u64) -> (Duration, u64) {
     let mut draws = (0..).map(Rng::with_seed).map(|mut rng| (Scenario::draw(&mut rng), rng));
     let (mut scenario, rng) = draws
         .find(|(scenario, _)| {
@@ -18,7 +27,7 @@ fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
         })
         .unwrap();
     let tuning = &mut scenario.charter.shape.tuning;
-    (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (6_000, u64::MAX);
+    (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (after_ms, after_bytes);
     let mut run = Run::new(Site::new(scenario, rng));
     let status = |run: &Run| run.site.record.lock().status.clone().unwrap().1;
 
@@ -31,6 +40,5 @@ fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
 
     let status = status(&run);
     assert!(status.horizon_ns > 0);
-    let replay = Duration::from_nanos(status.horizon_ns - status.trimmed_ns);
-    assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
+    (Duration::from_nanos(status.horizon_ns - status.trimmed_ns), status.journal_bytes)
 }

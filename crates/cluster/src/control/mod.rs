@@ -277,7 +277,9 @@ impl Machine for Control {
         if !context.settled {
             return told_at.min(status_at);
         }
-        let due = sources.plan(self, gauge.disk_room, context).min(status_at);
+        let due = sources
+            .plan(self, gauge.disk_room, keepers.journals_hold_bytes(), context)
+            .min(status_at);
         let all_led = keepers.are_all_groups_led(self, now);
         let due = due.min(scaler.plan(self, (sources, pool, &gauge.pressure), all_led, context));
         let due = due.min(pool.plan(self, &sources.saved.tally, &gauge.pressure, all_led, context));

@@ -125,13 +125,19 @@ impl Tracker {
         }
     }
 
-    pub fn plan(&mut self, control: &Control, disk_room: Room, context: &mut Context) -> Duration {
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        disk_room: Room,
+        journals_hold_bytes: u64,
+        context: &mut Context,
+    ) -> Duration {
         let now = context.now.uptime;
         let timed = self.steps.back().map_or(self.saved.until, |(horizon, _)| *horizon);
         if timed < control.horizon && self.steps.len() < TIMED_STEPS {
             self.steps.push_back((control.horizon, now));
         }
-        self.call_for_checkpoints(control, disk_room, now);
+        self.call_for_checkpoints(control, disk_room, journals_hold_bytes, now);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
         let oldest = self.vaults.values().map(|(oldest, _)| *oldest).min().filter(|_| all_vaults);
@@ -159,7 +165,13 @@ impl Tracker {
         Duration::MAX
     }
 
-    fn call_for_checkpoints(&mut self, control: &Control, disk_room: Room, now: Duration) {
+    fn call_for_checkpoints(
+        &mut self,
+        control: &Control,
+        disk_room: Room,
+        journals_hold_bytes: u64,
+        now: Duration,
+    ) {
         let tuning = &control.map.shape.tuning;
         let bytes = total(control.progress.values().map(|source| source.totals.bytes));
         let every = ms(tuning.checkpoint_after_ms);
@@ -174,7 +186,11 @@ impl Tracker {
         if disk_room != Room::Plenty {
             worth /= SOONER_WHEN_TIGHT;
         }
-        let due = bytes.saturating_sub(bytes_then) >= worth || due_at <= now;
+        // Until its own first call, a leader also counts what was written under earlier ones.
+        let knows_worth = self.vaults.len() == usize::from(control.map.shape.vaults);
+        let inherited =
+            if self.checkpoint_from == 0 && knows_worth { journals_hold_bytes } else { 0 };
+        let due = bytes.saturating_sub(bytes_then).max(inherited) >= worth || due_at <= now;
         if due && self.checkpoint_from <= control.trim && control.trim < control.horizon {
             self.checkpoint_from = control.horizon;
             self.next_checkpoints = Some((now + every, bytes));
