@@ -157,7 +157,9 @@ impl Leader {
         let has_totals = self.sources.has_heard_saved;
         let informed_at =
             context.since + if has_totals { Self::INFORMED_AFTER } else { Self::TOTALS_AFTER };
-        let has_heard = has_totals && self.keepers.health.len() == control.map.groups.len();
+        let has_heard = has_totals
+            && self.sources.has_heard_all_sources(control)
+            && self.keepers.health.len() == control.map.groups.len();
         if !has_heard && context.now.uptime < informed_at {
             return informed_at;
         }

@@ -64,6 +64,11 @@ impl Tracker {
         }
     }
 
+    pub fn has_heard_all_sources(&self, control: &Control) -> bool {
+        let mut begun = control.progress.iter().filter(|(_, known)| known.totals.accepted > 0);
+        begun.all(|(source, _)| self.heard.contains_key(source))
+    }
+
     pub fn hear_writer(&mut self, control: &Control, session: Session, now: Duration) {
         if control.map.sources.get(&session.source).is_some_and(|s| s.session == session.number) {
             self.writers.insert(session.source, now);
