@@ -74,9 +74,15 @@ at 600 ms. Handing over more readily then only made the lead change hands more o
   the next frame with a reset.
 - A stranger's copy of a frame arrived *before* the real one, took its call number and delayed it by
   400 ms. A copy cannot come first.
-- It retired the only spare keeper and then expected a destroyed one to be replaced (43 of 8,000
-  seeds). Control does accept that retirement, because it counts keepers that are down. We left that,
-  since it can be undone, and the simulated administrator now undoes it.
+- A standby was started for a source that had never been registered, and waited for ever, as it should.
+  Standbys now come only after registration.
+- A source that joins late had its first frames refused as `late`, which the checker took for a fault. It
+  now allows that until the source's first accepted frame.
+
+One more was put down to the simulator, wrongly. It retired the only spare keeper and then expected a
+destroyed one to be replaced (43 of 8,000 seeds), and its administrator was made to undo the retirement.
+A second reader saw that this hid a fault: control accepts the retirement and then cannot repair. A retired
+keeper that still runs now stands in for a dead one, and the undo is gone. 6,000 seeds pass without it.
 
 ## Would it notice?
 

@@ -82,11 +82,11 @@ impl Steward {
 
     fn next_move(&self, control: &Control, context: &Context) -> Option<Command> {
         let (map, now) = (&control.map, context.now.uptime);
-        let is_gone = |keeper: &KeeperId| {
+        let is_dead = |keeper: &KeeperId| {
             let heard_at = self.heard.get(keeper).map_or(context.since, |(_, at)| *at);
-            control.retired.contains(keeper)
-                || now - heard_at >= ms(map.shape.tuning.replace_keeper_after_ms)
+            now - heard_at >= ms(map.shape.tuning.replace_keeper_after_ms)
         };
+        let is_retired = |keeper: &KeeperId| control.retired.contains(keeper);
         // Replicas of the same kind are spread first, since journals carry nearly all the bytes.
         let load = |keeper: &KeeperId, like: GroupId| {
             let held = map.groups.iter().filter(|(_, placement)| placement.wanted.contains(keeper));
@@ -100,10 +100,12 @@ impl Steward {
         map.groups.iter().find_map(|(&group, placement)| {
             let is_rebuilding = !placement.outgoing.is_empty();
             let spares = map.keepers.keys().filter(|keeper| {
-                !placement.wanted.contains(keeper) && !is_gone(keeper) && self.is_up(**keeper, now)
+                !placement.wanted.contains(keeper) && !is_dead(keeper) && self.is_up(**keeper, now)
             });
-            let spare = spares.min_by_key(|keeper| load(keeper, group))?;
-            let gone = placement.wanted.iter().find(|keeper| is_gone(keeper));
+            // A retired keeper that still runs is better than a dead one, and than no other.
+            let spare = spares.min_by_key(|keeper| (is_retired(keeper), load(keeper, group)))?;
+            let retired = placement.wanted.iter().find(|k| is_retired(k) && !is_retired(spare));
+            let gone = placement.wanted.iter().find(|keeper| is_dead(keeper)).or(retired);
             let all_up = placement.wanted.iter().all(|keeper| self.is_up(*keeper, now));
             let crowded = placement.wanted.iter().max_by_key(|keeper| load(keeper, group));
             let crowded = crowded.filter(|keeper| {
@@ -111,6 +113,7 @@ impl Steward {
                     (load(keeper, group), load(spare, group));
                 rebuilding == 0
                     && all_up
+                    && !is_retired(spare)
                     && (alike > spare_alike + 1 || alike > spare_alike && all > spare_all + 1)
             });
             let replaced =

@@ -166,7 +166,7 @@ impl Run {
 }
 
 fn seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("SEEDS") else { return 0..300 };
+    let Ok(text) = std::env::var("SEEDS") else { return 0..600 };
     let (first, end) = text.split_once("..").expect("SEEDS is FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
 }

@@ -46,12 +46,12 @@ impl Account {
         }
         let account = Self { frames: frames.into(), receipt: whole };
         let may_shed = matches!(source.feed, Feed::Shedding | Feed::Live);
-        account.recount(|reason| match reason {
+        account.recount(|reason, has_begun| match reason {
             Refusal::Overload => may_shed,
             Refusal::Late => {
                 may_shed
                     || ingested.was_sealed
-                    || source.joins_at.is_some()
+                    || source.joins_at.is_some() && !has_begun
                     || scenario.is_short_of_memory()
             }
             Refusal::NoMemory => scenario.is_short_of_memory(),
@@ -61,7 +61,7 @@ impl Account {
     }
 
     /// Works out from the frames alone which can be refused, and the checksum of the others.
-    fn recount(&self, has_cause: impl Fn(Refusal) -> bool) -> Result<(), Violation> {
+    fn recount(&self, has_cause: impl Fn(Refusal, bool) -> bool) -> Result<(), Violation> {
         let (mut source, mut checksum) = (seine_capture::Source::new(Zones::default()), 0u64);
         let mut ranges = self.receipt.refusals.iter().peekable();
         for (number, captured) in (1..).zip(self.frames.iter()) {
@@ -74,7 +74,7 @@ impl Account {
                     checksum = checksum.wrapping_add(seine_batch::checksum(stamp, packet.as_ref()));
                 }
                 (Err(reason), Some(listed)) if reason == listed => {}
-                (_, Some(listed)) if has_cause(listed) => {}
+                (_, Some(listed)) if has_cause(listed, source.latest().is_some()) => {}
                 (due, _) => {
                     let name = &self.receipt.name;
                     let detail =

@@ -199,7 +199,10 @@ impl Havoc {
         let machines = site.all(|job| job == Job::Feeder(source));
         let second = machines.into_iter().find(|&id| !site.world.is_up(id))?;
         // A standby waits for ever for a source that was never registered.
-        let is_known = site.record.lock().sources[source].confirmed_batches > 0;
+        let is_known = {
+            let ingested = &site.record.lock().sources[source];
+            ingested.first_session.is_some() || ingested.confirmed_batches > 0
+        };
         let (entrance, how) = if is_known && site.world.rng.bool() {
             let until = self.soon(site);
             (Entrance::Standby, format!("stands by, and {}", bring_down(site, first, until)))

@@ -56,7 +56,6 @@ impl Havoc {
         let id = site.any(is_keeper)?;
         let keeper = site.name(id).to_owned();
         let mut record = site.record.lock();
-        record.retired.push(keeper.clone());
         record.requests.push_back(Request::Retire { keeper, retired: true });
         Some(format!("{} is retired", site.name(id)))
     }

@@ -31,7 +31,6 @@ pub struct Record {
     pub status: Option<(Duration, Status)>,
     /// A keeper that the administrator will presume lost, and when.
     pub lost: Option<(Duration, String)>,
-    pub retired: Vec<String>,
     pub wants_rules: bool,
     pub rules: Option<Vec<ScheduledRules>>,
     /// Whether the sources that start together have their sessions.

@@ -82,12 +82,6 @@ impl Actor for Administrator {
         if let Some((_, keeper)) = lost {
             self.desk.tell(now, format!("presumes {keeper} lost"));
             self.control.start_survey(&[keeper]);
-            // Its replicas need somewhere to go.
-            let mut record = self.desk.record.lock();
-            let recalled = std::mem::take(&mut record.retired).into_iter();
-            record
-                .requests
-                .extend(recalled.map(|keeper| Request::Retire { keeper, retired: false }));
         }
         if self.asked.is_none() && self.next_at <= now.uptime {
             self.ask(now);
