@@ -95,7 +95,7 @@ fn an_acknowledgement_from_before_a_restart_is_not_counted_after_it() {
     wipe(&mut group, 2);
     group.run(ms(5));
     assert!(group.status(2).last_index < index, "it has lost the entry");
-    assert_eq!(group.status(2).waiting_for, [1]);
+    assert!(group.status(2).rejoining && group.status(2).waiting_for.contains(&1));
     group.network.cut.retain(|&pair| pair != (1, 3) && pair != (3, 1));
     assert!(group.run_until(ms(600), |group| group.status(3).last_index == index));
     group.run(ms(10));
