@@ -26,3 +26,6 @@ Ingress and the reference both include the generator here.
 The guess before this run was that journal bytes would be the cost, at about 4 ns a byte. They
 came out at 6 a packet, a third of the goal, and the keepers still took 200 ns. See
 [cluster-cpu.md](cluster-cpu.md) for where that went.
+
+Its successor at the end of the first round of work, `8628b7e`, did 1.65 times its packets per CPU-second when paced, and
+1.43 times at full speed. [The performance page](../docs/performance.md) has the runs.
