@@ -185,7 +185,7 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
         behind: Duration::from_nanos(source.due.map_or(0, |due| due.saturating_sub(read))),
         journal_wait: outgoing.waited(now),
         journal_is_full: outgoing.is_backed_up(),
-        waits_for_another: outgoing.ledger().promised > view.clock.horizon + SECOND / 2,
+        waits_for_another: outgoing.ledger().progress.promised > view.clock.horizon + SECOND / 2,
         pressure: &view.clock.pressure,
     }
 }

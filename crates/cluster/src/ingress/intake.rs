@@ -44,9 +44,13 @@ impl Intake {
             encoder: Encoder::new(sharder, &Needs::default()).map_err(other)?,
             rules: Vec::new(),
             rules_reported: 0,
-            promised: ledger.promised,
-            ended_at: ledger.last.map(|last| last + SECOND).filter(|&end| end < ledger.promised),
-            passed: ledger.promised,
+            promised: ledger.progress.promised,
+            ended_at: ledger
+                .progress
+                .last
+                .map(|last| last + SECOND)
+                .filter(|&end| end < ledger.progress.promised),
+            passed: ledger.progress.promised,
             refusals: VecDeque::new(),
         })
     }

@@ -42,7 +42,7 @@ impl Outgoing {
     pub fn new(session: Session, ledger: Ledger) -> Self {
         Self {
             session,
-            first_batch: ledger.next_batch,
+            first_batch: ledger.progress.next_batch,
             ledger,
             unsettled: VecDeque::new(),
             sent: 0,
@@ -59,7 +59,7 @@ impl Outgoing {
     }
 
     fn next_batch(&self) -> u64 {
-        self.ledger.next_batch + self.unsettled.len() as u64
+        self.ledger.progress.next_batch + self.unsettled.len() as u64
     }
 
     pub fn is_unused(&self) -> bool {
@@ -143,13 +143,13 @@ impl Outgoing {
 
     /// The journal takes batches in order, so it has all up to this one. Says whether any is new.
     pub fn accept_through(&mut self, number: u64) -> bool {
-        let before = self.ledger.next_batch;
+        let before = self.ledger.progress.next_batch;
         while let Some(settled) =
             self.unsettled.pop_front_if(|oldest| oldest.batch.number <= number)
         {
             self.ledger.record(settled.batch, settled.slices.len());
             self.sent = self.sent.saturating_sub(1);
         }
-        self.ledger.next_batch > before
+        self.ledger.progress.next_batch > before
     }
 }

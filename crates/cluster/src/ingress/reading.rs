@@ -268,7 +268,9 @@ impl Reading {
         if !std::mem::take(&mut self.stood_by) {
             return Ok(());
         } else if self.tap.live {
-            self.discard_before(ledger.last.map_or(0, |last| last + 1).max(ledger.promised));
+            self.discard_before(
+                ledger.progress.last.map_or(0, |last| last + 1).max(ledger.progress.promised),
+            );
         } else if ours.frames > 0
             && (ours.first_digest != theirs.first_digest || ours.frames >= theirs.frames)
         {

@@ -92,7 +92,7 @@ impl Ingress {
     /// capture. Before [`Self::start`], that is the last writer's, which may have died without one.
     pub fn journalled(&self) -> Option<(u64, SourceReceipt)> {
         let ledger = self.writing.as_ref()?.1.ledger();
-        Some((ledger.next_batch, ledger.receipt()))
+        Some((ledger.progress.next_batch, ledger.receipt()))
     }
 
     /// The keepers that it knows of by now.

@@ -50,7 +50,7 @@ impl Ingress {
 
     fn open(&mut self, ledger: Ledger) -> Result<(), IngressError> {
         let Some(view) = &self.control.view else { return Ok(()) };
-        if ledger.session != self.session.number {
+        if ledger.progress.session != self.session.number {
             return Err(IngressError::Fenced);
         }
         self.reading.take_over(&ledger)?;

@@ -159,14 +159,7 @@ pub(crate) struct Progress {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    pub session: u64,
-    pub next_batch: u64,
-    pub standing: Standing,
-    pub promised: Time,
-    pub last: Option<Time>,
-    pub stored: u64,
-    pub rules: u32,
-    pub totals: Totals,
+    pub progress: Progress,
     pub carry: BTreeMap<Vec<u8>, Vec<u8>>,
     pub file: File,
     pub earlier_files: VecDeque<FileMark>,
@@ -183,34 +176,35 @@ pub(crate) struct File {
 
 impl Ledger {
     pub fn open(&mut self, session: u64, start: Time) {
-        if session > self.session {
-            (self.session, self.standing, self.rules) = (session, Standing::Open, 0);
-            self.promised = self.promised.max(start);
+        if session > self.progress.session {
+            (self.progress.session, self.progress.standing, self.progress.rules) =
+                (session, Standing::Open, 0);
+            self.progress.promised = self.progress.promised.max(start);
         }
     }
 
     pub fn seal(&mut self, session: u64, next_batch: u64, standing: Standing) {
-        let unheard = next_batch == self.next_batch || standing == Standing::Ended;
-        if session == self.session && unheard && !self.standing.is_sealed() {
-            self.standing = standing;
+        let unheard = next_batch == self.progress.next_batch || standing == Standing::Ended;
+        if session == self.progress.session && unheard && !self.progress.standing.is_sealed() {
+            self.progress.standing = standing;
             self.file.finished |= standing == Standing::Ended;
         }
     }
 
     /// The verdict on a batch that must not be recorded.
     pub fn screen(&self, batch: &Batch, slices: &Bytes) -> Result<Option<Verdict>, WireError> {
-        Ok(Some(if batch.session != self.session {
+        Ok(Some(if batch.session != self.progress.session {
             Verdict::Fenced
-        } else if batch.number < self.next_batch {
+        } else if batch.number < self.progress.next_batch {
             Verdict::Accepted
-        } else if self.standing != Standing::Open {
-            Verdict::Sealed(self.standing)
-        } else if batch.number > self.next_batch {
+        } else if self.progress.standing != Standing::Open {
+            Verdict::Sealed(self.progress.standing)
+        } else if batch.number > self.progress.next_batch {
             Verdict::TooEarly
         } else {
             let sound = batch.is_sound(slices.clone())
-                && batch.last.map_or(slices.is_empty(), |last| last >= self.promised)
-                && batch.promised >= self.promised;
+                && batch.last.map_or(slices.is_empty(), |last| last >= self.progress.promised)
+                && batch.promised >= self.progress.promised;
             return if sound { Ok(None) } else { Err(WireError::Malformed) };
         }))
     }
@@ -221,7 +215,7 @@ impl Ledger {
             self.earlier_files.extend((earlier.frames > 0).then_some(earlier));
             self.earlier_files.drain(..self.earlier_files.len().saturating_sub(REMEMBERED_FILES));
         }
-        self.totals.add(&batch, bytes);
+        self.progress.totals.add(&batch, bytes);
         let file = &mut self.file;
         file.totals.add(&batch, bytes);
         // A second run on a finished file must not reopen it, or its death would bar the next file.
@@ -235,11 +229,11 @@ impl Ledger {
                 None => self.carry.remove(&key),
             };
         }
-        self.next_batch += 1;
-        self.stored = self.stored.saturating_add(batch.last.is_some().into());
-        (self.promised, self.last, self.rules) =
-            (batch.promised, batch.last.or(self.last), batch.rules);
-        self.standing = match batch.close {
+        self.progress.next_batch += 1;
+        self.progress.stored = self.progress.stored.saturating_add(batch.last.is_some().into());
+        (self.progress.promised, self.progress.last, self.progress.rules) =
+            (batch.promised, batch.last.or(self.progress.last), batch.rules);
+        self.progress.standing = match batch.close {
             None => Standing::Open,
             Some(Close::More) => Standing::Waiting,
             Some(Close::End) => Standing::Ended,
@@ -260,16 +254,10 @@ impl Ledger {
             accepted: totals.accepted,
             refused: totals.refused.values().sum(),
             refusals: refusals.iter().map(range).collect(),
-            promised_ns: self.promised,
+            promised_ns: self.progress.promised,
             checksum: totals.checksum,
             kernel_drops: totals.kernel_drops,
         }
-    }
-
-    pub fn progress(&self) -> Progress {
-        let &Self { session, next_batch, standing, promised, last, stored, rules, .. } = self;
-        let totals = self.totals.clone();
-        Progress { session, next_batch, standing, promised, last, stored, rules, totals }
     }
 }
 

@@ -73,24 +73,26 @@ impl Journal {
         let leave_after = ms(view.map.shape.tuning.leave_source_after_ms);
         for (&source, info) in view.map.sources.iter().filter(|(_, s)| s.journal == self.number) {
             let session = info.session;
-            let Some(ledger) = self.ledgers.get(&source).filter(|l| l.session >= session) else {
+            let Some(ledger) = self.ledgers.get(&source).filter(|l| l.progress.session >= session)
+            else {
                 context.propose(&Command::Open { source, session, start: info.start });
                 continue;
             };
-            let mark = (ledger.session, ledger.next_batch);
+            let mark = (ledger.progress.session, ledger.progress.next_batch);
             let heard = leader.heard.entry(source).or_insert((mark, now));
             if heard.0 != mark {
                 *heard = (mark, now);
             }
-            let standing = if ledger.session != session || ledger.standing.is_sealed() {
-                continue;
-            } else if info.abandoned {
-                Standing::Ended
-            } else if info.live && now - heard.1 >= leave_after {
-                Standing::LeftBehind
-            } else {
-                continue;
-            };
+            let standing =
+                if ledger.progress.session != session || ledger.progress.standing.is_sealed() {
+                    continue;
+                } else if info.abandoned {
+                    Standing::Ended
+                } else if info.live && now - heard.1 >= leave_after {
+                    Standing::LeftBehind
+                } else {
+                    continue;
+                };
             context.propose(&Command::Seal { source, session, next_batch: mark.1, standing });
         }
     }
@@ -167,10 +169,12 @@ impl Machine for Journal {
             self.tend_sessions(leader, context);
         }
         leader.opening.retain(|&(caller, source, session)| {
-            let ledger = self.ledgers.get(&source).filter(|ledger| ledger.session >= session);
+            let ledger =
+                self.ledgers.get(&source).filter(|ledger| ledger.progress.session >= session);
             ledger.map(|ledger| context.answer(caller, ledger, Vec::new())).is_none()
         });
-        let progress = self.ledgers.iter().map(|(id, ledger)| (*id, ledger.progress())).collect();
+        let progress =
+            self.ledgers.iter().map(|(id, ledger)| (*id, ledger.progress.clone())).collect();
         leader.notifier.tell(context, Note::Journal(progress))
     }
 

@@ -64,7 +64,11 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub fn after(ledger: &Ledger) -> Self {
-        Self { first: ledger.stored, batches: VecDeque::new(), trimmed: ledger.last }
+        Self {
+            first: ledger.progress.stored,
+            batches: VecDeque::new(),
+            trimmed: ledger.progress.last,
+        }
     }
 
     pub fn add(&mut self, index: u64, batch: &Batch) {
