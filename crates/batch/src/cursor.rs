@@ -5,11 +5,18 @@ use seine_model::{Addr, Fragment, Packet, Stamp, Time};
 
 use crate::body::{self, Payload};
 use crate::format::{self, CLASSES, Ends, Fields, SliceError, extra, kind};
+use crate::repeats::{Id, Repeats, Sum};
 
-/// A place in one slice. It can stop at any frame and go on later.
+/// Reads one slice. It can stop at any frame and go on later.
 #[derive(Clone, Debug)]
 pub struct Cursor {
     slice: Bytes,
+    place: Place,
+}
+
+/// How far a cursor has read.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
     /// Just past the stamp in `head`.
     at: usize,
     clock: Clock,
@@ -33,47 +40,24 @@ pub struct Record {
     pub packet: Packet<'static>,
     /// If not, only `packet.stamp` has a meaning.
     pub has_packet: bool,
-    /// Set if the packet is no more than a tuple and common flags.
-    pub plain: Option<Plain>,
+    pub(crate) id: Id,
     payload: Payload,
-    ends: Ends,
+    pub(crate) ends: Ends,
 }
 
-/// Tells the plain packets of one slice apart without decoding them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Plain {
-    /// Packets with the same id differ only in stamp and direction. It is less than 2^40.
-    pub id: u64,
-    pub reversed: bool,
-}
-
-impl Plain {
-    #[inline(always)]
-    fn of(kind: u8, tuple_at: usize) -> Option<Self> {
-        let id = u64::from(tuple_at as u32) << 8 | u64::from(kind & (kind::CLASS | kind::WIDE));
-        let is_plain = (kind & kind::BODY == 0) & (kind & kind::CLASS < kind::SPELLED_OUT);
-        is_plain.then_some(Self { id, reversed: kind & kind::REVERSED != 0 })
+impl Place {
+    /// The next frame's stamp, or at the slice's end the last one's, with source 0.
+    #[inline]
+    pub fn stamp(&self) -> Stamp {
+        self.clock.stamp()
     }
 }
 
 impl Record {
-    /// What this frame, or a repeat of it, adds to a checksum.
+    /// What this frame adds to a sum.
     #[inline]
-    pub fn checksum(&self, stamp: Stamp) -> u64 {
-        self.ends.checksum(stamp)
-    }
-
-    /// Makes this the record of another frame with the same [`Plain::id`].
-    #[inline(always)]
-    pub fn repeat(&mut self, stamp: Stamp, reversed: bool) {
-        let turned = (self.plain.as_mut())
-            .is_some_and(|plain| std::mem::replace(&mut plain.reversed, reversed) != reversed);
-        let Packet { src, dst, src_port, dst_port, .. } = &mut self.packet;
-        let addresses = select_unpredictable(turned, src.0 ^ dst.0, 0);
-        let ports = select_unpredictable(turned, *src_port ^ *dst_port, 0);
-        (src.0, dst.0) = (src.0 ^ addresses, dst.0 ^ addresses);
-        (*src_port, *dst_port) = (*src_port ^ ports, *dst_port ^ ports);
-        self.packet.stamp = stamp;
+    pub fn sum(&self) -> Sum {
+        Sum::of(self.ends, self.packet.stamp)
     }
 
     #[inline]
@@ -92,64 +76,73 @@ impl Cursor {
             Some(format::VERSION) => clock.advance(&mut fields).ok_or(SliceError::Malformed),
             Some(version) => Err(SliceError::Version(version)),
         };
-        Self { at: fields.at, slice, clock, tuple_at: 0, head }
+        Self { place: Place { at: fields.at, clock, tuple_at: 0, head }, slice }
+    }
+
+    #[inline]
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    /// Goes back to one of its own places.
+    pub fn rewind(&mut self, place: Place) {
+        self.place = place;
     }
 
     /// Whether every frame has been read.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.head == Ok(false)
+        self.place.head == Ok(false)
     }
 
     /// The next frame's stamp, with source 0.
     #[inline]
     pub fn peek(&self) -> Result<Option<Stamp>, SliceError> {
-        Ok(self.head?.then_some(self.clock.stamp()))
+        Ok(self.place.head?.then_some(self.place.clock.stamp()))
     }
 
     /// Reads the frame that [`peek`](Self::peek) shows into `record`.
     #[inline(always)]
     pub fn read(&mut self, record: &mut Record) -> Result<(), SliceError> {
-        self.head?;
-        let mut fields = Fields { data: &self.slice, at: self.at };
-        let packet = Packet { stamp: self.clock.stamp(), ..Packet::default() };
+        let Place { at, clock, tuple_at, head } = &mut self.place;
+        (*head)?;
+        let mut fields = Fields { data: &self.slice, at: *at };
+        let packet = Packet { stamp: clock.stamp(), ..Packet::default() };
         *record = Record { packet, ..Record::default() };
-        self.head = read_record(&mut fields, &mut self.tuple_at, record)
-            .and_then(|()| self.clock.advance(&mut fields))
+        *head = read_record(&mut fields, tuple_at, record)
+            .and_then(|()| clock.advance(&mut fields))
             .ok_or(SliceError::Malformed);
-        self.at = fields.at;
-        self.head.map(drop)
+        *at = fields.at;
+        head.map(drop)
     }
 
-    /// Reads on while frames are plain packets of tuples that the slice has had, and `take` takes
-    /// them. Most frames are, since a few flows carry most of a shard's traffic.
-    #[inline(always)]
-    pub fn read_repeats(
-        &mut self,
-        mut take: impl FnMut(Stamp, Plain) -> bool,
-    ) -> Result<(), SliceError> {
-        let mut fields = Fields { data: &self.slice, at: self.at };
-        let (mut clock, mut tuple_at, mut more) = (self.clock, self.tuple_at, self.head?);
-        while more {
-            let word = fields.peek();
+    /// Passes over the expected repeats that come next and before `end`, and adds them to `sum`. It
+    /// leaves the slice's last frame, and any before a rare form of stamp, to [`read`](Self::read).
+    #[inline(never)]
+    pub fn pass_repeats(&mut self, repeats: &mut Repeats, end: Time, sum: &mut Sum) {
+        let Place { mut at, mut clock, mut tuple_at, .. } = self.place;
+        let (data, mut passed) = (&self.slice[..], *sum);
+        let Some(last_word) = data.len().checked_sub(8).filter(|_| self.place.head == Ok(true))
+        else {
+            return;
+        };
+        while at <= last_word
+            && clock.time < end
+            && let Some(&word) = data[at..].first_chunk()
+        {
+            let word = u64::from_le_bytes(word);
             let (kind, distance) = (word as u8, (word >> 8) as u16);
-            let same = kind & kind::SAME != 0;
-            let earlier = (fields.at + 1).wrapping_sub(distance.into());
-            let earlier = select_unpredictable(same, tuple_at, earlier);
-            let plain = Plain::of(kind, earlier).filter(|_| kind & kind::REPEATED != 0);
-            if !plain.is_some_and(|plain| take(clock.stamp(), plain)) {
-                break;
-            }
-            (tuple_at, fields.at) = (earlier, fields.at + select_unpredictable(same, 1, 3));
-            let next = select_unpredictable(same, word >> 8, word >> 24) as u32;
-            let Some(has_frame) = clock.advance_by(next, &mut fields) else {
-                self.head = Err(SliceError::Malformed);
-                return Err(SliceError::Malformed);
-            };
-            more = has_frame;
+            let (earlier, stamp_at, stamp) = select_unpredictable(
+                kind & kind::SAME != 0,
+                (tuple_at, at + 1, word >> 8),
+                ((at + 1).wrapping_sub(distance.into()), at + 3, word >> 24),
+            );
+            let Some((next, width)) = clock.after_common_stamp(stamp) else { break };
+            let Some(repeat) = repeats.note(Id::of(kind, earlier), clock.stamp()) else { break };
+            passed += repeat;
+            (at, clock, tuple_at) = (stamp_at + width, next, earlier);
         }
-        (self.at, self.clock, self.tuple_at, self.head) = (fields.at, clock, tuple_at, Ok(more));
-        Ok(())
+        (self.place, *sum) = (Place { at, clock, tuple_at, head: Ok(true) }, passed);
     }
 
     /// The payload of a record that this cursor read.
@@ -168,33 +161,47 @@ impl Clock {
     /// Moves to the next record's stamp, and says whether there is one.
     #[inline(always)]
     fn advance(&mut self, fields: &mut Fields) -> Option<bool> {
-        self.advance_by(fields.peek() as u32, fields)
-    }
-
-    /// The same, given the next four bytes.
-    #[inline(always)]
-    fn advance_by(&mut self, word: u32, fields: &mut Fields) -> Option<bool> {
-        let extra_bytes = word & 3;
-        let end = fields.at + 2 + extra_bytes as usize;
-        if extra_bytes == u32::from(format::FULL_STAMP) {
+        let word = fields.peek();
+        if fields.at == fields.data.len() {
+            return Some(false);
+        } else if let Some((next, width)) = self.after_common_stamp(word) {
+            *self = next;
+            fields.bytes(width)?;
+        } else if word as u8 & 3 == format::FULL_STAMP {
             fields.byte()?;
             let time = u64::from_le_bytes(fields.array()?);
             (time >= self.time).then_some(())?;
+            *self = Self { time, tick_ns: format::tick_ns(time), tie: fields.varint()? };
+        } else {
+            let (time, width) = self.after_ticks(word)?;
+            fields.bytes(width)?;
             (self.time, self.tie) = (time, fields.varint()?);
-            self.tick_ns = format::tick_ns(time);
-            return Some(true);
-        } else if end > fields.data.len() {
-            return (fields.at == fields.data.len()).then_some(false);
         }
-        fields.at = end;
-        let word = word & [0xffff, 0xff_ffff, u32::MAX, 0][extra_bytes as usize];
-        self.time = self.time.checked_add(u64::from(word >> 4) * self.tick_ns)?;
-        self.tie = match word >> 2 & 3 {
-            format::LONG_TIE => fields.varint()?,
-            tie => tie,
-        };
         // A slice starts with a full stamp.
         (self.tick_ns != 0).then_some(true)
+    }
+
+    /// The clock after the stamp that `word` starts with, and the stamp's width, if that is a short
+    /// stamp whose tie takes a byte at most.
+    #[inline(always)]
+    fn after_common_stamp(self, word: u64) -> Option<(Self, usize)> {
+        let (time, width) = self.after_ticks(word)?;
+        match word as u32 >> 2 & 3 {
+            format::LONG_TIE => {
+                let tie = (word >> (8 * width)) as u8;
+                (tie < 0x80).then_some((Self { time, tie: tie.into(), ..self }, width + 1))
+            }
+            tie => Some((Self { time, tie, ..self }, width)),
+        }
+    }
+
+    /// The time after a short stamp, and its width without a long tie.
+    #[inline(always)]
+    fn after_ticks(self, word: u64) -> Option<(Time, usize)> {
+        static MASKS: [u32; 3] = [0xffff, 0xff_ffff, u32::MAX];
+        let extra_bytes = word as usize & 3;
+        let ticks = (word as u32 & MASKS.get(extra_bytes)?) >> 4;
+        Some((self.time.checked_add(u64::from(ticks) * self.tick_ns)?, 2 + extra_bytes))
     }
 }
 
@@ -208,7 +215,9 @@ fn read_record(fields: &mut Fields, tuple_at: &mut usize, record: &mut Record) -
     let packet = &mut record.packet;
     read_tuple(fields, tuple_at, kind, packet)?;
     record.ends = Ends::of(Some(packet));
-    record.plain = Plain::of(kind, *tuple_at);
+    let is_bare = matches!(kind & (kind::CLASS | kind::BODY), kind::ACK | kind::DATAGRAM);
+    let id = Id::of(kind | kind::REPEATED, *tuple_at);
+    record.id = select_unpredictable(is_bare, id, Id::default());
     let class = kind & kind::CLASS;
     (packet.proto, packet.flags) = match CLASSES.get(usize::from(class)) {
         Some(&common) => common,

@@ -30,8 +30,10 @@ pub(crate) const WIDE_TUPLE_BYTES: usize = 36;
 
 /// The bits of a record's kind.
 pub(crate) mod kind {
-    /// An index into [`CLASSES`](super::CLASSES), or one of the two values below.
+    /// An index into [`CLASSES`](super::CLASSES), or one of the last two values below.
     pub const CLASS: u8 = 0b111;
+    pub const ACK: u8 = 0;
+    pub const DATAGRAM: u8 = 5;
     pub const SPELLED_OUT: u8 = 6;
     pub const WITH_EXTRAS: u8 = 7;
     /// The sender is the tuple's high end.

@@ -8,11 +8,13 @@ mod body;
 mod cursor;
 mod encoder;
 mod format;
+mod repeats;
 mod sharder;
 mod tuple;
 mod writer;
 
-pub use cursor::{Cursor, Plain, Record};
+pub use cursor::{Cursor, Place, Record};
 pub use encoder::{Batch, Encoder};
 pub use format::{SliceError, checksum};
+pub use repeats::{Repeats, Sum};
 pub use sharder::Sharder;

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use seine_batch::{Batch, Cursor, Encoder, Plain, Record, Sharder, SliceError};
+use seine_batch::{Batch, Cursor, Encoder, Record, Repeats, Sharder, SliceError, Sum};
 use seine_model::{Addr, EventKind, Fragment, Needs, Packet, SECOND, Stamp, proto, tcp};
 use seine_protocols::{FILLER, Readers};
 
@@ -33,23 +33,42 @@ fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
 fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
     let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
     let (mut frames, mut record, mut scratch) = (Vec::new(), Record::default(), Vec::new());
-    let mut plain = std::collections::HashMap::new();
+    let mut sum = Sum::default();
     while let Some(stamp) = cursor.peek()? {
         cursor.read(&mut record)?;
-        *checksum = checksum.wrapping_add(record.checksum(stamp));
+        sum += record.sum();
         let payload = cursor.payload(&record, &mut scratch).to_vec();
         frames.push(Frame { stamp, packet: record.has_packet.then_some((record.packet, payload)) });
-        plain.extend(record.plain.map(|plain| (plain.id, record)));
-        cursor.read_repeats(|stamp, Plain { id, reversed }| {
-            let Some(record) = plain.get_mut(&id) else { return false };
-            record.repeat(stamp, reversed);
-            *checksum = checksum.wrapping_add(record.checksum(stamp));
-            frames.push(Frame { stamp, packet: Some((record.packet, Vec::new())) });
-            true
-        })?;
     }
     assert!(cursor.is_empty());
+    assert_eq!(sum_passing_repeats(slice, &frames), sum);
+    *checksum = checksum.wrapping_add(sum.checksum);
     Ok(frames)
+}
+
+/// Checks that each run ends at a packet like its first.
+fn sum_passing_repeats(slice: &[u8], frames: &[Frame]) -> Sum {
+    let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
+    let (mut repeats, mut record, mut sum) =
+        (Repeats::default(), Record::default(), Sum::default());
+    let mut firsts = Vec::new();
+    while !cursor.is_empty() {
+        cursor.read(&mut record).unwrap();
+        sum += record.sum();
+        if let Ok(number) = firsts.len().try_into() {
+            repeats.expect(number, &record);
+            firsts.push(record.packet);
+        }
+        cursor.pass_repeats(&mut repeats, u64::MAX, &mut sum);
+    }
+    for (number, first) in (0..=u8::MAX).zip(firsts) {
+        let Some(last) = repeats.forget(number) else { continue };
+        let mut then = frames.iter().filter(|frame| frame.stamp.time == last);
+        assert!(then.any(|Frame { stamp, packet }| {
+            *packet == Some((Packet { stamp: *stamp, ..first }, Vec::new()))
+        }));
+    }
+    sum
 }
 
 /// What a worker is promised.

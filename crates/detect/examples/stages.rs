@@ -3,12 +3,11 @@
 //! `cargo run --release -p seine-detect --example stages -- [SPEC [SHARDS [BATCH_MS]]]`
 
 use std::error::Error;
-use std::hint::black_box;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use seine_batch::{Cursor, Encoder, Record, Sharder};
+use seine_batch::{Cursor, Encoder, Sharder};
 use seine_capture::{Frame, Frames, Next, Source};
 use seine_detect::{Detector, Lane, Shard};
 use seine_model::{Order, SECOND, Time};
@@ -35,7 +34,6 @@ struct Totals {
     updates: u64,
     update_bytes: u64,
     encoding: Duration,
-    decoding: Duration,
     running: Duration,
 }
 
@@ -66,14 +64,14 @@ fn main() -> Result<(), Box<dyn Error>> {
                 totals.encode(&mut source, &mut encoder, &mut run);
             }
             if frame.time >= batch_end {
-                totals.finish(&mut encoder, &mut lanes, rank)?;
+                totals.finish(&mut encoder, &mut lanes, rank);
                 batch_end += interval;
             }
             run.frames.push((Frame { data: &[], ..frame }, frame.data.len()));
             run.data.extend_from_slice(frame.data);
         }
         totals.encode(&mut source, &mut encoder, &mut run);
-        totals.finish(&mut encoder, &mut lanes, rank)?;
+        totals.finish(&mut encoder, &mut lanes, rank);
     }
 
     let mut shards: Vec<_> = lanes.iter().map(|_| Shard::new(detector.clone(), 1)).collect();
@@ -107,12 +105,7 @@ impl Totals {
         run.data.clear();
     }
 
-    fn finish(
-        &mut self,
-        encoder: &mut Encoder,
-        lanes: &mut [Vec<Lane>],
-        rank: u16,
-    ) -> Result<(), Box<dyn Error>> {
+    fn finish(&mut self, encoder: &mut Encoder, lanes: &mut [Vec<Lane>], rank: u16) {
         self.packets += encoder.frames();
         let started = Instant::now();
         let batch = encoder.finish();
@@ -120,18 +113,11 @@ impl Totals {
         self.journal_bytes += batch.data.len() as u64;
         self.slices += batch.slices.len() as u64;
 
-        let (mut data, mut record) = (Bytes::from(batch.data), Record::default());
-        let started = Instant::now();
+        let mut data = Bytes::from(batch.data);
         for (shard, len) in batch.slices {
-            let mut cursor = Cursor::new(data.split_to(len as usize));
-            lanes[usize::from(shard)][usize::from(rank)].slices.push_back(cursor.clone());
-            while !cursor.is_empty() {
-                cursor.read(black_box(&mut record))?;
-                cursor.read_repeats(|stamp, plain| black_box((stamp, plain, true)).2)?;
-            }
+            let cursor = Cursor::new(data.split_to(len as usize));
+            lanes[usize::from(shard)][usize::from(rank)].slices.push_back(cursor);
         }
-        self.decoding += started.elapsed();
-        Ok(())
     }
 
     fn print(&self) {
@@ -144,9 +130,7 @@ impl Totals {
         );
         println!("  journal {:.2} B", each(self.journal_bytes));
         println!("  updates {:.4}, {:.2} B", each(self.updates), each(self.update_bytes));
-        let [encoding, decoding, running] = [self.encoding, self.decoding, self.running].map(ns);
-        println!(
-            "  parse and encode {encoding:.1} ns; shard {running:.1} ns, decode alone {decoding:.1}"
-        );
+        let [encoding, running] = [self.encoding, self.running].map(ns);
+        println!("  parse and encode {encoding:.1} ns; shard {running:.1} ns");
     }
 }

@@ -1,13 +1,15 @@
+//! Most packets repeat an earlier one of their slice, and only keep its flow alive. A reader passes
+//! over those, so that only the first of each run is merged and looked up. In the rare span where a
+//! flow ends or restarts among its repeats, the readers go back, and give every packet.
+
 use std::collections::VecDeque;
 
-use seine_batch::{Cursor, Plain, Record, SliceError};
-use seine_flow::{Flows, Hint};
+use seine_batch::{Cursor, Place, Record, Repeats, SliceError, Sum};
+use seine_flow::{Config, Flows, Hint};
 use seine_model::{Packet, Stamp, Time};
 
-/// How many of a lane's packets are read ahead at most, and how many of those are decoded.
-const MAX_STEPS: usize = 1 << 16;
-const MAX_RUNS: usize = 1 << 13;
-const RECENT_BITS: u32 = 10;
+/// The most runs in a stretch: few enough that they, and their flows, stay in the cache.
+const MAX_RUNS: usize = 1 << u8::BITS;
 
 /// One source's unread slices for one shard, oldest first.
 #[derive(Clone, Debug, Default)]
@@ -17,56 +19,32 @@ pub struct Lane {
     pub slices: VecDeque<Cursor>,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Applied {
-    pub frames: u64,
-    pub checksum: u64,
-}
-
-/// Reads one lane's packets of one span, before the merge, which keeps a flow's packets together.
-/// It is empty between spans, so all shards of a thread can share it.
+/// Reads a stretch of a lane's first slice ahead of the merge. It holds nothing between spans, so
+/// all shards of a thread can share it.
+#[derive(Default)]
 pub(crate) struct Reader {
-    /// The first `filled` are in use. Their slices stay in the lane until all steps are taken.
+    stretch: Option<Stretch>,
+    /// The first `filled` are in use.
     runs: Vec<Run>,
     filled: usize,
-    steps: Vec<Step>,
     taken: usize,
-    /// By the hash of a run's key, where it may be. Keys are compared, so it is never cleared.
-    recent: Box<[u16; 1 << RECENT_BITS]>,
+    /// The runs that have repeats, in order, each with the time of its last.
+    repeated: Vec<(u8, Time)>,
 }
 
-/// A packet and its repeats, which are decoded and hashed only once.
+struct Stretch {
+    start: Place,
+    /// That of the frame after it, or of the slice's last.
+    end: Stamp,
+    frames: Sum,
+}
+
+/// A packet that stands for its repeats too.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Run {
-    pub record: Record,
-    pub hint: Hint,
-    /// The slice's place in the lane, and a plain packet's id.
-    key: u64,
-    pub last_time: Time,
-    /// A bit for each direction that it has.
-    directions: u8,
-    /// Whether it has been applied as a whole.
-    pub settled: bool,
+struct Run {
+    record: Record,
+    hint: Hint,
 }
-
-impl Run {
-    #[inline]
-    pub fn goes_both_ways(&self) -> bool {
-        self.directions == 3
-    }
-}
-
-/// One packet of a run.
-#[derive(Clone, Copy)]
-struct Step {
-    time: Time,
-    tie: u32,
-    run: u16,
-    reversed: bool,
-}
-
-const ID_BITS: u32 = 40;
-const NO_ID: u64 = (1 << ID_BITS) - 1;
 
 impl Lane {
     /// Passes over the frames before `start`, and drops the slices that are used up.
@@ -82,155 +60,143 @@ impl Lane {
     }
 }
 
-impl Default for Reader {
-    fn default() -> Self {
-        let recent = Box::new([0; 1 << RECENT_BITS]);
-        Self { runs: Vec::new(), filled: 0, steps: Vec::new(), taken: 0, recent }
-    }
-}
-
 impl Reader {
+    /// The stamp of the next packet, or else of the stretch's end.
     #[inline]
-    pub fn has_packet(&self) -> bool {
-        self.taken < self.steps.len()
+    pub fn next_stamp(&self) -> Option<Stamp> {
+        match self.runs[..self.filled].get(self.taken) {
+            Some(run) => Some(run.record.packet.stamp),
+            None => self.stretch.as_ref().map(|stretch| stretch.end),
+        }
     }
 
-    /// Whether it stopped for lack of room, so that the span may have more.
-    #[inline]
-    pub fn is_full(&self) -> bool {
-        self.filled == MAX_RUNS || self.steps.len() == MAX_STEPS
-    }
-
-    #[inline]
-    pub fn next_stamp(&self, lane: &Lane) -> Option<Stamp> {
-        let &Step { time, tie, .. } = self.steps.get(self.taken)?;
-        Some(Stamp { time, source: lane.rank, tie })
-    }
-
+    /// The first packet of the next run, unless the stretch has ended.
     #[inline(always)]
-    pub fn take_packet(
+    pub fn take_packet<'a>(
         &mut self,
-        lane: &Lane,
-        scratch: &mut Vec<u8>,
-        apply: impl FnOnce(&Packet, Hint),
-    ) {
-        let Step { time, tie, run, reversed } = self.steps[self.taken];
+        lane: &'a Lane,
+        scratch: &'a mut Vec<u8>,
+    ) -> Option<(Packet<'a>, Hint)> {
+        let Run { record, hint } = self.runs[..self.filled].get(self.taken)?;
         self.taken += 1;
-        let Run { record, hint, key, .. } = &mut self.runs[usize::from(run)];
-        record.repeat(Stamp { time, source: lane.rank, tie }, reversed);
-        let with_payload;
-        let mut packet = &record.packet;
-        if record.has_payload() {
-            let payload = lane.slices[(*key >> ID_BITS) as usize].payload(record, scratch);
-            with_payload = Packet { payload, ..*packet };
-            packet = &with_payload;
+        let payload = match record.has_payload() {
+            true => lane.slices[0].payload(record, scratch),
+            false => &[],
+        };
+        Some((Packet { payload, ..record.packet }, *hint))
+    }
+
+    /// Whether it may leave out packets of this flow, or of any if none is given, when the flow is
+    /// steady only `until` this time.
+    pub fn may_have_passed_over(&self, flow: Option<Hint>, until: Time) -> bool {
+        self.stretch.as_ref().is_some_and(|stretch| stretch.end.time >= until)
+            && self.repeated_runs().any(|(run, _)| flow.is_none_or(|hint| hint == run.hint))
+    }
+
+    /// The runs that were taken and have repeats.
+    fn repeated_runs(&self) -> impl Iterator<Item = (&Run, Time)> {
+        let taken = &self.runs[..self.taken];
+        self.repeated.iter().map_while(|&(run, last)| Some((taken.get(usize::from(run))?, last)))
+    }
+
+    /// Applies the repeats, once the merge has reached the stretch's end, and gives its frames.
+    pub fn finish(&mut self, flows: &mut Flows, config: &Config) -> Sum {
+        self.keep_alive(flows, config, Time::MAX);
+        self.stretch.take().map_or_else(Sum::default, |stretch| stretch.frames)
+    }
+
+    /// Ends the stretch early, with the packets up to `now` applied, and gives those frames.
+    #[cold]
+    pub fn rewind(
+        &mut self,
+        lane: &mut Lane,
+        now: Stamp,
+        flows: &mut Flows,
+        config: &Config,
+    ) -> Result<Sum, SliceError> {
+        self.keep_alive(flows, config, now.time);
+        let mut frames = Sum::default();
+        if let Some(Stretch { start, .. }) = self.stretch.take() {
+            let (cursor, mut record) = (&mut lane.slices[0], Record::default());
+            cursor.rewind(start);
+            while let Some(stamp) = cursor.peek()?
+                && (Stamp { source: lane.rank, ..stamp }) <= now
+            {
+                cursor.read(&mut record)?;
+                frames += record.sum();
+            }
         }
-        apply(packet, *hint);
+        Ok(frames)
     }
 
-    pub fn runs(&mut self) -> &mut [Run] {
-        &mut self.runs[..self.filled]
-    }
-
-    /// Leaves out the packets of settled runs.
-    pub fn skip_settled(&mut self) {
-        let mut kept = 0;
-        for at in 0..self.steps.len() {
-            let step = self.steps[at];
-            self.steps[kept] = step;
-            kept += usize::from(!self.runs[usize::from(step.run)].settled);
+    /// Applies the repeats of the runs that have ended by `now`.
+    fn keep_alive(&self, flows: &mut Flows, config: &Config, now: Time) {
+        for (run, last) in self.repeated_runs().filter(|&(_, last)| last <= now) {
+            flows.keep_alive(config, (&run.record.packet, run.hint), last);
         }
-        self.steps.truncate(kept);
     }
 
-    /// Replaces its packets with the next ones before `end`, and prefetches their flows.
+    /// Reads the next stretch before `end`, if there is one, and prefetches its flows. Without
+    /// `repeats`, every packet is a run.
     #[inline(never)]
     pub fn read_ahead(
         &mut self,
         lane: &mut Lane,
         end: Time,
         flows: &Flows,
-        applied: &mut Applied,
+        mut repeats: Option<&mut Repeats>,
     ) -> Result<(), SliceError> {
-        self.steps.clear();
-        (self.filled, self.taken) = (0, 0);
+        (self.stretch, self.filled, self.taken) = (None, 0, 0);
+        self.repeated.clear();
         lane.skip_to(0)?;
-        for (place, cursor) in (0..).zip(&mut lane.slices) {
-            while !self.is_full() && cursor.peek()?.is_some_and(|stamp| stamp.time < end) {
-                self.read_run(cursor, place << ID_BITS, flows, applied)?;
-                self.read_repeats(cursor, place << ID_BITS, end, applied)?;
+        let Some(cursor) = lane.slices.front_mut() else { return Ok(()) };
+        let read = self.read_runs(cursor, lane.rank, end, flows, repeats.as_deref_mut());
+        if let Some(repeats) = repeats {
+            self.repeated.resize(self.filled, (0, 0));
+            let mut kept = 0;
+            for run in (0..self.filled).map(|run| run as u8) {
+                let last = repeats.forget(run);
+                self.repeated[kept] = (run, last.unwrap_or(0));
+                kept += usize::from(last.is_some());
             }
-            if !cursor.is_empty() {
-                break;
-            }
+            self.repeated.truncate(kept);
         }
-        Ok(())
+        read
     }
 
     #[inline(always)]
-    fn read_run(
+    fn read_runs(
         &mut self,
         cursor: &mut Cursor,
-        slice_key: u64,
-        flows: &Flows,
-        applied: &mut Applied,
-    ) -> Result<(), SliceError> {
-        if self.filled == self.runs.len() {
-            self.runs.resize((2 * self.filled).max(16), Run::default());
-        }
-        // Decoded in place: a copy would wait for the many small stores that made it.
-        let run = &mut self.runs[self.filled];
-        cursor.read(&mut run.record)?;
-        let stamp @ Stamp { time, tie, .. } = run.record.packet.stamp;
-        applied.add(&run.record, stamp);
-        if run.record.has_packet {
-            let Plain { id, reversed } =
-                run.record.plain.unwrap_or(Plain { id: NO_ID, reversed: false });
-            (run.hint, run.key) = (flows.prefetch(&run.record.packet), slice_key | id);
-            (run.last_time, run.directions, run.settled) = (time, 1 + u8::from(reversed), false);
-            self.recent[recent_place(run.key)] = self.filled as u16;
-            self.steps.push(Step { time, tie, run: self.filled as u16, reversed });
-            self.filled += 1;
-        }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn read_repeats(
-        &mut self,
-        cursor: &mut Cursor,
-        slice_key: u64,
+        source: u16,
         end: Time,
-        applied: &mut Applied,
+        flows: &Flows,
+        mut repeats: Option<&mut Repeats>,
     ) -> Result<(), SliceError> {
-        let (runs, mut sum) = (&mut self.runs[..self.filled], *applied);
-        cursor.read_repeats(|stamp @ Stamp { time, tie, .. }, Plain { id, reversed }| {
-            let key = slice_key | id;
-            let at = self.recent[recent_place(key)];
-            let Some(run) = runs.get_mut(usize::from(at)) else { return false };
-            if run.key != key || time >= end || self.steps.len() == MAX_STEPS {
-                return false;
+        let (start, mut frames) = (cursor.place(), Sum::default());
+        while let Some(stamp) = cursor.peek()?
+            && stamp.time < end
+            && self.filled < MAX_RUNS
+        {
+            if self.filled == self.runs.len() {
+                self.runs.resize((2 * self.filled).max(16), Run::default());
             }
-            run.last_time = time;
-            run.directions |= 1 + u8::from(reversed);
-            sum.add(&run.record, stamp);
-            self.steps.push(Step { time, tie, run: at, reversed });
-            true
-        })?;
-        *applied = sum;
+            // Decoded in place: a copy would wait for the many small stores that made it.
+            let Run { record, hint } = &mut self.runs[self.filled];
+            cursor.read(record)?;
+            record.packet.stamp.source = source;
+            frames += record.sum();
+            if record.has_packet {
+                *hint = flows.prefetch(&record.packet);
+                if let Some(repeats) = &mut repeats {
+                    repeats.expect(self.filled as u8, record);
+                    cursor.pass_repeats(repeats, end, &mut frames);
+                }
+                self.filled += 1;
+            }
+        }
+        let end = Stamp { source, ..cursor.place().stamp() };
+        self.stretch = (frames.frames > 0).then_some(Stretch { start, end, frames });
         Ok(())
-    }
-}
-
-#[inline(always)]
-fn recent_place(key: u64) -> usize {
-    (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - RECENT_BITS)) as usize
-}
-
-impl Applied {
-    #[inline(always)]
-    fn add(&mut self, record: &Record, stamp: Stamp) {
-        self.frames += 1;
-        self.checksum = self.checksum.wrapping_add(record.checksum(stamp));
     }
 }

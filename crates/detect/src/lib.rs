@@ -8,7 +8,6 @@ mod lane;
 mod receipt;
 mod reference;
 mod shard;
-mod steady;
 mod tournament;
 
 pub use detector::{CompileError, Detector};

@@ -2,15 +2,14 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seine_batch::SliceError;
+use seine_batch::{Repeats, SliceError, Sum};
 use seine_flow::Flows;
-use seine_model::{Event, Time};
+use seine_model::{Event, EventKind, Time};
 use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::Detector;
-use crate::lane::{Applied, Lane, Reader};
-use crate::steady::Unsteady;
+use crate::lane::{Lane, Reader};
 use crate::tournament::Tournament;
 
 const VERSION: u8 = 1;
@@ -20,7 +19,7 @@ const VERSION: u8 = 1;
 struct Scratch {
     /// By lane.
     readers: Vec<Reader>,
-    unsteady: Unsteady,
+    repeats: Box<Repeats>,
     payload: Vec<u8>,
 }
 
@@ -31,7 +30,7 @@ pub struct Shard {
     detector: Arc<Detector>,
     flows: Flows,
     rules: Local,
-    applied: Applied,
+    applied: Sum,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +63,7 @@ pub enum ShardError {
 impl Shard {
     pub fn new(detector: Arc<Detector>, secret: u64) -> Self {
         let rules = Local::new(detector.program().clone(), secret);
-        Self { detector, flows: Flows::new(secret), rules, applied: Applied::default() }
+        Self { detector, flows: Flows::new(secret), rules, applied: Sum::default() }
     }
 
     /// Applies from the next span on.
@@ -95,37 +94,48 @@ impl Shard {
     #[inline(never)]
     fn apply_frames(
         &mut self,
-        Scratch { readers, unsteady, payload }: &mut Scratch,
+        Scratch { readers, repeats, payload }: &mut Scratch,
         lanes: &mut [Lane],
         span: &Range<Time>,
         out: &mut impl Updates,
     ) -> Result<(), SliceError> {
-        let config = &self.detector.config;
+        let Self { detector, flows, rules, applied } = self;
+        let config = &detector.config;
         readers.resize_with(readers.len().max(lanes.len()), Reader::default);
         let readers = &mut readers[..lanes.len()];
-        for (reader, lane) in readers.iter_mut().zip(&mut *lanes) {
-            lane.skip_to(span.start)?;
-            reader.read_ahead(lane, span.end, &self.flows, &mut self.applied)?;
-        }
-        if !readers.iter().any(Reader::is_full) {
-            unsteady.settle(readers, &mut self.flows, config, span.end);
-        }
+        let mut repeats = (!config.wants(EventKind::Packet)).then_some(&mut **repeats);
         let mut merge = Tournament::new(lanes.len());
-        for (index, (reader, lane)) in readers.iter().zip(&*lanes).enumerate() {
-            merge.set(index, reader.next_stamp(lane));
+        for (index, (reader, lane)) in readers.iter_mut().zip(&mut *lanes).enumerate() {
+            lane.skip_to(span.start)?;
+            reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
+            merge.set(index, reader.next_stamp());
         }
-        let emit = &mut |event: &Event| self.rules.event(event, out);
+        let emit = &mut |event: &Event| rules.event(event, out);
         while let Some(index) = merge.first() {
             let (reader, lane) = (&mut readers[index], &mut lanes[index]);
-            reader.take_packet(lane, payload, |packet, hint| {
-                self.flows.packet(config, packet, hint, emit);
-            });
-            if !reader.has_packet() && reader.is_full() {
-                reader.read_ahead(lane, span.end, &self.flows, &mut self.applied)?;
+            let Some((packet, hint)) = reader.take_packet(lane, payload) else {
+                *applied += reader.finish(flows, config);
+                reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
+                merge.set(index, reader.next_stamp());
+                continue;
+            };
+            let steady_until = flows.packet(config, &packet, hint, emit);
+            // A fragment does not show its ports, so it may belong to any flow.
+            let (now, flow) = (packet.stamp, packet.fragment.is_none().then_some(hint));
+            merge.set(index, reader.next_stamp());
+            if steady_until < span.end
+                && readers.iter().any(|reader| reader.may_have_passed_over(flow, steady_until))
+            {
+                // For the rest of the span, so that no traffic makes it read a frame thrice.
+                repeats = None;
+                for (index, (reader, lane)) in readers.iter_mut().zip(&mut *lanes).enumerate() {
+                    *applied += reader.rewind(lane, now, flows, config)?;
+                    reader.read_ahead(lane, span.end, flows, None)?;
+                    merge.set(index, reader.next_stamp());
+                }
             }
-            merge.set(index, reader.next_stamp(lane));
         }
-        lanes.iter_mut().try_for_each(|lane| lane.skip_to(0))
+        Ok(())
     }
 
     pub fn tally(&self) -> Tally {
@@ -176,7 +186,7 @@ impl Shard {
             bytes = rest;
             Ok::<_, ShardError>(u64::from_le_bytes(*word))
         };
-        let (applied, flow_bytes) = (Applied { frames: word()?, checksum: word()? }, word()?);
+        let (applied, flow_bytes) = (Sum { frames: word()?, checksum: word()? }, word()?);
         let (flows, rules) =
             bytes.split_at_checked(flow_bytes as usize).ok_or(ShardError::Malformed)?;
         let rules = Local::load(detector.program().clone(), secret, rules)?;

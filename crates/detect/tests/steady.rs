@@ -19,9 +19,8 @@ fn detector(idle_ms: u64) -> Arc<Detector> {
     Arc::new(Detector::compile(&RuleSet::load(None, &sets).unwrap()).unwrap())
 }
 
-/// A few flows that start, close, restart and fall idle, on every source.
-fn packets(rng: &mut fastrand::Rng, count: usize, gap_ns: Time) -> Vec<Packet<'static>> {
-    /// From port 2000 to port 3000, and back.
+/// From port 2000 to port 3000, or back.
+fn reset_in_fragments(head: Packet<'static>, back: bool) -> [Packet<'static>; 2] {
     static RESETS: [[u8; 32]; 2] = {
         let mut resets = [[0; 32]; 2];
         (resets[0][0], resets[0][1], resets[0][2], resets[0][3]) = (0x07, 0xd0, 0x0b, 0xb8);
@@ -29,6 +28,17 @@ fn packets(rng: &mut fastrand::Rng, count: usize, gap_ns: Time) -> Vec<Packet<'s
         (resets[0][12], resets[0][13], resets[1][12], resets[1][13]) = (0x50, RST, 0x50, RST);
         resets
     };
+    [(0, true), (24, false)].map(|(offset_bytes, more)| {
+        let payload = &RESETS[usize::from(back)][offset_bytes..][..if more { 24 } else { 8 }];
+        let (id, offset_bytes) = (head.stamp.time as u32, offset_bytes as u16);
+        let fragment = Some(Fragment { id, offset_bytes, more });
+        let stamp = Stamp { tie: (!more).into(), ..head.stamp };
+        Packet { stamp, payload, len: payload.len() as u32, fragment, ..head }
+    })
+}
+
+/// A few flows that start, close, restart and fall idle, on every source.
+fn packets(rng: &mut fastrand::Rng, count: usize, gap_ns: Time) -> Vec<Packet<'static>> {
     let (mut packets, mut time) = (Vec::new(), 0);
     while packets.len() < count {
         time += rng.u64(1..gap_ns);
@@ -42,20 +52,7 @@ fn packets(rng: &mut fastrand::Rng, count: usize, gap_ns: Time) -> Vec<Packet<'s
         let stamp = Stamp { time, source: rng.u16(..SOURCES), tie: 0 };
         let head = Packet { stamp, src, dst, proto, ..Packet::default() };
         if proto == proto::TCP && rng.u8(..100) == 0 {
-            for (offset_bytes, more) in [(0, true), (24, false)] {
-                let payload =
-                    &RESETS[usize::from(back)][offset_bytes..][..if more { 24 } else { 8 }];
-                let offset_bytes = offset_bytes as u16;
-                let fragment = Some(Fragment { id: time as u32, offset_bytes, more });
-                let stamp = Stamp { tie: (!more).into(), ..stamp };
-                packets.push(Packet {
-                    stamp,
-                    payload,
-                    len: payload.len() as u32,
-                    fragment,
-                    ..head
-                });
-            }
+            packets.extend(reset_in_fragments(head, back));
         } else {
             packets.push(Packet { src_port, dst_port, flags, ..head });
         }
@@ -75,13 +72,17 @@ fn lane(rank: u16, packets: &[Packet], detector: &Detector, slice_frames: usize)
 
 fn compare(seed: u64, count: usize, gap_ns: Time, slice_frames: usize) {
     let rng = &mut fastrand::Rng::with_seed(seed);
-    let packets = packets(rng, count, gap_ns);
+    compare_on(&packets(rng, count, gap_ns), slice_frames, rng);
+}
+
+fn compare_on(packets: &[Packet], slice_frames: usize, rng: &mut fastrand::Rng) {
+    let seed = rng.get_seed();
     let detectors = [detector(40), detector(25)];
-    let lanes = (0..SOURCES).map(|rank| lane(rank, &packets, &detectors[0], slice_frames));
+    let lanes = (0..SOURCES).map(|rank| lane(rank, packets, &detectors[0], slice_frames));
     let mut lanes: Vec<_> = lanes.collect();
     let mut shard = Shard::new(detectors[0].clone(), 1);
     let (mut flows, mut rules) = (Flows::new(1), Local::new(detectors[0].program().clone(), 1));
-    let (mut rest, mut start) = (&packets[..], 0);
+    let (mut rest, mut start) = (packets, 0);
     while !rest.is_empty() {
         let (end, detector) = (start + rng.u64(1..50 * MS), &detectors[rng.usize(..2)]);
         let (mut got, mut expected) = (Vec::new(), Vec::<(u64, Order, Vec<u8>)>::new());
@@ -110,4 +111,25 @@ fn short_cuts_change_no_update_and_no_count() {
 fn a_span_may_hold_more_than_is_read_ahead() {
     compare(1, 400_000, 100, usize::MAX);
     compare(2, 100_000, 500, 2);
+}
+
+#[test]
+fn repeats_after_a_refusal_start_a_new_flow() {
+    let head = |time, source, (src, dst)| Packet {
+        stamp: Stamp { time, source, tie: 0 },
+        src: Addr::v4(src),
+        dst: Addr::v4(dst),
+        proto: proto::TCP,
+        ..Packet::default()
+    };
+    let up =
+        |time, flags| Packet { src_port: 2000, dst_port: 3000, flags, ..head(time, 0, (1, 2)) };
+    let refusal = head(10, 1, (2, 1));
+    let whole = Packet { src_port: 3000, dst_port: 2000, flags: RST, ..refusal };
+    for refusal in [&[whole][..], &reset_in_fragments(refusal, true)] {
+        // The last frames of a slice are never passed over, so those are another flow's.
+        let other = [Packet { src_port: 1, ..up(30, ACK) }];
+        let packets = [&[up(1, SYN), up(2, ACK)], refusal, &[up(20, ACK)], &other].concat();
+        compare_on(&packets, usize::MAX, &mut fastrand::Rng::with_seed(1));
+    }
 }

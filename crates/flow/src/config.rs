@@ -27,7 +27,7 @@ impl Config {
     }
 
     #[inline]
-    pub(crate) fn wants(&self, kind: EventKind) -> bool {
+    pub fn wants(&self, kind: EventKind) -> bool {
         self.events & 1 << kind as u32 != 0
     }
 }

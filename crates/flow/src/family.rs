@@ -1,7 +1,5 @@
 //! The life of a flow: how it starts, how its attempt is decided, and how it ends.
 
-use std::ops::Range;
-
 use seine_model::{Event, EventKind, Moment, Packet, Time, proto, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
@@ -58,7 +56,8 @@ impl<K: Key> Family<K> {
         hash
     }
 
-    /// Takes a whole packet. Every timer due by its time has fired.
+    /// Takes a whole packet. Every timer due by its time has fired. Gives what
+    /// [`Flows::packet`](crate::Flows::packet) does.
     #[inline(always)]
     pub fn packet(
         &mut self,
@@ -67,7 +66,7 @@ impl<K: Key> Family<K> {
         packet: &Packet,
         hash: u64,
         emit: &mut impl FnMut(&Event),
-    ) {
+    ) -> Time {
         let (key, sender) = K::of(packet);
         debug_assert_eq!(hash, key.hash(&common.seed), "the hint is another packet's");
         let now = packet.stamp.time;
@@ -76,7 +75,7 @@ impl<K: Key> Family<K> {
         };
 
         // Most packets only keep their flow alive.
-        if (flow.deadline <= now) | may_change(flow, packet, of(sender, bit::SENT)) {
+        if (flow.deadline <= now) | may_change(flow, packet, sender) {
             return self.change(common, config, packet, hash, emit);
         }
         flow.deadline = idle_deadline(config, packet, now);
@@ -85,29 +84,14 @@ impl<K: Key> Family<K> {
             output.packet(flow, sender, packet.flags, packet.len);
             read(flow, &mut self.timers, common, packet, sender, false, output);
         }
-    }
-
-    #[inline(always)]
-    pub fn is_steady(
-        &mut self,
-        config: &Config,
-        (packet, hash): (&Packet, u64),
-        both_ways: bool,
-        span: Range<Time>,
-    ) -> bool {
-        let (key, sender) = K::of(packet);
-        let senders = of(sender, bit::SENT) | of(!sender, u16::from(both_ways) * bit::SENT);
-        // A later deadline is from rules with a longer timeout, and would have to move back.
-        let deadlines = span.end..=idle_deadline(config, packet, span.start);
-        let is_silent = (packet.len == 0) & !config.wants(EventKind::Packet);
-        self.table.get(&key, hash).is_some_and(|flow| {
-            is_silent & deadlines.contains(&{ flow.deadline }) & !may_change(flow, packet, senders)
-        })
+        flow.deadline
     }
 
     #[inline(always)]
     pub fn keep_alive(&mut self, config: &Config, (packet, hash): (&Packet, u64), last: Time) {
-        if let Some(flow) = self.table.get(&K::of(packet).0, hash) {
+        if let Some(flow) = self.table.get(&K::of(packet).0, hash)
+            && !flow.has(bit::CLOSED)
+        {
             flow.deadline = idle_deadline(config, packet, last).max(flow.deadline);
         }
     }
@@ -121,19 +105,20 @@ impl<K: Key> Family<K> {
         packet: &Packet,
         hash: u64,
         emit: &mut impl FnMut(&Event),
-    ) {
+    ) -> Time {
         let ((key, sender), now) = (K::of(packet), packet.stamp.time);
         let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
         let segment = (packet.proto == proto::TCP).then(|| Segment::of(packet.flags));
+        let mut old_flow_ends = Time::MAX;
         let flow = match self.table.get(&key, hash) {
             Some(flow) if flow.deadline > now && !restarts(flow, segment, sender) => flow,
-            _ if segment == Some(Segment::Reset) => return,
+            _ if segment == Some(Segment::Reset) => return Time::MAX,
             old => {
                 let flow = start(&mut self.timers, common, packet, segment, sender, output);
                 match old {
                     Some(old) => {
                         common.sessions.release(old);
-                        *old = flow;
+                        (*old, old_flow_ends) = (flow, now);
                         old
                     }
                     None => self.table.insert(Slot { key, flow }, hash, &mut common.reaper(now)),
@@ -158,13 +143,15 @@ impl<K: Key> Family<K> {
         if let Some(segment) = segment {
             if flow.has(bit::PENDING) {
                 match (sender == flow.client(), segment) {
-                    (true, Segment::Reset) => return,
+                    (true, Segment::Reset) => return flow.deadline,
                     (true, Segment::Ack) => flow.state |= bit::CLIENT_ACKED,
                     (true, _) => {}
                     (false, Segment::Reset) => {
                         output.plain(flow, EventKind::AttemptFailed, !sender, 0);
                         common.sessions.release(flow);
-                        return self.table.remove(&key, hash, &common.seed);
+                        let ends = if flow.has(bit::CLIENT_ACKED) { now } else { Time::MAX };
+                        self.table.remove(&key, hash, &common.seed);
+                        return ends;
                     }
                     (false, _) => {
                         flow.state &= !bit::PENDING;
@@ -188,6 +175,7 @@ impl<K: Key> Family<K> {
         if packet.flags & (tcp::FIN | tcp::RST) != 0 {
             common.sessions.end(flow, output);
         }
+        old_flow_ends.min(flow.deadline)
     }
 
     /// Fires the first timer of a queue.
@@ -235,11 +223,12 @@ impl<K: Key> Family<K> {
     }
 }
 
-/// Whether a packet may do more to a flow than move its deadline. `senders` are `SENT` bits.
+/// Whether a packet may do more to a flow than move its deadline.
 #[inline(always)]
-fn may_change(flow: &Flow, packet: &Packet, senders: u16) -> bool {
+fn may_change(flow: &Flow, packet: &Packet, sender: Side) -> bool {
+    let sent = of(sender, bit::SENT);
     let control = if packet.proto == proto::TCP { tcp::SYN | tcp::RST | tcp::FIN } else { 0 };
-    (packet.flags & control != 0) | (flow.state & (bit::PENDING | bit::CLOSED | senders) != senders)
+    (packet.flags & control != 0) | (flow.state & (bit::PENDING | bit::CLOSED | sent) != sent)
 }
 
 #[inline]

@@ -1,5 +1,3 @@
-use std::ops::Range;
-
 use seine_capture::Defragmenter;
 use seine_model::{Event, Packet, SECOND, Time};
 
@@ -11,16 +9,8 @@ use crate::{Config, Counts};
 const SWEEP_INTERVAL: Time = SECOND / 4;
 
 /// A packet's hash, from [`Flows::prefetch`]. It holds for that packet in that table.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hint(u64);
-
-impl Hint {
-    /// Bits that are the same for all packets of a flow, and that attackers cannot choose.
-    #[inline]
-    pub fn bits(self) -> u64 {
-        self.0
-    }
-}
 
 /// Every open flow of some address pairs. Packets must come in merge order.
 ///
@@ -53,6 +43,9 @@ impl Flows {
     }
 
     /// Fires the timers due by a packet's time, and then takes the packet.
+    ///
+    /// Gives a time. Until then, a bare ACK or datagram like one that this packet's flow has had
+    /// only keeps the flow alive, unless a later packet of the flow gives an earlier time.
     #[inline]
     pub fn packet(
         &mut self,
@@ -60,7 +53,7 @@ impl Flows {
         packet: &Packet,
         hint: Hint,
         emit: &mut impl FnMut(&Event),
-    ) {
+    ) -> Time {
         self.now = packet.stamp.time;
         if self.now >= self.common.next_chore {
             self.chores(config, self.now, emit);
@@ -71,23 +64,8 @@ impl Flows {
         }
     }
 
-    /// Whether packets like this one, during `span` and in one direction or both, would only keep
-    /// their flow alive, unless the flow gets other packets too. The first comes at `span.start`.
-    #[inline]
-    pub fn is_steady(
-        &mut self,
-        config: &Config,
-        (packet, hint): (&Packet, Hint),
-        both_ways: bool,
-        span: Range<Time>,
-    ) -> bool {
-        match Narrow::fits(packet) {
-            true => self.narrow.is_steady(config, (packet, hint.0), both_ways, span),
-            false => self.wide.is_steady(config, (packet, hint.0), both_ways, span),
-        }
-    }
-
-    /// Takes all those packets of a steady flow at once, in any order, by the time of the `last`.
+    /// Takes at once, by the time of the `last`, repeats of a packet that only kept its flow alive.
+    /// Later packets may have been taken already.
     #[inline]
     pub fn keep_alive(&mut self, config: &Config, (packet, hint): (&Packet, Hint), last: Time) {
         match Narrow::fits(packet) {
@@ -97,15 +75,23 @@ impl Flows {
     }
 
     #[cold]
-    fn fragment(&mut self, config: &Config, packet: &Packet, emit: &mut impl FnMut(&Event)) {
+    fn fragment(
+        &mut self,
+        config: &Config,
+        packet: &Packet,
+        emit: &mut impl FnMut(&Event),
+    ) -> Time {
         let Some(datagram) = self.fragments.push_keeping(packet, config.limits.fragments) else {
             let expiry = self.now.saturating_add(config.limits.fragments);
             self.common.next_chore = self.common.next_chore.min(expiry);
-            return;
+            return Time::MAX;
         };
         match datagram.packet() {
             Ok(whole) => self.whole(config, &whole, self.prefetch(&whole), emit),
-            Err(_) => self.common.counts.bad_datagrams += 1,
+            Err(_) => {
+                self.common.counts.bad_datagrams += 1;
+                Time::MAX
+            }
         }
     }
 
@@ -116,11 +102,11 @@ impl Flows {
         packet: &Packet,
         hint: Hint,
         emit: &mut impl FnMut(&Event),
-    ) {
+    ) -> Time {
         if Narrow::fits(packet) {
-            self.narrow.packet(&mut self.common, config, packet, hint.0, emit);
+            self.narrow.packet(&mut self.common, config, packet, hint.0, emit)
         } else {
-            self.wide.packet(&mut self.common, config, packet, hint.0, emit);
+            self.wide.packet(&mut self.common, config, packet, hint.0, emit)
         }
     }
 
