@@ -7,6 +7,7 @@ mod feed;
 mod meter;
 mod reports;
 mod slot;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,0 +1,85 @@
+//! Gives each shard its turn in a round of checkpoints. If all went at once, they would fill the
+//! keepers' links and disks, and alerts would wait behind them.
+
+use std::time::Duration;
+
+use seine_model::Time;
+
+use super::Slots;
+use crate::View;
+use crate::map::ShardId;
+use crate::tuning::ms;
+
+/// The workers' state whose checkpoints one vault takes in a second, if there is time.
+const STATE_BYTES_PER_S: f64 = (16 << 20) as f64;
+/// A round lasts for at most this share of the time since the one before.
+const LONGEST_SHARE: f64 = 1.0 / 3.0;
+/// Multiples of the golden ratio scatter any run of shards evenly.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// The packet time at which control called the round, and the uptime when this node heard.
+    called: (Time, Duration),
+    lasts: Duration,
+}
+
+impl Turns {
+    pub fn follow(&mut self, now: Duration, view: &View, slots: &Slots) {
+        let (clock, shape) = (&view.clock, &view.map.shape);
+        if clock.checkpoint_from != self.called.0 {
+            let own_bytes: f64 = slots.values().map(|slot| slot.tally.worker_bytes as f64).sum();
+            let shards_per_vault = f64::from(shape.shards) / f64::from(shape.vaults);
+            let vault_bytes = own_bytes / slots.len().max(1) as f64 * shards_per_vault;
+            let since_last = Duration::from_nanos(clock.checkpoint_from.saturating_sub(clock.trim));
+            let since_last = since_last.min(ms(shape.tuning.checkpoint_after_ms));
+            *self = Self::new((clock.checkpoint_from, now), vault_bytes, since_last);
+        }
+        if clock.pressure.disks_are_full {
+            self.lasts = Duration::ZERO;
+        }
+    }
+
+    fn new(called: (Time, Duration), vault_bytes: f64, since_last: Duration) -> Self {
+        let longest_s = since_last.as_secs_f64() * LONGEST_SHARE;
+        let lasts = Duration::from_secs_f64(longest_s.min(vault_bytes / STATE_BYTES_PER_S));
+        Self { called, lasts }
+    }
+
+    /// Goes by the faster clock: packet time races in a file, and stands in an idle cluster.
+    pub fn has_come(&self, shard: ShardId, reached: Time, now: Duration) -> bool {
+        let turn = self.lasts.mul_f64((f64::from(shard) * GOLDEN_RATIO).fract());
+        let (from, heard_at) = self.called;
+        reached >= from && Duration::from_nanos(reached - from).max(now - heard_at) >= turn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seine_model::SECOND;
+
+    use super::*;
+
+    /// How many of every other one of 200 shards are due, so long after a call at 30 s.
+    fn due(vault_mib: u32, packet_ms: u64, wall_ms: u64) -> usize {
+        let turns = Turns::new((30 * SECOND, ms(0)), f64::from(vault_mib << 20), ms(30_000));
+        let reached = 30 * SECOND + packet_ms * 1_000_000;
+        (0..200).step_by(2).filter(|&shard| turns.has_come(shard, reached, ms(wall_ms))).count()
+    }
+
+    #[test]
+    fn a_round_lasts_as_long_as_its_size_needs_but_ends_well_before_the_next() {
+        assert_eq!(due(1, 100, 100), 100);
+        for (vault_mib, tenth_ms) in [(80, 500), (2_000, 1_000)] {
+            for tenths in 1..=10 {
+                let due = due(vault_mib, tenths * tenth_ms, tenths * tenth_ms);
+                assert!(due.abs_diff(10 * tenths as usize) <= 2, "{due} after {tenths} tenths");
+            }
+        }
+    }
+
+    #[test]
+    fn either_clock_ends_a_round() {
+        assert_eq!((due(2_000, 10_000, 0), due(2_000, 0, 10_000)), (100, 100));
+    }
+}
