@@ -15,7 +15,7 @@ pub struct Config {
     pub founders: Vec<MemberId>,
     /// Must be fresh at each start: it gives the rejoin nonce and the election timeouts.
     pub seed: u64,
-    /// How much of the newest entries a leader keeps in memory.
+    /// How much of the newest entries a leader keeps in memory, and of old ones that it has read.
     pub cache_bytes: usize,
     /// The longest that a leader leaves a follower without a message.
     pub heartbeat: Duration,

@@ -2,6 +2,7 @@
 //! The batches stay in the group's log and are read by index.
 
 mod ledger;
+mod pulls;
 mod shelf;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ pub use self::ledger::Standing;
 pub(crate) use self::ledger::{
     Batch, Close, FileMark, LISTED_REFUSALS, Ledger, Progress, RefusedRun, Verdict,
 };
+use self::pulls::Pulls;
 use self::shelf::Shelf;
 pub(crate) use self::shelf::{Pull, Pulled, PulledSource};
 use crate::View;
@@ -57,6 +59,7 @@ pub(crate) struct Journal {
 #[derive(Default)]
 pub(crate) struct Leader {
     notifier: Notifier,
+    pulls: Pulls,
     opening: Vec<(Caller, SourceId, u64)>,
     /// Each source's session and next batch, and since when they have been so.
     heard: BTreeMap<SourceId, ((u64, u64), Duration)>,
@@ -157,8 +160,8 @@ impl Machine for Journal {
                 }
             }
             Query::Pull(pull) => {
-                let (pulled, slices) = shelf::serve(&self.shelves, &pull, context)?;
-                context.answer(caller, &pulled, slices);
+                leader.pulls.add(caller, pull);
+                leader.pulls.serve(&self.shelves, context);
             }
         }
         Ok(())
@@ -175,7 +178,9 @@ impl Machine for Journal {
         });
         let progress =
             self.ledgers.iter().map(|(id, ledger)| (*id, ledger.progress.clone())).collect();
-        leader.notifier.tell(context, Note::Journal(progress))
+        let due = leader.notifier.tell(context, Note::Journal(progress));
+        leader.pulls.serve(&self.shelves, context);
+        if leader.pulls.end_turn(context) { context.now.uptime } else { due }
     }
 
     fn observe(&mut self, view: &View) {

@@ -13,6 +13,8 @@ use crate::map::{ShardId, SourceId};
 
 /// How much log one pull may walk for each source, so that appends do not wait behind a replay.
 const WALK_BYTES: usize = 64 << 20;
+/// How much one pull may read from the disk, for all its sources together.
+pub(super) const DISK_BYTES: u64 = 8 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Pull {
@@ -106,10 +108,12 @@ pub(super) fn serve(
         let mut pulled =
             PulledSource { source: *source, next_batch, promised: 0, slices: Vec::new() };
         let (mut sent, mut walked, mut least) = (0, 0, None);
+        let read_until = context.replica.reread_bytes() + DISK_BYTES / pull.sources.len() as u64;
         while pulled.next_batch < wanted.end
             && pulled.promised < pull.until
             && (sent < pull.bytes as usize || Some(pulled.promised) < least)
             && walked < WALK_BYTES
+            && context.replica.reread_bytes() <= read_until
             && let Some(batch) = shelf.batches.get((pulled.next_batch - shelf.first) as usize)
         {
             least.get_or_insert(batch.promised.saturating_add(pull.least_span));

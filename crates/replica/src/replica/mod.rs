@@ -160,13 +160,18 @@ impl Replica {
         if index <= self.snapshot_index() || index > committed {
             return Err(Error::NoEntry(index));
         }
-        let entry = self.consensus.store_mut().committed_entry(index, committed);
+        let entry = self.consensus.store_mut().reread_entry(index, committed);
         let entry = entry.inspect_err(|error| {
             // Only opening again repairs it, so the next `drive` fails as well.
             self.failure = Some(std::io::Error::other(error.to_string()).into());
             self.has_input = true;
         })?;
         Ok(if entry.is_membership { Bytes::new() } else { entry.data })
+    }
+
+    /// How much `read` has had to fetch from the disk so far.
+    pub fn reread_bytes(&self) -> u64 {
+        self.consensus.store().reread_bytes
     }
 
     /// Offers the state as of `index`, which has been handed out. Later calls of `drive` write it,

@@ -3,6 +3,7 @@
 mod cache;
 mod outline;
 mod record;
+mod reread;
 mod segment;
 mod snapshot;
 mod wal;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cache::Cache;
 use outline::Outline;
+use reread::Reread;
 pub use segment::HardState;
 pub use snapshot::SnapshotHead;
 use snapshot::{Saving, SnapshotFile};
@@ -34,6 +36,8 @@ pub struct Store {
     written: u64,
     newest: Cache,
     read_ahead: Cache,
+    reread: Reread,
+    pub reread_bytes: u64,
     cache_bytes: usize,
     snapshot: Option<SnapshotFile>,
     saving: Option<Saving>,
@@ -67,6 +71,8 @@ impl Store {
             wal,
             newest: Cache::default(),
             read_ahead: Cache::default(),
+            reread: Reread::default(),
+            reread_bytes: 0,
             cache_bytes: config.cache_bytes,
             snapshot,
             saving: None,
@@ -170,6 +176,17 @@ impl Store {
         Ok(wanted)
     }
 
+    /// The same for an entry that has been handed out, and that others may want next.
+    pub fn reread_entry(&mut self, index: u64, committed: u64) -> Result<Entry, Error> {
+        if let Some(entry) = self.newest.from(index).next().or(self.reread.get(index)) {
+            return Ok(entry.clone());
+        }
+        let entry = self.committed_entry(index, committed)?;
+        self.reread_bytes += entry.data.len() as u64;
+        self.reread.put(index, entry.clone(), self.cache_bytes);
+        Ok(entry)
+    }
+
     pub fn snapshot_head(&self) -> Option<&SnapshotHead> {
         self.snapshot.as_ref().map(|snapshot| &snapshot.head)
     }
@@ -203,6 +220,7 @@ impl Store {
             self.newest = Cache::default();
         }
         self.newest.shrink(0, base.index);
+        self.reread = Reread::default();
         self.outline.rebase(base, members);
         self.written = self.outline.last().index;
         self.wal.trim(&mut *self.disk, base.index, self.outline.last())?;

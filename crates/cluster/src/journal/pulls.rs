@@ -1,0 +1,42 @@
+//! Decides which pull to serve next. A replay reads from the disk, and a leader that did so for
+//! long would send no heartbeat, lose its place, and leave the next to read it all again.
+
+use std::collections::BTreeMap;
+
+use super::shelf::{self, DISK_BYTES, Pull, Shelf};
+use crate::machine::{Caller, Context};
+use crate::map::SourceId;
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    /// The one that is furthest behind comes last.
+    waiting: Vec<(Caller, Pull)>,
+    /// What the replica had read from its disk when this turn began.
+    read_before: u64,
+}
+
+impl Pulls {
+    pub fn add(&mut self, caller: Caller, pull: Pull) {
+        let place = self.waiting.partition_point(|(_, other)| other.base > pull.base);
+        self.waiting.insert(place, (caller, pull));
+    }
+
+    /// Serves pulls until this turn has read its share of the disk. Those furthest behind go
+    /// first: alerts wait for them, and once they have caught up with others, one read serves all.
+    pub fn serve(&mut self, shelves: &BTreeMap<SourceId, Shelf>, context: &mut Context) {
+        while context.replica.reread_bytes() - self.read_before < DISK_BYTES
+            && let Some((caller, pull)) = self.waiting.pop()
+        {
+            match shelf::serve(shelves, &pull, context) {
+                Ok((pulled, slices)) => context.answer(caller, &pulled, slices),
+                Err(denial) => context.waiting.answer(caller, Err(denial), context.out),
+            }
+        }
+    }
+
+    /// Returns whether any pull still waits.
+    pub fn end_turn(&mut self, context: &Context) -> bool {
+        self.read_before = context.replica.reread_bytes();
+        !self.waiting.is_empty()
+    }
+}
