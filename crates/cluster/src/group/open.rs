@@ -169,7 +169,11 @@ impl<M: Machine> Open<M> {
     }
 }
 
-/// Keeps the cost of snapshots below that of the log that they replace.
+/// Keeps the cost of snapshots below that of the log that they replace. A replica stands still
+/// while it takes one, so each has an interval of its own, and the leader the longest.
 fn snapshot_interval_bytes(seat: &Seat, snapshot: &Bytes) -> u64 {
-    seat.view.map.shape.tuning.snapshot_after_bytes.max(2 * snapshot.len() as u64)
+    let wanted = &seat.view.map.groups[&seat.group].wanted;
+    let place = wanted.iter().rev().position(|keeper| *keeper == seat.keeper).unwrap_or(0);
+    let bytes = 2 * snapshot.len() + snapshot.len() * place / wanted.len();
+    seat.view.map.shape.tuning.snapshot_after_bytes.max(bytes as u64)
 }
