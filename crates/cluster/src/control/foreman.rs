@@ -46,7 +46,8 @@ pub(super) struct Foreman {
     leaving: BTreeMap<ShardId, NodeId>,
     /// The nodes that `planned` was made for.
     balanced_for: BTreeMap<NodeId, Node>,
-    nodes_changed_at: Duration,
+    /// The earliest uptime for planning them again.
+    balance_at: Duration,
     shards_moved_at: Option<Duration>,
     leaving_revision: u64,
     duties: (Option<(u64, u64)>, BTreeMap<NodeId, Duty>),
@@ -66,7 +67,10 @@ impl Foreman {
         }
         if let Some(load) = beat.load.take() {
             (busy, cores) = (load.busy, load.cores);
-            self.packets_per_s.extend(load.packets_per_s);
+            // A replay goes many times as fast as the traffic, and would pass for a hot shard.
+            if !self.is_replaying(now) {
+                self.packets_per_s.extend(load.packets_per_s);
+            }
         }
         self.lost.retain(|lost| *lost != beat.id);
         self.heard.insert(beat.id, Heard { beat, busy, cores, connection, silent_since: None });
@@ -131,7 +135,11 @@ impl Foreman {
 
     /// Whether any lag may come from moves and replays, and end with them.
     pub fn is_recovering(&self, control: &Control, now: Duration) -> bool {
-        !self.is_settled(control) || self.shards_moved_at.is_some_and(|at| now - at < REPLAYS_FOR)
+        !self.is_settled(control) || self.is_replaying(now)
+    }
+
+    fn is_replaying(&self, now: Duration) -> bool {
+        self.shards_moved_at.is_some_and(|at| now - at < REPLAYS_FOR)
     }
 
     pub fn plan(
@@ -154,16 +162,22 @@ impl Foreman {
         let owned = |owner: &Option<NodeId>| owner.is_some_and(|id| nodes.contains_key(&id));
         let mut moves = Vec::new();
         if nodes != pool.nodes {
-            self.nodes_changed_at = now;
+            // A loss leaves nothing to even out: the lost shards go where there is most room.
+            let is_loss = nodes.iter().all(|(id, node)| pool.nodes.get(id) == Some(node));
+            let stays_balanced =
+                is_loss && self.balanced_for == pool.nodes && self.moving_shards() == 0;
+            self.balanced_for = if stays_balanced { nodes.clone() } else { BTreeMap::new() };
+            self.balance_at = now + JOINS_SETTLE_FOR;
             self.planned.clear();
             self.leaving_revision += u64::from(!self.leaving.is_empty());
             self.leaving.clear();
-            self.balanced_for.clear();
         }
+        // The first rates that a new leader hears are those of catching up after the election.
+        let knows_rates = control.horizon == 0 || context.since + REPLAYS_FOR <= now;
         if !pool.owners.iter().all(owned) {
             moves = balance::moves(&pool.owners, &self.costs(pool), &weights, false);
         } else if is_strained && nodes == pool.nodes
-            || self.balanced_for != nodes && now - self.nodes_changed_at >= JOINS_SETTLE_FOR
+            || self.balanced_for != nodes && self.balance_at <= now && knows_rates
         {
             self.planned = balance::moves(&pool.owners, &self.costs(pool), &weights, true).into();
             self.balanced_for = nodes.clone();
@@ -238,9 +252,10 @@ impl Foreman {
 
     /// Measured load, on top of a base that stands for state and for traffic yet to come.
     fn costs(&self, pool: &Pool) -> Vec<f64> {
-        let (shards, base) = (pool.owners.len(), 1.0 + f64::from(self.median_packets_per_s()));
-        let rate = |shard| self.packets_per_s.get(&(shard as ShardId)).copied().unwrap_or(0);
-        (0..shards).map(|shard| base + f64::from(rate(shard))).collect()
+        let median = self.median_packets_per_s();
+        let rate = |shard| self.packets_per_s.get(&(shard as ShardId)).copied().unwrap_or(median);
+        let base = 1.0 + f64::from(median);
+        (0..pool.owners.len()).map(|shard| base + f64::from(rate(shard))).collect()
     }
 
     fn start_moves(&mut self, control: &Control, tally: &Tally) {
