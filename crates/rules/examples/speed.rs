@@ -2,6 +2,7 @@
 //!
 //! An argument picks the rows whose names contain it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -47,7 +48,7 @@ fn main() {
 
 #[derive(Default)]
 struct Queue {
-    updates: Vec<(Order, std::ops::Range<usize>)>,
+    updates: Vec<(Order, Range<usize>)>,
     bytes: Vec<u8>,
 }
 
@@ -89,10 +90,14 @@ fn measure(name: &str, program: &Arc<Program>, traffic: Traffic) {
         queue.updates.sort_by_key(|update| update.0);
         update_bytes += queue.bytes.len();
         timed(2, &mut || {
-            for (order, range) in &queue.updates {
-                let applied =
-                    keyed.apply(*order, &queue.bytes[range.clone()], &mut Queue::default());
-                applied.expect("the update is whole");
+            for updates in queue.updates.chunks(32) {
+                let bytes = |range: &Range<usize>| &queue.bytes[range.clone()];
+                let updates: Vec<_> =
+                    updates.iter().map(|(order, at)| (*order, bytes(at))).collect();
+                keyed.prefetch(&updates);
+                for (order, update) in updates {
+                    keyed.apply(order, update, &mut Queue::default()).expect("the update is whole");
+                }
             }
             keyed.expire(now);
         });

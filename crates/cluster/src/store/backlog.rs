@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::report::read_update;
 use crate::wire::WireError;
 
+/// Updates that are handed out together, so that they can wait for memory together.
+const HELPING: usize = 32;
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Backlog {
     /// By input, oldest first.
@@ -85,7 +88,7 @@ impl Backlog {
         &mut self,
         until: Time,
         max_bytes: usize,
-        apply: impl FnMut(Order, &[u8]),
+        apply: impl FnMut(&[(Order, &[u8])]),
     ) -> Time {
         let until = self.merge(until, max_bytes, apply);
         for runs in &mut self.runs {
@@ -94,7 +97,12 @@ impl Backlog {
         until
     }
 
-    fn merge(&self, until: Time, max_bytes: usize, mut apply: impl FnMut(Order, &[u8])) -> Time {
+    fn merge(
+        &self,
+        until: Time,
+        max_bytes: usize,
+        mut apply: impl FnMut(&[(Order, &[u8])]),
+    ) -> Time {
         let inputs = self.runs.iter().filter(|runs| !runs.is_empty());
         let mut inputs: Vec<_> =
             inputs.map(|runs| runs.iter().flat_map(Run::iter).peekable()).collect();
@@ -106,27 +114,30 @@ impl Backlog {
         for (index, input) in inputs.iter_mut().enumerate() {
             tournament.set(index, due(input.peek()));
         }
-        // The tournament compares only times, so each instant's updates are sorted here.
-        let mut instant: Vec<(Order, &[u8])> = Vec::new();
-        let mut apply_all = |instant: &mut Vec<(Order, &[u8])>| {
-            instant.sort_by_key(|(order, _)| *order);
-            instant.drain(..).for_each(|(order, update)| apply(order, update));
+        // The tournament compares only times, so a helping ends with an instant, and is sorted here.
+        let mut helping: Vec<(Order, &[u8])> = Vec::new();
+        let mut serve = |helping: &mut Vec<(Order, &[u8])>| {
+            helping.sort_by_key(|(order, _)| *order);
+            apply(helping);
+            helping.clear();
         };
-        let mut bytes = 0;
+        let (mut bytes, mut reached) = (0, until);
         while let Some(index) = tournament.first() {
             let Some((order, update)) = inputs[index].next() else { break };
             tournament.set(index, due(inputs[index].peek()));
-            if instant.first().is_some_and(|(first, _)| first.moment.time != order.moment.time) {
-                apply_all(&mut instant);
+            if helping.last().is_some_and(|(last, _)| last.moment.time != order.moment.time) {
                 if bytes >= max_bytes {
-                    return order.moment.time;
+                    reached = order.moment.time;
+                    break;
+                } else if helping.len() >= HELPING {
+                    serve(&mut helping);
                 }
             }
             bytes += update.len();
-            instant.push((order, update));
+            helping.push((order, update));
         }
-        apply_all(&mut instant);
-        until
+        serve(&mut helping);
+        reached
     }
 }
 
@@ -162,9 +173,9 @@ mod tests {
             let mut applied = Vec::new();
             for (until, max_bytes) in [(stop, 99), (30, 2), (30, 99)] {
                 let mut times = Vec::new();
-                let reached = backlog.drain(until, max_bytes, |order, update| {
-                    times.push(order.moment.time);
-                    applied.push(update[0]);
+                let reached = backlog.drain(until, max_bytes, |updates| {
+                    times.extend(updates.iter().map(|(order, _)| order.moment.time));
+                    applied.extend(updates.iter().map(|(_, update)| update[0]));
                 });
                 assert!(reached <= until && times.iter().all(|time| *time < reached));
                 assert!(times.len() <= max_bytes + 3, "four updates share a time");
@@ -172,6 +183,21 @@ mod tests {
             assert_eq!(applied, Vec::from_iter(0..10), "stop {stop}");
             assert!(backlog.runs.iter().all(VecDeque::is_empty));
         }
+    }
+
+    #[test]
+    fn a_helping_never_splits_an_instant() {
+        let mut backlog = Backlog::new(2);
+        for (input, first) in [(0, 1), (1, 0)] {
+            let updates = (first..210).step_by(2).map(|tie| (Time::from(tie / 7), tie));
+            backlog.push(input, run(0, &Vec::from_iter(updates)).unwrap());
+        }
+        let mut helpings = Vec::new();
+        backlog.drain(99, 999, |updates| {
+            helpings.push(Vec::from_iter(updates.iter().map(|u| u.1[0])))
+        });
+        assert_eq!(helpings.concat(), Vec::from_iter(0..210));
+        assert_eq!(helpings.len(), 6);
     }
 
     #[test]

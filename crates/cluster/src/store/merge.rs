@@ -23,6 +23,7 @@ pub(super) trait Tier: Sized {
     fn load(program: Arc<Program>, saved: &[u8]) -> Result<Self, Denial>;
     fn save(&self, out: &mut Vec<u8>);
     fn set_program(&mut self, program: Arc<Program>);
+    fn prefetch(&mut self, updates: &[(Order, &[u8])]);
     fn apply(&mut self, order: Order, update: &[u8], out: &mut Self::Output) -> Result<(), Denial>;
     fn expire(&mut self, now: Time);
     fn memory_bytes(&self) -> usize;
@@ -158,10 +159,16 @@ impl<T: Tier> Merge<T> {
             let tier = self.tier.as_mut().ok_or(WireError::Malformed)?;
             let next_rules = inbox.schedule.range(inbox.applied + 1..until).next();
             let end = next_rules.map_or(until, |(from, _)| *from);
-            inbox.applied = inbox.pending.drain(end, self.piece_bytes, |order, update| {
-                inbox.updates += 1;
-                if let Err(Denial(error)) = tier.apply(order, update, out) {
-                    tracing::error!(error, "a worker sent an update that the rules do not know");
+            inbox.applied = inbox.pending.drain(end, self.piece_bytes, |updates| {
+                inbox.updates += updates.len() as u64;
+                tier.prefetch(updates);
+                for &(order, update) in updates {
+                    if let Err(Denial(error)) = tier.apply(order, update, out) {
+                        tracing::error!(
+                            error,
+                            "a worker sent an update that the rules do not know"
+                        );
+                    }
                 }
             });
             tier.expire(inbox.applied - 1);
@@ -224,6 +231,10 @@ macro_rules! tier {
 
             fn set_program(&mut self, program: std::sync::Arc<seine_rules::Program>) {
                 self.set_program(program)
+            }
+
+            fn prefetch(&mut self, updates: &[(seine_model::Order, &[u8])]) {
+                self.prefetch(updates)
             }
 
             fn apply(

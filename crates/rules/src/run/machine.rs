@@ -9,7 +9,7 @@ use super::outbox::Outbox;
 use super::state::{RAISED, Tables};
 use crate::code::{Compiled, Op, RaiseOp, Slot, Stage, TableOp};
 use crate::graph::{Access, MAX_VALUES, Typed, Value, field};
-use crate::table::{Spec, Table};
+use crate::table::{Link, Spec, Table};
 use crate::types::Type;
 use crate::wire::{Reader, Texts, Word, put, word};
 use crate::{Program, StateError};
@@ -30,6 +30,8 @@ pub struct Machine {
     encoded: Vec<u8>,
     /// Alerts that their own handlers are still to see, each with its rule.
     raised: VecDeque<(usize, Alert)>,
+    /// The table and hash of each key whose slot is being fetched.
+    prefetched: Vec<(usize, u64)>,
 }
 
 impl Machine {
@@ -37,9 +39,8 @@ impl Machine {
     pub fn with<T>(now: Time, work: impl FnOnce(&mut Self, &mut Outbox) -> T) -> T {
         let mut scratch = SCRATCH.take().unwrap_or_else(Self::scratch);
         let (machine, outbox) = &mut *scratch;
-        (machine.now, machine.fields) = (now, 0);
-        machine.set(field::TIME, now.into());
-        machine.texts.clear();
+        machine.begin(now);
+        machine.prefetched.clear();
         outbox.clear();
         let result = work(machine, outbox);
         SCRATCH.set(Some(scratch));
@@ -49,10 +50,27 @@ impl Machine {
     #[cold]
     #[inline(never)]
     fn scratch() -> Box<(Self, Outbox)> {
-        let (texts, encoded, raised) = Default::default();
-        let machine =
-            Self { registers: [0; MAX_VALUES], texts, now: 0, fields: 0, encoded, raised };
+        let (registers, (texts, encoded, raised, prefetched)) =
+            ([0; MAX_VALUES], Default::default());
+        let machine = Self { registers, texts, now: 0, fields: 0, encoded, raised, prefetched };
         Box::new((machine, Outbox::default()))
+    }
+
+    /// Makes ready for another event or update.
+    #[inline]
+    pub fn begin(&mut self, now: Time) {
+        (self.now, self.fields) = (now, 0);
+        self.set(field::TIME, now.into());
+        self.texts.clear();
+    }
+
+    /// Follows all prefetched keys to their entries, one link at a time.
+    pub fn prefetch_entries(&mut self, tables: &mut Tables) {
+        for link in [Link::Entry, Link::Body, Link::Items] {
+            self.prefetched.retain(|&(table, hash)| {
+                tables.existing(table).is_some_and(|table| table.prefetch_link(hash, link))
+            });
+        }
     }
 
     #[inline]
@@ -142,7 +160,7 @@ impl Machine {
                     {
                         self.encoded.clear();
                         self.encode(&op.key);
-                        table.prefetch(&self.encoded);
+                        self.prefetched.push((op.table, table.prefetch(&self.encoded)));
                     }
                 }
                 Op::Raise(ref op) => self.raise(op, program, tables),

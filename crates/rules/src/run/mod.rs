@@ -16,6 +16,7 @@ use seine_model::{Alert, Event, Order, Time};
 use self::machine::Machine;
 pub use self::state::Ignored;
 use self::state::State;
+use crate::code::{Compiled, Stage};
 use crate::graph::field;
 use crate::wire::Reader;
 use crate::{Program, StateError};
@@ -116,7 +117,6 @@ impl Keyed {
         bytes: &[u8],
         out: &mut impl Updates,
     ) -> Result<(), StateError> {
-        self.prefetch(order, bytes);
         let State { program, tables, .. } = &mut self.state;
         Machine::with(order.moment.time, |machine, outbox| {
             let mut parts = Reader(bytes);
@@ -132,23 +132,10 @@ impl Keyed {
         })
     }
 
-    #[inline]
-    fn prefetch(&mut self, order: Order, bytes: &[u8]) {
-        let State { program, tables, warmth, .. } = &mut self.state;
-        if !warmth.is_large {
-            return;
-        }
-        Machine::with(order.moment.time, |machine, _| {
-            let (mut parts, mut is_cold) = (Reader(bytes), false);
-            while let Ok(Some((_, handler))) = machine.load_part(&mut parts, program, |h| &h.keyed)
-            {
-                is_cold = is_cold || warmth.is_cold(machine.get(field::CLIENT));
-                if !is_cold {
-                    break;
-                }
-                machine.run(&handler.keyed.prefetch, program, tables);
-            }
-        });
+    /// Starts to fetch what these updates will touch, so that they wait for memory together. A few
+    /// dozen at a time are best.
+    pub fn prefetch(&mut self, updates: &[(Order, &[u8])]) {
+        prefetch(&mut self.state, updates, |handler| &handler.keyed);
     }
 }
 
@@ -170,6 +157,32 @@ impl Central {
             Ok(())
         })
     }
+
+    /// As [`Keyed::prefetch`].
+    pub fn prefetch(&mut self, updates: &[(Order, &[u8])]) {
+        prefetch(&mut self.state, updates, |handler| &handler.central);
+    }
+}
+
+fn prefetch(state: &mut State, updates: &[(Order, &[u8])], stage: impl Fn(&Compiled) -> &Stage) {
+    let State { program, tables, warmth, .. } = state;
+    if !warmth.is_large {
+        return;
+    }
+    Machine::with(0, |machine, _| {
+        for (order, bytes) in updates {
+            machine.begin(order.moment.time);
+            let (mut parts, mut is_cold) = (Reader(bytes), false);
+            while let Ok(Some((_, handler))) = machine.load_part(&mut parts, program, &stage) {
+                is_cold = is_cold || warmth.is_cold(machine.get(field::CLIENT));
+                if !is_cold {
+                    break;
+                }
+                machine.run(&stage(handler).prefetch, program, tables);
+            }
+        }
+        machine.prefetch_entries(tables);
+    });
 }
 
 macro_rules! constructors {

@@ -65,10 +65,19 @@ impl Entries {
         !self.parts.is_empty()
     }
 
+    /// Starts to fetch the index's slot for a key, and returns the key's hash.
     #[inline]
-    pub fn prefetch(&mut self, key: &[u8]) {
+    pub fn prefetch_slot(&mut self, key: &[u8]) -> u64 {
         let hash = hash(key);
         self.index(hash).0.prefetch(hash);
+        hash
+    }
+
+    /// The entry that most likely has this hash, found without reading it.
+    #[inline]
+    pub fn guess(&mut self, hash: u64) -> Option<&Entry> {
+        let (index, chunks) = self.index(hash);
+        index.find(hash, |_| true).map(|at| chunks.get(at as usize))
     }
 
     /// The key's position, or else its hash, for [`Self::add`].

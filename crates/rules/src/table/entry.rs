@@ -3,7 +3,7 @@
 //! Most keys are seen once: a spoofed source, a mistyped password. So a key with one item is
 //! stored flat, in 24 bytes for IPv4, and only a second item brings a collection.
 
-use seine_model::Time;
+use seine_model::{Time, prefetch};
 
 use super::members::Members;
 use super::tally::{self, Tally};
@@ -65,6 +65,14 @@ pub enum Items<'a> {
     Tally(&'a Tally),
 }
 
+/// What an access reads after the index. Each says where the next one is.
+#[derive(Clone, Copy)]
+pub enum Link {
+    Entry,
+    Body,
+    Items,
+}
+
 const _: () = assert!(size_of::<Entry>() == 24);
 
 impl Entry {
@@ -111,6 +119,24 @@ impl Entry {
                 Contents::Tally(tally) => Items::Tally(tally),
             },
         }
+    }
+
+    /// Returns whether it has that link.
+    #[inline]
+    pub fn prefetch(&self, link: Link) -> bool {
+        match link {
+            Link::Entry => prefetch_whole(self),
+            Link::Body => match &self.body {
+                Body::Small { .. } => return false,
+                Body::Medium { bytes, .. } => prefetch_whole(&**bytes),
+                Body::Large(large) => prefetch_whole(&**large),
+            },
+            Link::Items => match self.items() {
+                Items::Members(members) => members.prefetch(),
+                Items::One(_) | Items::Tally(_) => return false,
+            },
+        }
+        true
     }
 
     #[inline]
@@ -176,6 +202,12 @@ impl Entry {
             }
         }
     }
+}
+
+#[inline]
+fn prefetch_whole<T>(value: &T) {
+    let (start, last) = (std::ptr::from_ref(value).cast::<u8>(), size_of::<T>() - 1);
+    (0..last).step_by(64).chain([last]).for_each(|offset| prefetch(start.wrapping_add(offset)));
 }
 
 #[inline]

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use seine_model::Time;
+use seine_model::{Time, prefetch};
 
 use super::chains::Chains;
 use super::entry::{Blob, Window};
@@ -37,6 +37,12 @@ impl Members {
 
     pub fn contains(&self, member: &[u8]) -> bool {
         self.position(member, hash(member)).is_some()
+    }
+
+    /// Starts to fetch both ends of the log, which every addition reads.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.log.front().into_iter().chain(self.log.back()).for_each(|slot| prefetch(slot));
     }
 
     /// Keeps the newest `keep` members, and returns how many there are.

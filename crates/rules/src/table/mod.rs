@@ -19,6 +19,7 @@ use std::sync::LazyLock;
 use seine_model::{SECOND, Time};
 
 use self::entries::Entries;
+pub use self::entry::Link;
 use self::entry::{Entry, Items, Window};
 
 /// How many of a set's newest members evidence shows.
@@ -189,9 +190,16 @@ impl Table {
         self.entries.is_large()
     }
 
+    /// Starts to fetch the first thing that an access to this key reads. Returns its hash.
     #[inline]
-    pub fn prefetch(&mut self, key: &[u8]) {
-        self.entries.prefetch(key);
+    pub fn prefetch(&mut self, key: &[u8]) -> u64 {
+        self.entries.prefetch_slot(key)
+    }
+
+    /// Starts to fetch a later link, once those before it have come. Returns whether there is one.
+    #[inline]
+    pub fn prefetch_link(&mut self, hash: u64, link: Link) -> bool {
+        self.entries.guess(hash).is_some_and(|entry| entry.prefetch(link))
     }
 
     pub fn memory_bytes(&self) -> usize {
