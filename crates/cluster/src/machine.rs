@@ -64,6 +64,11 @@ pub(crate) trait Machine: Send {
     fn oldest_needed(&self) -> Option<u64> {
         None
     }
+
+    /// The oldest entry that a leader is likely to read soon, and so keeps in memory.
+    fn oldest_expected(&self) -> Option<u64> {
+        self.oldest_needed()
+    }
 }
 
 /// Why a request was turned down, in words for the caller.

@@ -113,3 +113,19 @@ fn a_later_format_is_refused_and_left_alone() {
     assert!(matches!(opened, Err(Error::Version { version: 2, .. })));
     assert_eq!(fs::read(&path).unwrap(), bytes);
 }
+
+#[test]
+fn a_leader_keeps_in_memory_only_the_entries_that_are_expected_to_be_read() {
+    let disk = MemoryDisk::new();
+    let config = Config::new(1, vec![1], 7);
+    let replica = &mut Replica::open(config, Box::new(disk.clone()), Duration::ZERO).unwrap();
+    while replica.leading().is_none() {
+        drive(replica);
+    }
+    let [old, new] = ["old", "new"].map(|data| replica.propose(data.into()).unwrap());
+    replica.expect_reads_from(new);
+    assert_eq!(drive(replica).len(), 2);
+    disk.fail_after(0);
+    assert_eq!(replica.read(new).unwrap(), "new");
+    assert!(replica.read(old).is_err());
+}

@@ -69,6 +69,7 @@ impl<M: Machine> Open<M> {
         let mut has_work = self.machine.work();
         while !has_work && let Some(committed) = self.replica.poll_committed()? {
             self.apply(seat, committed, out)?;
+            self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
             has_work = self.machine.work();
         }
         self.follow_leadership(seat, now, out);

@@ -161,7 +161,7 @@ impl Machine for Journal {
             }
             Query::Pull(pull) => {
                 leader.pulls.add(caller, pull);
-                leader.pulls.serve(&self.shelves, context);
+                leader.pulls.serve(&mut self.shelves, context);
             }
         }
         Ok(())
@@ -179,7 +179,7 @@ impl Machine for Journal {
         let progress =
             self.ledgers.iter().map(|(id, ledger)| (*id, ledger.progress.clone())).collect();
         let due = leader.notifier.tell(context, Note::Journal(progress));
-        leader.pulls.serve(&self.shelves, context);
+        leader.pulls.serve(&mut self.shelves, context);
         if leader.pulls.end_turn(context) { context.now.uptime } else { due }
     }
 
@@ -204,5 +204,9 @@ impl Machine for Journal {
 
     fn oldest_needed(&self) -> Option<u64> {
         self.shelves.values().filter_map(Shelf::oldest_index).min()
+    }
+
+    fn oldest_expected(&self) -> Option<u64> {
+        self.shelves.values().filter_map(Shelf::oldest_unpulled_index).min()
     }
 }

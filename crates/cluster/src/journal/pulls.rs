@@ -23,7 +23,7 @@ impl Pulls {
 
     /// Serves pulls until this turn has read its share of the disk. Those furthest behind go
     /// first: alerts wait for them, and once they have caught up with others, one read serves all.
-    pub fn serve(&mut self, shelves: &BTreeMap<SourceId, Shelf>, context: &mut Context) {
+    pub fn serve(&mut self, shelves: &mut BTreeMap<SourceId, Shelf>, context: &mut Context) {
         while context.replica.reread_bytes() - self.read_before < DISK_BYTES
             && let Some((caller, pull)) = self.waiting.pop()
         {

@@ -53,6 +53,8 @@ struct Stored {
     last: Time,
     slices: Box<[(ShardId, u32)]>,
     bytes: usize,
+    /// Workers pull each slice once, unless they recover.
+    pulled_bytes: usize,
 }
 
 #[derive(Default)]
@@ -62,6 +64,8 @@ pub(super) struct Shelf {
     batches: VecDeque<Stored>,
     /// The time of the last frame that is no longer here.
     trimmed: Option<Time>,
+    /// The number after the newest batch that has been pulled in full.
+    pulled: u64,
 }
 
 impl Shelf {
@@ -70,6 +74,7 @@ impl Shelf {
             first: ledger.progress.stored,
             batches: VecDeque::new(),
             trimmed: ledger.progress.last,
+            pulled: 0,
         }
     }
 
@@ -77,7 +82,15 @@ impl Shelf {
         if let Some(last) = batch.last {
             let bytes = batch.slices.iter().map(|(_, len)| *len as usize).sum();
             let slices = batch.slices.as_slice().into();
-            self.batches.push_back(Stored { index, promised: batch.promised, last, slices, bytes });
+            let promised = batch.promised;
+            self.batches.push_back(Stored {
+                index,
+                promised,
+                last,
+                slices,
+                bytes,
+                pulled_bytes: 0,
+            });
         }
     }
 
@@ -90,16 +103,20 @@ impl Shelf {
     pub fn oldest_index(&self) -> Option<u64> {
         self.batches.front().map(|oldest| oldest.index)
     }
+
+    pub fn oldest_unpulled_index(&self) -> Option<u64> {
+        self.batches.get(self.pulled.saturating_sub(self.first) as usize).map(|batch| batch.index)
+    }
 }
 
 pub(super) fn serve(
-    shelves: &BTreeMap<SourceId, Shelf>,
+    shelves: &mut BTreeMap<SourceId, Shelf>,
     pull: &Pull,
     context: &mut Context,
 ) -> Result<(Pulled, Vec<Bytes>), Denial> {
     let (mut sources, mut parts) = (Vec::new(), Vec::new());
     for (source, wanted) in &pull.sources {
-        let Some(shelf) = shelves.get(source) else { continue };
+        let Some(shelf) = shelves.get_mut(source) else { continue };
         if wanted.start < shelf.first && shelf.trimmed >= Some(pull.base) {
             return Ok((Pulled::Trimmed, Vec::new()));
         }
@@ -114,13 +131,17 @@ pub(super) fn serve(
             && (sent < pull.bytes as usize || Some(pulled.promised) < least)
             && walked < WALK_BYTES
             && context.replica.reread_bytes() <= read_until
-            && let Some(batch) = shelf.batches.get((pulled.next_batch - shelf.first) as usize)
+            && let Some(batch) = shelf.batches.get_mut((pulled.next_batch - shelf.first) as usize)
         {
             least.get_or_insert(batch.promised.saturating_add(pull.least_span));
             let runs = select(batch, pull, &mut pulled.slices);
             if !runs.is_empty() {
                 let data = context.read_tail(batch.index, batch.bytes)?;
-                sent += runs.iter().map(Range::len).sum::<usize>();
+                let bytes: usize = runs.iter().map(Range::len).sum();
+                (sent, batch.pulled_bytes) = (sent + bytes, batch.pulled_bytes + bytes);
+                if batch.pulled_bytes >= batch.bytes {
+                    shelf.pulled = shelf.pulled.max(pulled.next_batch + 1);
+                }
                 parts.extend(runs.into_iter().map(|run| data.slice(run)));
                 walked += batch.bytes;
             }

@@ -130,6 +130,12 @@ impl Leader {
         self.followers.iter().any(|(&id, follower)| follower.answers(config, now) && lacks(id))
     }
 
+    /// The first entry that a follower which answers has yet to be sent.
+    pub fn oldest_unsent(&self, config: &Config, consensus: &Consensus, now: Duration) -> u64 {
+        let answering = self.followers.iter().filter(|(_, follower)| follower.answers(config, now));
+        answering.map(|(&id, _)| consensus.progress(id).next).min().unwrap_or(u64::MAX)
+    }
+
     pub fn is_sending_snapshot(&self) -> bool {
         self.followers.values().any(|follower| follower.snapshot.is_some())
     }

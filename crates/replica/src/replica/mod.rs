@@ -63,6 +63,7 @@ pub struct Replica {
     receipt: Option<(MemberId, u64, u64)>,
     compaction: Option<Compaction>,
     handed_out: u64,
+    read_from: u64,
     /// The stored snapshot's data, until it is handed out.
     snapshot: Option<Bytes>,
 }
@@ -99,6 +100,7 @@ impl Replica {
             receipt: None,
             compaction: None,
             handed_out: 0,
+            read_from: 0,
             snapshot,
         };
         #[cfg(feature = "planted-bugs")]
@@ -150,8 +152,18 @@ impl Replica {
                 return Ok(Some(Committed::Entry { index, data }));
             }
         }
-        self.consensus.store_mut().shrink_cache(self.handed_out, self.leader.is_some());
+        // Only a leader is read from.
+        let wanted = self.leader.as_ref().map_or(u64::MAX, |leader| {
+            leader.oldest_unsent(&self.config, &self.consensus, self.now).min(self.read_from)
+        });
+        self.consensus.store_mut().shrink_cache(self.handed_out, wanted);
         Ok(None)
+    }
+
+    /// Says that entries before `index` are unlikely to be read again. They leave the cache early, so
+    /// that the next ones reuse their memory.
+    pub fn expect_reads_from(&mut self, index: u64) {
+        self.read_from = index;
     }
 
     /// A committed entry after the snapshot. The group's own entries read as empty.

@@ -143,9 +143,11 @@ impl Store {
         Ok(())
     }
 
-    /// Frees entries beyond the cache's size, but none after `through`. Only a leader is read from.
-    pub fn shrink_cache(&mut self, through: u64, leads: bool) {
-        self.newest.shrink(if leads { self.cache_bytes } else { 0 }, through.min(self.written));
+    /// Frees the entries before `wanted` and those beyond the cache's size, but none after `through`.
+    pub fn shrink_cache(&mut self, through: u64, wanted: u64) {
+        let through = through.min(self.written);
+        self.newest.shrink(0, through.min(wanted.saturating_sub(1)));
+        self.newest.shrink(self.cache_bytes, through);
     }
 
     /// Entry `first`, which the log holds, and some after it that fit in `max_bytes`.
