@@ -5,6 +5,8 @@ use std::{io, mem};
 
 use bytes::{Buf, Bytes};
 
+use crate::buffers::Buffers;
+
 const HEADER_BYTES: usize = 4;
 /// Charged for each queued part, so that a queue of tiny frames is bounded too.
 const PART_OVERHEAD_BYTES: usize = 64;
@@ -50,6 +52,13 @@ impl Outbox {
     }
 }
 
+/// Frames that have just been put together, and where their memory comes from.
+#[derive(Default)]
+pub struct Arrivals {
+    pub frames: Vec<Bytes>,
+    pub buffers: Buffers,
+}
+
 /// Puts frames together again. It holds at most one unfinished frame.
 #[derive(Default)]
 pub struct Assembler {
@@ -71,7 +80,7 @@ impl Assembler {
         &mut self,
         mut bytes: &[u8],
         max_frame_bytes: usize,
-        frames: &mut Vec<Bytes>,
+        Arrivals { frames, buffers }: &mut Arrivals,
     ) -> io::Result<()> {
         while !bytes.is_empty() {
             let count = bytes.len().min(HEADER_BYTES - self.header_filled);
@@ -86,13 +95,14 @@ impl Assembler {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, why));
             }
             let missing = self.missing_bytes();
-            // Address space only: pages are touched as the bytes arrive.
-            self.frame.try_reserve_exact(missing)?;
+            if self.frame.capacity() < length {
+                self.frame = buffers.take(length)?;
+            }
             let (body, rest) = bytes.split_at(missing.min(bytes.len()));
             self.frame.extend_from_slice(body);
             bytes = rest;
             if self.frame.len() == length {
-                frames.push(mem::take(&mut self.frame).into());
+                frames.push(buffers.lend(mem::take(&mut self.frame)));
                 self.header_filled = 0;
             }
         }
@@ -121,7 +131,7 @@ mod tests {
                 let length = parts.concat().len() as u32;
                 outbox.push(length, parts.iter().cloned().map(Bytes::from).collect());
             }
-            let (mut assembler, mut received) = (Assembler::default(), Vec::new());
+            let (mut assembler, mut received) = (Assembler::default(), Arrivals::default());
             for &cut in cuts.iter().cycle() {
                 let piece: Vec<u8> = outbox.pieces().flatten().copied().take(cut).collect();
                 outbox.advance(piece.len());
@@ -130,7 +140,8 @@ mod tests {
                     break;
                 }
             }
-            prop_assert_eq!(received, sent.iter().map(|parts| parts.concat()).collect::<Vec<_>>());
+            let whole: Vec<_> = sent.iter().map(|parts| parts.concat()).collect();
+            prop_assert_eq!(received.frames, whole);
             prop_assert_eq!(outbox.memory_bytes(), 0);
         }
 
@@ -138,10 +149,10 @@ mod tests {
         fn noise_never_holds_more_than_the_limit(
             noise in vec(prop_oneof![4 => Just(0u8), 1 => any::<u8>()], 0..400),
         ) {
-            let (mut assembler, mut frames) = (Assembler::default(), Vec::new());
-            let _ = noise.chunks(7).try_for_each(|piece| assembler.feed(piece, 100, &mut frames));
+            let (mut assembler, mut got) = (Assembler::default(), Arrivals::default());
+            let _ = noise.chunks(7).try_for_each(|piece| assembler.feed(piece, 100, &mut got));
             prop_assert!(assembler.frame.capacity() <= 100);
-            prop_assert!(frames.iter().all(|frame| frame.len() <= 100));
+            prop_assert!(got.frames.iter().all(|frame| frame.len() <= 100));
         }
     }
 }

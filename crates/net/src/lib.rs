@@ -5,6 +5,7 @@
 //! one connection arrive whole and in order, or not at all; the caller retries what it needs.
 
 mod authority;
+mod buffers;
 mod connection;
 mod credential;
 mod dialer;

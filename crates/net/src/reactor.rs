@@ -7,7 +7,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Poll};
 use parking_lot::Mutex;
@@ -15,6 +14,7 @@ use parking_lot::Mutex;
 use crate::connection::Connection;
 use crate::dialer::{Dialer, Dialing};
 use crate::endpoint::{LISTENER, Request, Shared, WAKER};
+use crate::framing::Arrivals;
 use crate::gate::Gate;
 use crate::health::CHECK_INTERVAL;
 use crate::session::{Progress, Session};
@@ -71,7 +71,7 @@ pub struct Reactor {
     timers: BTreeSet<(Instant, ConnectionId)>,
     stop_by: Option<Instant>,
     buffer: Vec<u8>,
-    frames: Vec<Bytes>,
+    arrivals: Arrivals,
 }
 
 impl Reactor {
@@ -93,7 +93,7 @@ impl Reactor {
             timers: BTreeSet::new(),
             stop_by: None,
             buffer: vec![0; READ_BYTES],
-            frames: Vec::new(),
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -131,6 +131,7 @@ impl Reactor {
             if now >= next_check {
                 next_check = now + CHECK_INTERVAL;
                 self.check_links(now);
+                self.arrivals.buffers.free_unused(now);
             }
         }
         for link in self.links.values() {
@@ -190,8 +191,8 @@ impl Reactor {
             }
         }
         let Some(session) = &mut connection.session else { return Ok(()) };
-        self.frames.clear();
-        let read = session.read(&mut self.buffer, &mut self.frames);
+        self.arrivals.frames.clear();
+        let read = session.read(&mut self.buffer, &mut self.arrivals);
         if let (None, Some(role)) = (link.role, session.peer()) {
             if let Origin::Accepted(from) = link.origin
                 && !self.gate.admit(id, from.ip(), role)
@@ -212,7 +213,7 @@ impl Reactor {
         }
         drop(connection); // `deliver` may send
         if let Some(role) = link.role {
-            for frame in self.frames.drain(..) {
+            for frame in self.arrivals.frames.drain(..) {
                 (self.deliver)(Incoming::Frame { connection: id, role, frame });
             }
         }

@@ -5,14 +5,13 @@ use std::mem;
 use std::net::Shutdown;
 use std::time::Duration;
 
-use bytes::Bytes;
 use mio::net::TcpStream;
 use rustls::{ClientConnection, ServerConnection};
 use socket2::SockRef;
 
 use crate::Role;
 use crate::credential::Identity;
-use crate::framing::{Assembler, Outbox};
+use crate::framing::{Arrivals, Assembler, Outbox};
 use crate::health::Health;
 use crate::socket::{self, TcpInfo};
 use crate::tls::{Configs, KEEPER_NAME};
@@ -67,7 +66,7 @@ impl Session {
     }
 
     /// Reads once, and appends the frames that this completes, also when it then fails.
-    pub fn read(&mut self, buffer: &mut [u8], frames: &mut Vec<Bytes>) -> io::Result<Progress> {
+    pub fn read(&mut self, buffer: &mut [u8], arrivals: &mut Arrivals) -> io::Result<Progress> {
         let count = match self.socket.read(buffer) {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer")),
             Ok(count) => count,
@@ -76,7 +75,7 @@ impl Session {
         };
         let mut unread = &buffer[..count];
         while !unread.is_empty() && self.tls.read_tls(&mut unread)? > 0 {
-            self.decrypt(frames)?;
+            self.decrypt(arrivals)?;
         }
         let certain_to_come = self.assembler.missing_bytes().saturating_sub(RECORD_BYTES);
         let wake_bytes = certain_to_come.clamp(1, MAX_WAKE_BYTES);
@@ -87,7 +86,7 @@ impl Session {
         Ok(if count < buffer.len() { Progress::Waiting } else { Progress::More })
     }
 
-    fn decrypt(&mut self, frames: &mut Vec<Bytes>) -> io::Result<()> {
+    fn decrypt(&mut self, arrivals: &mut Arrivals) -> io::Result<()> {
         let state = self.tls.process_new_packets().map_err(|error| {
             let _ = self.tls.write_tls(&mut self.socket); // the alert that tells the peer why
             io::Error::other(error)
@@ -103,7 +102,7 @@ impl Session {
         while left > 0 {
             let plaintext = reader.fill_buf()?;
             let count = plaintext.len();
-            self.assembler.feed(plaintext, peer.max_frame_bytes(), frames)?;
+            self.assembler.feed(plaintext, peer.max_frame_bytes(), arrivals)?;
             reader.consume(count);
             left -= count;
         }
