@@ -21,7 +21,6 @@ use crate::access::make_private;
 use crate::driver::{Driver, TURN, Wire, random};
 use crate::error::Error;
 use crate::inbox::Inbox;
-use crate::pages::SmallPages;
 use crate::{Access, files};
 
 const MAP: &str = "map";
@@ -42,7 +41,6 @@ pub fn run_keeper(
     memory: MemoryLimit,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
-    let mut pages = SmallPages::start();
     let charter = access.charter()?;
     let _lock = claim(data, &charter, &me)?;
     let (inbox, inputs) = Inbox::new();
@@ -63,9 +61,7 @@ pub fn run_keeper(
         Machine { data: data.into(), wire: wire.clone(), routes, threads: HashMap::new() };
     let keeper = Keeper::new(me, charter, access.seeds.clone(), random(), Box::new(premises));
     let mut driver = Driver::new(Box::new(keeper.with_memory(memory)), wire, inputs);
-    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
-        pages.tend();
-    }
+    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {}
     Ok(())
 }
 

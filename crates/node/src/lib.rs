@@ -10,7 +10,6 @@ mod ingest;
 mod keeper;
 pub mod local;
 pub mod memory;
-mod pages;
 mod silence;
 pub mod vitals;
 mod worker;

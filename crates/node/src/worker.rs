@@ -7,7 +7,6 @@ use rustix::time::{ClockId, clock_gettime};
 use seine_cluster::{MemoryLimit, WorkerNode, WorkerOptions};
 
 use crate::driver::{Driver, TURN, random};
-use crate::pages::SmallPages;
 use crate::{Access, Error};
 
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
@@ -25,7 +24,6 @@ pub fn run_worker(
     memory: MemoryLimit,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
-    let mut pages = SmallPages::start();
     tracing::info!(name, capacity, memory_bytes = memory.bytes, "worker node started");
     let options = WorkerOptions {
         name,
@@ -37,7 +35,6 @@ pub fn run_worker(
     let node = WorkerNode::new(options).with_memory(memory).with_cpu_clock(cpu_time);
     let mut driver = Driver::dialing(Box::new(node), access)?;
     while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
-        pages.tend();
         driver.warn_of_silence();
     }
     tracing::info!("handing over all shards");

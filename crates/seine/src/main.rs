@@ -21,6 +21,7 @@ mod args;
 mod commands;
 mod config;
 mod exit;
+mod heap;
 mod logs;
 mod progress;
 mod rehearsal;
@@ -30,9 +31,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -60,16 +58,8 @@ struct Cli {
     config: Option<PathBuf>,
 }
 
-/// Nodes free and take the same buffers many times a second, and fresh pages are dear. So the
-/// allocator keeps freed memory for 10 s instead of 1.
-fn keep_freed_memory() {
-    const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: the call takes no pointer, and no other thread exists yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 10_000) };
-}
-
 fn main() -> ExitCode {
-    keep_freed_memory();
+    heap::tune();
     config::expand(Cli::command(), std::env::args_os().collect())
         .and_then(|words| Cli::parse_from(words).command.run())
         .unwrap_or_else(|error| exit::report(&error))

@@ -1,0 +1,28 @@
+//! The allocator. Fresh pages are dear, above all on a virtual machine, so it takes few of them.
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Call it before any other thread starts.
+pub fn tune() {
+    keep_freed_memory();
+    start_on_small_pages();
+}
+
+/// Nodes free and take the same buffers many times a second. So freed memory is kept for 10 s
+/// instead of 1.
+fn keep_freed_memory() {
+    const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: the call takes no pointer, and no other thread exists yet.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 10_000) };
+}
+
+/// Huge pages speed up large tables, but a small heap is sparse, and pays more to zero them than
+/// it gains. The heap grows upwards, so only a large one reaches them.
+fn start_on_small_pages() {
+    const SMALL_BYTES: usize = 256 << 20;
+    let first_block = Box::new(0_u8);
+    let start = (&raw const *first_block).map_addr(|at| at - at % rustix::param::page_size());
+    // SAFETY: this advice leaves contents alone, and a kernel that refuses it changes nothing.
+    unsafe { libc::madvise(start.cast_mut().cast(), SMALL_BYTES, libc::MADV_NOHUGEPAGE) };
+}
