@@ -14,7 +14,7 @@ const ECHO_REQUEST: u8 = 8;
 const ECHO_REQUEST_V6: u8 = 128;
 
 /// How many timers ahead of the one that fires a flow is prefetched.
-const TIMER_LOOKAHEAD: usize = 8;
+const TIMER_LOOKAHEAD: usize = 16;
 
 /// What the flows of both key sizes share.
 #[derive(Default)]
@@ -178,19 +178,20 @@ impl<K: Key> Family<K> {
         old_flow_ends.min(flow.deadline)
     }
 
-    /// Fires the first timer of a queue.
-    pub fn fire(
-        &mut self,
-        common: &mut Common,
-        config: &Config,
-        (moment, queue): (Moment, usize),
-        emit: &mut impl FnMut(&Event),
-    ) {
-        let queue = &mut self.timers.queues[queue].timers;
-        if let Some(later) = queue.get(TIMER_LOOKAHEAD) {
-            self.table.prefetch(later.key.hash(&common.seed));
+    /// Starts loading the flows of the first timers, if they are due before `end`.
+    #[inline]
+    pub fn prefetch_timers(&self, common: &Common, end: Time) {
+        let due = self.timers.due(end, TIMER_LOOKAHEAD);
+        due.for_each(|key| self.table.prefetch(key.hash(&common.seed)));
+    }
+
+    /// Fires the first timer.
+    pub fn fire(&mut self, common: &mut Common, config: &Config, emit: &mut impl FnMut(&Event)) {
+        let Some((moment, timer, later)) = self.timers.pop(TIMER_LOOKAHEAD) else { return };
+        if let Some(later) = later {
+            self.table.prefetch(later.hash(&common.seed));
         }
-        let Some(Timer { key, sender, serial, purpose, .. }) = queue.pop_front() else { return };
+        let Timer { key, sender, serial, purpose, .. } = timer;
         let hash = key.hash(&common.seed);
         // A flow that is forgotten at this very time is so by a timer set no earlier than this.
         let is_meant = |flow: &&mut Flow| flow.serial == serial && flow.deadline >= moment.time;

@@ -1,5 +1,5 @@
 use seine_capture::Defragmenter;
-use seine_model::{Event, Packet, SECOND, Time};
+use seine_model::{Event, Moment, Packet, SECOND, Time};
 
 use crate::family::{Common, Family};
 use crate::key::{Narrow, Seed, Wide};
@@ -40,6 +40,13 @@ impl Flows {
             true => self.narrow.prefetch(&self.common, packet),
             false => self.wide.prefetch(&self.common, packet),
         })
+    }
+
+    /// Starts loading the flows of the first timers that are due before `end`. It pays when these
+    /// flows have not been used for a while.
+    pub fn prefetch_timers(&self, end: Time) {
+        self.narrow.prefetch_timers(&self.common, end);
+        self.wide.prefetch_timers(&self.common, end);
     }
 
     /// Fires the timers due by a packet's time, and then takes the packet.
@@ -122,15 +129,14 @@ impl Flows {
     /// Fires the timers due up to and including `last`, and frees memory when that is due.
     #[inline(never)]
     fn chores(&mut self, config: &Config, last: Time, emit: &mut impl FnMut(&Event)) {
+        let time_of = |moment: Option<Moment>| moment.map_or(Time::MAX, |moment| moment.time);
         let next_timer = loop {
-            let (narrow, wide) = (self.narrow.timers.first(), self.wide.timers.first());
-            match narrow.into_iter().chain(wide).min() {
-                None => break Time::MAX,
-                Some((moment, _)) if moment.time > last => break moment.time,
-                Some(first) if narrow == Some(first) => {
-                    self.narrow.fire(&mut self.common, config, first, emit);
+            match (self.narrow.timers.first(), self.wide.timers.first()) {
+                (Some(narrow), wide) if narrow.time <= last && wide.is_none_or(|wide| narrow <= wide) => {
+                    self.narrow.fire(&mut self.common, config, emit);
                 }
-                Some(first) => self.wide.fire(&mut self.common, config, first, emit),
+                (_, Some(wide)) if wide.time <= last => self.wide.fire(&mut self.common, config, emit),
+                (narrow, wide) => break time_of(narrow).min(time_of(wide)),
             }
         };
         self.fragments.expire(last);

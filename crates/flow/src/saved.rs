@@ -97,8 +97,8 @@ impl<K: Key> Family<K> {
         });
         out[count_at..][..4].copy_from_slice(&count.to_le_bytes());
 
-        put(out, &self.timers.queues.len());
-        for queue in &self.timers.queues {
+        put(out, &self.timers.queues().len());
+        for queue in self.timers.queues() {
             put(out, &(queue.delay, queue.timers.len()));
             for &Timer { key, sender, serial, purpose, cause } in &queue.timers {
                 let (age, source, tie) = (now.wrapping_sub(cause.time), cause.source, cause.tie);

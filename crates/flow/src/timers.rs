@@ -44,27 +44,69 @@ impl<K> Queue<K> {
 
 #[derive(Default)]
 pub struct Timers<K> {
-    pub queues: Vec<Queue<K>>,
+    queues: Vec<Queue<K>>,
+    first: Option<(Moment, usize)>,
 }
 
 impl<K: Copy> Timers<K> {
     #[inline]
     pub fn set(&mut self, delay: Time, timer: Timer<K>) {
         match self.queues.iter_mut().find(|queue| queue.delay == delay) {
+            Some(queue) if !queue.timers.is_empty() => return queue.timers.push_back(timer),
             Some(queue) => queue.timers.push_back(timer),
             None => self.queues.push(Queue { delay, timers: [timer].into() }),
         }
+        self.find_first();
     }
 
-    /// When the next timer fires, and its queue.
+    pub fn queues(&self) -> &[Queue<K>] {
+        &self.queues
+    }
+
+    /// When the next timer fires.
     #[inline]
-    pub fn first(&self) -> Option<(Moment, usize)> {
-        self.queues.iter().zip(0..).filter_map(|(queue, index)| Some((queue.first()?, index))).min()
+    pub fn first(&self) -> Option<Moment> {
+        self.first.map(|(moment, _)| moment)
+    }
+
+    /// Takes the next timer, and shows the one that is this many places `later` in its queue.
+    #[inline]
+    pub fn pop(&mut self, later: usize) -> Option<(Moment, Timer<K>, Option<K>)> {
+        let (moment, queue) = self.first?;
+        let timers = &mut self.queues[queue].timers;
+        let later = timers.get(later).map(|timer| timer.key);
+        let timer = timers.pop_front()?;
+        self.find_first();
+        Some((moment, timer, later))
+    }
+
+    #[inline]
+    fn find_first(&mut self) {
+        self.first = None;
+        for (index, queue) in self.queues.iter().enumerate() {
+            if let Some(moment) = queue.first()
+                && self.first.is_none_or(|(first, _)| moment < first)
+            {
+                self.first = Some((moment, index));
+            }
+        }
+    }
+
+    /// The keys of the timers due before `end`, but no more than `most` of each queue.
+    #[inline]
+    pub fn due(&self, end: Time, most: usize) -> impl Iterator<Item = K> {
+        let any = self.first().is_some_and(|first| first.time < end);
+        self.queues.iter().filter(move |_| any).flat_map(move |queue| {
+            let set_before = end.saturating_sub(queue.delay);
+            let timers = queue.timers.iter().take(most);
+            timers.take_while(move |timer| timer.cause.time < set_before).map(|timer| timer.key)
+        })
     }
 
     /// Gives back the memory of a flood that has passed.
     pub fn trim(&mut self) {
         self.queues.retain(|queue| !queue.timers.is_empty());
+        self.find_first();
         if self.queues.is_empty() {
             self.queues = Vec::new();
         }
