@@ -70,20 +70,23 @@ impl Reader {
         }
     }
 
-    /// The first packet of the next run, unless the stretch has ended.
+    /// Applies the first packet of the next run, unless the stretch has ended.
     #[inline(always)]
-    pub fn take_packet<'a>(
+    pub fn take_packet<T>(
         &mut self,
-        lane: &'a Lane,
-        scratch: &'a mut Vec<u8>,
-    ) -> Option<(Packet<'a>, Hint)> {
+        lane: &Lane,
+        scratch: &mut Vec<u8>,
+        apply: impl FnOnce(&Packet, Hint) -> T,
+    ) -> Option<T> {
         let Run { record, hint } = self.runs[..self.filled].get(self.taken)?;
         self.taken += 1;
-        let payload = match record.has_payload() {
-            true => lane.slices[0].payload(record, scratch),
-            false => &[],
-        };
-        Some((Packet { payload, ..record.packet }, *hint))
+        let with_payload;
+        let mut packet = &record.packet;
+        if record.has_payload() {
+            with_payload = Packet { payload: lane.slices[0].payload(record, scratch), ..*packet };
+            packet = &with_payload;
+        }
+        Some(apply(packet, *hint))
     }
 
     /// Whether it may leave out packets of this flow, or of any if none is given, when the flow is

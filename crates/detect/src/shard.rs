@@ -114,15 +114,17 @@ impl Shard {
         let emit = &mut |event: &Event| rules.event(event, out);
         while let Some(index) = merge.first() {
             let (reader, lane) = (&mut readers[index], &mut lanes[index]);
-            let Some((packet, hint)) = reader.take_packet(lane, payload) else {
+            let taken = reader.take_packet(lane, payload, |packet, hint| {
+                // A fragment does not show its ports, so it may belong to any flow.
+                let flow = packet.fragment.is_none().then_some(hint);
+                (flows.packet(config, packet, hint, emit), packet.stamp, flow)
+            });
+            let Some((steady_until, now, flow)) = taken else {
                 *applied += reader.finish(flows, config);
                 reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
                 merge.set(index, reader.next_stamp());
                 continue;
             };
-            let steady_until = flows.packet(config, &packet, hint, emit);
-            // A fragment does not show its ports, so it may belong to any flow.
-            let (now, flow) = (packet.stamp, packet.fragment.is_none().then_some(hint));
             merge.set(index, reader.next_stamp());
             if steady_until < span.end
                 && readers.iter().any(|reader| reader.may_have_passed_over(flow, steady_until))
