@@ -6,7 +6,7 @@ use crate::flow::{Flow, Segment, bit, of};
 use crate::key::{Key, Seed, Side};
 use crate::output::Output;
 use crate::sessions::Sessions;
-use crate::table::{Reaper, Slot, Table};
+use crate::table::{Reaper, Slot, Spot, Table};
 use crate::timers::{Purpose, Timer, Timers};
 use crate::{Config, Counts};
 
@@ -70,13 +70,14 @@ impl<K: Key> Family<K> {
         let (key, sender) = K::of(packet);
         debug_assert_eq!(hash, key.hash(&common.seed), "the hint is another packet's");
         let now = packet.stamp.time;
-        let Some(flow) = self.table.get(&key, hash) else {
-            return self.change(common, config, packet, hash, emit);
+        let spot = self.table.find(&key, hash);
+        let Some(flow) = self.table.flow(spot) else {
+            return self.change(common, config, packet, spot, emit);
         };
 
         // Most packets only keep their flow alive.
         if (flow.deadline <= now) | may_change(flow, packet, sender) {
-            return self.change(common, config, packet, hash, emit);
+            return self.change(common, config, packet, spot, emit);
         }
         flow.deadline = idle_deadline(config, packet, now);
         if config.wants(EventKind::Packet) | config.readers().reads(packet) {
@@ -89,7 +90,7 @@ impl<K: Key> Family<K> {
 
     #[inline(always)]
     pub fn keep_alive(&mut self, config: &Config, (packet, hash): (&Packet, u64), last: Time) {
-        if let Some(flow) = self.table.get(&K::of(packet).0, hash)
+        if let Some(flow) = self.table.flow(self.table.find(&K::of(packet).0, hash))
             && !flow.has(bit::CLOSED)
         {
             flow.deadline = idle_deadline(config, packet, last).max(flow.deadline);
@@ -103,14 +104,14 @@ impl<K: Key> Family<K> {
         common: &mut Common,
         config: &Config,
         packet: &Packet,
-        hash: u64,
+        spot: Spot,
         emit: &mut impl FnMut(&Event),
     ) -> Time {
         let ((key, sender), now) = (K::of(packet), packet.stamp.time);
         let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
         let segment = (packet.proto == proto::TCP).then(|| Segment::of(packet.flags));
         let mut old_flow_ends = Time::MAX;
-        let flow = match self.table.get(&key, hash) {
+        let flow = match self.table.flow(spot) {
             Some(flow) if flow.deadline > now && !restarts(flow, segment, sender) => flow,
             _ if segment == Some(Segment::Reset) => return Time::MAX,
             old => {
@@ -121,7 +122,7 @@ impl<K: Key> Family<K> {
                         (*old, old_flow_ends) = (flow, now);
                         old
                     }
-                    None => self.table.insert(Slot { key, flow }, hash, &mut common.reaper(now)),
+                    None => self.table.insert(Slot { key, flow }, spot, &mut common.reaper(now)),
                 }
             }
         };
@@ -150,7 +151,7 @@ impl<K: Key> Family<K> {
                         output.plain(flow, EventKind::AttemptFailed, !sender, 0);
                         common.sessions.release(flow);
                         let ends = if flow.has(bit::CLIENT_ACKED) { now } else { Time::MAX };
-                        self.table.remove(&key, hash, &common.seed);
+                        self.table.remove(spot, &common.seed);
                         return ends;
                     }
                     (false, _) => {
@@ -192,10 +193,10 @@ impl<K: Key> Family<K> {
             self.table.prefetch(later.hash(&common.seed));
         }
         let Timer { key, sender, serial, purpose, .. } = timer;
-        let hash = key.hash(&common.seed);
+        let spot = self.table.find(&key, key.hash(&common.seed));
         // A flow that is forgotten at this very time is so by a timer set no earlier than this.
         let is_meant = |flow: &&mut Flow| flow.serial == serial && flow.deadline >= moment.time;
-        let Some(flow) = self.table.get(&key, hash).filter(is_meant) else { return };
+        let Some(flow) = self.table.flow(spot).filter(is_meant) else { return };
         let output = &mut Output { config, key, moment, emit };
         let kind = match purpose {
             Purpose::Hole(seq) => {
@@ -210,7 +211,7 @@ impl<K: Key> Family<K> {
         output.plain(flow, kind, sender, 0);
         if kind == EventKind::AttemptFailed {
             common.sessions.release(flow);
-            self.table.remove(&key, hash, &common.seed);
+            self.table.remove(spot, &common.seed);
         }
     }
 

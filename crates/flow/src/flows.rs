@@ -132,10 +132,14 @@ impl Flows {
         let time_of = |moment: Option<Moment>| moment.map_or(Time::MAX, |moment| moment.time);
         let next_timer = loop {
             match (self.narrow.timers.first(), self.wide.timers.first()) {
-                (Some(narrow), wide) if narrow.time <= last && wide.is_none_or(|wide| narrow <= wide) => {
+                (Some(narrow), wide)
+                    if narrow.time <= last && wide.is_none_or(|wide| narrow <= wide) =>
+                {
                     self.narrow.fire(&mut self.common, config, emit);
                 }
-                (_, Some(wide)) if wide.time <= last => self.wide.fire(&mut self.common, config, emit),
+                (_, Some(wide)) if wide.time <= last => {
+                    self.wide.fire(&mut self.common, config, emit)
+                }
                 (narrow, wide) => break time_of(narrow).min(time_of(wide)),
             }
         };

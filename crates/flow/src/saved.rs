@@ -117,8 +117,7 @@ impl<K: Key> Family<K> {
         for _ in 0..count {
             let key = K::load(input.take(K::SAVED_BYTES)?);
             let flow = load_flow(common, now, input)?;
-            let hash = key.hash(&common.seed);
-            family.table.insert(Slot { key, flow }, hash, &mut common.reaper(now));
+            family.table.add(Slot { key, flow }, &mut common.reaper(now));
         }
 
         for _ in 0..input.value::<usize>()? {

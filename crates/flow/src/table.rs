@@ -49,6 +49,13 @@ pub struct Reaper<'a, F> {
     pub release: F,
 }
 
+/// Where a key is, or else where it would go. It holds until the table changes.
+#[derive(Clone, Copy)]
+pub struct Spot {
+    part: usize,
+    at: Result<usize, usize>,
+}
+
 #[derive(Default)]
 pub struct Table<K> {
     /// None, one or [`PARTS`], chosen by a hash's low bits.
@@ -76,28 +83,37 @@ impl<K: Key> Table<K> {
         }
     }
 
-    /// The flow with this key, which may be a forgotten one.
     #[inline]
-    pub fn get(&mut self, key: &K, hash: u64) -> Option<&mut Flow> {
-        let index = self.part_index(hash);
-        let part = self.parts.get_mut(index)?;
-        let at = part.probe(key, hash).ok()?;
-        Some(&mut part.slots[at].flow)
+    pub fn find(&self, key: &K, hash: u64) -> Spot {
+        let part = self.part_index(hash);
+        Spot { part, at: self.parts.get(part).map_or(Err(0), |part| part.probe(key, hash)) }
     }
 
-    /// Adds a flow, or replaces the one with its key.
+    /// The flow at a spot, which may be a forgotten one.
+    #[inline]
+    pub fn flow(&mut self, Spot { part, at }: Spot) -> Option<&mut Flow> {
+        at.ok().map(|at| &mut self.parts[part].slots[at].flow)
+    }
+
+    /// Adds a flow at its key's spot, or replaces the one there.
     #[inline]
     pub fn insert(
         &mut self,
         slot: Slot<K>,
-        hash: u64,
+        mut spot: Spot,
         reaper: &mut Reaper<impl FnMut(&Flow)>,
     ) -> &mut Flow {
-        if self.parts.get(self.part_index(hash)).is_none_or(Part::is_crowded) {
+        if self.parts.get(spot.part).is_none_or(Part::is_crowded) {
+            let hash = slot.key.hash(reaper.seed);
             self.make_room(hash, reaper);
+            spot = self.find(&slot.key, hash);
         }
-        let index = self.part_index(hash);
-        self.parts[index].put(slot, hash)
+        self.parts[spot.part].put(slot, spot.at)
+    }
+
+    #[inline]
+    pub fn add(&mut self, slot: Slot<K>, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+        self.insert(slot, self.find(&slot.key, slot.key.hash(reaper.seed)), reaper);
     }
 
     #[cold]
@@ -108,7 +124,7 @@ impl<K: Key> Table<K> {
             self.parts[0].sweep_all(reaper);
             let whole = std::mem::replace(self, Self::with_room(self.len().max(SPLIT_FLOWS)));
             for slot in whole.slots() {
-                self.insert(*slot, slot.key.hash(reaper.seed), reaper);
+                self.add(*slot, reaper);
             }
         }
         let index = self.part_index(hash);
@@ -117,12 +133,9 @@ impl<K: Key> Table<K> {
         }
     }
 
-    pub fn remove(&mut self, key: &K, hash: u64, seed: &Seed) {
-        let index = self.part_index(hash);
-        if let Some(part) = self.parts.get_mut(index)
-            && let Ok(at) = part.probe(key, hash)
-        {
-            part.vacate(at, seed);
+    pub fn remove(&mut self, Spot { part, at }: Spot, seed: &Seed) {
+        if let Ok(at) = at {
+            self.parts[part].vacate(at, seed);
         }
     }
 
@@ -201,8 +214,8 @@ impl<K: Key> Part<K> {
     }
 
     #[inline]
-    fn put(&mut self, slot: Slot<K>, hash: u64) -> &mut Flow {
-        let at = self.probe(&slot.key, hash).unwrap_or_else(|free| {
+    fn put(&mut self, slot: Slot<K>, at: Result<usize, usize>) -> &mut Flow {
+        let at = at.unwrap_or_else(|free| {
             self.len += 1;
             free
         });
@@ -281,8 +294,15 @@ impl<K: Key> Part<K> {
             false => return,
         };
         let resized = Self { lap: self.lap, ..Self::new(slots_for(self.len, load)) };
-        for slot in std::mem::replace(self, resized).slots.iter().filter(|slot| !slot.is_empty()) {
-            self.put(*slot, slot.key.hash(reaper.seed));
+        let mut old = std::mem::replace(self, resized).slots;
+        // Whether a slot is empty is a coin toss, so the flows are gathered without a branch.
+        let mut flows = 0;
+        for at in 0..old.len() {
+            old[flows] = old[at];
+            flows += usize::from(!old[at].is_empty());
+        }
+        for slot in &old[..flows] {
+            self.put(*slot, self.probe(&slot.key, slot.key.hash(reaper.seed)));
         }
     }
 }
