@@ -17,7 +17,7 @@ use crate::format::{Fields, put_varint};
 /// More than any capture format's largest frame. It bounds what a malformed slice can allocate.
 const MAX_CAPTURED_BYTES: usize = 1 << 24;
 
-static ALL_FILLER: [u8; 1 << 11] = [FILLER; 1 << 11];
+static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
 /// `kept` is scratch space.
 pub(crate) fn write(
@@ -59,7 +59,8 @@ pub(crate) struct Payload {
     at: usize,
 }
 
-/// Fills in `seq` and `len`, and checks and passes over the payload.
+/// Fills in `seq`, `len` and a stand-in for the payload, and checks and passes over the real one.
+#[inline(always)]
 pub(crate) fn read(fields: &mut Fields, packet: &mut Packet) -> Option<Payload> {
     if packet.proto == proto::TCP {
         packet.seq = u32::from_le_bytes(fields.array()?);
@@ -67,6 +68,7 @@ pub(crate) fn read(fields: &mut Fields, packet: &mut Packet) -> Option<Payload> 
     packet.len = fields.varint()?;
     let shape = fields.varint()?;
     let captured = if shape & 1 == 1 { fields.varint()? } else { packet.len };
+    packet.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
     let payload = Payload { captured, pieces: shape >> 1, at: fields.at };
     let mut end = 0;
     for _ in 0..payload.pieces {
@@ -76,23 +78,25 @@ pub(crate) fn read(fields: &mut Fields, packet: &mut Packet) -> Option<Payload> 
     (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some(payload)
 }
 
+#[inline(always)]
 fn piece<'a>(fields: &mut Fields<'a>) -> Option<(usize, &'a [u8])> {
     let (skipped, len) = (fields.varint()?, fields.varint()?);
     Some((skipped as usize, fields.bytes(len as usize)?))
 }
 
 impl Payload {
-    #[inline]
-    pub fn is_empty(self) -> bool {
-        self.captured == 0
-    }
-
     /// Copies only a payload that is partly kept.
+    #[inline]
     pub fn bytes<'a>(self, slice: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
         let captured = self.captured as usize;
         if self.pieces == 0 && captured <= ALL_FILLER.len() {
             return &ALL_FILLER[..captured];
         }
+        self.assembled(slice, scratch)
+    }
+
+    fn assembled<'a>(self, slice: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        let captured = self.captured as usize;
         let mut fields = Fields { data: slice, at: self.at };
         scratch.clear();
         for (skipped, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields)) {

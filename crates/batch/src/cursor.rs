@@ -36,7 +36,7 @@ struct Clock {
 /// One frame. It borrows nothing, so a reader can decode ahead of what it applies.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Record {
-    /// Its payload is empty until [`Cursor::payload`] is asked for it. Its source is 0.
+    /// Its payload is filler, and no longer than what [`Cursor::payload`] gives. Its source is 0.
     pub packet: Packet<'static>,
     /// If not, only `packet.stamp` has a meaning.
     pub has_packet: bool,
@@ -58,11 +58,6 @@ impl Record {
     #[inline]
     pub fn sum(&self) -> Sum {
         Sum::of(self.ends, self.packet.stamp)
-    }
-
-    #[inline]
-    pub fn has_payload(&self) -> bool {
-        !self.payload.is_empty()
     }
 }
 

@@ -38,7 +38,9 @@ fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
         cursor.read(&mut record)?;
         sum += record.sum();
         let payload = cursor.payload(&record, &mut scratch).to_vec();
-        frames.push(Frame { stamp, packet: record.has_packet.then_some((record.packet, payload)) });
+        assert!(record.packet.payload.len() <= payload.len());
+        let header = Packet { payload: &[], ..record.packet };
+        frames.push(Frame { stamp, packet: record.has_packet.then_some((header, payload)) });
     }
     assert!(cursor.is_empty());
     assert_eq!(sum_passing_repeats(slice, &frames), sum);

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use seine_batch::{Cursor, Place, Record, Repeats, SliceError, Sum};
 use seine_flow::{Config, Flows, Hint};
-use seine_model::{Packet, Stamp, Time};
+use seine_model::{Stamp, Time};
 
 /// The most runs in a stretch: few enough that they, and their flows, stay in the cache.
 const MAX_RUNS: usize = 1 << u8::BITS;
@@ -41,9 +41,9 @@ struct Stretch {
 
 /// A packet that stands for its repeats too.
 #[derive(Clone, Copy, Default)]
-struct Run {
-    record: Record,
-    hint: Hint,
+pub(crate) struct Run {
+    pub record: Record,
+    pub hint: Hint,
 }
 
 impl Lane {
@@ -70,23 +70,12 @@ impl Reader {
         }
     }
 
-    /// Applies the first packet of the next run, unless the stretch has ended.
+    /// The next run, unless the stretch has ended.
     #[inline(always)]
-    pub fn take_packet<T>(
-        &mut self,
-        lane: &Lane,
-        scratch: &mut Vec<u8>,
-        apply: impl FnOnce(&Packet, Hint) -> T,
-    ) -> Option<T> {
-        let Run { record, hint } = self.runs[..self.filled].get(self.taken)?;
+    pub fn take_run(&mut self) -> Option<&Run> {
+        let run = self.runs[..self.filled].get(self.taken)?;
         self.taken += 1;
-        let with_payload;
-        let mut packet = &record.packet;
-        if record.has_payload() {
-            with_payload = Packet { payload: lane.slices[0].payload(record, scratch), ..*packet };
-            packet = &with_payload;
-        }
-        Some(apply(packet, *hint))
+        Some(run)
     }
 
     /// Whether it may leave out packets of this flow, or of any if none is given, when the flow is

@@ -9,7 +9,7 @@ use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::Detector;
-use crate::lane::{Lane, Reader};
+use crate::lane::{Lane, Reader, Run};
 use crate::tournament::Tournament;
 
 const VERSION: u8 = 1;
@@ -114,17 +114,21 @@ impl Shard {
         let emit = &mut |event: &Event| rules.event(event, out);
         while let Some(index) = merge.first() {
             let (reader, lane) = (&mut readers[index], &mut lanes[index]);
-            let taken = reader.take_packet(lane, payload, |packet, hint| {
-                // A fragment does not show its ports, so it may belong to any flow.
-                let flow = packet.fragment.is_none().then_some(hint);
-                (flows.packet(config, packet, hint, emit), packet.stamp, flow)
-            });
-            let Some((steady_until, now, flow)) = taken else {
+            let Some(Run { record, hint }) = reader.take_run() else {
                 *applied += reader.finish(flows, config);
                 reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
                 merge.set(index, reader.next_stamp());
                 continue;
             };
+            let packet = &record.packet;
+            let steady_until = flows.lazy_packet(
+                config,
+                (packet, *hint),
+                || lane.slices[0].payload(record, payload),
+                emit,
+            );
+            // A fragment does not show its ports, so it may belong to any flow.
+            let (now, flow) = (packet.stamp, packet.fragment.is_none().then_some(*hint));
             merge.set(index, reader.next_stamp());
             if steady_until < span.end
                 && readers.iter().any(|reader| reader.may_have_passed_over(flow, steady_until))

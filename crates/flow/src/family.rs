@@ -57,33 +57,32 @@ impl<K: Key> Family<K> {
     }
 
     /// Takes a whole packet. Every timer due by its time has fired. Gives what
-    /// [`Flows::packet`](crate::Flows::packet) does.
+    /// [`Flows::lazy_packet`](crate::Flows::lazy_packet) does.
     #[inline(always)]
-    pub fn packet(
+    pub fn packet<'a>(
         &mut self,
         common: &mut Common,
         config: &Config,
-        packet: &Packet,
-        hash: u64,
+        (packet, hash): (&Packet<'a>, u64),
+        payload: impl FnOnce() -> &'a [u8],
         emit: &mut impl FnMut(&Event),
     ) -> Time {
         let (key, sender) = K::of(packet);
         debug_assert_eq!(hash, key.hash(&common.seed), "the hint is another packet's");
         let now = packet.stamp.time;
         let spot = self.table.find(&key, hash);
-        let Some(flow) = self.table.flow(spot) else {
-            return self.change(common, config, packet, spot, emit);
-        };
 
         // Most packets only keep their flow alive.
-        if (flow.deadline <= now) | may_change(flow, packet, sender) {
-            return self.change(common, config, packet, spot, emit);
-        }
+        let is_steady =
+            |flow: &&mut Flow| (flow.deadline > now) & !may_change(flow, packet, sender);
+        let Some(flow) = self.table.flow(spot).filter(is_steady) else {
+            return self.change(common, config, packet, payload, spot, emit);
+        };
         flow.deadline = idle_deadline(config, packet, now);
         if config.wants(EventKind::Packet) | config.readers().reads(packet) {
             let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
             output.packet(flow, sender, packet.flags, packet.len);
-            read(flow, &mut self.timers, common, packet, sender, false, output);
+            read(flow, &mut self.timers, common, (packet, payload), sender, false, output);
         }
         flow.deadline
     }
@@ -99,11 +98,12 @@ impl<K: Key> Family<K> {
 
     /// Takes a packet that may start, decide or close a flow.
     #[inline(never)]
-    fn change(
+    fn change<'a>(
         &mut self,
         common: &mut Common,
         config: &Config,
-        packet: &Packet,
+        packet: &Packet<'a>,
+        payload: impl FnOnce() -> &'a [u8],
         spot: Spot,
         emit: &mut impl FnMut(&Event),
     ) -> Time {
@@ -171,7 +171,7 @@ impl<K: Key> Family<K> {
         }
         // What a RST carries is a diagnostic, and no part of the stream.
         if segment != Some(Segment::Reset) {
-            read(flow, &mut self.timers, common, packet, sender, was_closed, output);
+            read(flow, &mut self.timers, common, (packet, payload), sender, was_closed, output);
         }
         if packet.flags & (tcp::FIN | tcp::RST) != 0 {
             common.sessions.end(flow, output);
@@ -298,25 +298,27 @@ fn start<K: Key>(
 
 /// Hands a packet to its readers, if it has any.
 #[inline]
-fn read<K: Key>(
+fn read<'a, K: Key>(
     flow: &mut Flow,
     timers: &mut Timers<K>,
     common: &mut Common,
-    packet: &Packet,
+    (packet, payload): (&Packet<'a>, impl FnOnce() -> &'a [u8]),
     sender: Side,
     was_closed: bool,
     output: &mut Output<K, impl FnMut(&Event)>,
 ) {
     let config = output.config;
+    let filled = || Packet { payload: payload(), ..*packet };
     if !config.readers().reads(packet) {
     } else if packet.proto == proto::UDP {
-        config.readers().datagram(packet, &mut |finding| {
+        config.readers().datagram(&filled(), &mut |finding| {
             output.finding(flow, if finding.from_client { sender } else { !sender }, finding);
         });
     } else if packet.proto == proto::TCP
         && (packet.len > 0 || packet.flags & tcp::SYN != 0)
         && !flow.has(bit::READ_OUT)
-        && let Some(seq) = common.sessions.segment(flow, packet, sender, &mut common.counts, output)
+        && !common.sessions.pass_over(config, flow, packet, sender)
+        && let Some(seq) = common.sessions.segment(flow, &filled(), sender, &mut common.counts, output)
         // If the flow ends at the same time, the timer that was set first wins.
         && !(was_closed && flow.deadline <= packet.stamp.time.saturating_add(config.limits.hole))
     {

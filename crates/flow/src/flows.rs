@@ -50,9 +50,6 @@ impl Flows {
     }
 
     /// Fires the timers due by a packet's time, and then takes the packet.
-    ///
-    /// Gives a time. Until then, a bare ACK or datagram like one that this packet's flow has had
-    /// only keeps the flow alive, unless a later packet of the flow gives an earlier time.
     #[inline]
     pub fn packet(
         &mut self,
@@ -60,14 +57,30 @@ impl Flows {
         packet: &Packet,
         hint: Hint,
         emit: &mut impl FnMut(&Event),
+    ) {
+        self.lazy_packet(config, (packet, hint), || packet.payload, emit);
+    }
+
+    /// The same for a packet whose payload is a stand-in, no longer than the real one. That is asked
+    /// for only if its bytes may matter.
+    ///
+    /// Gives a time. Until then, a bare ACK or datagram like one that this packet's flow has had
+    /// only keeps the flow alive, unless a later packet of the flow gives an earlier time.
+    #[inline]
+    pub fn lazy_packet<'a>(
+        &mut self,
+        config: &Config,
+        (packet, hint): (&Packet<'a>, Hint),
+        payload: impl FnOnce() -> &'a [u8],
+        emit: &mut impl FnMut(&Event),
     ) -> Time {
         self.now = packet.stamp.time;
         if self.now >= self.common.next_chore {
             self.chores(config, self.now, emit);
         }
         match packet.fragment {
-            None => self.whole(config, packet, hint, emit),
-            Some(_) => self.fragment(config, packet, emit),
+            None => self.whole(config, (packet, hint), payload, emit),
+            Some(_) => self.fragment(config, &Packet { payload: payload(), ..*packet }, emit),
         }
     }
 
@@ -94,7 +107,9 @@ impl Flows {
             return Time::MAX;
         };
         match datagram.packet() {
-            Ok(whole) => self.whole(config, &whole, self.prefetch(&whole), emit),
+            Ok(whole) => {
+                self.whole(config, (&whole, self.prefetch(&whole)), || whole.payload, emit)
+            }
             Err(_) => {
                 self.common.counts.bad_datagrams += 1;
                 Time::MAX
@@ -103,17 +118,17 @@ impl Flows {
     }
 
     #[inline(always)]
-    fn whole(
+    fn whole<'a>(
         &mut self,
         config: &Config,
-        packet: &Packet,
-        hint: Hint,
+        (packet, hint): (&Packet<'a>, Hint),
+        payload: impl FnOnce() -> &'a [u8],
         emit: &mut impl FnMut(&Event),
     ) -> Time {
         if Narrow::fits(packet) {
-            self.narrow.packet(&mut self.common, config, packet, hint.0, emit)
+            self.narrow.packet(&mut self.common, config, (packet, hint.0), payload, emit)
         } else {
-            self.wide.packet(&mut self.common, config, packet, hint.0, emit)
+            self.wide.packet(&mut self.common, config, (packet, hint.0), payload, emit)
         }
     }
 

@@ -92,6 +92,18 @@ impl Session {
         self.conversation = Some(conversation);
     }
 
+    /// Takes a segment with data, and without SYN, by its length alone, if its bytes cannot matter.
+    #[inline]
+    pub fn pass_over(&mut self, config: &Config, from_client: bool, packet: &Packet) -> bool {
+        let Some(conversation) = &mut self.conversation else { return false };
+        let Direction { start, stream } = &mut self.directions[usize::from(from_client)];
+        matches!(start, Start::AtSyn | Start::AtData)
+            && packet.payload.len() >= packet.len as usize
+            && stream.pass_over(packet.seq, packet.len, || {
+                conversation.pass_over(config.readers(), from_client, packet.len)
+            })
+    }
+
     /// Reads a segment with data. Gives a place to [`Self::give_up`] at, if it leaves bytes waiting.
     #[inline]
     pub fn segment(

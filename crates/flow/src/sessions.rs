@@ -3,11 +3,11 @@
 use seine_model::{Event, Packet, tcp};
 use seine_protocols::Finding;
 
-use crate::Counts;
 use crate::flow::{Flow, bit};
 use crate::key::{Key, Side};
 use crate::output::Output;
 use crate::session::{Reading, Session};
+use crate::{Config, Counts};
 
 #[derive(Default)]
 pub struct Sessions {
@@ -19,6 +19,20 @@ pub struct Sessions {
 }
 
 impl Sessions {
+    /// Takes a segment without RST by its length alone, if its bytes cannot matter.
+    #[inline]
+    pub fn pass_over(
+        &mut self,
+        config: &Config,
+        flow: &Flow,
+        packet: &Packet,
+        sender: Side,
+    ) -> bool {
+        let index = flow.session().filter(|_| packet.flags & tcp::SYN == 0);
+        let session = index.and_then(|index| self.slots[index as usize].as_mut());
+        session.is_some_and(|session| session.pass_over(config, sender == flow.client(), packet))
+    }
+
     /// Reads a TCP segment without RST. Gives a place to [`Self::give_up`] at, if it leaves bytes
     /// waiting.
     #[inline(never)]

@@ -101,6 +101,16 @@ impl Stream {
         self.waiting.is_some()
     }
 
+    /// Moves past a segment that comes next, if its reader `passes_over` it.
+    #[inline]
+    pub fn pass_over(&mut self, seq: u32, len: u32, passes_over: impl FnOnce() -> bool) -> bool {
+        let passed = seq == self.next_seq && !self.has_hole() && passes_over();
+        if passed {
+            self.next_seq = seq.wrapping_add(len);
+        }
+        passed
+    }
+
     /// Reads what a segment completes. If it leaves new bytes waiting, gives the sequence number
     /// of their last run, for [`Self::give_up`].
     #[inline]

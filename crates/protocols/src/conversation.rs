@@ -141,6 +141,16 @@ impl Conversation {
         }
     }
 
+    /// Takes the next `len` bytes of one direction unseen, if they lie inside an HTTP body that
+    /// nothing searches. Most bytes on the ports that are read do.
+    #[inline]
+    pub fn pass_over(&mut self, readers: &Readers, from_client: bool, len: u32) -> bool {
+        let Self { reader: Some(Reader::Http(http)), ssh: None, searches: None, .. } = self else {
+            return false;
+        };
+        !readers.has_patterns(self.server_port) && http.pass_over(from_client, len)
+    }
+
     /// How many of this direction's next bytes will be counted but not looked at.
     #[inline]
     pub fn skips(&self, from_client: bool) -> u64 {

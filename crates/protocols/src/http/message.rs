@@ -114,6 +114,7 @@ impl Messages {
     }
 
     /// Returns whether the gap lay wholly inside a body or chunk.
+    #[inline]
     pub fn gap(&mut self, len: u64) -> bool {
         match &mut self.part {
             Part::Body(left) | Part::Chunk(left) if len <= *left => {
@@ -128,6 +129,13 @@ impl Messages {
         }
     }
 
+    /// Counts off `len` bytes, if they lie wholly inside a body or chunk.
+    #[inline]
+    pub fn pass_over(&mut self, len: u64) -> bool {
+        matches!(self.part, Part::UntilClose) || len <= self.skips() && self.gap(len)
+    }
+
+    #[inline]
     pub fn skips(&self) -> u64 {
         match self.part {
             Part::Body(left) | Part::Chunk(left) => left,

@@ -38,6 +38,11 @@ impl Request {
 }
 
 impl Http {
+    #[inline]
+    pub fn pass_over(&mut self, from_client: bool, len: u32) -> bool {
+        if from_client { &mut self.requests } else { &mut self.responses }.pass_over(len.into())
+    }
+
     fn request_item(&mut self, item: Item) {
         match item {
             Item::Candidate { line, lost } => {
