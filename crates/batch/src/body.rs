@@ -7,6 +7,7 @@
 //!
 //! Captured bytes outside the pieces cannot change an event, and are read back as `FILLER`.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use seine_model::{Packet, proto};
@@ -19,19 +20,21 @@ const MAX_CAPTURED_BYTES: usize = 1 << 24;
 
 static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
-/// `kept` is scratch space.
-pub(crate) fn write(
-    out: &mut Vec<u8>,
-    packet: &Packet,
-    readers: &Readers,
-    kept: &mut Vec<Range<u32>>,
-) {
-    if packet.fragment.is_some() {
-        kept.clear();
-        kept.push(0..packet.payload.len() as u32);
-    } else {
-        readers.kept(packet, kept);
-    }
+pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, readers: &Readers) {
+    thread_local!(static KEPT: RefCell<Vec<Range<u32>>> = const { RefCell::new(Vec::new()) });
+    KEPT.with_borrow_mut(|kept| {
+        if packet.fragment.is_some() {
+            kept.clear();
+            kept.push(0..packet.payload.len() as u32);
+        } else {
+            readers.kept(packet, kept);
+        }
+        write_kept(out, packet, kept);
+    });
+}
+
+#[inline]
+fn write_kept(out: &mut Vec<u8>, packet: &Packet, kept: &[Range<u32>]) {
     if packet.proto == proto::TCP {
         out.extend_from_slice(&packet.seq.to_le_bytes());
     }

@@ -1,13 +1,11 @@
-use std::ops::Range;
+use std::sync::Arc;
 
-use seine_model::{EventKind, Needs, Packet, Stamp, Time, proto, tcp};
-use seine_protocols::{Error as NeedsError, Readers};
+use seine_model::{Needs, Packet, Stamp, Time};
+use seine_protocols::Error as NeedsError;
 
-use crate::format::{self, CLASSES, extra, kind, put_varint};
-use crate::sharder::GOLDEN_RATIO;
-use crate::tuple::Tuple;
-use crate::writer::Writer;
-use crate::{Sharder, body};
+use crate::format::{Ends, kind};
+use crate::writer::{Writer, Written};
+use crate::{Draft, Drafter, Sharder};
 
 /// The frames of one source over some span of time, sorted by shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,18 +20,16 @@ pub struct Batch {
 
 /// Builds one source's batches.
 pub struct Encoder {
-    sharder: Sharder,
-    readers: Readers,
-    ships_lengths: bool,
-    /// The TCP flags that are shipped when ACK is set and nothing reads the packet.
-    flags_with_ack: u8,
-    /// The class of a TCP packet that nothing reads, by its flags.
-    tcp_classes: [u8; 256],
-    slices: Vec<Writer>,
-    /// By a tuple's hash, the low bits of where it was last written in its slice. Only a hint:
-    /// the bytes there are compared, so the table is never cleared.
-    written_at: Box<[u16; 1 << 16]>,
-    kept: Vec<Range<u32>>,
+    drafter: Arc<Drafter>,
+    spill: Vec<u8>,
+    open: Slices,
+}
+
+/// The batch so far.
+struct Slices {
+    by_shard: Vec<Writer>,
+    narrow: Box<[Written<1>; 1 << 14]>,
+    wide: Box<[Written<4>; 1 << 12]>,
     last_shard: u16,
     bytes: usize,
     frames: u64,
@@ -42,194 +38,118 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn new(sharder: Sharder, needs: &Needs) -> Result<Self, NeedsError> {
-        Ok(Self {
-            sharder,
-            readers: Readers::new(needs)?,
-            ships_lengths: needs.lengths,
-            flags_with_ack: flags_with_ack(needs),
-            tcp_classes: tcp_classes(needs),
-            slices: vec![Writer::default(); sharder.shards().into()],
-            written_at: Box::new([0; 1 << 16]),
-            kept: Vec::new(),
+        let open = Slices {
+            by_shard: vec![Writer::default(); sharder.shards().into()],
+            narrow: Written::table(),
+            wide: Written::table(),
             last_shard: 0,
             bytes: 0,
             frames: 0,
             checksum: 0,
-        })
+        };
+        Ok(Self { drafter: Arc::new(Drafter::new(sharder, needs)?), spill: Vec::new(), open })
     }
 
     /// Applies from the next frame on, also in the middle of a batch.
     pub fn set_needs(&mut self, needs: &Needs) -> Result<(), NeedsError> {
-        self.readers = Readers::new(needs)?;
-        self.ships_lengths = needs.lengths;
-        self.flags_with_ack = flags_with_ack(needs);
-        self.tcp_classes = tcp_classes(needs);
+        self.drafter = Arc::new(Drafter::new(self.drafter.sharder(), needs)?);
         Ok(())
+    }
+
+    /// It holds until the needs change.
+    pub fn drafter(&self) -> &Arc<Drafter> {
+        &self.drafter
     }
 
     /// Adds an accepted frame. Stamps must ascend.
     #[inline(always)]
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
-        self.frames += 1;
-        self.checksum = self.checksum.wrapping_add(format::checksum(stamp, packet));
-        match packet {
-            Some(packet) => self.push_packet(stamp, packet),
-            None => self.push_empty(stamp.time, stamp.tie),
-        }
+        let Some(packet) = packet else { return self.open.put_empty(stamp.time, stamp.tie) };
+        self.spill.clear();
+        let draft = self.drafter.draft(packet, &mut self.spill);
+        self.open.put(stamp, &draft, &self.spill);
     }
 
-    /// Any shard can count a frame without a packet. The last one used has a slice open already.
-    #[cold]
-    fn push_empty(&mut self, time: Time, tie: u32) {
-        let slice = &mut self.slices[usize::from(self.last_shard)];
-        let start = slice.data.len();
-        slice.put_empty(Stamp { time, source: 0, tie });
-        self.bytes += slice.data.len() - start;
-    }
-
-    #[inline(always)]
-    fn push_packet(&mut self, stamp: Stamp, packet: &Packet) {
-        let class = match packet.proto {
-            proto::TCP => self.tcp_classes[usize::from(packet.flags)],
-            other => class(other, packet.flags),
-        };
-        if class >= kind::SPELLED_OUT
-            || extras(packet, self.ships_lengths) != 0
-            || self.has_body(packet)
-        {
-            // A copy, so that on the common path the caller's values can stay in registers.
-            return self.push_detailed(&Packet { stamp, ..*packet });
-        }
-        self.push_head(stamp, class, packet);
-    }
-
-    #[inline(always)]
-    fn has_body(&self, packet: &Packet) -> bool {
-        packet.fragment.is_some() || (self.readers.reads(packet) && !is_bare(packet))
-    }
-
+    /// The same for packets that [`Self::drafter`] has drafted, with this spill.
     #[inline(never)]
-    fn push_detailed(&mut self, packet: &Packet) {
-        let has_body = self.has_body(packet);
-        let thinned = !has_body && packet.proto == proto::TCP;
-        let flags = if thinned { thin(packet.flags, self.flags_with_ack) } else { packet.flags };
-        let extras = extras(packet, self.ships_lengths && !has_body);
-        let class = if extras == 0 { class(packet.proto, flags) } else { kind::WITH_EXTRAS };
-        self.push_head(packet.stamp, class | bit(has_body, kind::BODY), packet);
-
-        let data = &mut self.slices[usize::from(self.last_shard)].data;
-        let start = data.len();
-        if class >= kind::SPELLED_OUT {
-            data.extend_from_slice(&[packet.proto, flags]);
+    pub fn push_drafts<'a>(
+        &mut self,
+        drafts: impl Iterator<Item = (Stamp, &'a Draft)>,
+        spill: &[u8],
+    ) {
+        for (stamp, draft) in drafts {
+            self.open.put(stamp, draft, spill);
         }
-        if extras != 0 {
-            put_extras(data, extras, packet);
-        }
-        if has_body {
-            body::write(data, packet, &self.readers, &mut self.kept);
-        }
-        self.bytes += data.len() - start;
-    }
-
-    #[inline(always)]
-    fn push_head(&mut self, stamp: Stamp, kind: u8, packet: &Packet) {
-        if packet.src.is_v4() && packet.dst.is_v4() {
-            self.push_tuple(stamp, kind, &Tuple::narrow(packet, &self.sharder));
-        } else {
-            self.push_tuple(stamp, kind, &Tuple::wide(packet, &self.sharder));
-        }
-    }
-
-    #[inline(always)]
-    fn push_tuple<const N: usize>(&mut self, stamp: Stamp, kind: u8, tuple: &Tuple<N>) {
-        self.last_shard = self.sharder.shard_of(tuple.hash);
-        let slot = (tuple.hash ^ u64::from(tuple.ports)).wrapping_mul(GOLDEN_RATIO) >> 48;
-        let slice = &mut self.slices[usize::from(self.last_shard)];
-        let start = slice.data.len();
-        slice.put_head(stamp, kind, tuple, &mut self.written_at[slot as usize]);
-        self.bytes += slice.data.len() - start;
     }
 
     /// The size of the batch so far.
+    #[inline]
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.open.bytes
     }
 
     /// The frames in the batch so far.
     pub fn frames(&self) -> u64 {
-        self.frames
+        self.open.frames
     }
 
     /// Ends the batch and starts the next.
     pub fn finish(&mut self) -> Batch {
-        let data = Vec::with_capacity(self.bytes);
-        let mut batch = Batch { slices: Vec::new(), data, checksum: self.checksum };
-        for (shard, slice) in self.slices.iter_mut().enumerate() {
+        let Slices { by_shard, bytes, frames, checksum, .. } = &mut self.open;
+        let data = Vec::with_capacity(*bytes);
+        let mut batch = Batch { slices: Vec::new(), data, checksum: *checksum };
+        for (shard, slice) in by_shard.iter_mut().enumerate() {
             if !slice.data.is_empty() {
                 batch.slices.push((shard as u16, slice.data.len() as u32));
                 batch.data.extend_from_slice(&slice.data);
                 slice.clear();
             }
         }
-        (self.bytes, self.frames, self.checksum) = (0, 0, 0);
+        (*bytes, *frames, *checksum) = (0, 0, 0);
         batch
     }
 }
 
-/// Whether it is a segment that takes no place in its stream, and neither starts nor ends it.
-#[inline(always)]
-fn is_bare(packet: &Packet) -> bool {
-    let control = packet.flags & (tcp::SYN | tcp::FIN | tcp::RST);
-    (packet.proto == proto::TCP) & (packet.len == 0) & (control == 0)
-}
-
-fn flags_with_ack(needs: &Needs) -> u8 {
-    let shown = [EventKind::Packet, EventKind::FlowStarted];
-    if shown.iter().any(|kind| needs.events.contains(kind)) {
-        u8::MAX
-    } else {
-        tcp::SYN | tcp::ACK | tcp::RST | tcp::FIN
+impl Slices {
+    #[inline(always)]
+    fn put(&mut self, stamp: Stamp, draft: &Draft, spill: &[u8]) {
+        self.last_shard = draft.shard();
+        let slice = &mut self.by_shard[usize::from(draft.shard())];
+        let (start, hash) = (slice.data.len(), usize::from(draft.tuple_hash()));
+        let mut tail_at = draft.spill_at();
+        let ends = if draft.kind() & kind::WIDE == 0 {
+            let tuple = draft.tuple([draft.addresses]);
+            slice.put_head(stamp, draft.kind(), &tuple, &mut self.narrow[hash % self.narrow.len()]);
+            tuple.ends()
+        } else {
+            let words = spill[tail_at..][..size_of::<[u64; 4]>()].as_chunks().0;
+            let tuple = draft.tuple(std::array::from_fn(|word| u64::from_le_bytes(words[word])));
+            tail_at += size_of_val(words);
+            slice.put_head(stamp, draft.kind(), &tuple, &mut self.wide[hash % self.wide.len()]);
+            tuple.ends()
+        };
+        if draft.tail_bytes() > 0 {
+            slice.data.extend_from_slice(&spill[tail_at..][..draft.tail_bytes()]);
+        }
+        let bytes = slice.data.len() - start;
+        self.count(bytes, ends.checksum(stamp));
     }
-}
 
-fn thin(flags: u8, flags_with_ack: u8) -> u8 {
-    if flags & tcp::ACK != 0 { flags & flags_with_ack } else { flags }
-}
-
-fn tcp_classes(needs: &Needs) -> [u8; 256] {
-    std::array::from_fn(|flags| class(proto::TCP, thin(flags as u8, flags_with_ack(needs))))
-}
-
-#[inline(always)]
-fn class(protocol: u8, flags: u8) -> u8 {
-    let common = CLASSES.iter().position(|&common| common == (protocol, flags));
-    common.map_or(kind::SPELLED_OUT, |class| class as u8)
-}
-
-#[inline(always)]
-fn bit(set: bool, mask: u8) -> u8 {
-    u8::from(set) * mask
-}
-
-#[inline(always)]
-fn extras(packet: &Packet, with_length: bool) -> u8 {
-    let fragment = packet.fragment.map(|f| extra::FRAGMENT | bit(f.more, extra::MORE_FRAGMENTS));
-    fragment.unwrap_or(0)
-        | bit(packet.zone != 0, extra::ZONE)
-        | bit(packet.ssh, extra::SSH)
-        | bit(with_length & (packet.len != 0), extra::LENGTH)
-}
-
-fn put_extras(out: &mut Vec<u8>, extras: u8, packet: &Packet) {
-    out.push(extras);
-    if extras & extra::ZONE != 0 {
-        put_varint(out, packet.zone);
+    /// Any shard can count a frame without a packet. The last one used has a slice open already.
+    #[cold]
+    fn put_empty(&mut self, time: Time, tie: u32) {
+        let stamp = Stamp { time, source: 0, tie };
+        let slice = &mut self.by_shard[usize::from(self.last_shard)];
+        let start = slice.data.len();
+        slice.put_empty(stamp);
+        let bytes = slice.data.len() - start;
+        self.count(bytes, Ends::of(None).checksum(stamp));
     }
-    if let Some(fragment) = packet.fragment {
-        out.extend_from_slice(&fragment.id.to_le_bytes());
-        out.extend_from_slice(&fragment.offset_bytes.to_le_bytes());
-    }
-    if extras & extra::LENGTH != 0 {
-        put_varint(out, packet.len);
+
+    #[inline(always)]
+    fn count(&mut self, bytes: usize, checksum: u64) {
+        self.bytes += bytes;
+        self.frames += 1;
+        self.checksum = self.checksum.wrapping_add(checksum);
     }
 }

@@ -96,7 +96,13 @@ impl Ends {
     #[inline(always)]
     pub fn of(packet: Option<&Packet>) -> Self {
         let Some(Packet { src, dst, src_port, dst_port, .. }) = packet else { return Self(0) };
-        Self((src.0 ^ dst.0) as u64 ^ u64::from(src_port ^ dst_port) << 32)
+        Self::new((src.0 ^ dst.0) as u64, src_port ^ dst_port)
+    }
+
+    /// From the bits in which the two addresses differ, and the two ports.
+    #[inline(always)]
+    pub fn new(addresses: u64, ports: u16) -> Self {
+        Self(addresses ^ u64::from(ports) << 32)
     }
 
     #[inline(always)]

@@ -6,6 +6,7 @@
 
 mod body;
 mod cursor;
+mod draft;
 mod encoder;
 mod format;
 mod repeats;
@@ -14,6 +15,7 @@ mod tuple;
 mod writer;
 
 pub use cursor::{Cursor, Place, Record};
+pub use draft::{Draft, Drafter};
 pub use encoder::{Batch, Encoder};
 pub use format::{SliceError, checksum};
 pub use repeats::{Repeats, Sum};

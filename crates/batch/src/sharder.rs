@@ -1,5 +1,7 @@
 use seine_model::Addr;
 
+use crate::tuple::words;
+
 /// Maps an unordered address pair to its shard. Stored state depends on the mapping, so it must
 /// never change.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,17 +22,18 @@ impl Sharder {
 
     #[inline(always)]
     pub fn shard(&self, a: Addr, b: Addr) -> u16 {
-        self.shard_of(self.hash(a.min(b), a.max(b)))
+        let (low, high) = (a.min(b), a.max(b));
+        self.shard_of(match low.is_v4() && high.is_v4() {
+            true => self.hash_v4(low.0 as u32, high.0 as u32),
+            false => self.hash_v6(words(low, high)),
+        })
     }
 
     #[inline(always)]
-    pub(crate) fn hash(&self, low: Addr, high: Addr) -> u64 {
-        if low.is_v4() && high.is_v4() {
-            return self.hash_v4(low.0 as u32, high.0 as u32);
-        }
+    pub(crate) fn hash_v6(&self, [low_host, low_net, high_host, high_net]: [u64; 4]) -> u64 {
         let [k0, k1, k2, k3, k4] = self.keys;
-        let hosts = fold(low.0 as u64 ^ k0, high.0 as u64 ^ k1);
-        let networks = fold((low.0 >> 64) as u64 ^ k2, (high.0 >> 64) as u64 ^ k3);
+        let hosts = fold(low_host ^ k0, high_host ^ k1);
+        let networks = fold(low_net ^ k2, high_net ^ k3);
         fold(hosts ^ k4, networks | 1)
     }
 

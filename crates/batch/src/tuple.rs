@@ -2,65 +2,63 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::Packet;
+use seine_model::Addr;
 
-use crate::Sharder;
-use crate::format::kind;
+use crate::format::Ends;
 
 /// `N` words hold the low address and the high one, as a slice does.
+#[derive(Clone, Copy)]
 pub(crate) struct Tuple<const N: usize> {
     pub addresses: [u64; N],
     /// The low end's port is the low half.
     pub ports: u32,
-    /// The bits that it adds to a record's kind.
-    pub kind: u8,
-    /// The address pair's.
-    pub hash: u64,
 }
 
 impl Tuple<1> {
-    /// For IPv4.
+    /// For IPv4. Also says whether the sender is the high end. The sender's are the high halves.
     #[inline(always)]
-    pub fn narrow(packet: &Packet, sharder: &Sharder) -> Self {
-        let (src, dst) = (packet.src.0 as u32, packet.dst.0 as u32);
-        let (low, high) = (src.min(dst), src.max(dst));
-        let addresses = [u64::from(low) | u64::from(high) << 32];
-        Self::new(addresses, packet, src > dst, sharder.hash_v4(low, high))
+    pub fn narrow(addresses: u64, ports: u32) -> (Self, bool) {
+        let turned = addresses.rotate_left(32);
+        Self::new([addresses.max(turned)], ports, addresses > turned)
     }
 }
 
 impl Tuple<4> {
     #[inline(always)]
-    pub fn wide(packet: &Packet, sharder: &Sharder) -> Self {
-        let (src, dst) = (packet.src, packet.dst);
+    pub fn wide(src: Addr, dst: Addr, ports: u32) -> (Self, bool) {
         let (low, high) = select_unpredictable(src > dst, (dst, src), (src, dst));
-        let addresses = [low.0 as u64, (low.0 >> 64) as u64, high.0 as u64, (high.0 >> 64) as u64];
-        Self::new(addresses, packet, src > dst, sharder.hash(low, high))
+        Self::new(words(low, high), ports, src > dst)
     }
 }
 
-impl<const N: usize> Tuple<N> {
-    const BYTES: usize = 8 * N + 4;
+#[inline(always)]
+pub(crate) fn words(low: Addr, high: Addr) -> [u64; 4] {
+    [low.0 as u64, (low.0 >> 64) as u64, high.0 as u64, (high.0 >> 64) as u64]
+}
 
+impl<const N: usize> Tuple<N> {
     /// The direction is a coin toss, so a branch on it would be mispredicted half the time.
     #[inline(always)]
-    fn new(addresses: [u64; N], packet: &Packet, reversed: bool, hash: u64) -> Self {
-        let ports = u32::from(packet.src_port) | u32::from(packet.dst_port) << 16;
-        let ports = select_unpredictable(reversed, ports.rotate_left(16), ports);
-        let kind = (u8::from(reversed) * kind::REVERSED) | (u8::from(N > 1) * kind::WIDE);
-        Self { addresses, ports, kind, hash }
+    fn new(addresses: [u64; N], ports: u32, reversed: bool) -> (Self, bool) {
+        let ports = select_unpredictable(reversed, ports, ports.rotate_left(16));
+        (Self { addresses, ports }, reversed)
     }
 
-    /// Whether `bytes` begin with it.
+    /// With one branch, and no wide load of what was just stored in parts.
     #[inline(always)]
-    pub fn is_in(&self, bytes: &[u8]) -> bool {
-        let Some(bytes) = bytes.get(..Self::BYTES) else { return false };
-        let (words, ports) = bytes.as_chunks();
-        let mut difference = 0;
-        for (word, address) in words.iter().zip(&self.addresses) {
-            difference |= u64::from_le_bytes(*word) ^ address;
-        }
-        difference == 0 && ports == self.ports.to_le_bytes()
+    pub fn is(&self, other: &Self) -> bool {
+        let words = self.addresses.iter().zip(&other.addresses);
+        words.fold(u64::from(self.ports ^ other.ports), |differ, (a, b)| differ | a ^ b) == 0
+    }
+
+    #[inline(always)]
+    pub fn ends(&self) -> Ends {
+        let first = self.addresses[0];
+        let addresses = match N {
+            1 => u64::from(first as u32) ^ first >> 32,
+            _ => first ^ self.addresses[N / 2],
+        };
+        Ends::new(addresses, self.ports as u16 ^ (self.ports >> 16) as u16)
     }
 
     #[inline(always)]

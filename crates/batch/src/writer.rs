@@ -17,8 +17,25 @@ pub(crate) struct Writer {
     time: Time,
     /// 0 until the first record.
     tick_ns: u64,
-    /// Where the last packet's tuple is, or 0.
-    tuple_at: usize,
+    /// The bytes of all its earlier slices. Places count from the first of those.
+    base: u64,
+    /// Where the last packet's tuple is.
+    tuple_at: u64,
+}
+
+/// A tuple, and where its shard's writer last spelled it out.
+#[derive(Clone, Copy)]
+pub(crate) struct Written<const N: usize> {
+    tuple: Tuple<N>,
+    at: u64,
+}
+
+impl<const N: usize> Written<N> {
+    /// To be indexed by a tuple's hash. It needs no clearing, since places only grow.
+    pub fn table<const LEN: usize>() -> Box<[Self; LEN]> {
+        let unused = Self { tuple: Tuple { addresses: [0; N], ports: 0 }, at: 0 };
+        vec![unused; LEN].try_into().ok().expect("the length is right")
+    }
 }
 
 /// Bytes that are yet to be written: the low `width` of `value`.
@@ -30,9 +47,10 @@ struct Word {
 
 impl Writer {
     pub fn clear(&mut self) {
+        self.base += self.data.len() as u64;
         self.data.clear();
         self.data.shrink_to(KEPT_BUFFER_BYTES);
-        (self.tick_ns, self.tuple_at) = (0, 0);
+        self.tick_ns = 0;
     }
 
     pub fn put_empty(&mut self, stamp: Stamp) {
@@ -41,27 +59,27 @@ impl Writer {
         self.data.push(kind::NO_PACKET);
     }
 
-    /// Writes the stamp, the kind, and the tuple or its distance. `written_at` hints at the low
-    /// bits of its place. A store of fixed size and a truncation cost less than a branch on widths.
+    /// Writes the stamp, the kind, and the tuple or its distance. A store of fixed size and a
+    /// truncation cost less than a branch on widths.
     #[inline(always)]
     pub fn put_head<const N: usize>(
         &mut self,
         stamp: Stamp,
         kind: u8,
         tuple: &Tuple<N>,
-        written_at: &mut u16,
+        written: &mut Written<N>,
     ) {
-        let (stamp, kind) = (self.short_stamp(stamp), kind | tuple.kind);
+        let stamp = self.short_stamp(stamp);
         let here = self.data.len() + stamp.width + 1;
-        let distance = (here as u16).wrapping_sub(*written_at);
-        let earlier = here.wrapping_sub(distance.into());
-        if self.data.get(earlier..).is_some_and(|there| tuple.is_in(there)) {
-            let same = std::mem::replace(&mut self.tuple_at, earlier) == earlier;
+        let distance = (self.base + here as u64).wrapping_sub(written.at);
+        if tuple.is(&written.tuple) & (distance < here.min(1 << 16) as u64) {
+            let same = std::mem::replace(&mut self.tuple_at, written.at) == written.at;
             let (same, end) = select_unpredictable(same, (kind::SAME, here), (0, here + 2));
-            let rest = u64::from(kind | kind::REPEATED | same) | u64::from(distance) << 8;
+            let rest = u64::from(kind | kind::REPEATED | same) | distance << 8;
             self.put_word(stamp.value | rest << (8 * stamp.width), end);
         } else {
-            (*written_at, self.tuple_at) = (here as u16, here);
+            self.tuple_at = self.base + here as u64;
+            *written = Written { tuple: *tuple, at: self.tuple_at };
             self.put_word(stamp.value | u64::from(kind) << (8 * stamp.width), here);
             tuple.write(&mut self.data);
         }

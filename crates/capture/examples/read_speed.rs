@@ -5,7 +5,7 @@ use std::error::Error;
 use std::hint::black_box;
 use std::path::Path;
 
-use seine_capture::{Frame, Offered, ReadError, Source, digest, offer, open};
+use seine_capture::{Frame, Offered, Print, ReadError, Source, offer, open};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args_os().nth(1).ok_or("usage: read_speed FILE")?;
@@ -15,7 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let decoded = ns_per_frame(path, decode)?;
         let mut sum = 0;
         let digested = ns_per_frame(path, |source, frame| {
-            sum = black_box(digest(sum, frame));
+            sum = black_box(Print::of(frame).fold_into(sum));
             decode(source, frame);
         })?;
         println!("read {read:.1} ns, and decode {decoded:.1} ns, and digest {digested:.1} ns");

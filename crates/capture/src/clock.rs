@@ -1,4 +1,5 @@
 use std::fmt;
+use std::hint::select_unpredictable;
 
 use seine_model::{SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
@@ -31,9 +32,15 @@ impl fmt::Display for Refusal {
     }
 }
 
+/// Whether a frame after one at `latest` is admitted at its own time, whatever comes next.
+#[inline]
+pub(crate) fn follows(latest: Time, time: Time) -> bool {
+    time >= latest && time - latest <= MAX_JUMP
+}
+
 /// A source's latest time, which never goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Clock {
+pub struct Clock {
     latest: Time,
     /// How many frames were accepted at `latest`: 0 only before the first.
     ties: u32,
@@ -53,7 +60,7 @@ impl Clock {
 
     #[inline]
     pub fn admit(&self, time: Time, next_time: Option<Time>) -> Result<Time, Refusal> {
-        if self.ties > 0 && time >= self.latest && time - self.latest <= MAX_JUMP {
+        if self.ties > 0 && follows(self.latest, time) {
             return Ok(time);
         }
         if self.latest.saturating_sub(time) > MAX_STEP_BACK {
@@ -67,7 +74,7 @@ impl Clock {
 
     #[inline]
     pub fn stamp(&mut self, time: Time) -> Stamp {
-        let tie = if time == self.latest { self.ties } else { 0 };
+        let tie = select_unpredictable(time == self.latest, self.ties, 0);
         *self = Self { latest: time, ties: tie.saturating_add(1) };
         Stamp { time, source: 0, tie }
     }

@@ -1,6 +1,6 @@
 use seine_model::Time;
 
-use crate::{Buffered, ReadError, Zones, decode};
+use crate::{Buffered, Extent, ReadError, Zones, decode};
 
 /// The link types that can be decoded, by their numbers in capture files.
 pub mod link {
@@ -59,6 +59,14 @@ pub trait Frames: Send {
         None
     }
 
+    /// The unread part of a file that can be [skimmed](crate::Skimmed).
+    fn extent(&mut self) -> Option<Extent> {
+        None
+    }
+
+    /// Goes on from a record of that extent.
+    fn go_to(&mut self, _offset: u64) {}
+
     /// How many frames the kernel has dropped since the capture began.
     fn kernel_drops(&mut self) -> u64 {
         0
@@ -108,23 +116,33 @@ pub fn offer<S>(
     }
 }
 
-/// Folds a frame's time, lengths, bytes 16 to 64 and last 16 bytes into a running value, which
-/// tells a resumed file from another. It is stored, so it must never change.
-#[inline(always)]
-pub fn digest(so_far: u64, frame: &Frame) -> u64 {
-    let data = frame.data;
-    let lengths = u64::from(frame.wire_len) << 32 | data.len() as u64;
-    let [a, b] = match (data[..data.len().min(64)].last_chunk(), data.last_chunk()) {
-        (Some(headers), Some(last)) => sums(headers, last),
-        _ => sums_of_runt(data),
-    };
-    let product = u128::from(a ^ frame.time ^ GOLDEN) * u128::from(b ^ lengths ^ !GOLDEN);
-    (so_far.rotate_left(29) ^ product as u64).wrapping_add((product >> 64) as u64)
+/// A frame's time, lengths, bytes 16 to 64 and last 16 bytes, mixed. Folded together, prints tell a
+/// resumed file from another. The result is stored, so it must never change.
+#[derive(Clone, Copy)]
+pub struct Print([u64; 2]);
+
+impl Print {
+    #[inline(always)]
+    pub fn of(frame: &Frame) -> Self {
+        let data = frame.data;
+        let lengths = u64::from(frame.wire_len) << 32 | data.len() as u64;
+        let [a, b] = match data.len() {
+            ..48 => sums_of_runt(data),
+            len => sums(&data[len.min(64) - 48..][..48], &data[len - 16..]),
+        };
+        let product = u128::from(a ^ frame.time ^ GOLDEN) * u128::from(b ^ lengths ^ !GOLDEN);
+        Self([product as u64, (product >> 64) as u64])
+    }
+
+    #[inline(always)]
+    pub fn fold_into(self, digest: u64) -> u64 {
+        (digest.rotate_left(29) ^ self.0[0]).wrapping_add(self.0[1])
+    }
 }
 
 /// Of the even words, and of the odd.
 #[inline(always)]
-fn sums(headers: &[u8; 48], last: &[u8; 16]) -> [u64; 2] {
+fn sums(headers: &[u8], last: &[u8]) -> [u64; 2] {
     let word = |bytes: &[u8], at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
     let sum = |at| {
         let sum = word(headers, at).wrapping_add(word(headers, at + 2));

@@ -7,6 +7,7 @@ mod limits;
 mod needs;
 mod order;
 mod packet;
+mod plain;
 mod prefetch;
 
 pub use addr::Addr;
@@ -16,4 +17,5 @@ pub use limits::{LimitError, Limits};
 pub use needs::{Direction, Needs, Pattern};
 pub use order::{Moment, Order, SECOND, Stamp, Time};
 pub use packet::{Fragment, Packet, proto, tcp};
-pub use prefetch::prefetch;
+pub use plain::{Addresses, Plain};
+pub use prefetch::{prefetch, prefetch_once, prefetch_to_write};

@@ -19,6 +19,9 @@ use crate::driver::{Driver, TURN, now, random};
 use crate::silence::why_silent;
 use crate::{Access, Client, Error};
 
+/// More would only wait for the thread that puts their frames in order.
+const MAX_SKIMMING_THREADS: usize = 6;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Schedule {
     #[default]
@@ -79,11 +82,11 @@ pub fn ingest(
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let mut taps: Vec<_> = taps.into_iter().map(Reading::from).collect();
     let sessions = register(client, claims, options.standby.then_some(&mut taps), stop)?;
-    let mut drivers = Vec::new();
+    let (mut drivers, threads) = (Vec::new(), skimming_threads(options.schedule, taps.len()));
     for (tap, &session) in taps.into_iter().zip(&sessions) {
         let (seeds, shed, more) = (client.operator().seeds().to_vec(), options.shed, options.more);
-        let ingress =
-            Ingress::new(tap, session, IngressOptions { seeds, nonce: random(), shed, more });
+        let options = IngressOptions { seeds, nonce: random(), shed, more, threads };
+        let ingress = Ingress::new(tap, session, options);
         drivers.push(Driver::dialing(Box::new(ingress), access)?);
     }
     let (pace, ends) = run(drivers, client, options.schedule, stop, on_event);
@@ -114,6 +117,13 @@ pub fn ingest(
         ingested.receipt.rules = schedule;
     }
     Ok(ingested)
+}
+
+/// For each file. One thread keeps up with a schedule, and with a few files the cluster is the limit.
+fn skimming_threads(schedule: Schedule, sources: usize) -> usize {
+    let spare_cores = thread::available_parallelism().map_or(0, |cores| cores.get() / 2);
+    let threads = spare_cores.min(MAX_SKIMMING_THREADS) / sources.max(1);
+    if schedule == Schedule::Max && threads > 1 { threads } else { 0 }
 }
 
 /// A standby passes its taps, and registers once all their writers have gone quiet.

@@ -91,6 +91,12 @@ impl Readers {
         }
     }
 
+    /// Whether [`Self::reads`] can hold for a packet with this port and no mark of SSH.
+    #[inline(always)]
+    pub fn has_port(&self, port: u16) -> bool {
+        self.read_ports.has(port)
+    }
+
     /// Replaces `out` with the payload ranges to ship: ascending, apart and not empty.
     pub fn kept(&self, packet: &Packet, out: &mut Vec<Range<u32>>) {
         let mut kept = Kept::new(out, packet.payload.len());

@@ -5,13 +5,14 @@
 
 pub mod ip;
 pub mod link;
+mod plain;
 pub mod transport;
 pub mod tunnel;
 
-use seine_model::{Packet, proto};
+use seine_model::Packet;
 
 use crate::{Frame, Undecoded, Zones};
-use link::ether;
+pub use plain::plain;
 
 /// The innermost packet or fragment of any frame. Counts the frame if it has an IP header, and
 /// the tunnels that were opened.
@@ -25,44 +26,6 @@ pub fn any<'a>(
     let rest = link::find_ip(frame, zones)?;
     *ip_frames += 1;
     tunnel::innermost(ip::parse(rest)?, zones, depth)
-}
-
-/// A short cut for nearly every frame: unfragmented TCP or UDP on Ethernet, with at most one VLAN
-/// tag and no tunnel. `then` is inlined once for each family and protocol, so each copy is
-/// compiled for constants.
-#[inline(always)]
-pub fn plain<'a, R>(
-    frame: &Frame<'a>,
-    zones: Zones,
-    mut then: impl FnMut(Packet<'a>) -> R,
-) -> Option<R> {
-    if frame.link != crate::link::ETHERNET {
-        return None;
-    }
-    let mut rest = Rest::whole(frame);
-    let mut kind = link::ethernet(&mut rest).ok()?;
-    if kind == ether::VLAN {
-        kind = link::vlan(&mut rest, zones).ok()?;
-    }
-    match (kind, rest.peek::<1>().ok()?[0] >> 4) {
-        (ether::IPV4, 4) => plain_transport(ip::v4(rest).ok()?, &mut then),
-        (ether::IPV6, 6) => plain_transport(ip::v6(rest).ok()?, &mut then),
-        _ => None,
-    }
-}
-
-#[inline(always)]
-fn plain_transport<'a, R>(ip: Packet<'a>, then: &mut impl FnMut(Packet<'a>) -> R) -> Option<R> {
-    match (ip.fragment, ip.proto) {
-        (None, proto::TCP) => {
-            Some(then(transport::parse(Packet { fragment: None, proto: proto::TCP, ..ip }).ok()?))
-        }
-        (None, proto::UDP) => {
-            let udp = transport::parse(Packet { fragment: None, proto: proto::UDP, ..ip }).ok()?;
-            if tunnel::has_port(&udp) { None } else { Some(then(udp)) }
-        }
-        _ => None,
-    }
 }
 
 /// The rest of a frame.

@@ -37,19 +37,19 @@ pub fn is_possible(fragment: &Packet) -> bool {
         )
 }
 
-#[inline]
-pub fn has_port(udp: &Packet) -> bool {
-    udp.src_port == GTP_U_PORT
-        || matches!(
-            udp.dst_port,
-            GTP_U_PORT
-                | GRE_PORT
-                | VXLAN_PORT
-                | VXLAN_GPE_PORT
-                | GENEVE_PORT
-                | MPLS_PORT
-                | LINUX_VXLAN_PORT
-        )
+/// The range comes first, since one branch on it is easy to foresee.
+#[inline(always)]
+pub fn is_on_ports(src_port: u16, dst_port: u16) -> bool {
+    const PORTS: [u16; 7] = [
+        GTP_U_PORT,
+        GRE_PORT,
+        VXLAN_PORT,
+        VXLAN_GPE_PORT,
+        GENEVE_PORT,
+        MPLS_PORT,
+        LINUX_VXLAN_PORT,
+    ];
+    src_port == GTP_U_PORT || (PORTS[0]..=PORTS[6]).contains(&dst_port) && PORTS.contains(&dst_port)
 }
 
 /// Opens tunnels, counting them in `depth`, down to a fragment or a packet that is no tunnel.

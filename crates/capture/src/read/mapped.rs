@@ -5,14 +5,17 @@
 //! size, so faults are counted.
 
 use std::fs::File;
+use std::ops::Range;
 use std::sync::Once;
-use std::{mem, ptr};
+use std::{io, mem, ptr};
 
-use memmap2::{Mmap, MmapOptions};
+use memmap2::{Advice, Mmap, MmapOptions};
+use seine_model::prefetch_once;
 
 const WINDOW_BYTES: u64 = 16 << 20;
 /// Windows start at a multiple of this, so that huge pages can map them.
-const HUGE_PAGE_BYTES: u64 = 2 << 20;
+pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
+pub const PAGE_BYTES: usize = 4096;
 /// What one fault maps at least.
 const FAULT_BYTES: usize = 64 << 10;
 /// A window ends early once its steps have taken too many faults on average.
@@ -55,17 +58,8 @@ impl Mapper {
         }
         self.resume_offset = end + PAUSE_BYTES;
         let offset = start - start % HUGE_PAGE_BYTES;
-        let limit =
-            (end - end % HUGE_PAGE_BYTES + WINDOW_BYTES).min(self.file.metadata().ok()?.len());
-        if limit <= end {
-            return None;
-        }
-        exit_if_a_mapped_file_fails();
-        let mut options = MmapOptions::new();
-        // SAFETY: should another program write to the file, these bytes change, but they are only
-        // ever read through checked slices. Should it cut the file, the process exits.
-        let map = unsafe { options.offset(offset).len((limit - offset) as usize).map(&self.file) }
-            .ok()?;
+        let map = map(&self.file, offset..end - end % HUGE_PAGE_BYTES + WINDOW_BYTES).ok();
+        let map = map.filter(|map| offset + map.len() as u64 > end)?;
         let mut len = (end - offset) as usize;
         let mut faults_left = SPARE_FAULTS;
         for step in map[len..].chunks(STEP_BYTES) {
@@ -80,6 +74,23 @@ impl Mapper {
     }
 }
 
+/// Maps as much of `range` as the file has now.
+pub fn map(file: &File, range: Range<u64>) -> io::Result<Mmap> {
+    let len = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
+    exit_if_a_mapped_file_fails();
+    // SAFETY: should another program write to the file, these bytes change, but they are only
+    // ever read through checked slices. Should it cut the file, the process exits.
+    let map = unsafe { MmapOptions::new().offset(range.start).len(len as usize).map(file) }?;
+    // Unmapping small pages then takes a third of the time.
+    map.advise(Advice::Sequential)?;
+    Ok(map)
+}
+
+/// Faults mapped bytes in, since a prefetch does not. Returns whether that was cheap.
+pub fn touch_all(bytes: &[u8]) -> bool {
+    faults_to_touch(bytes) <= MAX_FAULTS_PER_STEP * bytes.len().div_ceil(STEP_BYTES) as i64
+}
+
 /// Fetches the cache lines some way past `at`, marked as read once so that they do not push flow
 /// tables out of the cache. `fetched` is how far that has got. Fetching the same amount for most
 /// records spares a loop whose length cannot be foreseen.
@@ -88,12 +99,8 @@ pub fn prefetch(bytes: &[u8], at: usize, fetched: &mut usize) {
     let wanted = at + PREFETCH_BYTES;
     *fetched = (*fetched).clamp(at, wanted + PREFETCH_SLACK_BYTES);
     loop {
-        #[cfg(target_arch = "x86_64")]
         for line in 0..PREFETCH_LINES {
-            use std::arch::x86_64::{_MM_HINT_NTA, _mm_prefetch};
-            let address = bytes.as_ptr().wrapping_add(*fetched + line * 64);
-            // SAFETY: a prefetch is a hint, and never faults.
-            unsafe { _mm_prefetch::<_MM_HINT_NTA>(address.cast()) };
+            prefetch_once(bytes.as_ptr().wrapping_add(*fetched + line * 64));
         }
         *fetched += PREFETCH_LINES * 64;
         if *fetched >= wanted {

@@ -9,7 +9,7 @@ use crate::clock::Clock;
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
 
 /// A frame's header, and where its bytes are.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Record {
     pub time: Time,
     pub link: u16,
@@ -19,6 +19,17 @@ pub struct Record {
 }
 
 impl Record {
+    /// Where its bytes end.
+    #[inline(always)]
+    pub fn end(&self) -> usize {
+        self.data_at + self.data_len as usize
+    }
+
+    #[inline(always)]
+    pub fn data<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[self.data_at..self.end()]
+    }
+
     /// Also moves the clock on, as the frame will move its source's.
     #[inline(always)]
     pub fn frame<'a>(

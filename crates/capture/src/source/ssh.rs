@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::saved::Changed;
 use crate::Counts;
 
-const BANNER: &[u8] = b"SSH-";
+pub const BANNER: &[u8] = b"SSH-";
 const SSH_PORT: u16 = 22;
 /// As long as an idle TCP flow is remembered.
 const IDLE: Time = 300 * SECOND;
@@ -68,11 +68,8 @@ impl SshMarks {
     #[inline(always)]
     pub fn covers(&mut self, packet: &Packet, counts: &mut Counts) -> bool {
         let Packet { src, dst, zone, src_port, dst_port, seq, payload, .. } = *packet;
-        let (word, bit) = filter_place(src_port, dst_port);
-        // Whether there is a payload is a coin toss, so it is not branched on.
-        let first = select_unpredictable(payload.is_empty(), &[0][..], payload)[0];
-        let may_begin = first == BANNER[0] && agrees(payload, BANNER);
-        if !may_begin && self.filter[word] & bit == 0 {
+        let may_begin = may_begin_banner(payload);
+        if !may_begin && !self.may_cover(src_port, dst_port) {
             return false;
         }
         if packet.proto != proto::TCP || src_port == SSH_PORT || dst_port == SSH_PORT {
@@ -82,6 +79,12 @@ impl SshMarks {
         let before = Region { index: own.index.wrapping_sub(1), ..own };
         let segment = Segment { seq, payload, now: packet.stamp.time };
         self.follow(before, segment, false, counts) | self.follow(own, segment, may_begin, counts)
+    }
+
+    #[inline(always)]
+    pub fn may_cover(&self, src_port: u16, dst_port: u16) -> bool {
+        let (word, bit) = filter_place(src_port, dst_port);
+        self.filter[word] & bit != 0
     }
 
     /// Moves on the mark of a region, or with `may_begin` starts one. Says whether there is one.
@@ -151,6 +154,13 @@ impl Mark {
         let matched = self.matched + new_bytes.len().min(missing.len()) as u8;
         agrees(new_bytes, missing).then_some(Self { matched, last_seen: now, ..self })
     }
+}
+
+#[inline(always)]
+pub fn may_begin_banner(payload: &[u8]) -> bool {
+    // Whether there is a payload is a coin toss, so it is not branched on.
+    let first = select_unpredictable(payload.is_empty(), &[0][..], payload)[0];
+    first == BANNER[0] && agrees(payload, BANNER)
 }
 
 /// Whether one is a prefix of the other.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seine_capture::{Fault, Frame, Next, Offered, digest, link, offer, open};
+use seine_capture::{Fault, Frame, Next, Offered, Print, link, offer, open};
 use seine_model::{SECOND, Time};
 
 use crate::build::*;
@@ -203,6 +203,7 @@ fn frames_are_the_same_however_many_are_offered_at_once() {
 
 #[test]
 fn the_digest_is_stable_and_sees_both_ends_of_a_frame() {
+    let digest = |so_far, frame: &Frame| Print::of(frame).fold_into(so_far);
     let of = |data: &[u8]| digest(1, &frame(link::ETHERNET, data));
     for len in [5, 60, 200] {
         let data: Vec<u8> = (0..len).collect();

@@ -6,4 +6,5 @@ mod fuzz;
 mod live;
 mod pipes;
 mod public;
+mod skim;
 mod source;

@@ -3,6 +3,7 @@
 mod admission;
 mod intake;
 mod outgoing;
+mod preview;
 mod reading;
 mod report;
 mod session;
@@ -40,6 +41,8 @@ pub struct IngressOptions {
     pub shed: bool,
     /// Keep the source open for its next file.
     pub more: bool,
+    /// How many more threads may read a file.
+    pub threads: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,16 +90,15 @@ pub struct Ingress {
 impl Ingress {
     /// `session` is what control replied to [`crate::Request::Register`].
     pub fn new(tap: impl Into<Reading>, session: Session, options: IngressOptions) -> Self {
-        let reading = tap.into();
-        let tap = &reading.tap;
+        let reading: Reading = tap.into();
         Self {
-            name: tap.name.clone(),
-            live: tap.live,
+            name: reading.name.clone(),
+            live: reading.live,
             calls: Calls::new(Port::Node, options.seeds.clone(), options.nonce),
             options,
             session,
             control: Follower::default(),
-            recognition: tap.live.then_some(Recognition::New),
+            recognition: reading.live.then_some(Recognition::New),
             reading,
             admission: Admission::default(),
             idle: false,
@@ -192,7 +194,7 @@ impl Ingress {
             Some(mut permit) => {
                 permit.gate = permit.gate.min(gate);
                 gate = permit.gate;
-                self.reading.read(intake, permit)
+                self.reading.read(intake, permit, self.options.threads)
             }
             None => reading::Stop::Blocked,
         };

@@ -1,16 +1,20 @@
 //! Reads a tap, and finds where in it the journal stands.
 
-use seine_capture::{Frame, Frames, Offered, ReadError, digest, offer};
+use seine_capture::{Frame, Frames, Notes, Offered, Print, ReadError, Skimmed, offer};
 use seine_model::Time;
 
 use super::IngressError;
 use super::admission::Permit;
 use super::intake::Intake;
+use super::preview::Previewer;
 use crate::journal::{FileMark, Ledger};
 use crate::status;
 
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 16_384;
+const PREVIEWS_AT_ONCE: u64 = 65_536;
+/// Accepted between two looks at the size of the batch.
+const PREVIEWS_IN_A_ROW: usize = 384;
 
 pub type Opener = Box<dyn FnMut() -> Result<Box<dyn Frames>, String> + Send>;
 
@@ -58,6 +62,14 @@ pub(super) enum Stop {
     Blocked,
 }
 
+/// What became of the previews that were at hand.
+enum Previews {
+    Taken,
+    /// The next frame must be read in its turn.
+    Declined,
+    None,
+}
+
 /// A copy of a frame that was read too early.
 struct Held {
     frame: Frame<'static>,
@@ -77,8 +89,8 @@ impl Held {
 
 impl FileMark {
     #[inline(always)]
-    fn add(&mut self, frame: &Frame) {
-        self.digest = digest(self.digest, frame);
+    fn add(&mut self, print: Print) {
+        self.digest = print.fold_into(self.digest);
         if self.frames == 0 {
             self.first_digest = self.digest;
         }
@@ -88,7 +100,10 @@ impl FileMark {
 
 /// A tap, and how far it has been read.
 pub struct Reading {
-    pub(super) tap: Tap,
+    pub(super) name: String,
+    pub(super) live: bool,
+    frames: Skimmed<Previewer>,
+    reopen: Option<Opener>,
     stood_by: bool,
     held: Option<Held>,
     ended: bool,
@@ -100,9 +115,12 @@ pub struct Reading {
 }
 
 impl From<Tap> for Reading {
-    fn from(tap: Tap) -> Self {
+    fn from(Tap { name, live, frames, reopen }: Tap) -> Self {
         Self {
-            tap,
+            name,
+            live,
+            frames: Skimmed::new(frames),
+            reopen,
             stood_by: false,
             held: None,
             ended: false,
@@ -117,8 +135,14 @@ impl From<Tap> for Reading {
 impl Reading {
     /// Offers frames to `take` until it returns a stop, and with it whether it took that frame.
     #[inline(always)]
-    fn each(
+    fn each(&mut self, take: impl FnMut(&Frame, &mut FileMark) -> Option<(Stop, bool)>) -> Stop {
+        self.each_of(FRAMES_AT_ONCE, take)
+    }
+
+    #[inline(always)]
+    fn each_of(
         &mut self,
+        most: usize,
         mut take: impl FnMut(&Frame, &mut FileMark) -> Option<(Stop, bool)>,
     ) -> Stop {
         if let Some(held) = self.held.take()
@@ -130,8 +154,8 @@ impl Reading {
             return Stop::Ended;
         }
         let offered = offer(
-            &mut *self.tap.frames,
-            FRAMES_AT_ONCE,
+            &mut self.frames,
+            most,
             #[inline(always)]
             |frame| {
                 self.bytes += frame.data.len() as u64;
@@ -151,8 +175,45 @@ impl Reading {
         }
     }
 
-    pub(super) fn read(&mut self, intake: &mut Intake, mut permit: Permit) -> Stop {
-        self.each(
+    /// A file is skimmed on `threads` threads, or else on this one.
+    pub(super) fn read(&mut self, intake: &mut Intake, mut permit: Permit, threads: usize) -> Stop {
+        self.frames.skim(intake.previewer(), threads);
+        let yield_at = self.mark.frames + PREVIEWS_AT_ONCE;
+        while self.mark.frames < yield_at {
+            let stop = match self.accept_previewed(intake, &mut permit) {
+                Previews::Taken => continue,
+                Previews::Declined => self.read_in_turn(1, intake, &mut permit),
+                Previews::None => return self.read_in_turn(FRAMES_AT_ONCE, intake, &mut permit),
+            };
+            if stop != Stop::Yielded {
+                return stop;
+            }
+        }
+        Stop::Yielded
+    }
+
+    /// The short cut for nearly every frame of a file. It only ever accepts.
+    #[inline(never)]
+    fn accept_previewed(&mut self, intake: &mut Intake, permit: &mut Permit) -> Previews {
+        let Some(Notes { frames, spill }) = self.frames.notes() else { return Previews::None };
+        if self.held.is_some() || intake.bytes() >= permit.batch_bytes {
+            return Previews::Declined;
+        }
+        let frames = &frames[..frames.len().min(PREVIEWS_IN_A_ROW)];
+        let taken = permit.spend(|most, times| {
+            let frames = &frames[..most.min(frames.len())];
+            intake.accept_previewed(Notes { frames, spill }, times)
+        });
+        frames[..taken].iter().for_each(|frame| self.mark.add(frame.note.print));
+        let outcome = if taken == frames.len() { Previews::Taken } else { Previews::Declined };
+        self.bytes += self.frames.pass(taken);
+        outcome
+    }
+
+    #[inline(never)]
+    fn read_in_turn(&mut self, most: usize, intake: &mut Intake, permit: &mut Permit) -> Stop {
+        self.each_of(
+            most,
             #[inline(always)]
             |frame, mark| {
                 match intake.admit(frame) {
@@ -164,14 +225,14 @@ impl Reading {
                     }
                     Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
                 }
-                mark.add(frame);
+                mark.add(Print::of(frame));
                 (intake.bytes() >= permit.batch_bytes).then_some((Stop::Full, true))
             },
         )
     }
 
     pub(super) fn is_pipe(&self) -> bool {
-        self.tap.reopen.is_none()
+        self.reopen.is_none()
     }
 
     /// Reads on to the first frame that is not refused for its time, where a schedule can start.
@@ -179,7 +240,7 @@ impl Reading {
         self.each(|frame, mark| {
             let Err(reason) = intake.admit(frame) else { return Some((Stop::Gate, false)) };
             intake.refuse(mark.frames + 1, 1, reason);
-            mark.add(frame);
+            mark.add(Print::of(frame));
             None
         });
     }
@@ -194,7 +255,7 @@ impl Reading {
     }
 
     pub(super) fn take_kernel_drops(&mut self) -> u64 {
-        let total = self.tap.frames.kernel_drops();
+        let total = self.frames.kernel_drops();
         total - std::mem::replace(&mut self.kernel_drops, total)
     }
 
@@ -207,7 +268,7 @@ impl Reading {
         let first_digest = match &self.held {
             _ if self.mark.frames > 0 => Some(self.mark.first_digest),
             None if !self.ended => return Ok(None),
-            first => first.as_ref().map(|first| digest(0, &first.frame())),
+            first => first.as_ref().map(|first| Print::of(&first.frame()).fold_into(0)),
         };
         let newest = ledger.file.mark;
         let mut known = std::iter::once(&newest).chain(ledger.earlier_files.iter().rev());
@@ -215,7 +276,7 @@ impl Reading {
             known.find(|known| known.frames > 0 && Some(known.first_digest) == first_digest);
         if let Some(&alike) = alike {
             let stop = self.each(|frame, mark| {
-                mark.add(frame);
+                mark.add(Print::of(frame));
                 (mark.frames == alike.frames).then_some((Stop::Full, true))
             });
             if matches!(stop, Stop::Yielded | Stop::Idle) {
@@ -237,8 +298,8 @@ impl Reading {
 
     fn start_over(&mut self) -> Result<(), IngressError> {
         let spent = "this pipe begins like an earlier file and then differs; name it otherwise with -r NAME=FILE";
-        let reopen = self.tap.reopen.as_mut().ok_or(spent.to_owned())?;
-        self.tap.frames = reopen()?;
+        let reopen = self.reopen.as_mut().ok_or(spent.to_owned())?;
+        self.frames = Skimmed::new(reopen()?);
         (self.mark, self.held, self.ended, self.cut, self.bytes) = Default::default();
         Ok(())
     }
@@ -247,7 +308,7 @@ impl Reading {
     /// and a live tap's buffer has room for the frames that a failed writer leaves unread.
     pub fn stand_by(&mut self, source: &status::Source) {
         self.stood_by = true;
-        if self.tap.live {
+        if self.live {
             self.discard_before(source.promised_ns);
             self.take_kernel_drops();
         } else if !self.is_pipe() {
@@ -255,7 +316,7 @@ impl Reading {
                 if mark.frames + 1 >= source.accepted + source.refused {
                     return Some((Stop::Gate, false));
                 }
-                mark.add(frame);
+                mark.add(Print::of(frame));
                 None
             };
             while self.each(skim) == Stop::Yielded {}
@@ -267,7 +328,7 @@ impl Reading {
         let (ours, theirs) = (self.mark, ledger.file.mark);
         if !std::mem::take(&mut self.stood_by) {
             return Ok(());
-        } else if self.tap.live {
+        } else if self.live {
             self.discard_before(
                 ledger.progress.last.map_or(0, |last| last + 1).max(ledger.progress.promised),
             );

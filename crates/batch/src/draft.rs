@@ -1,0 +1,235 @@
+//! The part of a packet's record that depends on no other packet, so any thread can make it.
+
+use seine_model::{Addresses, EventKind, Needs, Packet, Plain, proto, tcp};
+use seine_protocols::{Error as NeedsError, Readers};
+
+use crate::format::{CLASSES, extra, kind, put_varint};
+use crate::sharder::GOLDEN_RATIO;
+use crate::tuple::Tuple;
+use crate::{Sharder, body};
+
+/// A record, less its stamp and its place in a slice. What does not fit is in a *spill*: the
+/// addresses of a wide tuple, and then the record's bytes after the tuple.
+///
+/// It is three whole words, because copying a value that was just stored in smaller parts stalls.
+#[derive(Clone, Copy, Debug)]
+pub struct Draft {
+    /// Those of a narrow tuple.
+    pub(crate) addresses: u64,
+    /// From the low end: the tuple's ports, a 16-bit hash of the tuple, and the shard.
+    place: u64,
+    /// From the low end: the kind, the tail's length in 24 bits, which no frame exceeds, and the
+    /// place in the spill.
+    shape: u64,
+}
+
+impl Draft {
+    /// That of no packet.
+    pub const NONE: Self = Self { addresses: 0, place: 0, shape: kind::NO_PACKET as u64 };
+
+    #[inline(always)]
+    pub fn is_none(&self) -> bool {
+        self.kind() == kind::NO_PACKET
+    }
+
+    #[inline(always)]
+    fn with(self, low_shape: u32) -> Self {
+        Self { shape: self.shape | u64::from(low_shape), ..self }
+    }
+
+    /// In either order.
+    #[inline(always)]
+    pub fn ports(&self) -> [u16; 2] {
+        [self.place as u16, (self.place >> 16) as u16]
+    }
+
+    #[inline(always)]
+    pub(crate) fn tuple<const N: usize>(&self, addresses: [u64; N]) -> Tuple<N> {
+        Tuple { addresses, ports: self.place as u32 }
+    }
+
+    #[inline(always)]
+    pub(crate) fn tuple_hash(&self) -> u16 {
+        (self.place >> 32) as u16
+    }
+
+    #[inline(always)]
+    pub(crate) fn shard(&self) -> u16 {
+        (self.place >> 48) as u16
+    }
+
+    #[inline(always)]
+    pub(crate) fn kind(&self) -> u8 {
+        self.shape as u8
+    }
+
+    #[inline(always)]
+    pub(crate) fn tail_bytes(&self) -> usize {
+        self.shape as u32 as usize >> 8
+    }
+
+    #[inline(always)]
+    pub(crate) fn spill_at(&self) -> usize {
+        (self.shape >> 32) as usize
+    }
+}
+
+/// Drafts records that hold what some rules need.
+pub struct Drafter {
+    sharder: Sharder,
+    readers: Readers,
+    ships_lengths: bool,
+    /// The TCP flags that are shipped when ACK is set and nothing reads the packet.
+    flags_with_ack: u8,
+    /// For UDP and then TCP, by flags: the class of a packet that nothing reads, if that is enough.
+    plain_classes: [[u8; 256]; 2],
+}
+
+impl Drafter {
+    pub fn new(sharder: Sharder, needs: &Needs) -> Result<Self, NeedsError> {
+        let shown = [EventKind::Packet, EventKind::FlowStarted];
+        let flags_with_ack = match shown.iter().any(|kind| needs.events.contains(kind)) {
+            true => u8::MAX,
+            false => tcp::SYN | tcp::ACK | tcp::RST | tcp::FIN,
+        };
+        let of_tcp =
+            std::array::from_fn(|flags| class(proto::TCP, thin(flags as u8, flags_with_ack)));
+        let plain_classes = match needs.lengths {
+            true => [[kind::WITH_EXTRAS; 256]; 2],
+            false => [[class(proto::UDP, 0); 256], of_tcp],
+        };
+        Ok(Self {
+            sharder,
+            readers: Readers::new(needs)?,
+            ships_lengths: needs.lengths,
+            flags_with_ack,
+            plain_classes,
+        })
+    }
+
+    pub fn sharder(&self) -> Sharder {
+        self.sharder
+    }
+
+    #[inline(always)]
+    pub fn draft(&self, packet: &Packet, spill: &mut Vec<u8>) -> Draft {
+        let ports = u32::from(packet.src_port) << 16 | u32::from(packet.dst_port);
+        let head = self.head(Addresses::V6(packet.src, packet.dst), ports, spill);
+        let is_tcp = packet.proto == proto::TCP;
+        let is_simple = (is_tcp | (packet.proto == proto::UDP) & (packet.flags == 0))
+            && extras(packet, false) == 0;
+        let class = self.plain_class(ports, is_tcp, packet.flags).filter(|_| is_simple);
+        // A copy, so that on the common path the caller's values can stay in registers.
+        head.with(class.map_or_else(|| self.spill_tail(&{ *packet }, spill), u32::from))
+    }
+
+    /// The same for most packets, whose payload is not read.
+    #[inline(always)]
+    pub fn draft_plain(&self, plain: &Plain, spill: &mut Vec<u8>) -> Option<Draft> {
+        let class = self.plain_class(plain.ports, plain.is_tcp, plain.flags)?;
+        (plain.zone == 0).then(|| self.head(plain.addresses, plain.ports, spill).with(class.into()))
+    }
+
+    /// The class of a TCP or UDP packet, if its ports and flags call for no tail.
+    #[inline(always)]
+    fn plain_class(&self, ports: u32, is_tcp: bool, flags: u8) -> Option<u8> {
+        let class = self.plain_classes[usize::from(is_tcp)][usize::from(flags)];
+        let is_read = |port: u32| self.readers.has_port(port as u16);
+        (class < kind::SPELLED_OUT && !is_read(ports) && !is_read(ports >> 16)).then_some(class)
+    }
+
+    /// Returns the low half of the draft's shape.
+    #[inline(never)]
+    fn spill_tail(&self, packet: &Packet, spill: &mut Vec<u8>) -> u32 {
+        let has_body = packet.fragment.is_some() || self.readers.reads(packet) && !is_bare(packet);
+        let thinned = !has_body && packet.proto == proto::TCP;
+        let flags = if thinned { thin(packet.flags, self.flags_with_ack) } else { packet.flags };
+        let extras = extras(packet, self.ships_lengths && !has_body);
+        let class = if extras == 0 { class(packet.proto, flags) } else { kind::WITH_EXTRAS };
+        let start = spill.len();
+        if class >= kind::SPELLED_OUT {
+            spill.extend_from_slice(&[packet.proto, flags]);
+        }
+        if extras != 0 {
+            put_extras(spill, extras, packet);
+        }
+        if has_body {
+            body::write(spill, packet, &self.readers);
+        }
+        u32::from(class | bit(has_body, kind::BODY)) | ((spill.len() - start) as u32) << 8
+    }
+
+    /// All that the tuple decides. The source's port is the high half of `ports`.
+    #[inline(always)]
+    fn head(&self, addresses: Addresses, ports: u32, spill: &mut Vec<u8>) -> Draft {
+        let shape = (spill.len() as u64) << 32;
+        let draft = |hash: u64, ports: u32, kind: u8, addresses| {
+            let tuple_hash = (hash as u32 ^ ports).wrapping_mul((GOLDEN_RATIO >> 32) as u32) >> 16;
+            let shard_and_hash = u32::from(self.sharder.shard_of(hash)) << 16 | tuple_hash;
+            let place = u64::from(shard_and_hash) << 32 | u64::from(ports);
+            Draft { addresses, place, shape: shape | u64::from(kind) }
+        };
+        let narrow = |both| {
+            let (Tuple { addresses: [addresses], ports }, reversed) = Tuple::narrow(both, ports);
+            let hash = self.sharder.hash_v4(addresses as u32, (addresses >> 32) as u32);
+            draft(hash, ports, bit(reversed, kind::REVERSED), addresses)
+        };
+        match addresses {
+            Addresses::V4(both) => narrow(both),
+            Addresses::V6(src, dst) if src.is_v4() && dst.is_v4() => {
+                narrow((src.0 as u64) << 32 | u64::from(dst.0 as u32))
+            }
+            Addresses::V6(src, dst) => {
+                let (Tuple { addresses, ports }, reversed) = Tuple::wide(src, dst, ports);
+                spill.extend_from_slice(addresses.map(u64::to_le_bytes).as_flattened());
+                let kind = bit(reversed, kind::REVERSED) | kind::WIDE;
+                draft(self.sharder.hash_v6(addresses), ports, kind, 0)
+            }
+        }
+    }
+}
+
+/// Whether it is a segment that takes no place in its stream, and neither starts nor ends it.
+#[inline(always)]
+fn is_bare(packet: &Packet) -> bool {
+    let control = packet.flags & (tcp::SYN | tcp::FIN | tcp::RST);
+    (packet.proto == proto::TCP) & (packet.len == 0) & (control == 0)
+}
+
+fn thin(flags: u8, flags_with_ack: u8) -> u8 {
+    if flags & tcp::ACK != 0 { flags & flags_with_ack } else { flags }
+}
+
+#[inline(always)]
+fn class(protocol: u8, flags: u8) -> u8 {
+    let common = CLASSES.iter().position(|&common| common == (protocol, flags));
+    common.map_or(kind::SPELLED_OUT, |class| class as u8)
+}
+
+#[inline(always)]
+fn bit(set: bool, mask: u8) -> u8 {
+    u8::from(set) * mask
+}
+
+#[inline(always)]
+fn extras(packet: &Packet, with_length: bool) -> u8 {
+    let fragment = packet.fragment.map(|f| extra::FRAGMENT | bit(f.more, extra::MORE_FRAGMENTS));
+    fragment.unwrap_or(0)
+        | bit(packet.zone != 0, extra::ZONE)
+        | bit(packet.ssh, extra::SSH)
+        | bit(with_length & (packet.len != 0), extra::LENGTH)
+}
+
+fn put_extras(out: &mut Vec<u8>, extras: u8, packet: &Packet) {
+    out.push(extras);
+    if extras & extra::ZONE != 0 {
+        put_varint(out, packet.zone);
+    }
+    if let Some(fragment) = packet.fragment {
+        out.extend_from_slice(&fragment.id.to_le_bytes());
+        out.extend_from_slice(&fragment.offset_bytes.to_le_bytes());
+    }
+    if extras & extra::LENGTH != 0 {
+        put_varint(out, packet.len);
+    }
+}

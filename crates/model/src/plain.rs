@@ -1,0 +1,68 @@
+use crate::{Addr, Packet, proto};
+
+/// A whole TCP or UDP packet, as nearly all are. It is cheaper than a [`Packet`] to decode and to
+/// keep in registers.
+#[derive(Clone, Copy, Debug)]
+pub struct Plain<'a> {
+    pub addresses: Addresses,
+    /// The source's is the high half.
+    pub ports: u32,
+    pub zone: u32,
+    pub is_tcp: bool,
+    /// Both have no meaning in UDP.
+    pub flags: u8,
+    pub seq: u32,
+    /// The payload's length on the wire.
+    pub len: u32,
+    /// The captured bytes from the transport header on, with any padding. Never empty.
+    pub segment: &'a [u8],
+    pub header_len: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Addresses {
+    /// The source's is the high half.
+    V4(u64),
+    /// The source's is first.
+    V6(Addr, Addr),
+}
+
+impl<'a> Plain<'a> {
+    #[inline(always)]
+    pub fn src_port(&self) -> u16 {
+        (self.ports >> 16) as u16
+    }
+
+    #[inline(always)]
+    pub fn dst_port(&self) -> u16 {
+        self.ports as u16
+    }
+
+    /// The payload's first byte if it has one, and else any byte.
+    #[inline(always)]
+    pub fn first_byte(&self) -> u8 {
+        self.segment[(self.header_len as usize).min(self.segment.len() - 1)]
+    }
+
+    #[inline(always)]
+    pub fn packet(&self) -> Packet<'a> {
+        let (src, dst) = match self.addresses {
+            Addresses::V4(both) => (Addr::v4((both >> 32) as u32), Addr::v4(both as u32)),
+            Addresses::V6(src, dst) => (src, dst),
+        };
+        let payload = &self.segment[self.segment.len().min(self.header_len as usize)..];
+        Packet {
+            src,
+            dst,
+            zone: self.zone,
+            proto: if self.is_tcp { proto::TCP } else { proto::UDP },
+            src_port: self.src_port(),
+            dst_port: self.dst_port(),
+            flags: self.flags * u8::from(self.is_tcp),
+            seq: self.seq * u32::from(self.is_tcp),
+            len: self.len,
+            payload: &payload[..payload.len().min(self.len as usize)],
+            ..Packet::default()
+        }
+    }
+}
