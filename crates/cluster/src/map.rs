@@ -227,6 +227,12 @@ impl Map {
         self.sources.values_mut().for_each(|source| source.writer = 0);
     }
 
+    /// How many vaults can work side by side, each on keepers of its own.
+    pub(crate) fn separate_vaults(&self) -> u64 {
+        let crews = self.keepers.len().div_ceil(self.shape.replicas.max(1).into()) as u64;
+        crews.clamp(1, self.shape.vaults.into())
+    }
+
     pub(crate) fn address(&self, keeper: KeeperId) -> Option<&Address> {
         self.keepers.get(&keeper).map(|keeper| &keeper.address)
     }

@@ -38,7 +38,7 @@ impl Disks {
             free.get(free.len().saturating_sub(1) / 2).copied()
         });
         // A vault holds its old checkpoints until all the new ones are in.
-        let reserve = RESERVE_BYTES.saturating_add(checkpoint_bytes / u64::from(map.shape.vaults));
+        let reserve = RESERVE_BYTES.saturating_add(checkpoint_bytes / map.separate_vaults());
         match majorities.min().unwrap_or(u64::MAX) / reserve {
             0 => Room::Full,
             1 | 2 => Room::Tight,

@@ -262,7 +262,7 @@ impl Foreman {
         let (pool, shape) = (&control.pool, &control.map.shape);
         let shards = |flows: u64| (flows * u64::from(shape.shards) / tally.flows.max(1)).max(1);
         let at_once = shards(MOVING_FLOWS);
-        let in_all = shards(MOVING_FLOWS_PER_VAULT * u64::from(shape.vaults)) as usize;
+        let in_all = shards(MOVING_FLOWS_PER_VAULT * control.map.separate_vaults()) as usize;
         let ends = |shard: ShardId, to| [pool.owners[usize::from(shard)], Some(to)];
         let mut moving = BTreeMap::<_, u64>::new();
         for end in self.leaving.iter().flat_map(|(shard, to)| ends(*shard, *to)) {

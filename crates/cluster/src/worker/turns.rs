@@ -13,7 +13,7 @@ use crate::tuning::ms;
 /// The workers' state whose checkpoints one vault takes in a second, if there is time.
 const STATE_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// A round lasts for at most this share of the time since the one before.
-const LONGEST_SHARE: f64 = 1.0 / 3.0;
+const LONGEST_SHARE: f64 = 0.5;
 /// Multiples of the golden ratio scatter any run of shards evenly.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
@@ -29,7 +29,7 @@ impl Turns {
         let (clock, shape) = (&view.clock, &view.map.shape);
         if clock.checkpoint_from != self.called.0 {
             let own_bytes: f64 = slots.values().map(|slot| slot.tally.worker_bytes as f64).sum();
-            let shards_per_vault = f64::from(shape.shards) / f64::from(shape.vaults);
+            let shards_per_vault = f64::from(shape.shards) / view.map.separate_vaults() as f64;
             let vault_bytes = own_bytes / slots.len().max(1) as f64 * shards_per_vault;
             let since_last = Duration::from_nanos(clock.checkpoint_from.saturating_sub(clock.trim));
             let since_last = since_last.min(ms(shape.tuning.checkpoint_after_ms));
@@ -70,7 +70,7 @@ mod tests {
     #[test]
     fn a_round_lasts_as_long_as_its_size_needs_but_ends_well_before_the_next() {
         assert_eq!(due(1, 100, 100), 100);
-        for (vault_mib, tenth_ms) in [(80, 500), (2_000, 1_000)] {
+        for (vault_mib, tenth_ms) in [(80, 500), (2_000, 1_500)] {
             for tenths in 1..=10 {
                 let due = due(vault_mib, tenths * tenth_ms, tenths * tenth_ms);
                 assert!(due.abs_diff(10 * tenths as usize) <= 2, "{due} after {tenths} tenths");
@@ -80,6 +80,6 @@ mod tests {
 
     #[test]
     fn either_clock_ends_a_round() {
-        assert_eq!((due(2_000, 10_000, 0), due(2_000, 0, 10_000)), (100, 100));
+        assert_eq!((due(2_000, 15_000, 0), due(2_000, 0, 15_000)), (100, 100));
     }
 }

@@ -97,12 +97,14 @@ impl ShapeArgs {
         if u16::from(replicas) > keepers {
             return Err(usage(format!("{replicas} replicas need at least {replicas} keepers")));
         }
+        // A leader sends every copy, so each keeper should lead a share of the bulk.
+        let bulk_groups = if keepers > replicas.into() { keepers } else { 1 };
         let shape = Shape {
             secret: random(),
             shards: self.shards.unwrap_or(256),
-            journals: self.journals.unwrap_or(if keepers > replicas.into() { keepers } else { 1 }),
+            journals: self.journals.unwrap_or(bulk_groups),
             partitions: self.partitions.unwrap_or((2 * keepers).div_ceil(3)),
-            vaults: keepers.div_ceil(3),
+            vaults: bulk_groups,
             replicas,
             zones: self.zones.unwrap_or_default(),
             retain_alerts: self.retain_alerts,
