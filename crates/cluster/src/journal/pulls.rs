@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::shelf::{self, DISK_BYTES, Pull, Shelf};
+use super::shelf::{self, Pull, Shelf};
 use crate::machine::{Caller, Context};
 use crate::map::SourceId;
 
@@ -24,7 +24,7 @@ impl Pulls {
     /// Serves pulls until this turn has read its share of the disk. Those furthest behind go
     /// first: alerts wait for them, and once they have caught up with others, one read serves all.
     pub fn serve(&mut self, shelves: &mut BTreeMap<SourceId, Shelf>, context: &mut Context) {
-        while context.replica.reread_bytes() - self.read_before < DISK_BYTES
+        while context.replica.reread_bytes() - self.read_before < shelf::disk_bytes(context)
             && let Some((caller, pull)) = self.waiting.pop()
         {
             match shelf::serve(shelves, &pull, context) {

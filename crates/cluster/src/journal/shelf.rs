@@ -13,8 +13,11 @@ use crate::map::{ShardId, SourceId};
 
 /// How much log one pull may walk for each source, so that appends do not wait behind a replay.
 const WALK_BYTES: usize = 64 << 20;
+
 /// How much one pull may read from the disk, for all its sources together.
-pub(super) const DISK_BYTES: u64 = 8 << 20;
+pub(super) fn disk_bytes(context: &Context) -> u64 {
+    8 * context.view.map.shape.tuning.transfer_piece_bytes
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Pull {
@@ -125,7 +128,8 @@ pub(super) fn serve(
         let mut pulled =
             PulledSource { source: *source, next_batch, promised: 0, slices: Vec::new() };
         let (mut sent, mut walked, mut least) = (0, 0, None);
-        let read_until = context.replica.reread_bytes() + DISK_BYTES / pull.sources.len() as u64;
+        let read_until =
+            context.replica.reread_bytes() + disk_bytes(context) / pull.sources.len() as u64;
         while pulled.next_batch < wanted.end
             && pulled.promised < pull.until
             && (sent < pull.bytes as usize || Some(pulled.promised) < least)

@@ -15,6 +15,7 @@ use crate::{
     election::ElectionTimer,
     leader::Leader,
     membership::MAX_MEMBERS,
+    position::Entry,
     rejoin::Rejoin,
     rounds::{Round, Rounds},
     store::{SnapshotHead, Store},
@@ -145,8 +146,8 @@ impl Replica {
             return Ok(Some(Committed::Snapshot { index: self.handed_out, data }));
         }
         while self.handed_out < self.consensus.committed().index {
-            let index = self.handed_out + 1;
-            let data = self.read(index)?;
+            let (index, committed) = (self.handed_out + 1, self.consensus.committed().index);
+            let data = self.fetch(|store| store.committed_entry(index, committed))?;
             self.handed_out = index;
             if !data.is_empty() {
                 return Ok(Some(Committed::Entry { index, data }));
@@ -172,8 +173,11 @@ impl Replica {
         if index <= self.snapshot_index() || index > committed {
             return Err(Error::NoEntry(index));
         }
-        let entry = self.consensus.store_mut().reread_entry(index, committed);
-        let entry = entry.inspect_err(|error| {
+        self.fetch(|store| store.reread_entry(index))
+    }
+
+    fn fetch(&mut self, get: impl Fn(&mut Store) -> Result<Entry, Error>) -> Result<Bytes, Error> {
+        let entry = get(self.consensus.store_mut()).inspect_err(|error| {
             // Only opening again repairs it, so the next `drive` fails as well.
             self.failure = Some(std::io::Error::other(error.to_string()).into());
             self.has_input = true;

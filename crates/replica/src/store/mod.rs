@@ -179,11 +179,11 @@ impl Store {
     }
 
     /// The same for an entry that has been handed out, and that others may want next.
-    pub fn reread_entry(&mut self, index: u64, committed: u64) -> Result<Entry, Error> {
+    pub fn reread_entry(&mut self, index: u64) -> Result<Entry, Error> {
         if let Some(entry) = self.newest.from(index).next().or(self.reread.get(index)) {
             return Ok(entry.clone());
         }
-        let entry = self.committed_entry(index, committed)?;
+        let entry = self.entries(index, 0)?.pop().ok_or(Error::NoEntry(index))?;
         self.reread_bytes += entry.data.len() as u64;
         self.reread.put(index, entry.clone(), self.cache_bytes);
         Ok(entry)

@@ -204,6 +204,21 @@ fn a_large_snapshot_arrives_though_the_leader_keeps_compacting() {
 }
 
 #[test]
+fn an_old_entry_is_fetched_once_for_readers_that_come_together() {
+    let mut group = running(3);
+    let indexes: Vec<_> = (0..50).map(|_| commit(&mut group, 1000)).collect();
+    let mut fetched_for = |indexes: &[u64]| {
+        let before = group.replica(1).reread_bytes();
+        indexes.iter().for_each(|&index| _ = group.replica(1).read(index).unwrap());
+        group.replica(1).reread_bytes() - before
+    };
+    assert_eq!(fetched_for(&indexes[..1]), 1000);
+    assert_eq!(fetched_for(&indexes[..1]), 0);
+    fetched_for(&indexes);
+    assert_eq!(fetched_for(&indexes[..1]), 1000, "the cache has a limit");
+}
+
+#[test]
 fn corruption_found_on_a_read_is_repaired_from_peers() {
     let mut group = running(3);
     let indexes: Vec<_> = (0..50).map(|_| commit(&mut group, 1000)).collect();
