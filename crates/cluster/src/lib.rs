@@ -44,4 +44,4 @@ pub use survey::{Survey, SurveyedKeeper};
 pub use tuning::Tuning;
 pub use vitals::{Vitals, WorkerVitals};
 pub use wire::{Message, Port, WireError};
-pub use worker::{WorkerNode, WorkerOptions};
+pub use worker::{Clocks, WorkerNode, WorkerOptions};

@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use seine_cluster::{MemoryLimit, WorkerNode, WorkerOptions};
+use seine_cluster::{Clocks, MemoryLimit, WorkerNode, WorkerOptions};
 
-use crate::driver::{Driver, TURN, random};
+use crate::driver::{Driver, TURN, now, random};
 use crate::{Access, Error};
 
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
@@ -32,7 +32,8 @@ pub fn run_worker(
         nonce: random(),
         threads: true,
     };
-    let node = WorkerNode::new(options).with_memory(memory).with_cpu_clock(cpu_time);
+    let clocks = Clocks { uptime: || now().uptime, cpu: cpu_time };
+    let node = WorkerNode::new(options).with_memory(memory).with_clocks(clocks);
     let mut driver = Driver::dialing(Box::new(node), access)?;
     while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
         driver.warn_of_silence();

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use fastrand::Rng;
-
 use crate::run::Run;
-use crate::scenario::{Scenario, WARM_UP, Weather};
+use crate::scenario::{Scenario, WARM_UP};
 use crate::site::Site;
 
 #[test]
@@ -19,26 +17,17 @@ fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
 
 /// The age of the oldest checkpoint, and the size of all that the journals took.
 fn replay_after_elections(after_ms: u64, after_bytes: u64) -> (Duration, u64) {
-    let mut draws = (0..).map(Rng::with_seed).map(|mut rng| (Scenario::draw(&mut rng), rng));
-    let (mut scenario, rng) = draws
-        .find(|(scenario, _)| {
-            let Scenario { weather, trace, sources, memory, .. } = scenario;
-            (*weather, trace.seconds, sources.len()) == (Weather::Calm, 20.0, 1) && memory.is_none()
-        })
-        .unwrap();
+    let (mut scenario, rng) = Scenario::long_and_calm(|_| true);
     let tuning = &mut scenario.charter.shape.tuning;
     (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (after_ms, after_bytes);
     let mut run = Run::new(Site::new(scenario, rng));
-    let status = |run: &Run| run.site.record.lock().status.clone().unwrap().1;
 
     for round in 0..6 {
         run.wait_until(WARM_UP + Duration::from_secs(3 * round), |_| None).unwrap();
-        let control = status(&run).groups.into_iter().find(|group| group.name == "control");
-        let leader = run.site.world.find(&control.unwrap().leader.unwrap()).unwrap();
-        run.site.world.kill(leader);
+        run.site.world.kill(run.leader_of("control"));
     }
 
-    let status = status(&run);
+    let status = run.status();
     assert!(status.horizon_ns > 0);
     (Duration::from_nanos(status.horizon_ns - status.trimmed_ns), status.journal_bytes)
 }

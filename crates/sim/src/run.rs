@@ -193,3 +193,15 @@ impl Run {
         }
     }
 }
+
+#[cfg(test)]
+impl Run {
+    pub fn status(&self) -> Status {
+        self.site.record.lock().status.clone().unwrap().1
+    }
+
+    pub fn leader_of(&self, name: &str) -> crate::world::ProcessId {
+        let group = self.status().groups.into_iter().find(|group| group.name == name);
+        self.site.world.find(&group.unwrap().leader.unwrap()).unwrap()
+    }
+}

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub sources: Vec<Source>,
     pub latency: Duration,
     pub sync_time: Duration,
+    /// What worker nodes read between shards. No seed draws one that moves.
+    pub worker_clock: fn() -> Duration,
 }
 
 pub fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -112,7 +114,21 @@ impl Scenario {
             trace,
             latency: Duration::from_micros(pick(rng, &[50, 300, 2_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 1_000, 8_000])),
+            worker_clock: Duration::default,
         }
+    }
+
+    /// The first calm one with 20 s of traffic from one source that also has what a test needs.
+    #[cfg(test)]
+    pub fn long_and_calm(suits: impl Fn(&Self) -> bool) -> (Self, Rng) {
+        let mut draws = (0..).map(Rng::with_seed).map(|mut rng| (Self::draw(&mut rng), rng));
+        let found = draws.find(|(scenario, _)| {
+            let Self { weather, trace, sources, memory, .. } = scenario;
+            (*weather, trace.seconds, sources.len()) == (Weather::Calm, 20.0, 1)
+                && memory.is_none()
+                && suits(scenario)
+        });
+        found.expect("seeds never end")
     }
 
     /// The true wall clock at the start of the run.

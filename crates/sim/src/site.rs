@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seine_cluster::status::Standing;
-use seine_cluster::{Claim, Keeper, Request, WorkerNode, WorkerOptions};
+use seine_cluster::{Claim, Clocks, Keeper, Request, WorkerNode, WorkerOptions};
 use seine_net::Role;
 
 use crate::scenario::{self, Feed, Scenario, WARM_UP};
@@ -165,7 +165,9 @@ impl Site {
             Job::Worker(number) => {
                 let (name, capacity) = (desk.name.to_string(), self.scenario.worker_nodes[number]);
                 let options = WorkerOptions { name, capacity, seeds, nonce, threads: false };
-                Box::new(memory.into_iter().fold(WorkerNode::new(options), WorkerNode::with_memory))
+                let clocks = Clocks { uptime: self.scenario.worker_clock, cpu: Duration::default };
+                let node = WorkerNode::new(options).with_clocks(clocks);
+                Box::new(memory.into_iter().fold(node, WorkerNode::with_memory))
             }
             Job::Feeder(source) => {
                 let session = self.record.lock().sources[source].first_session.take();

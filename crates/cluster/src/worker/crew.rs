@@ -26,10 +26,11 @@ impl Crew {
         workers: u32,
         (bytes, busy): (usize, f32),
         jobs: &mut [T],
+        has_time: impl Fn() -> bool + Send + Sync,
         work: impl Fn(&mut T) -> Result<(), E> + Send + Sync,
     ) -> Result<(), Denial> {
         if !self.threads || workers < 2 || bytes < SHARE_FROM_BYTES && busy < SHARE_FROM_BUSY {
-            return Ok(jobs.iter_mut().try_for_each(work)?);
+            return Ok(jobs.iter_mut().take_while(|_| has_time()).try_for_each(work)?);
         }
         let pool = match self.pool.take() {
             Some(pool) if pool.current_num_threads() == workers as usize => pool,
@@ -38,6 +39,7 @@ impl Crew {
                 .thread_name(|index| format!("worker-{index}"))
                 .build()?,
         };
-        Ok(self.pool.insert(pool).install(|| jobs.par_iter_mut().try_for_each(work))?)
+        let jobs = jobs.par_iter_mut().take_any_while(|_| has_time());
+        Ok(self.pool.insert(pool).install(|| jobs.try_for_each(work))?)
     }
 }

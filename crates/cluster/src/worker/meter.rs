@@ -11,17 +11,25 @@ use crate::watch::Load;
 const MEASURE_EVERY: Duration = ms(500);
 /// Nothing is reported, not even a heartbeat, until a round ends.
 const ROUND_FOR: Duration = ms(100);
+/// A backlog or a growing table can make a round far longer than planned. Shards that have not
+/// begun by this time wait for the next.
+const CUT_ROUND_AFTER: Duration = ms(300);
 /// Twice this is still too short for the node to be suspected.
 const LONGEST_OVERHEAD: Duration = ms(650);
 const SHORTEST_STRIDE: Time = 1_000_000;
 /// How quickly `busy` forgets.
 const BUSY_OVER: Duration = ms(250);
 
-/// The processor time that the process has used.
-pub type CpuClock = fn() -> Duration;
+/// What a worker node reads in the middle of its turn. By default both stand still.
+#[derive(Clone, Copy)]
+pub struct Clocks {
+    pub uptime: fn() -> Duration,
+    /// The processor time that the process has used.
+    pub cpu: fn() -> Duration,
+}
 
 pub(super) struct Meter {
-    pub cpu_clock: CpuClock,
+    pub clocks: Clocks,
     /// The recent share of the time that went to packets.
     pub busy: f32,
     /// The most packet time that the next round should cover.
@@ -42,7 +50,7 @@ pub(super) struct Meter {
 impl Meter {
     pub fn new() -> Self {
         Self {
-            cpu_clock: Duration::default,
+            clocks: Clocks { uptime: Duration::default, cpu: Duration::default },
             busy: 0.0,
             stride: Time::MAX,
             total_busy: Duration::ZERO,
@@ -53,6 +61,13 @@ impl Meter {
             ticked_at: Duration::ZERO,
             measured: Default::default(),
         }
+    }
+
+    /// Starts a round, and gives the test of whether one more shard may begin.
+    pub fn time_round(&self) -> impl Fn() -> bool + use<> {
+        let uptime = self.clocks.uptime;
+        let cut_at = uptime() + CUT_ROUND_AFTER;
+        move || uptime() < cut_at
     }
 
     /// The time until the next tick is that round's.
@@ -88,7 +103,7 @@ impl Meter {
     pub fn measure(&mut self, now: Duration, slots: &mut Slots) -> Option<Load> {
         let (since, cpu_then, busy_then) = self.measured;
         let elapsed = Some(now - since).filter(|elapsed| *elapsed >= MEASURE_EVERY)?;
-        self.measured = (now, (self.cpu_clock)(), self.total_busy);
+        self.measured = (now, (self.clocks.cpu)(), self.total_busy);
         let rates = slots.iter_mut().map(|(id, slot)| {
             let packets = slot.take_recent_packets();
             self.total_packets += packets;

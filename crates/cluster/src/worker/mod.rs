@@ -20,7 +20,8 @@ use seine_model::Time;
 use self::checkpoints::Checkpointer;
 use self::crew::Crew;
 use self::feed::Feed;
-use self::meter::{CpuClock, Meter};
+pub use self::meter::Clocks;
+use self::meter::Meter;
 use self::reports::Reports;
 use self::slot::{Round, Slot};
 use crate::calls::{Answer, Calls};
@@ -102,8 +103,8 @@ impl WorkerNode {
         self
     }
 
-    pub fn with_cpu_clock(mut self, clock: CpuClock) -> Self {
-        self.meter.cpu_clock = clock;
+    pub fn with_clocks(mut self, clocks: Clocks) -> Self {
+        self.meter.clocks = clocks;
         self
     }
 
@@ -237,10 +238,14 @@ impl WorkerNode {
         };
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let load = (self.feed.bytes_before(to), self.meter.busy);
-        let ran = self.crew.run(self.duty.workers, load, &mut due, |slot| slot.run(&round));
+        due.sort_by_key(|slot| slot.time);
+        let (planned, has_time) = (due.len(), self.meter.time_round());
+        let ran =
+            self.crew.run(self.duty.workers, load, &mut due, has_time, |slot| slot.run(&round));
         ran.inspect_err(|_| self.feed.is_wary = true)?;
+        due.retain(|slot| slot.time == to);
+        self.meter.count_round((to - from) / planned as u64 * due.len() as u64);
         self.reports.add(&mut due, to, (rules_from, &rules.rules), map.shape.partitions);
-        self.meter.count_round(to - from);
         Ok(true)
     }
 

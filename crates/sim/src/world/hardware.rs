@@ -57,6 +57,7 @@ pub struct State {
     /// The time for the actor that is running. Each sync moves it on.
     pub now: Duration,
     pub sync_time: Duration,
+    pub read_time_per_byte: Duration,
     pub slow_sync_time: Duration,
     pub slow_until: Duration,
     pub full_until: Duration,
@@ -137,7 +138,9 @@ impl Disk for Folder {
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
-        self.files.read(name, offset, len)
+        let (mut state, bytes) = (self.hardware.state(), self.files.read(name, offset, len)?);
+        state.now = state.now + state.read_time_per_byte * bytes.len() as u32;
+        Ok(bytes)
     }
 
     fn append(&mut self, name: &str, parts: &[Bytes]) -> io::Result<()> {

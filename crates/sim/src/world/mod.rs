@@ -18,6 +18,8 @@ use seine_net::{ConnectionId, Role};
 pub use self::hardware::{Hardware, Storage};
 pub use self::links::{Links, Side, Trouble, up_to};
 use self::network::{Connection, Delivery, Life};
+#[cfg(test)]
+pub use self::turns::slow_clock;
 pub use self::turns::whose_turn;
 use self::turns::{Body, Task};
 

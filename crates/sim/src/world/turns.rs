@@ -1,6 +1,6 @@
 //! Gives actors their turns, as the threads of a real process would.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +14,14 @@ const TURN: Duration = Duration::from_micros(100);
 
 thread_local! {
     static WHOSE_TURN: RefCell<Option<(Duration, Address)>> = const { RefCell::new(None) };
+    static WORKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// A worker node looks at its clock before each shard of a round. With this one, that takes time.
+#[cfg(test)]
+pub fn slow_clock() -> Duration {
+    WORKED.set(WORKED.get() + Duration::from_millis(60));
+    WORKED.get()
 }
 
 /// The time and the process of the present turn, to label logs with.
@@ -110,7 +118,7 @@ impl World {
         let has_exited = matches!(&task.body, Body::Main(program) if program.has_exited());
         let (done_at, has_blown, orders) = match hardware.map(Hardware::state) {
             Some(mut state) => (state.now, state.has_blown(), std::mem::take(&mut state.orders)),
-            None => (self.now, false, Vec::new()),
+            None => (self.now + WORKED.take(), false, Vec::new()),
         };
         let (slow_turn, starved_until) = process.starved;
         task.busy_until = done_at + if self.now < starved_until { slow_turn } else { TURN };

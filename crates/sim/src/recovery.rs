@@ -1,0 +1,81 @@
+//! Recoveries must not cause more of their own. These take work and reads that cost time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::run::Run;
+use crate::scenario::{Scenario, WARM_UP, Weather};
+use crate::site::{Job, Site};
+use crate::world::slow_clock;
+
+/// Four worker nodes share 32 shards, which get no routine checkpoint.
+fn start(adjust: impl Fn(&mut Scenario)) -> Run {
+    let (mut scenario, rng) = Scenario::long_and_calm(|scenario| scenario.trace.rate > 200);
+    (scenario.worker_nodes, scenario.charter.workers) = (vec![1; 4], None);
+    let shape = &mut scenario.charter.shape;
+    (shape.shards, shape.journals) = (32, 1);
+    let tuning = &mut shape.tuning;
+    (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (60_000, u64::MAX);
+    (tuning.pull_bytes, tuning.journal_cache_bytes) = (1 << 20, 1 << 20);
+    tuning.transfer_piece_bytes = 2_000;
+    adjust(&mut scenario);
+    Run::new(Site::new(scenario, rng))
+}
+
+fn owners(run: &Run) -> BTreeSet<(String, u16)> {
+    let nodes = run.status().worker_nodes;
+    let owned = nodes.iter().flat_map(|node| node.shards.iter().map(|s| (node.name.clone(), *s)));
+    owned.collect()
+}
+
+/// Waits until so far into the traffic, and requires `holds` all the while.
+fn hold_until(run: &mut Run, seconds: u64, holds: impl Fn(&Run) -> bool) {
+    let until = WARM_UP + Duration::from_secs(seconds);
+    let broke = run.wait_until(until, |run| (!holds(run)).then_some(())).unwrap();
+    assert!(!broke, "at {:?}", run.site.world.now);
+}
+
+fn lose_a_worker_node(run: &mut Run) {
+    let lost = run.site.the(Job::Worker(0));
+    run.site.down_until[lost] = Duration::MAX;
+    run.site.world.kill(lost);
+}
+
+#[test]
+fn a_loss_moves_only_the_lost_shards() {
+    let mut run = start(|_| {});
+    hold_until(&mut run, 10, |_| true);
+    let mut kept = owners(&run);
+    kept.retain(|(node, _)| node != "worker0");
+    lose_a_worker_node(&mut run);
+    hold_until(&mut run, 20, |run| owners(run).is_superset(&kept));
+    assert_eq!(owners(&run).len(), 32);
+}
+
+#[test]
+fn a_replay_from_a_slow_disk_does_not_depose_the_journals_leader() {
+    let mut run = start(|_| {});
+    hold_until(&mut run, 19, |_| true);
+    let leader = run.leader_of("journal-0");
+    let whole_journal = Duration::from_secs(3);
+    run.site.hardware(leader).state().read_time_per_byte =
+        whole_journal / run.status().journal_bytes as u32;
+    lose_a_worker_node(&mut run);
+    hold_until(&mut run, 30, |run| run.leader_of("journal-0") == leader);
+    assert_eq!(run.status().packets.applied, run.status().packets.accepted);
+}
+
+#[test]
+fn a_node_whose_round_would_take_seconds_keeps_its_shards_through_elections() {
+    let mut run = start(|scenario| {
+        (scenario.worker_nodes, scenario.worker_clock) = (vec![1], slow_clock);
+        scenario.weather = Weather::Storm;
+    });
+    hold_until(&mut run, 0, |_| true);
+    for seconds in [5, 10, 15] {
+        hold_until(&mut run, seconds, |run| owners(run).len() == 32);
+        run.site.world.kill(run.leader_of("control"));
+    }
+    run.play().unwrap();
+    crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+}
