@@ -5,8 +5,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::machine::Denial;
 
-/// Below this much work, waking other threads costs more than it saves.
-const SHARE_FROM_BYTES: usize = 2 << 20;
+/// One thread gets through this much in about 30 ms. Others would save little time, and cost their
+/// wake-ups and their own heaps.
+const SHARE_FROM_BYTES: usize = 8 << 20;
 
 /// Costly rules or a slow machine can fill a thread with less.
 const SHARE_FROM_BUSY: f32 = 0.5;

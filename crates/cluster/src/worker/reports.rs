@@ -57,7 +57,9 @@ impl Reports {
             for (partition, link) in (0..).zip(&mut self.links) {
                 let rules = starts_rules.then(|| (from, rules.1.clone())).into_iter().collect();
                 let mut span = Span { from, to, inputs: Vec::new(), tallies: Vec::new(), rules };
-                let mut updates = Vec::new();
+                let bytes =
+                    slots.iter().map(|slot| slot.output.partitions[usize::from(partition)].len());
+                let mut updates = Vec::with_capacity(bytes.sum());
                 for slot in &mut *slots {
                     let output = &mut slot.output.partitions[usize::from(partition)];
                     span.inputs.push((slot.id, output.len() as u32));
