@@ -1,5 +1,6 @@
 //! One keeper's replica of one group: the glue between Raft and a [`Machine`].
 
+mod gathering;
 mod open;
 mod requests;
 mod term;

@@ -15,9 +15,6 @@ use crate::wire::{self, Kind, Response};
 use crate::{GroupId, Now, Outbox, Peer, Port};
 
 const HEALTH_EVERY: Duration = ms(1_000);
-/// A round's commands come from all nodes at nearly the same time. Waiting for the rest lets one
-/// sync and one message to each follower cover them all.
-const LINGER: Duration = ms(8);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
@@ -47,12 +44,8 @@ impl<M: Machine> Open<M> {
         now: Now,
         out: &mut dyn Outbox,
     ) -> Result<Duration, Denial> {
-        if let Some(term) = &mut self.term
-            && let Some(since) = term.lingering_since.take()
-            && M::GATHERS
-            && now.uptime < since + LINGER
-        {
-            return Ok(*term.lingering_since.insert(since) + LINGER);
+        if let Some(until) = self.term.as_mut().and_then(|t| t.gathering.waits_until(now.uptime)) {
+            return Ok(until);
         }
         if self.presumed_until.take_if(|until| *until <= now.uptime).is_some() {
             self.replica.presume_lost(&[]);

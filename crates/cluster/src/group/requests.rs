@@ -133,7 +133,7 @@ impl<M: Machine> Open<M> {
                     if let Some(index) = self.replica.propose(body) {
                         term.waiting.hold(caller);
                         term.proposers.insert(index, caller);
-                        term.lingering_since.get_or_insert(now.uptime);
+                        if M::GATHERS { term.gathering.add(now.uptime, (caller.connection, caller.call.port)); }
                     }
                     Ok(())
                 })

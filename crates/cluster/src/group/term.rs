@@ -6,6 +6,7 @@ use std::time::Duration;
 use seine_replica::Replica;
 
 use super::Seat;
+use super::gathering::Gathering;
 use crate::calls::Calls;
 use crate::machine::{Caller, Context, Errand, Machine, Waiting};
 use crate::{Now, Outbox, Port};
@@ -18,8 +19,7 @@ pub(super) struct Term<M: Machine> {
     pub waiting: Waiting,
     pub proposers: BTreeMap<u64, Caller>,
     pub proposed: u64,
-    /// When the first command that is not yet written came.
-    pub lingering_since: Option<Duration>,
+    pub gathering: Gathering,
     pub forwarded: u64,
     pub calls: Calls<Errand>,
     pub health_at: Duration,
@@ -37,7 +37,7 @@ impl<M: Machine> Term<M> {
             waiting: Waiting::default(),
             proposers: BTreeMap::new(),
             proposed: 0,
-            lingering_since: None,
+            gathering: Gathering::default(),
             forwarded: 0,
             calls,
             health_at: now.uptime,
