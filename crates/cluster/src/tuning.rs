@@ -47,14 +47,14 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_ms: 200,
-            batch_bytes: 2 * MIB,
-            file_credit_bytes: 16 * MIB,
+            batch_bytes: 4 * MIB,
+            file_credit_bytes: 32 * MIB,
             live_credit_bytes: 1024 * MIB,
             pull_bytes: MIB,
             checkpoint_after_bytes: 512 * MIB,
             checkpoint_after_ms: 30_000,
             snapshot_after_bytes: 8 * MIB,
-            journal_cache_bytes: 64 * MIB,
+            journal_cache_bytes: 128 * MIB,
             log_file_bytes: 32 * MIB,
             transfer_piece_bytes: MIB,
             worker_packets_per_s: 250_000,

@@ -133,7 +133,9 @@ impl<M: Machine> Open<M> {
                     if let Some(index) = self.replica.propose(body) {
                         term.waiting.hold(caller);
                         term.proposers.insert(index, caller);
-                        if M::GATHERS { term.gathering.add(now.uptime, (caller.connection, caller.call.port)); }
+                        if M::GATHERS {
+                            term.gathering.add(now.uptime, (caller.connection, caller.call.port));
+                        }
                     }
                     Ok(())
                 })

@@ -68,7 +68,7 @@ pub struct ShapeArgs {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
     pub journals: Option<u16>,
 
-    /// Groups that hold shared rule state [default: two for every three keepers]
+    /// Groups that hold shared rule state [default: two for every three keepers; 1 on one machine with no spare keeper]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
     pub partitions: Option<u16>,
 
@@ -97,20 +97,25 @@ impl ShapeArgs {
         if u16::from(replicas) > keepers {
             return Err(usage(format!("{replicas} replicas need at least {replicas} keepers")));
         }
-        // A leader sends every copy, so each keeper should lead a share of the bulk.
-        let bulk_groups = if keepers > replicas.into() { keepers } else { 1 };
+        // A leader sends every copy, so each keeper should lead a share. With no spare keeper, more
+        // groups would only cost more commits on the same ones.
+        let one_or = |spread| if keepers > replicas.into() { spread } else { 1 };
         let shape = Shape {
             secret: random(),
             shards: self.shards.unwrap_or(256),
-            journals: self.journals.unwrap_or(bulk_groups),
-            partitions: self.partitions.unwrap_or((2 * keepers).div_ceil(3)),
-            vaults: bulk_groups,
+            journals: self.journals.unwrap_or(one_or(keepers)),
+            partitions: self.partitions.unwrap_or(one_or(Self::spread_partitions(keepers))),
+            vaults: one_or(keepers),
             replicas,
             zones: self.zones.unwrap_or_default(),
             retain_alerts: self.retain_alerts,
             tuning: self.tuning()?,
         };
         Ok(Charter { id: random(), shape, founders, rules, workers })
+    }
+
+    pub fn spread_partitions(keepers: u16) -> u16 {
+        (2 * keepers).div_ceil(3)
     }
 
     pub fn given(&self) -> bool {
