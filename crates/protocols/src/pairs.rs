@@ -6,26 +6,34 @@ const BLOCK_BYTES: usize = 64;
 ///
 /// `test` must have no branches, and `bytes` must be longer than one block.
 pub(crate) fn for_each_pair(bytes: &[u8], test: impl Fn(u8, u8) -> bool, visit: impl FnMut(usize)) {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        #[target_feature(enable = "avx2")]
-        fn scan_wide(bytes: &[u8], test: impl Fn(u8, u8) -> bool, visit: impl FnMut(usize)) {
-            scan(bytes, test, visit);
-        }
-        // SAFETY: this processor has AVX2.
-        return unsafe { scan_wide(bytes, test, visit) };
+    macro_rules! scan_with {
+        ($feature:tt) => {
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!($feature) {
+                #[target_feature(enable = $feature)]
+                fn wide(bytes: &[u8], test: impl Fn(u8, u8) -> bool, visit: impl FnMut(usize)) {
+                    scan(bytes, test, visit);
+                }
+                // SAFETY: this processor has the feature.
+                return unsafe { wide(bytes, test, visit) };
+            }
+        };
     }
+    scan_with!("avx512bw");
+    scan_with!("avx2");
     scan(bytes, test, visit);
 }
 
 #[inline(always)]
 fn scan(bytes: &[u8], test: impl Fn(u8, u8) -> bool, mut visit: impl FnMut(usize)) {
+    // Hiding that the two overlap makes each a plain load, and not a shuffle of the other.
+    let nexts = std::hint::black_box(&bytes[1..]);
     let last_start = bytes.len() - 1 - BLOCK_BYTES;
     for unseen in (0..bytes.len() - 1).step_by(BLOCK_BYTES) {
         // The last block overlaps the one before it.
         let start = unseen.min(last_start);
-        let block = &bytes[start..start + BLOCK_BYTES + 1];
-        let passes = |at: usize| u8::from(test(block[at], block[at + 1]));
+        let (block, nexts) = (&bytes[start..][..BLOCK_BYTES], &nexts[start..][..BLOCK_BYTES]);
+        let passes = |at: usize| u8::from(test(block[at], nexts[at]));
         if (0..BLOCK_BYTES).fold(0, |any, at| any | passes(at)) == 0 {
             continue;
         }
