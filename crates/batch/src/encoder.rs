@@ -1,6 +1,7 @@
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
-use seine_model::{Needs, Packet, Stamp, Time};
+use seine_model::{Needs, Packet, Stamp, Time, prefetch};
 use seine_protocols::Error as NeedsError;
 
 use crate::format::{Ends, kind};
@@ -80,6 +81,15 @@ impl Encoder {
         for (stamp, draft) in drafts {
             self.open.put(stamp, draft, spill);
         }
+    }
+
+    /// Starts loading what pushing this draft will read.
+    #[inline(always)]
+    pub fn prefetch(&self, draft: &Draft) {
+        let (Slices { narrow, wide, .. }, hash) = (&self.open, usize::from(draft.tuple_hash()));
+        let narrow = std::ptr::from_ref(&narrow[hash % narrow.len()]).cast::<u8>();
+        let wide = std::ptr::from_ref(&wide[hash % wide.len()]).cast();
+        prefetch(select_unpredictable(draft.kind() & kind::WIDE == 0, narrow, wide));
     }
 
     /// The size of the batch so far.

@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::{Stamp, Time};
+use seine_model::{Stamp, Time, prefetch_to_write};
 
 use crate::format::{self, kind, put_varint};
 use crate::tuple::Tuple;
@@ -89,6 +89,7 @@ impl Writer {
     fn put_word(&mut self, word: u64, end: usize) {
         self.data.extend_from_slice(&word.to_le_bytes());
         self.data.truncate(end);
+        prefetch_to_write(self.data.as_ptr().wrapping_add(end + 64));
     }
 
     /// Writes a rare form of stamp itself, and then returns no bytes.

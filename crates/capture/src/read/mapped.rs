@@ -5,9 +5,8 @@
 //! size, so faults are counted.
 
 use std::fs::File;
-use std::ops::Range;
 use std::sync::Once;
-use std::{io, mem, ptr};
+use std::{mem, ptr};
 
 use memmap2::{Advice, Mmap, MmapOptions};
 use seine_model::prefetch_once;
@@ -57,9 +56,9 @@ impl Mapper {
             return None;
         }
         self.resume_offset = end + PAUSE_BYTES;
-        let offset = start - start % HUGE_PAGE_BYTES;
-        let map = map(&self.file, offset..end - end % HUGE_PAGE_BYTES + WINDOW_BYTES).ok();
-        let map = map.filter(|map| offset + map.len() as u64 > end)?;
+        let window = Window::map(&self.file, start, end - start + WINDOW_BYTES)?;
+        let Window { map, offset, .. } = window;
+        (offset + map.len() as u64 > end).then_some(())?;
         let mut len = (end - offset) as usize;
         let mut faults_left = SPARE_FAULTS;
         for step in map[len..].chunks(STEP_BYTES) {
@@ -74,16 +73,21 @@ impl Mapper {
     }
 }
 
-/// Maps as much of `range` as the file has now.
-pub fn map(file: &File, range: Range<u64>) -> io::Result<Mmap> {
-    let len = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
-    exit_if_a_mapped_file_fails();
-    // SAFETY: should another program write to the file, these bytes change, but they are only
-    // ever read through checked slices. Should it cut the file, the process exits.
-    let map = unsafe { MmapOptions::new().offset(range.start).len(len as usize).map(file) }?;
-    // Unmapping small pages then takes a third of the time.
-    map.advise(Advice::Sequential)?;
-    Ok(map)
+impl Window {
+    /// Maps `bytes` from the huge page that `start` is in, or as many as the file has now. Only a
+    /// huge page that is mapped whole takes a single fault.
+    pub fn map(file: &File, start: u64, bytes: u64) -> Option<Self> {
+        let offset = start - start % HUGE_PAGE_BYTES;
+        let left = file.metadata().ok()?.len().checked_sub(offset)?;
+        let len = bytes.next_multiple_of(HUGE_PAGE_BYTES).min(left) as usize;
+        exit_if_a_mapped_file_fails();
+        // SAFETY: should another program write to the file, these bytes change, but they are only
+        // ever read through checked slices. Should it cut the file, the process exits.
+        let map = unsafe { MmapOptions::new().offset(offset).len(len).map(file) }.ok()?;
+        // Unmapping small pages then takes a third of the time.
+        map.advise(Advice::Sequential).ok()?;
+        Some(Self { map, offset, len })
+    }
 }
 
 /// Faults mapped bytes in, since a prefetch does not. Returns whether that was cheap.

@@ -113,6 +113,7 @@ impl Intake {
         let times = times.start.max(self.promised)..times.end;
         let is_due = |preview: &&Preview| times.contains(&preview.time) && !preview.draft.is_none();
         let due = frames.iter().map(|frame| &frame.note).take_while(is_due);
+        let due = due.inspect(|preview| self.encoder.prefetch(&preview.draft));
         let taken = self.source.count_previewed(due.map(|note| (note.time, note.draft.ports())));
         self.source.accept_previewed(taken, |clock| {
             let previews = frames[..taken].iter().map(|frame| &frame.note);

@@ -2,14 +2,13 @@
 
 use std::io;
 use std::os::unix::fs::FileExt;
-
-use memmap2::Mmap;
+use std::sync::Arc;
 
 use super::plan::{Job, Survey};
 use super::strand::{self, Strand};
 use super::{Extent, Notes, Skim};
 use crate::Frame;
-use crate::read::mapped::{self, HUGE_PAGE_BYTES, PAGE_BYTES};
+use crate::read::mapped::{self, PAGE_BYTES, Window};
 use crate::read::pcap::{Pcap, RECORD_HEADER_BYTES};
 
 pub struct Piece<N> {
@@ -30,7 +29,7 @@ pub struct Piece<N> {
 #[derive(Default)]
 struct Bytes {
     /// Takes the place of `copy` while it is set.
-    map: Option<Mmap>,
+    window: Option<Arc<Window>>,
     copy: Vec<u8>,
     copied: std::ops::Range<usize>,
 }
@@ -74,20 +73,16 @@ impl<N> Piece<N> {
     }
 
     fn load(&mut self, extent: &Extent, job: &Job) -> io::Result<()> {
-        let is_mapped = job.mapped_strand_bytes.is_some();
-        let unit = if is_mapped { HUGE_PAGE_BYTES } else { PAGE_BYTES as u64 };
-        self.base = job.range.start - job.range.start % unit;
         let end = (job.range.end + job.margin_bytes).min(extent.len);
-        self.bytes.map = None;
-        if is_mapped {
-            // Only a huge page that is mapped whole takes a single fault.
-            let whole_pages = self.base..end.next_multiple_of(HUGE_PAGE_BYTES);
-            let map = self.bytes.map.insert(mapped::map(&extent.file, whole_pages)?);
+        self.bytes.window = job.mapped.as_ref().map(|mapped| mapped.window.clone());
+        if let Some(window) = &self.bytes.window {
+            self.base = window.offset;
             let wanted = (job.range.start - self.base) as usize..(end - self.base) as usize;
-            let wanted = map.get(wanted).ok_or(io::ErrorKind::UnexpectedEof)?;
+            let wanted = window.map.get(wanted).ok_or(io::ErrorKind::UnexpectedEof)?;
             self.survey.maps_cheaply = Some(mapped::touch_all(wanted));
             return Ok(());
         }
+        self.base = job.range.start - job.range.start % PAGE_BYTES as u64;
         // Pages of the file land on pages of the buffer, which keeps the kernel's copies aligned.
         let (Bytes { copy, copied, .. }, len) = (&mut self.bytes, (end - self.base) as usize);
         copy.resize(copy.len().max(len + PAGE_BYTES), 0);
@@ -155,6 +150,6 @@ impl<N> Piece<N> {
 
 impl Bytes {
     fn get(&self) -> &[u8] {
-        self.map.as_deref().unwrap_or(&self.copy[self.copied.clone()])
+        self.window.as_ref().map_or(&self.copy[self.copied.clone()], |window| &window.map)
     }
 }

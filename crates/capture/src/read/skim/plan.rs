@@ -1,11 +1,12 @@
 //! Cuts a file into pieces, and says which are mapped and which are copied.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use seine_model::Time;
 
 use super::Extent;
-use crate::read::mapped::HUGE_PAGE_BYTES;
+use crate::read::mapped::{HUGE_PAGE_BYTES, Window};
 
 /// A mapped piece's notes should stay in a core's cache, and a copied piece's bytes too.
 const OWN_SIZES: Sizes = Sizes { mapped_frames: 8_000, copied_bytes: 512 << 10 };
@@ -13,6 +14,7 @@ const OWN_SIZES: Sizes = Sizes { mapped_frames: 8_000, copied_bytes: 512 << 10 }
 const CREW_SIZES: Sizes = Sizes { mapped_frames: 36_000, copied_bytes: 2 << 20 };
 /// Bounds the memory for notes where frames suddenly get small.
 const MAX_MAPPED_BYTES: u64 = 32 << 20;
+const WINDOW_BYTES: u64 = 4 * MAX_MAPPED_BYTES;
 /// Each strand's start costs about as much as ten frames.
 const STRAND_FRAMES: u64 = 256;
 /// How much is copied before mapping is tried again. It doubles with each try that fails.
@@ -34,9 +36,14 @@ pub struct Job {
     /// How much more of the file to have at hand.
     pub margin_bytes: u64,
     /// `None` copies the bytes. They are then in the cache, and one strand will do.
-    pub mapped_strand_bytes: Option<usize>,
+    pub mapped: Option<Mapped>,
     /// A stamp close to those of its records.
     pub near: Time,
+}
+
+pub struct Mapped {
+    pub window: Arc<Window>,
+    pub strand_bytes: usize,
 }
 
 /// What a piece has shown of the file.
@@ -51,7 +58,8 @@ pub struct Survey {
 }
 
 pub struct Planner {
-    len: u64,
+    extent: Arc<Extent>,
+    window: Option<Arc<Window>>,
     sizes: Sizes,
     /// Where the crew's next piece starts.
     ahead: u64,
@@ -63,9 +71,10 @@ pub struct Planner {
 }
 
 impl Planner {
-    pub fn new(extent: &Extent, threads: usize) -> Self {
+    pub fn new(extent: &Arc<Extent>, threads: usize) -> Self {
         Self {
-            len: extent.len,
+            extent: extent.clone(),
+            window: None,
             sizes: if threads == 0 { OWN_SIZES } else { CREW_SIZES },
             ahead: extent.offset,
             frame_bytes: 1_000,
@@ -77,7 +86,7 @@ impl Planner {
 
     /// The crew's next piece.
     pub fn ahead(&mut self) -> Option<Job> {
-        let job = (self.ahead < self.len).then(|| self.at(self.ahead))?;
+        let job = (self.ahead < self.extent.len).then(|| self.at(self.ahead))?;
         self.ahead = job.range.end;
         Some(Job { is_at_record: false, ..job })
     }
@@ -88,7 +97,7 @@ impl Planner {
             None => (self.sizes.mapped_frames * self.frame_bytes).min(MAX_MAPPED_BYTES),
             Some(until) if offset < until => {
                 let margin_bytes = (16 * self.frame_bytes).min(WIDE_MARGIN_BYTES);
-                return Job { margin_bytes, ..self.patch(offset..self.len) };
+                return Job { margin_bytes, ..self.patch(offset..self.extent.len) };
             }
             Some(_) => {
                 self.copy_until = Some(offset + self.pause_bytes);
@@ -96,11 +105,24 @@ impl Planner {
                 HUGE_PAGE_BYTES
             }
         };
-        Job {
-            range: offset..(offset + bytes).min(self.len),
-            mapped_strand_bytes: Some((STRAND_FRAMES * self.frame_bytes) as usize),
-            ..self.patch(offset..self.len)
+        let copied = self.patch(offset..self.extent.len);
+        let range = offset..(offset + bytes).min(self.extent.len);
+        let Some(window) = self.window_over(offset..range.end + copied.margin_bytes) else {
+            return copied;
+        };
+        let strand_bytes = (STRAND_FRAMES * self.frame_bytes) as usize;
+        Job { range, mapped: Some(Mapped { window, strand_bytes }), ..copied }
+    }
+
+    /// Pieces share a window, since unmapping one interrupts every thread of the process.
+    fn window_over(&mut self, range: Range<u64>) -> Option<Arc<Window>> {
+        let covers = |window: &Arc<Window>| {
+            window.offset <= range.start && range.end <= window.offset + WINDOW_BYTES
+        };
+        if !self.window.as_ref().is_some_and(covers) {
+            self.window = Window::map(&self.extent.file, range.start, WINDOW_BYTES).map(Arc::new);
         }
+        self.window.clone()
     }
 
     /// The start of a gap that begins at a record.
@@ -109,7 +131,7 @@ impl Planner {
             range: gap.start..gap.end.min(gap.start + self.sizes.copied_bytes),
             is_at_record: true,
             margin_bytes: WIDE_MARGIN_BYTES,
-            mapped_strand_bytes: None,
+            mapped: None,
             near: self.near,
         }
     }

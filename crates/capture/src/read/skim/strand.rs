@@ -5,7 +5,7 @@ use std::ops::Range;
 use seine_model::{prefetch, prefetch_once, prefetch_to_write};
 
 use super::Skim;
-use super::plan::Job;
+use super::plan::{Job, Mapped};
 use crate::read::pcap::Pcap;
 
 /// So many loads from memory are under way at once.
@@ -86,7 +86,7 @@ pub fn lay_out<'a, N>(
     range: Range<usize>,
     job: &Job,
 ) -> &'a mut [Strand<N>] {
-    let count = job.mapped_strand_bytes.map_or(1, |strand_bytes| {
+    let count = job.mapped.as_ref().map_or(1, |Mapped { strand_bytes, .. }| {
         let groups = (range.len() as f32 / (strand_bytes * STRANDS_AT_ONCE) as f32).round();
         (groups as usize).max(1) * STRANDS_AT_ONCE
     });
