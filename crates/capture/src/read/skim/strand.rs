@@ -93,9 +93,11 @@ pub fn lay_out<'a, N>(
     let new = || Strand { frames: Vec::new(), spill: Vec::new(), end: 0, limit: 0 };
     strands.resize_with(strands.len().max(count), new);
     let border = |strand: usize| range.start + range.len() * strand / count;
+    for from in (1..count).map(border) {
+        each_line(&bytes[from..bytes.len().min(from + GUESS_BYTES)], prefetch);
+    }
     for (index, strand) in strands[..count].iter_mut().enumerate() {
         let (from, limit) = (border(index), border(index + 1));
-        each_line(&bytes[limit..bytes.len().min(limit + GUESS_BYTES)], prefetch_once);
         let start = match index == 0 && job.is_at_record {
             true => Some(from),
             false => pcap.guess_record(bytes, from..limit, job.near),
