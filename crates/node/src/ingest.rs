@@ -20,7 +20,7 @@ use crate::silence::why_silent;
 use crate::{Access, Client, Error};
 
 /// More would only wait for the thread that puts their frames in order.
-const MAX_SKIMMING_THREADS: usize = 6;
+const SKIMMING_THREADS: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Schedule {
@@ -119,11 +119,12 @@ pub fn ingest(
     Ok(ingested)
 }
 
-/// For each file. One thread keeps up with a schedule, and with a few files the cluster is the limit.
+/// Handing frames between threads costs a quarter more processor time, so only a lone file at full
+/// speed gets any. One thread keeps up with a schedule, and with more files the cluster is the limit.
 fn skimming_threads(schedule: Schedule, sources: usize) -> usize {
-    let spare_cores = thread::available_parallelism().map_or(0, |cores| cores.get() / 2);
-    let threads = spare_cores.min(MAX_SKIMMING_THREADS) / sources.max(1);
-    if schedule == Schedule::Max && threads > 1 { threads } else { 0 }
+    let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
+    let is_worth_it = schedule == Schedule::Max && sources == 1 && cores >= 2 * SKIMMING_THREADS;
+    if is_worth_it { SKIMMING_THREADS } else { 0 }
 }
 
 /// A standby passes its taps, and registers once all their writers have gone quiet.

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use seine_cluster::status::Status;
@@ -31,6 +31,8 @@ pub struct Rehearsal {
 pub struct Outcome {
     pub receipt: Receipt,
     pub status: Status,
+    /// Until the last alert was saved.
+    pub took: Duration,
     /// In log order, each with the time at which a reader got it.
     pub alerts: Vec<Seen>,
 }
@@ -64,10 +66,10 @@ impl Rehearsal {
         thread::scope(|scope| {
             let reader = scope.spawn(|| self.read_alerts(&total));
             let meanwhile = scope.spawn(|| meanwhile(&done));
-            let access = &self.local.access;
+            let (access, began) = (&self.local.access, Instant::now());
             let ingested =
                 seine_node::ingest(access, &mut client, taps, &options, &self.stop, &mut |_| {});
-            let status = client.status();
+            let (took, status) = (began.elapsed(), client.status());
             done.store(true, Ordering::Relaxed);
             total.store(status.as_ref().map_or(0, |status| status.alerts), Ordering::Relaxed);
             let (ingested, status) = (ingested?, status?);
@@ -79,6 +81,7 @@ impl Rehearsal {
             Ok(Outcome {
                 receipt: ingested.receipt,
                 status,
+                took,
                 alerts: reader.join().expect("a panic aborts")?,
             })
         })

@@ -23,6 +23,9 @@ Examples:
   seine bench -r gen:rate=2M,seconds=60,flows=5M --workers 60
   seine bench -r merged.pcap --pace max --suricata tuned";
 
+/// All that rules for scans and FTP guessing need to see.
+const SURICATA_FILTER: &str = "tcp[13]&0x12==2 or tcp port 21";
+
 const WORKERS_HELP: &str =
     "How many workers to run, or MIN..MAX to follow the traffic [default: 20, on 4 worker nodes]";
 
@@ -72,17 +75,17 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     writeln!(out, "input             {}", names.join(" "))?;
 
     let rehearsal = Rehearsal::start(&args.scratch, &args.pool)?;
-    let (began, cpu_before) = (Instant::now(), cpu_by_role(&rehearsal)?);
+    let cpu_before = cpu_by_role(&rehearsal)?;
     let outcome = rehearsal.replay(
         &inputs,
         IngestOptions { schedule, shed: paced, ..Default::default() },
         |_| Ok(()),
     )?;
-    let (wall, mut cpu) = (began.elapsed(), cpu_by_role(&rehearsal)?);
+    let mut cpu = cpu_by_role(&rehearsal)?;
     cpu.iter_mut().for_each(|(role, used)| *used -= cpu_before[role]);
     drop(rehearsal);
     let cluster_cpu = cpu.values().sum();
-    print_figures(&outcome, wall, &cpu, out)?;
+    print_figures(&outcome, &cpu, out)?;
 
     let packets = outcome.status.packets.accepted;
     let before = process_cpu("self")?.own;
@@ -90,11 +93,18 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let detect_cpu = process_cpu("self")?.own - before;
     writeln!(out, "reference         {}", per_cpu_second(packets, detect_cpu))?;
     if let Some(config) = &args.suricata {
-        let suricata_cpu = suricata(config, &inputs)?;
+        let (suricata_cpu, wall) = suricata(config, &inputs, None)?;
+        let (_, filtered_wall) = suricata(config, &inputs, Some(SURICATA_FILTER))?;
         let (cluster, detect) =
             (suricata_cpu.div_duration_f64(cluster_cpu), suricata_cpu.div_duration_f64(detect_cpu));
         writeln!(out, "suricata          {}", per_cpu_second(packets, suricata_cpu))?;
         writeln!(out, "against suricata  cluster {cluster:.2}x, reference {detect:.2}x")?;
+        let [whole, filtered] = [wall, filtered_wall].map(|wall| rate(packets, wall.as_secs_f64()));
+        let ratio = wall.min(filtered_wall).div_duration_f64(outcome.took);
+        writeln!(
+            out,
+            "suricata's rate   {whole}, or {filtered} behind a filter; cluster {ratio:.2}x"
+        )?;
     }
 
     outcome.check(&reference)?;
@@ -113,7 +123,6 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
 
 fn print_figures(
     outcome: &Outcome,
-    wall: Duration,
     cpu: &BTreeMap<String, Duration>,
     out: &mut impl Write,
 ) -> io::Result<()> {
@@ -121,7 +130,7 @@ fn print_figures(
     let (packets, refused) = (status.packets.accepted, HumanCount(status.packets.refused));
     let per_packet = |total: u128| total as f64 / packets.max(1) as f64;
     let (nodes, keepers, seconds) =
-        (status.worker_nodes.len(), status.keepers.len(), wall.as_secs_f64());
+        (status.worker_nodes.len(), status.keepers.len(), outcome.took.as_secs_f64());
     writeln!(
         out,
         "pool              {} workers on {nodes} worker nodes, {keepers} keepers",
@@ -130,7 +139,7 @@ fn print_figures(
     let rate = rate(packets, seconds);
     writeln!(
         out,
-        "packets           {} accepted, {refused} refused, in {seconds:.1} s: {rate}",
+        "packets           {} accepted, {refused} refused, in {seconds:.2} s: {rate}",
         HumanCount(packets)
     )?;
     writeln!(out, "cluster           {}", per_cpu_second(packets, cpu.values().sum()))?;
@@ -194,7 +203,12 @@ fn process_cpu(pid: &str) -> anyhow::Result<Cpu> {
     Ok(Cpu { own: tick * (ticks[0] + ticks[1]), finished_children: tick * (ticks[2] + ticks[3]) })
 }
 
-fn suricata(config: &Path, inputs: &[Input]) -> anyhow::Result<Duration> {
+/// Returns its processor time and its wall time.
+fn suricata(
+    config: &Path,
+    inputs: &[Input],
+    filter: Option<&str>,
+) -> anyhow::Result<(Duration, Duration)> {
     let file = inputs[0].path().filter(|_| inputs.len() == 1);
     let file = file.ok_or_else(|| {
         usage("Suricata reads one merged file; write it with `seine gen --merged`")
@@ -207,8 +221,9 @@ fn suricata(config: &Path, inputs: &[Input]) -> anyhow::Result<Duration> {
         .arg(config.join("suricata.yaml"))
         .arg("-S")
         .arg(config.join("suricata.rules"));
-    let exit =
-        command.arg("-l").arg(logs.path()).arg("-r").arg(file).stdout(Stdio::null()).status();
+    command.arg("-l").arg(logs.path()).arg("-r").arg(file).args(filter);
+    let began = Instant::now();
+    let exit = command.stdout(Stdio::null()).status();
     ensure!(exit.context("cannot run suricata from PATH")?.success(), "suricata failed");
-    Ok(process_cpu("self")?.finished_children - before)
+    Ok((process_cpu("self")?.finished_children - before, began.elapsed()))
 }
