@@ -14,7 +14,8 @@ use memmap2::MmapMut;
 const BLOCK_BYTES: usize = 4096;
 /// So many zeros at least follow the data, to part it from what a reused file held.
 const GUARD_BYTES: usize = 8;
-const SMALL_BUFFER_BYTES: usize = 64 << 10;
+/// Only the pages that writes reach are taken.
+const SMALL_BUFFER_BYTES: usize = 1 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Aligned memory to write from. It is small until a large write comes, and then one huge page.
