@@ -16,7 +16,7 @@ use crate::dialer::{Dialer, Dialing};
 use crate::endpoint::{LISTENER, Request, Shared, WAKER};
 use crate::framing::Arrivals;
 use crate::gate::Gate;
-use crate::health::CHECK_INTERVAL;
+use crate::health::{CHECK_EARLY, CHECK_INTERVAL};
 use crate::session::{Progress, Session};
 use crate::tls::CredentialFile;
 use crate::{ConnectionId, Incoming, Role};
@@ -128,7 +128,7 @@ impl Reactor {
                 }
             }
             self.accept(now);
-            if now >= next_check {
+            if now + CHECK_EARLY >= next_check {
                 next_check = now + CHECK_INTERVAL;
                 self.check_links(now);
                 self.arrivals.buffers.free_unused(now);

@@ -18,12 +18,14 @@ use seine_replica::FileDisk;
 use serde::{Deserialize, Serialize};
 
 use crate::access::make_private;
-use crate::driver::{Driver, TURN, Wire, random};
+use crate::driver::{Driver, Wire, random};
 use crate::error::Error;
 use crate::inbox::Inbox;
 use crate::{Access, files};
 
 const MAP: &str = "map";
+/// How soon a signal is noticed. It is longer than control holds a watch, so it costs no wake-up.
+const KEEPER_TURN: Duration = Duration::from_millis(350);
 
 /// Whose data a folder holds.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ pub fn run_keeper(
         Machine { data: data.into(), wire: wire.clone(), routes, threads: HashMap::new() };
     let keeper = Keeper::new(me, charter, access.seeds.clone(), random(), Box::new(premises));
     let mut driver = Driver::new(Box::new(keeper.with_memory(memory)), wire, inputs);
-    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {}
+    while !stop.load(Ordering::Relaxed) && driver.turn(KEEPER_TURN) {}
     Ok(())
 }
 
