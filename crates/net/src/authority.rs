@@ -73,15 +73,6 @@ impl Authority {
         self.issue_at(role, name, SystemTime::now())
     }
 
-    /// A new key and validity period for the same role and name, also after expiry. Saving the
-    /// result over the old file renews a running endpoint.
-    pub fn renew(&self, old: &Credential) -> Result<Credential, Error> {
-        if !old.authorities().contains(&self.certificate) {
-            return Err(Error::Foreign(old.name().into()));
-        }
-        self.issue(old.role(), old.name())
-    }
-
     /// Issues a credential as a machine whose clock reads `now` would.
     pub fn issue_at(&self, role: Role, name: &str, now: SystemTime) -> Result<Credential, Error> {
         if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {

@@ -116,16 +116,17 @@ pub(crate) fn check_header(text: &str, header: &str) -> Result<(), String> {
     }
 }
 
-/// Writes a secret so that neither a crash nor a concurrent reader sees half of it.
 pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+    let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
+    folder.and_then(|()| replace_file(path, text.as_bytes())).map_err(Error::file(path))
+}
+
+/// Neither a crash nor a concurrent reader sees half of the file, and only its owner can read it.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
-    let write = || -> io::Result<()> {
-        fs::create_dir_all(dir)?;
-        let mut file = tempfile::NamedTempFile::new_in(dir)?; // created with mode 0600
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        fs::File::open(dir)?.sync_all()
-    };
-    write().map_err(Error::file(path))
+    let mut file = tempfile::NamedTempFile::new_in(dir)?; // created with mode 0600
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    fs::File::open(dir)?.sync_all()
 }

@@ -14,8 +14,6 @@ pub enum Error {
     Name(String),
     #[error("unknown role {0:?}: use keeper, worker, ingress, operator or reader")]
     Role(String),
-    #[error("the credential of {0:?} was not issued by this cluster's authority")]
-    Foreign(String),
     #[error("cannot make a certificate: {0}")]
     Certificate(rcgen::Error),
     #[error("cannot listen on {address}: {cause}; give a HOST:PORT of this machine that is free")]

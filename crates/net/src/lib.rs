@@ -21,7 +21,7 @@ mod socket;
 mod tls;
 
 pub use authority::Authority;
-pub use credential::Credential;
+pub use credential::{Credential, replace_file};
 pub use endpoint::{ConnectionId, Endpoint, Incoming};
 pub use error::Error;
 pub use role::Role;

@@ -1,7 +1,7 @@
 //! Small files that are replaced in one step, and locks that last as long as their process.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -20,11 +20,7 @@ struct Versioned<T> {
 
 /// The file is readable by its owner only.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
-    let folder = path.parent().unwrap_or(Path::new("."));
-    let mut file = tempfile::NamedTempFile::new_in(folder).at(path)?;
-    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at(path)?;
-    file.persist(path).at(path)?;
-    sync_name(path).at(folder)
+    seine_net::replace_file(path, bytes).at(path)
 }
 
 /// Makes a new name survive a power loss, which syncing the file or folder itself does not.
