@@ -79,3 +79,19 @@ fn a_node_whose_round_would_take_seconds_keeps_its_shards_through_elections() {
     run.play().unwrap();
     crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
+
+#[test]
+fn a_round_of_checkpoints_ends_though_each_new_leader_calls_another() {
+    let mut run = start(|scenario| {
+        let tuning = &mut scenario.charter.shape.tuning;
+        (tuning.checkpoint_after_ms, tuning.transfer_piece_bytes) = (10_000, 500);
+    });
+    for seconds in (2..20).step_by(3) {
+        hold_until(&mut run, seconds, |_| true);
+        run.site.world.kill(run.leader_of("control"));
+    }
+    hold_until(&mut run, 19, |_| true);
+    let status = run.status();
+    let replay = Duration::from_nanos(status.horizon_ns - status.trimmed_ns);
+    assert!(replay < Duration::from_secs(15), "a lost worker would replay {replay:?}");
+}

@@ -56,10 +56,9 @@ impl Checkpointer {
     }
 
     fn take_helping(&mut self, now: Now, view: &View, slots: &Slots) {
-        let from = view.clock.checkpoint_from;
         let is_routine = |slot: &Slot| {
             self.next_at <= now.uptime
-                && slot.checkpointed < from
+                && slot.checkpointed < self.turns.from
                 && self.turns.has_come(slot.id, slot.time, now.uptime)
         };
         let mut bytes = 0;
