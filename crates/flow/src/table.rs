@@ -1,6 +1,8 @@
 //! The flow table: linear probing over slots that hold whole flows, so that a lookup waits for
 //! memory once, at an address known in advance.
 
+use std::hint::select_unpredictable;
+
 use seine_model::{SECOND, Time};
 
 use crate::flow::Flow;
@@ -228,10 +230,9 @@ impl<K: Key> Part<K> {
         let mut at = self.after(free);
         while !self.slots[at].is_empty() {
             let home = self.home(self.slots[at].key.hash(seed));
-            if at.wrapping_sub(home) >= at.wrapping_sub(free) {
-                self.slots[free] = self.slots[at];
-                free = at;
-            }
+            // A copy that should not move is overwritten later, which is cheaper than a branch.
+            self.slots[free] = self.slots[at];
+            free = select_unpredictable(at.wrapping_sub(home) >= at.wrapping_sub(free), at, free);
             at = self.after(at);
         }
         self.slots[free] = Slot::default();
