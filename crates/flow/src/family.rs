@@ -133,8 +133,7 @@ impl<K: Key> Family<K> {
         }
         output.packet(flow, sender, packet.flags, packet.len);
         if is_first_reply && segment.is_none() && flow.has(bit::PENDING) {
-            flow.state &= !bit::PENDING;
-            output.plain(flow, EventKind::ProbeAnswered, !sender, 0);
+            decide(flow, &mut self.timers, EventKind::ProbeAnswered, !sender, output);
         }
         let was_closed = flow.has(bit::CLOSED);
         if !was_closed {
@@ -148,15 +147,14 @@ impl<K: Key> Family<K> {
                     (true, Segment::Ack) => flow.state |= bit::CLIENT_ACKED,
                     (true, _) => {}
                     (false, Segment::Reset) => {
-                        output.plain(flow, EventKind::AttemptFailed, !sender, 0);
+                        decide(flow, &mut self.timers, EventKind::AttemptFailed, !sender, output);
                         common.sessions.release(flow);
                         let ends = if flow.has(bit::CLIENT_ACKED) { now } else { Time::MAX };
                         self.table.remove(spot, &common.seed);
                         return ends;
                     }
                     (false, _) => {
-                        flow.state &= !bit::PENDING;
-                        output.plain(flow, EventKind::AttemptAnswered, !sender, 0);
+                        decide(flow, &mut self.timers, EventKind::AttemptAnswered, !sender, output);
                     }
                 }
             }
@@ -294,6 +292,20 @@ fn start<K: Key>(
         set(timers, common, config.limits.attempt, Timer { key, sender, serial, purpose, cause });
     }
     flow
+}
+
+/// Decides an attempt or a probe before its timer does.
+#[inline]
+fn decide<K: Key>(
+    flow: &mut Flow,
+    timers: &mut Timers<K>,
+    verdict: EventKind,
+    client: Side,
+    output: &mut Output<K, impl FnMut(&Event)>,
+) {
+    flow.state &= !bit::PENDING;
+    timers.cancel_recent(output.config.limits.attempt, flow.serial);
+    output.plain(flow, verdict, client, 0);
 }
 
 /// Hands a packet to its readers, if it has any.

@@ -1,5 +1,5 @@
 //! Timers. Those with equal delays fall due in the order in which they were set, so each delay
-//! has a plain queue. A timer is never cancelled: it finds out when it fires that it is stale.
+//! has a plain queue. A timer need not be cancelled: it finds out when it fires that it is stale.
 
 use std::collections::VecDeque;
 
@@ -7,6 +7,9 @@ use seine_model::{Moment, Stamp, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::key::Side;
+
+/// How far from the end of its queue a timer is looked for. In a shard, most answers come sooner.
+const RECENT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
@@ -57,6 +60,19 @@ impl<K: Copy> Timers<K> {
             None => self.queues.push(Queue { delay, timers: [timer].into() }),
         }
         self.find_first();
+    }
+
+    /// Drops a flow's timer for its attempt or probe, if that is one of the last few of its delay.
+    /// It would otherwise have to load the flow again, only to find that it is stale.
+    #[inline]
+    pub fn cancel_recent(&mut self, delay: Time, serial: u32) {
+        let Some(queue) = self.queues.iter_mut().find(|queue| queue.delay == delay) else { return };
+        let is_meant =
+            |timer: &Timer<K>| timer.serial == serial && !matches!(timer.purpose, Purpose::Hole(_));
+        if let Some(back) = queue.timers.iter().rev().take(RECENT).position(is_meant) {
+            queue.timers.remove(queue.timers.len() - 1 - back);
+            self.find_first();
+        }
     }
 
     pub fn queues(&self) -> &[Queue<K>] {
