@@ -7,6 +7,8 @@ use crate::body::{self, Payload};
 use crate::format::{self, CLASSES, Ends, Fields, SliceError, extra, kind};
 use crate::repeats::{Id, Repeats, Sum};
 
+const PREFETCH_LINES: usize = 16;
+
 /// Reads one slice. It can stop at any frame and go on later.
 #[derive(Clone, Debug)]
 pub struct Cursor {
@@ -84,6 +86,13 @@ impl Cursor {
         self.place = place;
     }
 
+    /// Starts loading the next frames.
+    #[inline]
+    pub fn prefetch(&self) {
+        let ahead = self.slice.get(self.place.at..).unwrap_or_default();
+        ahead.iter().step_by(64).take(PREFETCH_LINES).for_each(|byte| seine_model::prefetch(byte));
+    }
+
     /// Whether every frame has been read.
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -125,6 +134,7 @@ impl Cursor {
             && clock.time < end
             && let Some(&word) = data[at..].first_chunk()
         {
+            seine_model::prefetch(data.as_ptr().wrapping_add(at + 768));
             let word = u64::from_le_bytes(word);
             let (kind, distance) = (word as u8, (word >> 8) as u16);
             let (earlier, stamp_at, stamp) = select_unpredictable(

@@ -82,6 +82,7 @@ impl Shard {
         span: Range<Time>,
         out: &mut impl Updates,
     ) -> Result<(), ShardError> {
+        lanes.iter().filter_map(|lane| lane.slices.front()).for_each(seine_batch::Cursor::prefetch);
         self.flows.prefetch_timers(span.end);
         if lanes.iter().any(|lane| !lane.slices.is_empty()) {
             SCRATCH.with_borrow_mut(|scratch| self.apply_frames(scratch, lanes, &span, out))?;
