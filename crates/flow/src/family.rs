@@ -89,7 +89,8 @@ impl<K: Key> Family<K> {
 
     #[inline(always)]
     pub fn keep_alive(&mut self, config: &Config, (packet, hash): (&Packet, u64), last: Time) {
-        if let Some(flow) = self.table.flow(self.table.find(&K::of(packet).0, hash))
+        let spot = self.table.find(&K::of(packet).0, hash);
+        if let Some(flow) = self.table.flow(spot)
             && !flow.has(bit::CLOSED)
         {
             flow.deadline = idle_deadline(config, packet, last).max(flow.deadline);

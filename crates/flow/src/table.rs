@@ -86,9 +86,12 @@ impl<K: Key> Table<K> {
     }
 
     #[inline]
-    pub fn find(&self, key: &K, hash: u64) -> Spot {
+    pub fn find(&mut self, key: &K, hash: u64) -> Spot {
         let part = self.part_index(hash);
-        Spot { part, at: self.parts.get(part).map_or(Err(0), |part| part.probe(key, hash)) }
+        Spot {
+            part,
+            at: self.parts.get_mut(part).map_or(Err(0), |part| part.bring_home(key, hash)),
+        }
     }
 
     /// The flow at a spot, which may be a forgotten one.
@@ -115,7 +118,8 @@ impl<K: Key> Table<K> {
 
     #[inline]
     pub fn add(&mut self, slot: Slot<K>, reaper: &mut Reaper<impl FnMut(&Flow)>) {
-        self.insert(slot, self.find(&slot.key, slot.key.hash(reaper.seed)), reaper);
+        let spot = self.find(&slot.key, slot.key.hash(reaper.seed));
+        self.insert(slot, spot, reaper);
     }
 
     #[cold]
@@ -213,6 +217,18 @@ impl<K: Key> Part<K> {
             }
             at = self.after(at);
         }
+    }
+
+    /// The same, but a key that is found changes places with the one at its home. So a busy flow is
+    /// found at the first try, with no branch mispredicted.
+    #[inline]
+    fn bring_home(&mut self, key: &K, hash: u64) -> Result<usize, usize> {
+        let home = self.home(hash);
+        if self.slots[home].key != *key {
+            let at = self.probe(key, hash)?;
+            self.slots.swap(home, at);
+        }
+        Ok(home)
     }
 
     #[inline]
