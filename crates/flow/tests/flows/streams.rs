@@ -1,7 +1,8 @@
 //! The boundaries of reassembly, as seen through logins.
 
-use seine_flow::Flows;
+use seine_flow::{Config, Flows};
 use seine_model::EventKind::*;
+use seine_model::{Direction, Event, Needs, Packet, Pattern};
 
 use crate::harness::*;
 
@@ -109,15 +110,56 @@ fn a_syn_may_carry_data_and_a_reset_may_not() {
     assert_eq!(talk.guesses(), ["ann@1"]);
 }
 
+/// Each millisecond has its own config.
+fn events_as_rules_change<T>(talk: &Talk, configs: &[Config], show: fn(&Event) -> T) -> Vec<T> {
+    let (mut flows, mut events) = (Flows::default(), Vec::new());
+    for packet in talk.trace.iter().map(Sent::packet) {
+        let (config, hint) = (&configs[(packet.stamp.time / MS) as usize], flows.prefetch(&packet));
+        flows.packet(config, &packet, hint, &mut |event| events.push(show(event)));
+    }
+    events
+}
+
 #[test]
 fn new_rules_read_a_flow_that_is_already_open() {
     let mut talk = Talk::ftp();
     talk.guess("ann").at(1).guess("bob");
     let configs = [config(&[AttemptFailed]), config(&[LoginFailed])];
-    let (mut flows, mut users) = (Flows::default(), Vec::new());
-    for packet in talk.trace.iter().map(Sent::packet) {
-        let (config, hint) = (&configs[(packet.stamp.time / MS) as usize], flows.prefetch(&packet));
-        flows.packet(config, &packet, hint, &mut |event| users.push(event.text.to_vec()));
-    }
+    let users = events_as_rules_change(&talk, &configs, |event| event.text.to_vec());
     assert_eq!(users, [b"bob"]);
+}
+
+#[test]
+fn only_bytes_outside_an_http_body_are_asked_for() {
+    let mut talk = Talk::tcp(80);
+    talk.say(UP, "GET / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\n\r\n");
+    talk.say(DOWN, "HTTP/1.1 200 OK\r\nContent-Length: 12\r\n\r\n").at(1).say(DOWN, "one");
+    let late = talk.skip(DOWN, 3);
+    talk.at(2).say(DOWN, "six").at(3).send(DOWN, ACK, late, b"two").at(4).say(DOWN, "te");
+    talk.at(5).say(DOWN, "nHTTP/1.1 401 No\r\n\r\n");
+
+    let config = config(&[LoginFailed]);
+    let (mut flows, mut asked, mut users) = (Flows::default(), Vec::new(), Vec::new());
+    for real in talk.trace.iter().map(Sent::packet) {
+        let packet = Packet { payload: &[0; 100][..real.payload.len()], ..real };
+        let payload = || {
+            asked.push(real.stamp.time / MS);
+            real.payload
+        };
+        let emit = &mut |event: &Event| users.push(event.text.to_vec());
+        flows.lazy_packet(&config, (&packet, flows.prefetch(&packet)), payload, emit);
+    }
+    assert_eq!((asked, users), (vec![0, 0, 2, 3, 5], vec![b"ann".to_vec()]));
+}
+
+#[test]
+fn a_new_pattern_searches_an_http_body_that_was_passed_over() {
+    let mut talk = Talk::tcp(80);
+    talk.say(DOWN, "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n").say(DOWN, "evil");
+    talk.at(1).say(DOWN, "evil");
+    let pattern =
+        Pattern { regex: "evil".into(), server_ports: vec![80], direction: Direction::FromServer };
+    let searching = Needs { patterns: vec![pattern], ..needs(&[LoginFailed, StreamMatch]) };
+    let configs = [config(&[LoginFailed]), Config::new(&searching).unwrap()];
+    assert_eq!(events_as_rules_change(&talk, &configs, |event| event.kind), [StreamMatch]);
 }
