@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seine_batch::{Repeats, SliceError, Sum};
+use seine_batch::{Cursor, Repeats, SliceError, Sum};
 use seine_flow::Flows;
 use seine_model::{Event, EventKind, Time};
 use seine_rules::{Ignored, Local, Updates};
@@ -82,7 +82,7 @@ impl Shard {
         span: Range<Time>,
         out: &mut impl Updates,
     ) -> Result<(), ShardError> {
-        lanes.iter().filter_map(|lane| lane.slices.front()).for_each(seine_batch::Cursor::prefetch);
+        lanes.iter().filter_map(|lane| lane.slices.front()).for_each(Cursor::prefetch);
         self.flows.prefetch_timers(span.end);
         if lanes.iter().any(|lane| !lane.slices.is_empty()) {
             SCRATCH.with_borrow_mut(|scratch| self.apply_frames(scratch, lanes, &span, out))?;

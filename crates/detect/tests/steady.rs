@@ -133,3 +133,17 @@ fn repeats_after_a_refusal_start_a_new_flow() {
         compare_on(&packets, usize::MAX, &mut fastrand::Rng::with_seed(1));
     }
 }
+
+#[test]
+fn a_rule_on_packets_sees_every_repeat() {
+    let text =
+        "rule r { table t: counter within 1s on packet { t.add() if t.count > 999 { alert 1 } } }";
+    let rules = RuleSet::from_files(vec![("r.seine".into(), text.into())]);
+    let detector = Arc::new(Detector::compile(&rules).unwrap());
+    let stamp = |time| Stamp { time, source: 0, tie: 0 };
+    let packet = |time| Packet { stamp: stamp(time), proto: proto::UDP, ..Packet::default() };
+    let packets: Vec<_> = (0..100).map(packet).collect();
+    let (mut lanes, mut updates) = ([lane(0, &packets, &detector, usize::MAX)], Vec::new());
+    Shard::new(detector, 1).run(&mut lanes, 0..MS, &mut updates).unwrap();
+    assert_eq!(updates.len(), packets.len());
+}

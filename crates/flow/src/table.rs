@@ -85,13 +85,11 @@ impl<K: Key> Table<K> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&mut self, key: &K, hash: u64) -> Spot {
         let part = self.part_index(hash);
-        Spot {
-            part,
-            at: self.parts.get_mut(part).map_or(Err(0), |part| part.bring_home(key, hash)),
-        }
+        let Some(held) = self.parts.get_mut(part) else { return Spot { part, at: Err(0) } };
+        Spot { part, at: held.bring_home(key, hash) }
     }
 
     /// The flow at a spot, which may be a forgotten one.
@@ -221,7 +219,7 @@ impl<K: Key> Part<K> {
 
     /// The same, but a key that is found changes places with the one at its home. So a busy flow is
     /// found at the first try, with no branch mispredicted.
-    #[inline]
+    #[inline(always)]
     fn bring_home(&mut self, key: &K, hash: u64) -> Result<usize, usize> {
         let home = self.home(hash);
         if self.slots[home].key != *key {
