@@ -122,8 +122,16 @@ impl Cursor {
 
     /// Passes over the expected repeats that come next and before `end`, and adds them to `sum`. It
     /// leaves the slice's last frame, and any before a rare form of stamp, to [`read`](Self::read).
-    #[inline(never)]
+    #[inline(always)]
     pub fn pass_repeats(&mut self, repeats: &mut Repeats, end: Time, sum: &mut Sum) {
+        if self.slice.get(self.place.at).is_some_and(|&kind| may_repeat(kind)) {
+            self.pass_some_repeats(repeats, end, sum);
+        }
+    }
+
+    /// Out of line, so that its loop has all the registers.
+    #[inline(never)]
+    fn pass_some_repeats(&mut self, repeats: &mut Repeats, end: Time, sum: &mut Sum) {
         let Place { mut at, mut clock, mut tuple_at, .. } = self.place;
         let (data, mut passed) = (&self.slice[..], *sum);
         let Some(last_word) = data.len().checked_sub(8).filter(|_| self.place.head == Ok(true))
@@ -132,7 +140,8 @@ impl Cursor {
         };
         while at <= last_word
             && clock.time < end
-            && let Some(&word) = data[at..].first_chunk()
+            && let Some(&word) = data[at..].first_chunk::<8>()
+            && may_repeat(word[0])
         {
             seine_model::prefetch(data.as_ptr().wrapping_add(at + 768));
             let word = u64::from_le_bytes(word);
@@ -208,6 +217,11 @@ impl Clock {
         let ticks = (word as u32 & MASKS.get(extra_bytes)?) >> 4;
         Some((self.time.checked_add(u64::from(ticks) * self.tick_ns)?, 2 + extra_bytes))
     }
+}
+
+#[inline(always)]
+fn may_repeat(kind: u8) -> bool {
+    kind & (kind::REPEATED | kind::BODY) == kind::REPEATED
 }
 
 #[inline(always)]
