@@ -18,7 +18,9 @@ use crate::{GroupId, Now, View};
 /// A helping of routine checkpoints ends at this size, since packets wait while it is taken.
 const HELPING_BYTES: usize = 16 << 20;
 /// Each helping costs a vault a sync.
-const HELPING_EVERY: Duration = ms(50);
+const HELPING_EVERY: Duration = ms(500);
+/// A node with many large shards must be through them before the journals fill the disks.
+const FULL_HELPING_EVERY: Duration = ms(50);
 
 #[derive(Default)]
 pub(super) struct Checkpointer {
@@ -75,7 +77,8 @@ impl Checkpointer {
             }
         }
         if bytes > 0 {
-            self.next_at = now.uptime + HELPING_EVERY;
+            let pause = if bytes < HELPING_BYTES { HELPING_EVERY } else { FULL_HELPING_EVERY };
+            self.next_at = now.uptime + pause;
         }
     }
 
