@@ -44,7 +44,7 @@ prefetch hides behind the work while the scouts' instructions do not:
 | faults, prefetch every line | 32-39 | 62-66 |
 | faults, 16 scouts | 26-29 | 72-75 |
 
-So the scouts were dropped. With 64 KiB folios, mapping lost to copying (96-106 against 85-93), and on tmpfs it
+So the scouts were dropped, though ingress later took the idea up [in another form](skimming.md). With 64 KiB folios, mapping lost to copying (96-106 against 85-93), and on tmpfs it
 lost badly (200-207 against 115-145).
 
 ## What was built

@@ -11,9 +11,9 @@ use crate::read::mapped::{HUGE_PAGE_BYTES, Window};
 /// A mapped piece's notes should stay in a core's cache, and a copied piece's bytes too.
 const OWN_SIZES: Sizes = Sizes { mapped_frames: 8_000, copied_bytes: 512 << 10 };
 /// Another thread's piece must also be worth waking it for.
-const CREW_SIZES: Sizes = Sizes { mapped_frames: 36_000, copied_bytes: 2 << 20 };
+const CREW_SIZES: Sizes = Sizes { mapped_frames: 16_000, copied_bytes: 2 << 20 };
 /// Bounds the memory for notes where frames suddenly get small.
-const MAX_MAPPED_BYTES: u64 = 32 << 20;
+const MAX_MAPPED_BYTES: u64 = 16 << 20;
 const WINDOW_BYTES: u64 = 4 * MAX_MAPPED_BYTES;
 /// Each strand's start costs about as much as ten frames.
 const STRAND_FRAMES: u64 = 256;
