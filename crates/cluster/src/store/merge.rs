@@ -181,7 +181,11 @@ impl<T: Tier> Merge<T> {
 
     pub fn snapshot(&self, held: &impl Serialize) -> Bytes {
         let mut snapshot = wire::pack_to_vec(&(&self.inbox, held));
-        self.tier.iter().for_each(|tier| tier.save(&mut snapshot));
+        if let Some(tier) = &self.tier {
+            // Room that is not used costs nothing, and growing would copy it all to fresh pages.
+            snapshot.reserve(tier.memory_bytes());
+            tier.save(&mut snapshot);
+        }
         snapshot.into()
     }
 
