@@ -107,6 +107,14 @@ impl Shelf {
         self.batches.front().map(|oldest| oldest.index)
     }
 
+    fn count_pulled(&mut self, number: u64, bytes: usize) {
+        let batch = &mut self.batches[(number - self.first) as usize];
+        batch.pulled_bytes += bytes;
+        if batch.pulled_bytes >= batch.bytes {
+            self.pulled = self.pulled.max(number + 1);
+        }
+    }
+
     pub fn oldest_unpulled_index(&self) -> Option<u64> {
         self.batches.get(self.pulled.saturating_sub(self.first) as usize).map(|batch| batch.index)
     }
@@ -135,21 +143,19 @@ pub(super) fn serve(
             && (sent < pull.bytes as usize || Some(pulled.promised) < least)
             && walked < WALK_BYTES
             && context.replica.reread_bytes() <= read_until
-            && let Some(batch) = shelf.batches.get_mut((pulled.next_batch - shelf.first) as usize)
+            && let Some(batch) = shelf.batches.get((pulled.next_batch - shelf.first) as usize)
         {
             least.get_or_insert(batch.promised.saturating_add(pull.least_span));
+            pulled.promised = batch.promised;
             let runs = select(batch, pull, &mut pulled.slices);
             if !runs.is_empty() {
                 let data = context.read_tail(batch.index, batch.bytes)?;
-                let bytes: usize = runs.iter().map(Range::len).sum();
-                (sent, batch.pulled_bytes) = (sent + bytes, batch.pulled_bytes + bytes);
-                if batch.pulled_bytes >= batch.bytes {
-                    shelf.pulled = shelf.pulled.max(pulled.next_batch + 1);
-                }
+                let bytes = runs.iter().map(Range::len).sum::<usize>();
                 parts.extend(runs.into_iter().map(|run| data.slice(run)));
-                walked += batch.bytes;
+                (sent, walked) = (sent + bytes, walked + batch.bytes);
+                shelf.count_pulled(pulled.next_batch, bytes);
             }
-            (pulled.next_batch, pulled.promised) = (pulled.next_batch + 1, batch.promised);
+            pulled.next_batch += 1;
         }
         sources.push(pulled);
     }
@@ -174,4 +180,25 @@ fn select(batch: &Stored, pull: &Pull, slices: &mut Vec<(ShardId, u32)>) -> Vec<
         }
     }
     runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_expected_until_it_or_a_later_one_is_pulled_in_full() {
+        let mut shelf = Shelf::default();
+        for time in 0..4 {
+            let slices = vec![(0, 3), (1, 4)];
+            shelf.add(10 + time, &Batch { last: Some(time), slices, ..Batch::default() });
+        }
+        shelf.trim(1);
+        for (number, bytes, oldest) in
+            [(1, 3, Some(11)), (2, 3, Some(11)), (2, 4, Some(13)), (1, 4, Some(13)), (3, 7, None)]
+        {
+            shelf.count_pulled(number, bytes);
+            assert_eq!(shelf.oldest_unpulled_index(), oldest);
+        }
+    }
 }
