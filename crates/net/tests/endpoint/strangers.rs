@@ -68,8 +68,9 @@ fn a_client_without_a_certificate_is_refused() {
 #[test]
 fn only_a_keeper_can_be_dialed() {
     let cluster = Cluster::new();
-    let client = cluster.client(Role::Operator);
     for role in Role::ALL.into_iter().filter(|&role| role != Role::Keeper) {
+        // A client of its own, since a frame that is sent after the first failure causes another.
+        let client = cluster.client(Role::Operator);
         let impostor = cluster.start(role, Some("127.0.0.1:0"));
         let dialed = client.send_to(&impostor, "secret");
         assert!(client.closed(dialed).contains("invalid peer certificate"));

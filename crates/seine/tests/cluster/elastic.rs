@@ -28,7 +28,8 @@ fn a_worker_that_cannot_keep_up_costs_long_runs_that_all_agree_on() {
     let (mut ingest, worker) =
         (lab.spawn(&format!("ingest {source} {flags}")), lab.nodes("worker").remove(0));
     while ingest.is_running() {
-        for (signal, millis) in [(Signal::STOP, 50), (Signal::CONT, 1)] {
+        // It gets 7 ns for each packet, and needs about three times that.
+        for (signal, millis) in [(Signal::STOP, 150), (Signal::CONT, 1)] {
             worker.signal(signal).unwrap();
             sleep(Duration::from_millis(millis));
         }
