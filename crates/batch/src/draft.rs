@@ -8,6 +8,8 @@ use crate::sharder::GOLDEN_RATIO;
 use crate::tuple::Tuple;
 use crate::{Sharder, body};
 
+const SPILL_AT_BIT: u32 = 36;
+
 /// A record, less its stamp and its place in a slice. What does not fit is in a *spill*: the
 /// addresses of a wide tuple, and then the record's bytes after the tuple.
 ///
@@ -18,8 +20,8 @@ pub struct Draft {
     pub(crate) addresses: u64,
     /// From the low end: the tuple's ports, a 16-bit hash of the tuple, and the shard.
     place: u64,
-    /// From the low end: the kind, the tail's length in 24 bits, which no frame exceeds, and the
-    /// place in the spill.
+    /// From the low end: the kind, the tail's length, and the place in the spill. Both have 28 bits,
+    /// since a tail can be longer than its frame of 16 MiB.
     shape: u64,
 }
 
@@ -33,8 +35,8 @@ impl Draft {
     }
 
     #[inline(always)]
-    fn with(self, low_shape: u32) -> Self {
-        Self { shape: self.shape | u64::from(low_shape), ..self }
+    fn with(self, low_shape: u64) -> Self {
+        Self { shape: self.shape | low_shape, ..self }
     }
 
     /// In either order.
@@ -65,12 +67,12 @@ impl Draft {
 
     #[inline(always)]
     pub(crate) fn tail_bytes(&self) -> usize {
-        self.shape as u32 as usize >> 8
+        ((self.shape % (1 << SPILL_AT_BIT)) >> 8) as usize
     }
 
     #[inline(always)]
     pub(crate) fn spill_at(&self) -> usize {
-        (self.shape >> 32) as usize
+        (self.shape >> SPILL_AT_BIT) as usize
     }
 }
 
@@ -120,7 +122,7 @@ impl Drafter {
             && extras(packet, false) == 0;
         let class = self.plain_class(ports, is_tcp, packet.flags).filter(|_| is_simple);
         // A copy, so that on the common path the caller's values can stay in registers.
-        head.with(class.map_or_else(|| self.spill_tail(&{ *packet }, spill), u32::from))
+        head.with(class.map_or_else(|| self.spill_tail(&{ *packet }, spill), u64::from))
     }
 
     /// The same for most packets, whose payload is not read.
@@ -138,9 +140,9 @@ impl Drafter {
         (class < kind::SPELLED_OUT && !is_read(ports) && !is_read(ports >> 16)).then_some(class)
     }
 
-    /// Returns the low half of the draft's shape.
+    /// Returns the draft's shape, less its place in the spill.
     #[inline(never)]
-    fn spill_tail(&self, packet: &Packet, spill: &mut Vec<u8>) -> u32 {
+    fn spill_tail(&self, packet: &Packet, spill: &mut Vec<u8>) -> u64 {
         let has_body = packet.fragment.is_some() || self.readers.reads(packet) && !is_bare(packet);
         let thinned = !has_body && packet.proto == proto::TCP;
         let flags = if thinned { thin(packet.flags, self.flags_with_ack) } else { packet.flags };
@@ -156,13 +158,13 @@ impl Drafter {
         if has_body {
             body::write(spill, packet, &self.readers);
         }
-        u32::from(class | bit(has_body, kind::BODY)) | ((spill.len() - start) as u32) << 8
+        u64::from(class | bit(has_body, kind::BODY)) | ((spill.len() - start) as u64) << 8
     }
 
     /// All that the tuple decides. The source's port is the high half of `ports`.
     #[inline(always)]
     fn head(&self, addresses: Addresses, ports: u32, spill: &mut Vec<u8>) -> Draft {
-        let shape = (spill.len() as u64) << 32;
+        let shape = (spill.len() as u64) << SPILL_AT_BIT;
         let draft = |hash: u64, ports: u32, kind: u8, addresses| {
             let tuple_hash = (hash as u32 ^ ports).wrapping_mul((GOLDEN_RATIO >> 32) as u32) >> 16;
             let shard_and_hash = u32::from(self.sharder.shard_of(hash)) << 16 | tuple_hash;

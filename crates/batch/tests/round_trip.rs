@@ -237,6 +237,17 @@ fn rejects_a_cut_slice_and_an_unknown_version() {
     assert_eq!(decode(&[&[9], &VERSION_1[1..]].concat(), &mut 0), Err(SliceError::Version(9)));
 }
 
+/// A raw IPv4 frame of 16 MiB, whose record is longer than the frame.
+#[test]
+fn the_longest_frame_is_shipped_whole() {
+    let (mut frames, payload) = (login(), vec![7; (16 << 20) - 20]);
+    let fragment = Some(Fragment { id: 1, offset_bytes: 8, more: false });
+    let header = Packet { fragment, len: u32::MAX, ..frames[0].packet.as_ref().unwrap().0 };
+    frames[0].packet = Some((header, payload));
+    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false)).unwrap();
+    assert!(decode(&encode(&mut encoder, &frames).data, &mut 0) == Ok(frames));
+}
+
 #[test]
 fn the_checksum_tells_a_lost_frame_from_a_doubled_one() {
     let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false)).unwrap();
