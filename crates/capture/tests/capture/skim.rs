@@ -1,9 +1,12 @@
 //! A skimmed file gives the frames and the error that reading it in order does.
 
+use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use seine_capture::{Frame, Frames, Next, ReadError, Skim, Skimmed, Source, Zones, link};
+use seine_capture::{Frame, Frames, Next, ReadError, Skim, Skimmed, Source, Zones, link, open};
 use seine_model::{SECOND, Time};
+use tempfile::NamedTempFile;
 
 use crate::build::*;
 
@@ -106,6 +109,68 @@ fn a_cut_or_damaged_file_ends_at_the_same_frame() {
             agrees_with_reading_in_order(&damaged, threads);
         }
     }
+}
+
+/// A file whose skim has begun, and has loaded nothing yet. Where it can be, it is on small pages,
+/// so that the first piece is mapped and the next ones are copied.
+fn begin_skim<S: Skim>(bytes: &[u8], skim: &Arc<S>, threads: usize) -> (NamedTempFile, Skimmed<S>) {
+    let mut file = NamedTempFile::new_in("/dev/shm").or_else(|_| NamedTempFile::new()).unwrap();
+    file.write_all(bytes).unwrap();
+    let mut skimmed = Skimmed::new(open(file.path()).unwrap());
+    assert!(matches!(skimmed.next(), Ok(Next::Frame(_))));
+    skimmed.skim(skim, threads);
+    (file, skimmed)
+}
+
+#[test]
+fn a_file_that_grows_is_read_to_its_new_end() {
+    let whole = file_of(4_000, uneven, |n| n);
+    let expected = read_bytes(&whole).0;
+    for (len, threads) in (300..310).map(|pages| pages * 4096 - 1).zip([0, 2].repeat(5)) {
+        let (mut file, mut skimmed) = begin_skim(&whole[..len], &Arc::new(LastByte), threads);
+        file.write_all(&whole[len..]).unwrap();
+        let (frames, error) = drain(&mut skimmed);
+        assert!(frames == expected[1..] && error.is_none(), "from {len} bytes: {error:?}");
+    }
+}
+
+#[test]
+fn a_file_that_shrinks_ends_with_an_error() {
+    for threads in [0, 2] {
+        let whole = file_of(4_000, uneven, |n| n);
+        let (file, mut skimmed) = begin_skim(&whole, &Arc::new(LastByte), threads);
+        file.as_file().set_len(0).unwrap();
+        assert!(drain(&mut skimmed).1.unwrap().to_string().contains("shrank"));
+    }
+}
+
+/// Counts the bytes of all frames, each of which could be spilled.
+#[derive(Default)]
+struct Studied(AtomicUsize);
+
+impl Skim for Studied {
+    type Note = ();
+
+    fn start(&self, _: &Frame) {}
+
+    fn glance(&self, _: &Frame, _: &mut (), _: &mut Vec<u8>) -> bool {
+        false
+    }
+
+    fn study(&self, frame: &Frame, _: &mut (), _: &mut Vec<u8>) {
+        self.0.fetch_add(frame.data.len(), Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn payloads_that_imitate_huge_records_are_not_studied() {
+    let mut forged = file_of(2, |_| vec![9; 30], |_| 0)[24..].to_vec();
+    forged[46 + 8..][..4].copy_from_slice(&(15u32 << 20).to_le_bytes());
+    let (whole, studied) = (file_of(24_000, |_| forged.repeat(10), |n| n), Arc::default());
+    let (_file, mut skimmed) = begin_skim::<Studied>(&whole, &studied, 0);
+    assert_eq!(drain(&mut skimmed).0.len(), 23_999);
+    let bytes = studied.0.load(Ordering::Relaxed);
+    assert!(bytes < 2 * whole.len(), "{bytes} bytes in a file of {}", whole.len());
 }
 
 #[test]

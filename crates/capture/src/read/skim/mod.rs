@@ -163,6 +163,8 @@ impl<S: Skim> Skimmer<S> {
                     continue;
                 }
                 Some(Found::Gap { until }) => self.planner.patch(self.offset..until),
+                // A mapped piece may have gone on into what the file has gained since.
+                None if self.offset >= self.extent.len => return false,
                 None => {
                     while self.crew.has_room()
                         && let Some(job) = self.planner.ahead()

@@ -20,7 +20,7 @@ const STRAND_FRAMES: u64 = 256;
 /// How much is copied before mapping is tried again. It doubles with each try that fails.
 const PAUSE_BYTES: Range<u64> = 4 << 20..512 << 20;
 /// Room for a strand's last frame and the one after it, when both are offloaded segments.
-const WIDE_MARGIN_BYTES: u64 = 160 << 10;
+pub const WIDE_MARGIN_BYTES: u64 = 160 << 10;
 
 #[derive(Clone, Copy)]
 struct Sizes {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use seine_model::{prefetch, prefetch_once, prefetch_to_write};
 
 use super::Skim;
-use super::plan::{Job, Mapped};
+use super::plan::{Job, Mapped, WIDE_MARGIN_BYTES};
 use crate::read::pcap::Pcap;
 
 /// So many loads from memory are under way at once.
@@ -71,9 +71,11 @@ impl<N> Strand<N> {
         Some(skim.glance(&frame, &mut self.frames.last_mut()?.note, &mut self.spill))
     }
 
-    /// A frame comes with the next one's stamp, so it must be followed by a whole record.
+    /// A frame comes with the next one's stamp, so it must be followed by a whole record. Nor may it
+    /// reach far past the limit: payloads that imitate records could make each strand spill 16 MiB.
     fn close(&mut self, (pcap, bytes): Records) {
-        if pcap.record_at(bytes, self.end).is_none() {
+        let is_too_long = self.end > self.limit + WIDE_MARGIN_BYTES as usize;
+        if is_too_long || pcap.record_at(bytes, self.end).is_none() {
             self.end = self.frames.pop().map_or(self.end, |last| last.at as usize);
         }
     }
@@ -117,6 +119,8 @@ pub fn follow<N>(
     let mut unfinished = Vec::new();
     for group in strands.chunks_mut(STRANDS_AT_ONCE) {
         glance_at_all(group, records, skim, &mut unfinished);
+        group.iter_mut().for_each(|strand| strand.close(records));
+        unfinished.retain(|&(strand, frame, _)| frame < group[strand].frames.len());
         for (index, &(strand, frame, ref place)) in unfinished.iter().enumerate() {
             if let Some((.., later)) = unfinished.get(index + FRAMES_FETCHED_AHEAD) {
                 each_line(&bytes[later.clone()], prefetch_once);
@@ -128,7 +132,6 @@ pub fn follow<N>(
             }
         }
         unfinished.clear();
-        group.iter_mut().for_each(|strand| strand.close(records));
     }
 }
 
