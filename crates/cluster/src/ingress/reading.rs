@@ -177,7 +177,10 @@ impl Reading {
 
     /// A file is skimmed on `threads` threads, or else on this one.
     pub(super) fn read(&mut self, intake: &mut Intake, mut permit: Permit, threads: usize) -> Stop {
-        self.frames.skim(intake.previewer(), threads);
+        // An earlier file is ended with frames left, if it has grown.
+        if !self.ended {
+            self.frames.skim(intake.previewer(), threads);
+        }
         let yield_at = self.mark.frames + PREVIEWS_AT_ONCE;
         while self.mark.frames < yield_at {
             let stop = match self.accept_previewed(intake, &mut permit) {

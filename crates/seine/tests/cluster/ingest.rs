@@ -100,6 +100,21 @@ fn more_joins_files_and_the_end_makes_earlier_frames_late() {
 }
 
 #[test]
+fn nothing_is_taken_from_an_earlier_file_though_it_has_grown() {
+    let grown = (0..30_000).fold(scan(0..20, 0, 1_000), |file, n| file.syn(SECOND_US + n, 1));
+    let dir = Dir::new()
+        .with("1/tap.pcap", scan(0..20, 0, 1_000).0)
+        .with("2/tap.pcap", scan(20..30, 0, 1_000).0)
+        .with("3/tap.pcap", grown.0);
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r 1/tap.pcap --more --wait").exits(0);
+    lab.seine("ingest -r 2/tap.pcap --more --wait").exits(0);
+    lab.seine("ingest -r 3/tap.pcap --more --wait").exits(1).says("ingested before");
+    lab.seine("ingest -r 2/tap.pcap --wait").exits(0);
+    assert_eq!(lab.status()["packets"]["accepted"], 30);
+}
+
+#[test]
 fn frames_out_of_time_are_refused_and_listed() {
     let year_us = 365 * 86_400 * SECOND_US;
     let start = scan(0..20, 5 * SECOND_US, 1_000).syn(0, 99).syn(1, 98).syn(year_us, 97);
