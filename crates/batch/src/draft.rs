@@ -1,10 +1,9 @@
 //! The part of a packet's record that depends on no other packet, so any thread can make it.
 
-use seine_model::{Addresses, EventKind, Needs, Packet, Plain, proto, tcp};
+use seine_model::{Addresses, EventKind, GOLDEN_RATIO, Needs, Packet, Plain, proto, tcp};
 use seine_protocols::{Error as NeedsError, Readers};
 
 use crate::format::{CLASSES, extra, kind, put_varint};
-use crate::sharder::GOLDEN_RATIO;
 use crate::tuple::Tuple;
 use crate::{Sharder, body};
 

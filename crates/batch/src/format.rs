@@ -14,9 +14,7 @@
 //! its distance back from where it would have stood, so a reader needs no table, or by nothing if
 //! it is that of the packet before.
 
-use seine_model::{Packet, Stamp, Time, proto, tcp};
-
-use crate::sharder::{GOLDEN_RATIO, fold};
+use seine_model::{GOLDEN_RATIO, Packet, Stamp, Time, folded_multiply, proto, tcp};
 
 pub(crate) const VERSION: u8 = 1;
 
@@ -108,7 +106,7 @@ impl Ends {
     #[inline(always)]
     pub fn checksum(self, stamp: Stamp) -> u64 {
         let ends = self.0.wrapping_add(u64::from(stamp.tie) << 1);
-        fold(stamp.time ^ GOLDEN_RATIO, ends ^ !GOLDEN_RATIO)
+        folded_multiply(stamp.time ^ GOLDEN_RATIO, ends ^ !GOLDEN_RATIO)
     }
 }
 

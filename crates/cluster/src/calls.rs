@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_model::GOLDEN_RATIO;
 use seine_net::Role;
 use serde::de::DeserializeOwned;
 
@@ -73,7 +74,7 @@ impl<T> Calls<T> {
             leaders: BTreeMap::new(),
             relayed_until: BTreeMap::new(),
             answered_at: BTreeMap::new(),
-            next_number: nonce.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 8,
+            next_number: nonce.wrapping_mul(GOLDEN_RATIO) >> 8,
             open: BTreeMap::new(),
             answers: VecDeque::new(),
         }

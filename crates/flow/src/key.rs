@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Not;
 
-use seine_model::{Addr, Endpoints, Packet};
+use seine_model::{Addr, Endpoints, Packet, folded_multiply, split_mix};
 use serde::{Deserialize, Serialize};
 
 /// One end of a key. Ends are ordered by address, then port.
@@ -34,14 +34,8 @@ impl Not for Side {
 pub struct Seed([u64; 6]);
 
 impl Seed {
-    pub fn new(mut secret: u64) -> Self {
-        // SplitMix64.
-        Self([(); 6].map(|()| {
-            secret = secret.wrapping_add(0x9e37_79b9_7f4a_7c15);
-            let mixed = (secret ^ secret >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-            let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-            mixed ^ mixed >> 31
-        }))
+    pub fn new(secret: u64) -> Self {
+        Self(split_mix(secret))
     }
 }
 
@@ -49,12 +43,6 @@ impl Default for Seed {
     fn default() -> Self {
         Self::new(RandomState::new().hash_one(()))
     }
-}
-
-#[inline]
-fn folded_multiply(a: u64, b: u64) -> u64 {
-    let product = u128::from(a) * u128::from(b);
-    product as u64 ^ (product >> 64) as u64
 }
 
 /// The default key is that of no packet, and marks an empty slot.

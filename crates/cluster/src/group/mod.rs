@@ -8,6 +8,7 @@ mod term;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use seine_model::GOLDEN_RATIO;
 use seine_replica::{Config, Replica};
 
 use self::open::Open;
@@ -55,7 +56,7 @@ impl<M: Machine> Group<M> {
 
     fn reopen(&mut self, now: Now) -> Result<Open<M>, Denial> {
         let seat = &mut self.seat;
-        seat.seed = seat.seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        seat.seed = seat.seed.wrapping_add(GOLDEN_RATIO);
         let tuning = &seat.view.map.shape.tuning;
         let founders = seat.view.map.groups[&seat.group].founders.clone();
         let mut config = Config::new(seat.keeper, founders, seat.seed);

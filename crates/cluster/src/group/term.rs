@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seine_model::GOLDEN_RATIO;
 use seine_replica::Replica;
 
 use super::Seat;
@@ -27,7 +28,7 @@ pub(super) struct Term<M: Machine> {
 
 impl<M: Machine> Term<M> {
     pub fn new(number: u64, seat: &Seat, now: Now) -> Self {
-        let nonce = seat.seed.wrapping_add(number).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let nonce = seat.seed.wrapping_add(number).wrapping_mul(GOLDEN_RATIO);
         let mut calls = Calls::new(Port::Group(seat.group), Vec::new(), nonce);
         calls.set_map(seat.view.map.clone());
         Self {
