@@ -1,15 +1,19 @@
+mod cpu;
+mod suricata;
+
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode, Stdio};
-use std::time::{Duration, Instant};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use indicatif::HumanCount;
 use seine_cluster::PoolSize;
 use seine_drill::{Delays, Limits};
 use seine_node::{IngestOptions, Schedule, random};
 
+use self::cpu::process_cpu;
 use super::ingest::Pace;
 use super::up;
 use crate::args::{Input, InputArgs};
@@ -22,9 +26,6 @@ Examples:
   seine bench
   seine bench -r gen:rate=2M,seconds=60,flows=5M --workers 60
   seine bench -r merged.pcap --pace max --suricata tuned";
-
-/// All that rules for scans and FTP guessing need to see.
-const SURICATA_FILTER: &str = "tcp[13]&0x12==2 or tcp port 21";
 
 const WORKERS_HELP: &str =
     "How many workers to run, or MIN..MAX to follow the traffic [default: 20, on 4 worker nodes]";
@@ -93,8 +94,8 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let detect_cpu = process_cpu("self")?.own - before;
     writeln!(out, "reference         {}", per_cpu_second(packets, detect_cpu))?;
     if let Some(config) = &args.suricata {
-        let (suricata_cpu, wall) = suricata(config, &inputs, None)?;
-        let (_, filtered_wall) = suricata(config, &inputs, Some(SURICATA_FILTER))?;
+        let (suricata_cpu, wall) = suricata::time(config, &inputs, None)?;
+        let (_, filtered_wall) = suricata::time(config, &inputs, Some(suricata::FILTER))?;
         let (cluster, detect) =
             (suricata_cpu.div_duration_f64(cluster_cpu), suricata_cpu.div_duration_f64(detect_cpu));
         writeln!(out, "suricata          {}", per_cpu_second(packets, suricata_cpu))?;
@@ -185,45 +186,4 @@ fn cpu_by_role(rehearsal: &Rehearsal) -> anyhow::Result<BTreeMap<String, Duratio
         *cpu.entry(role).or_default() += process_cpu(&node.pid.to_string())?.own;
     }
     Ok(cpu)
-}
-
-/// User and system time together.
-struct Cpu {
-    own: Duration,
-    finished_children: Duration,
-}
-
-fn process_cpu(pid: &str) -> anyhow::Result<Cpu> {
-    let stat =
-        std::fs::read_to_string(format!("/proc/{pid}/stat")).context("a node has stopped")?;
-    let after_name = stat.rsplit(')').next().unwrap_or_default();
-    let ticks: Vec<u32> =
-        after_name.split_whitespace().skip(11).take(4).map(str::parse).collect::<Result<_, _>>()?;
-    let tick = Duration::from_secs(1) / rustix::param::clock_ticks_per_second() as u32;
-    Ok(Cpu { own: tick * (ticks[0] + ticks[1]), finished_children: tick * (ticks[2] + ticks[3]) })
-}
-
-/// Returns its processor time and its wall time.
-fn suricata(
-    config: &Path,
-    inputs: &[Input],
-    filter: Option<&str>,
-) -> anyhow::Result<(Duration, Duration)> {
-    let file = inputs[0].path().filter(|_| inputs.len() == 1);
-    let file = file.ok_or_else(|| {
-        usage("Suricata reads one merged file; write it with `seine gen --merged`")
-    })?;
-    let (logs, before) = (tempfile::tempdir()?, process_cpu("self")?.finished_children);
-    let mut command = Command::new("suricata");
-    command.args(["-k", "none", "--runmode", "single", "--set", "vlan.use-for-tracking=false"]);
-    command
-        .arg("-c")
-        .arg(config.join("suricata.yaml"))
-        .arg("-S")
-        .arg(config.join("suricata.rules"));
-    command.arg("-l").arg(logs.path()).arg("-r").arg(file).args(filter);
-    let began = Instant::now();
-    let exit = command.stdout(Stdio::null()).status();
-    ensure!(exit.context("cannot run suricata from PATH")?.success(), "suricata failed");
-    Ok((process_cpu("self")?.finished_children - before, began.elapsed()))
 }
