@@ -3,11 +3,11 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::{SECOND, Time};
+use seine_model::{SECOND, Time, prefetch};
 
 use crate::flow::Flow;
+use crate::huge_pages;
 use crate::key::{Key, Seed};
-use crate::machine;
 
 /// Few probes run past this many cache lines.
 const PREFETCH_LINES: usize = 3;
@@ -80,8 +80,7 @@ impl<K: Key> Table<K> {
     pub fn prefetch(&self, hash: u64) {
         if let Some(part) = self.parts.get(self.part_index(hash)) {
             let home = part.slots.as_ptr().wrapping_add(part.home(hash));
-            (0..PREFETCH_LINES)
-                .for_each(|line| machine::prefetch(home.wrapping_byte_add(64 * line)));
+            (0..PREFETCH_LINES).for_each(|line| prefetch(home.wrapping_byte_add(64 * line)));
         }
     }
 
@@ -188,7 +187,13 @@ struct Part<K> {
 
 impl<K: Key> Part<K> {
     fn new(slots: usize) -> Self {
-        Self { slots: machine::table_of(slots), len: 0, hand: 0, reaped: 0, lap: LONGEST_LAP / 2 }
+        Self {
+            slots: huge_pages::table_of(slots),
+            len: 0,
+            hand: 0,
+            reaped: 0,
+            lap: LONGEST_LAP / 2,
+        }
     }
 
     /// Homes keep their order at every size, so resizing reads and writes memory in sequence.

@@ -46,7 +46,7 @@ impl<'a> Stretch<'a> {
     pub fn take(&mut self, bytes: usize) -> usize {
         self.start += bytes;
         if self.is_mapped {
-            mapped::prefetch(self.bytes, self.start, self.fetched);
+            mapped::fetch_ahead(self.bytes, self.start, self.fetched);
         }
         self.start - bytes
     }

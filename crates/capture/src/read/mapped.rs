@@ -44,7 +44,7 @@ pub struct Window {
 }
 
 impl Mapper {
-    /// Small files are never mapped, and no file is without [`prefetch`].
+    /// Small files are never mapped, and no file is without [`fetch_ahead`].
     pub fn new(file: File) -> Self {
         let resume_offset = if cfg!(target_arch = "x86_64") { HUGE_PAGE_BYTES } else { u64::MAX };
         Self { file, resume_offset, max_faults_per_step: MAX_FAULTS_PER_STEP }
@@ -99,7 +99,7 @@ pub fn touch_all(bytes: &[u8]) -> bool {
 /// tables out of the cache. `fetched` is how far that has got. Fetching the same amount for most
 /// records spares a loop whose length cannot be foreseen.
 #[inline(always)]
-pub fn prefetch(bytes: &[u8], at: usize, fetched: &mut usize) {
+pub fn fetch_ahead(bytes: &[u8], at: usize, fetched: &mut usize) {
     let wanted = at + PREFETCH_BYTES;
     *fetched = (*fetched).clamp(at, wanted + PREFETCH_SLACK_BYTES);
     loop {

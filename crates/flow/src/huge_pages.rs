@@ -1,6 +1,4 @@
-//! Hints to the processor and the kernel. They change speed only.
-
-pub use seine_model::prefetch;
+//! A hint to the kernel. It changes speed only.
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
