@@ -30,7 +30,22 @@ fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
     batch
 }
 
+/// Passing over repeats must give the same sum or error, and end each run at a packet like its first.
 fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
+    let (read, passed) = (read_each(slice), pass_repeats(slice));
+    assert_eq!(read.as_ref().map(|(_, sum)| sum), passed.as_ref().map(|(_, sum)| sum));
+    let (frames, sum) = read?;
+    for (first, last) in passed?.0 {
+        let mut then = frames.iter().filter(|frame| frame.stamp.time == last);
+        assert!(then.any(|Frame { stamp, packet }| {
+            *packet == Some((Packet { stamp: *stamp, ..first }, Vec::new()))
+        }));
+    }
+    *checksum = checksum.wrapping_add(sum.checksum);
+    Ok(frames)
+}
+
+fn read_each(slice: &[u8]) -> Result<(Vec<Frame>, Sum), SliceError> {
     let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
     let (mut frames, mut record, mut scratch) = (Vec::new(), Record::default(), Vec::new());
     let mut sum = Sum::default();
@@ -43,19 +58,19 @@ fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
         frames.push(Frame { stamp, packet: record.has_packet.then_some((header, payload)) });
     }
     assert!(cursor.is_empty());
-    assert_eq!(sum_passing_repeats(slice, &frames), sum);
-    *checksum = checksum.wrapping_add(sum.checksum);
-    Ok(frames)
+    Ok((frames, sum))
 }
 
-/// Checks that each run ends at a packet like its first.
-fn sum_passing_repeats(slice: &[u8], frames: &[Frame]) -> Sum {
+/// A packet, and the time of its last repeat.
+type Run = (Packet<'static>, u64);
+
+fn pass_repeats(slice: &[u8]) -> Result<(Vec<Run>, Sum), SliceError> {
     let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
     let (mut repeats, mut record, mut sum) =
         (Repeats::default(), Record::default(), Sum::default());
     let mut firsts = Vec::new();
     while !cursor.is_empty() {
-        cursor.read(&mut record).unwrap();
+        cursor.read(&mut record)?;
         sum += record.sum();
         if let Ok(number) = firsts.len().try_into() {
             repeats.expect(number, &record);
@@ -63,14 +78,8 @@ fn sum_passing_repeats(slice: &[u8], frames: &[Frame]) -> Sum {
         }
         cursor.pass_repeats(&mut repeats, u64::MAX, &mut sum);
     }
-    for (number, first) in (0..=u8::MAX).zip(firsts) {
-        let Some(last) = repeats.forget(number) else { continue };
-        let mut then = frames.iter().filter(|frame| frame.stamp.time == last);
-        assert!(then.any(|Frame { stamp, packet }| {
-            *packet == Some((Packet { stamp: *stamp, ..first }, Vec::new()))
-        }));
-    }
-    sum
+    let runs = (0..=u8::MAX).zip(firsts);
+    Ok((runs.filter_map(|(number, first)| Some((first, repeats.forget(number)?))).collect(), sum))
 }
 
 /// What a worker is promised.
