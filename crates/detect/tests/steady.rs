@@ -108,6 +108,19 @@ fn short_cuts_change_no_update_and_no_count() {
 }
 
 #[test]
+fn nor_do_they_where_packets_and_timers_share_their_times() {
+    for seed in 0..30 {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let mut packets = packets(rng, 4_000, (1 + seed % 3) * MS);
+        for (tie, Packet { stamp, .. }) in (0..).zip(&mut packets) {
+            (stamp.time, stamp.tie) = (stamp.time - stamp.time % (5 * MS), tie % 100);
+        }
+        packets.sort_by_key(|packet| packet.stamp);
+        compare_on(&packets, 50, rng);
+    }
+}
+
+#[test]
 fn a_span_may_hold_more_than_is_read_ahead() {
     compare(1, 400_000, 100, usize::MAX);
     compare(2, 100_000, 500, 2);
