@@ -55,3 +55,36 @@ checks had no panic.
 - A checkpoint over 256 MiB fits in no frame, so its shard holds back the trimming of journals.
 - An append rewrites the log's last block, and so relies on sectors being written whole.
 - If the forwarder's sync fails and it starts again before a reboot, it trusts the cached lines.
+
+## A second reading, of the speed work
+
+It covered everything since `e7c5cf0`: skimming, the short cut of the decoder, drafts, repeats, the
+flow table and its timers, and the journal's cache. This time the texts were opened.
+
+| Relied on | Checked against | Result |
+|---|---|---|
+| A pcap record's header, and the link type in the low 16 bits | pcap-savefile(5) | As assumed. A record has no marker, so only the chain from the file's start proves a guess. |
+| Offsets and masks of IPv4, IPv6, TCP and UDP in `decode::plain` | glibc's `netinet` headers | As assumed. A length of 0 takes the long way. |
+| `SIGBUS` past a mapped file's end | mmap(2), as others quote it | As assumed. The rest of the last page reads as zeros first. |
+| `madvise` over a range with holes, for the heap | madvise(2) | It is applied to the mapped parts, so `ENOMEM` can be ignored. |
+| An empty map; when `Bytes::from_owner` drops its owner | The sources of `memmap2` and `bytes` | As assumed. |
+| Option 15 is the delay of purging | mimalloc's headers, versions 2 and 3 | As assumed. |
+| `next_idx` is the first entry not yet sent | The docs of `raft::Progress` | As assumed. It can go back, and the entry is then read from the disk. |
+| `prefetchw` is only a hint | The instruction's reference page | As assumed. It has a CPUID flag that we do not test; that older processors skip it was not confirmed. |
+
+The shard mapping, the checksum, a file's digest and slice format 1 are unchanged. Four faults were
+found, each shown by a test before its fix:
+
+| Fault | Effect | Now |
+|---|---|---|
+| An earlier file of a source had grown by over 1 MiB | Its new frames were skimmed and accepted, though the command failed | An ended file is not skimmed |
+| A file on small pages grew during a skim | A mapped piece ended past the extent, and copying the next panicked | The skim ends there |
+| Payloads that imitate records of 16 MiB | Every strand studied one and could spill it: 510 MB for a file of 22 MB | A strand drops a frame that ends 160 KiB past its limit |
+| A raw IPv4 fragment of 16 MiB | Its draft's length overflowed 24 bits, so its slice was malformed | 28 bits |
+
+A wrong guess of ours: a file that shrinks under a skim does not end silently, since the file's own
+reader takes over and compares lengths.
+
+Three sets of twins stay. The varints of `batch` and `rules` differ in width and in what they refuse.
+The examples' clocks measure a process, a thread, and user and system time apart. The generator's
+hash is no plain SplitMix, and saved traces depend on it.
