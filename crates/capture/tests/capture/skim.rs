@@ -35,9 +35,9 @@ impl Skim for LastByte {
 
 /// Takes notes and frames by turns, and now and then changes the skim. Returns the share of frames
 /// that came as notes.
-fn agrees_with_reading_in_order(file: &[u8], threads: usize) -> f64 {
-    let (expected, error) = read_bytes(file);
-    let (mut skimmed, mut skim) = (Skimmed::new(open_bytes(file).unwrap()), Arc::new(LastByte));
+fn tap_agrees(open: impl Fn() -> Box<dyn Frames>, threads: usize) -> f64 {
+    let (expected, error) = drain(&mut *open());
+    let (mut skimmed, mut skim) = (Skimmed::new(open()), Arc::new(LastByte));
     let (mut rest, mut noted) = (&expected[..], 0);
     for turn in 1.. {
         if turn % 500 == 0 {
@@ -69,6 +69,10 @@ fn agrees_with_reading_in_order(file: &[u8], threads: usize) -> f64 {
         }
     }
     noted as f64 / expected.len() as f64
+}
+
+fn agrees_with_reading_in_order(file: &[u8], threads: usize) -> f64 {
+    tap_agrees(|| open_bytes(file).unwrap(), threads)
 }
 
 fn file_of(frames: u64, data: impl Fn(u64) -> Vec<u8>, time: impl Fn(u64) -> Time) -> Vec<u8> {
@@ -108,6 +112,18 @@ fn a_cut_or_damaged_file_ends_at_the_same_frame() {
             agrees_with_reading_in_order(&whole[..place], threads);
             agrees_with_reading_in_order(&damaged, threads);
         }
+    }
+}
+
+#[test]
+fn each_file_of_a_directory_is_skimmed_in_its_turn() {
+    let dir = tempfile::tempdir().unwrap();
+    for (nth, (frames, cut_bytes)) in (0..).zip([(5_000, 0), (9, 0), (4_000, 9), (6_000, 0)]) {
+        let file = file_of(frames, uneven, |n| nth * SECOND + n);
+        std::fs::write(dir.path().join(format!("{nth}")), &file[..file.len() - cut_bytes]).unwrap();
+    }
+    for threads in [0, 2] {
+        assert!(tap_agrees(|| open(dir.path()).unwrap(), threads) > 0.9);
     }
 }
 
