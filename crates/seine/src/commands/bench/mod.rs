@@ -49,7 +49,7 @@ pub struct Args {
     #[arg(long, value_name = "FOLDER", default_value = ".")]
     scratch: PathBuf,
 
-    /// Also time `suricata` from PATH on the one file, with suricata.yaml and suricata.rules from this folder
+    /// Also time `suricata` from PATH on the one file, whole and behind a filter, with suricata.yaml and suricata.rules from this folder
     #[arg(long, value_name = "FOLDER")]
     suricata: Option<PathBuf>,
 
