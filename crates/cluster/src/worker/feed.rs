@@ -1,6 +1,7 @@
 //! Pulls the node's slices from the journals, by one path in normal running and in recovery.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use seine_batch::{Cursor, Record, SliceError};
 use seine_detect::Lane;
 use seine_model::Time;
 
+use super::reach::{Arrival, Reach};
 use super::{Errand, Slots};
 use crate::calls::Calls;
 use crate::journal::{Pull, PulledSource, Query};
@@ -25,6 +27,8 @@ const LONGEST_SPAN: Duration = ms(3_000);
 struct Trips {
     asked_at: Option<Duration>,
     last_two: [Duration; 2],
+    /// The shards that the last one was for.
+    asked_for: Range<Arrival>,
 }
 
 impl Trips {
@@ -36,54 +40,43 @@ impl Trips {
     }
 }
 
-/// How far one source has been fetched.
-#[derive(Default)]
-struct Reach {
-    next_batch: u64,
-    /// Every frame before this is in the lanes, or applied.
-    covered: Time,
-    /// The promise and size of each fetch that is not used up.
-    unused: VecDeque<(Time, usize)>,
-}
-
 #[derive(Default)]
 pub(super) struct Feed {
     sources: BTreeMap<SourceId, Reach>,
     /// The source of each lane.
     lanes: Vec<SourceId>,
     trips: BTreeMap<u16, Trips>,
-    rewound: bool,
+    next_arrival: Arrival,
     /// A slice has turned out malformed, so each is read once before it is used. To stop at it
     /// again at every replay would stop the cluster.
     pub is_wary: bool,
 }
 
 impl Feed {
-    /// Forgets what was fetched, because a shard has come that did not get it.
-    pub fn rewind(&mut self, calls: &mut Calls<Errand>) {
-        calls.cancel(|errand| matches!(errand, Errand::Pull { .. }));
-        *self = Self { rewound: true, is_wary: self.is_wary, ..Self::default() };
+    /// Forgets what was fetched, once all shards have been dropped.
+    pub fn reset(&mut self) {
+        *self = Self { is_wary: self.is_wary, ..Self::default() };
+    }
+
+    /// Makes room for a shard that has just been loaded.
+    pub fn admit(&mut self) -> Arrival {
+        let arrival = self.next_arrival;
+        self.next_arrival += 1;
+        self.sources.values_mut().for_each(|reach| reach.admit(arrival));
+        arrival
     }
 
     /// The time up to which the lanes hold every frame.
     pub fn covered(&mut self, clock: &Clock) -> Time {
         let covered = clock.batches.iter().map(|(source, &batches)| {
-            let reach = self.sources.entry(*source).or_default();
-            if reach.next_batch >= batches {
-                reach.covered = reach.covered.max(clock.horizon);
-            }
-            reach.covered
+            self.sources.entry(*source).or_default().covered(batches, clock.horizon)
         });
         covered.fold(clock.horizon, Time::min)
     }
 
     /// Roughly how much of what was fetched comes before `time`.
     pub fn bytes_before(&self, time: Time) -> usize {
-        let due = |reach: &Reach| {
-            let whole = reach.unused.partition_point(|(promised, _)| *promised < time);
-            reach.unused.iter().take(whole + 1).map(|(_, bytes)| bytes).sum::<usize>()
-        };
-        self.sources.values().map(due).sum()
+        self.sources.values().map(|reach| reach.bytes_before(time)).sum()
     }
 
     /// Each lane's rank. A source that is not yet ranked has no frames yet.
@@ -98,12 +91,9 @@ impl Feed {
         view: &View,
         base: Time,
         workers: u32,
-        slots: &mut Slots,
+        slots: &Slots,
         calls: &mut Calls<Errand>,
     ) {
-        if std::mem::take(&mut self.rewound) {
-            slots.values_mut().for_each(|slot| slot.lanes.clear());
-        }
         let (until, bytes) =
             (view.clock.horizon, view.map.shape.tuning.pull_bytes * u64::from(workers.max(1)));
         for (&journal, trips) in &mut self.trips {
@@ -112,24 +102,24 @@ impl Feed {
                 trips.last_two = [now - asked_at, trips.last_two[0]];
             }
         }
-        let mut journals = BTreeMap::<_, Vec<_>>::new();
+        let mut wanted = BTreeMap::<_, Vec<_>>::new();
         for (&source, &batches) in &view.clock.batches {
-            let reach = self.sources.entry(source).or_default();
-            reach.unused.retain(|(promised, _)| *promised > base);
-            let unused: usize = reach.unused.iter().map(|(_, bytes)| bytes).sum();
-            if reach.next_batch < batches
-                && reach.covered.max(base) < until
-                && (unused as u64) < 2 * bytes
-            {
-                let journal = view.map.sources[&source].journal;
-                journals.entry(journal).or_default().push((source, reach.next_batch..batches));
+            let journal = view.map.sources[&source].journal;
+            if !calls.any(|errand| *errand == Errand::Pull { journal }) {
+                let reach = self.sources.entry(source).or_default();
+                reach.join();
+                if let Some((first, batches)) = reach.wants(batches, base..until, bytes) {
+                    wanted.entry((journal, first)).or_default().push((source, batches));
+                }
             }
         }
-        for (journal, sources) in journals {
+        // A journal is asked for one cohort at a time, the newest first.
+        for ((journal, first), sources) in wanted.into_iter().rev() {
             if !calls.any(|errand| *errand == Errand::Pull { journal }) {
-                let shards = slots.iter().map(|(id, slot)| (*id, slot.time - base)).collect();
+                let cohort = slots.values().filter(|slot| slot.arrival >= first);
+                let shards = cohort.map(|slot| (slot.id, slot.time - base)).collect();
                 let trips = self.trips.entry(journal).or_default();
-                trips.asked_at = Some(now);
+                (trips.asked_at, trips.asked_for) = (Some(now), first..self.next_arrival);
                 let least_span = trips.least_span();
                 let pull = Query::Pull(Pull { shards, base, sources, until, bytes, least_span });
                 calls.query(GroupId::Journal(journal), pack(&pull), Errand::Pull { journal });
@@ -139,10 +129,12 @@ impl Feed {
 
     pub fn take(
         &mut self,
+        journal: u16,
         sources: Vec<PulledSource>,
         mut data: Bytes,
         slots: &mut Slots,
     ) -> Result<(), WireError> {
+        let asked_for = self.trips.entry(journal).or_default().asked_for.clone();
         for PulledSource { source, next_batch, promised, slices } in sources {
             let before = data.len();
             if !slices.is_empty() && !self.lanes.contains(&source) {
@@ -153,14 +145,15 @@ impl Feed {
                 let slice = Cursor::new(wire::take(&mut data, len as usize)?);
                 if self.is_wary && read_through(slice.clone()) == Err(SliceError::Malformed) {
                     tracing::error!(source, shard, "leaving out a malformed slice from ingress");
-                } else if let Some(slot) = slots.get_mut(&shard) {
+                } else if let Some(slot) = slots.get_mut(&shard)
+                    && asked_for.contains(&slot.arrival)
+                {
                     slot.lanes.resize_with(self.lanes.len(), Lane::default);
                     slot.lanes[lane].slices.push_back(slice);
                 }
             }
             let reach = self.sources.entry(source).or_default();
-            (reach.next_batch, reach.covered) = (next_batch, reach.covered.max(promised));
-            reach.unused.push_back((promised, before - data.len()));
+            reach.record(asked_for.start, next_batch, promised, before - data.len());
         }
         Ok(())
     }

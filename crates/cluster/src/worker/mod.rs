@@ -5,6 +5,7 @@ mod checkpoints;
 mod crew;
 mod feed;
 mod meter;
+mod reach;
 mod reports;
 mod slot;
 mod turns;
@@ -121,9 +122,9 @@ impl WorkerNode {
                 }
             }
             Errand::Load { .. } => self.load(answer.read().map_err(Denial)?)?,
-            Errand::Pull { .. } => match answer.read().map_err(Denial)? {
+            Errand::Pull { journal } => match answer.read().map_err(Denial)? {
                 (Pulled::Sources(sources), slices) => {
-                    self.feed.take(sources, slices, &mut self.slots)?
+                    self.feed.take(journal, sources, slices, &mut self.slots)?
                 }
                 (Pulled::Trimmed, _) => {
                     let slowest = self.time();
@@ -173,12 +174,12 @@ impl WorkerNode {
                 let slot = Slot::load(
                     checkpoint,
                     &blob,
+                    self.feed.admit(),
                     rules.number,
                     self.detector(&view, rules)?,
                     &view.map.shape,
                 )?;
                 self.slots.insert(checkpoint.shard, slot);
-                self.feed.rewind(&mut self.calls);
             }
         }
         Ok(())
@@ -260,7 +261,7 @@ impl WorkerNode {
                 &view,
                 from,
                 self.duty.workers,
-                &mut self.slots,
+                &self.slots,
                 &mut self.calls,
             );
             // The next slices travel while these are worked on.
@@ -307,7 +308,7 @@ impl WorkerNode {
         tracing::error!(error, "reloading all shards");
         self.calls.cancel(|_| true);
         self.slots.clear();
-        self.feed.rewind(&mut self.calls);
+        self.feed.reset();
         (self.reports, self.checkpointer) = Default::default();
         self.resting_until = now.uptime + RETRY_AFTER;
     }

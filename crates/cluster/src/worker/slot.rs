@@ -6,6 +6,7 @@ use seine_detect::{Detector, Lane, Shard, ShardError};
 use seine_model::{Moment, Order, Time};
 use seine_rules::Updates;
 
+use super::reach::Arrival;
 use crate::Shape;
 use crate::map::ShardId;
 use crate::store::{Tally, write_update};
@@ -43,6 +44,7 @@ impl Updates for Output {
 
 pub(super) struct Slot {
     pub id: ShardId,
+    pub arrival: Arrival,
     pub shard: Shard,
     rules: u32,
     /// All before this is applied.
@@ -62,6 +64,7 @@ impl Slot {
     pub fn load(
         checkpoint: Checkpoint,
         blob: &[u8],
+        arrival: Arrival,
         rules: u32,
         detector: Arc<Detector>,
         shape: &Shape,
@@ -73,6 +76,7 @@ impl Slot {
         let (time, tally) = (checkpoint.time, tally(&shard));
         Ok(Self {
             id: checkpoint.shard,
+            arrival,
             shard,
             rules,
             time,
