@@ -3,6 +3,7 @@
 mod gathering;
 mod open;
 mod requests;
+mod snapshots;
 mod term;
 
 use std::collections::VecDeque;
@@ -12,6 +13,7 @@ use seine_model::GOLDEN_RATIO;
 use seine_replica::{Config, Replica};
 
 use self::open::Open;
+use self::snapshots::SnapshotTimer;
 use crate::machine::{Denial, Machine};
 use crate::map::KeeperId;
 use crate::tuning::ms;
@@ -78,7 +80,7 @@ impl<M: Machine> Group<M> {
             applied: 0,
             term: None,
             snapshots: VecDeque::new(),
-            bytes_until_snapshot: tuning.snapshot_after_bytes,
+            snapshot_timer: SnapshotTimer::default(),
             presumed_until: None,
         };
         open.observe(seat);

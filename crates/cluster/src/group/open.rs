@@ -7,6 +7,7 @@ use bytes::Bytes;
 use seine_replica::{Committed, Replica};
 
 use super::Seat;
+use super::snapshots::SnapshotTimer;
 use super::term::Term;
 use crate::control::{Note, Query};
 use crate::machine::{Denial, Errand, Machine};
@@ -15,8 +16,6 @@ use crate::wire::{self, Kind, Response};
 use crate::{GroupId, Now, Outbox, Peer, Port};
 
 const HEALTH_EVERY: Duration = ms(1_000);
-/// What an entry costs in the log beyond its bytes.
-const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
 pub(super) struct Open<M: Machine> {
     pub replica: Replica,
@@ -25,7 +24,7 @@ pub(super) struct Open<M: Machine> {
     pub term: Option<Term<M>>,
     /// Snapshots that wait until the machine no longer reads the entries they would replace.
     pub snapshots: VecDeque<(u64, Bytes)>,
-    pub bytes_until_snapshot: u64,
+    pub snapshot_timer: SnapshotTimer,
     pub presumed_until: Option<Duration>,
 }
 
@@ -61,13 +60,13 @@ impl<M: Machine> Open<M> {
         self.follow_leadership(seat, now, out);
         let mut has_work = self.machine.work();
         while !has_work && let Some(committed) = self.replica.poll_committed()? {
-            self.apply(seat, committed, out)?;
+            self.apply(committed, out)?;
             self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
             has_work = self.machine.work();
         }
         self.follow_leadership(seat, now, out);
         let errands_due = self.lead(seat, now, out);
-        self.compact(seat)?;
+        self.compact(seat, now)?;
         Ok(if has_work { now.uptime } else { errands_due.min(self.replica.deadline()) })
     }
 
@@ -89,23 +88,17 @@ impl<M: Machine> Open<M> {
         }
     }
 
-    fn apply(
-        &mut self,
-        seat: &Seat,
-        committed: Committed,
-        out: &mut dyn Outbox,
-    ) -> Result<(), Denial> {
+    fn apply(&mut self, committed: Committed, out: &mut dyn Outbox) -> Result<(), Denial> {
         match committed {
             Committed::Snapshot { index, data } => {
                 self.applied = index;
                 self.snapshots.clear();
-                self.bytes_until_snapshot = snapshot_interval_bytes(seat, &data);
+                self.snapshot_timer = SnapshotTimer::after(&data);
                 self.machine.restore(data)?;
             }
             Committed::Entry { index, data } => {
                 self.applied = index;
-                let cost = data.len() as u64 + ENTRY_OVERHEAD_BYTES;
-                self.bytes_until_snapshot = self.bytes_until_snapshot.saturating_sub(cost);
+                self.snapshot_timer.count_entry(&data);
                 // The leader unpacked this before proposing it, so only a newer format fails here,
                 // and to skip that would split the replicas.
                 let (command, bulk) = wire::unpack(&data)?;
@@ -145,10 +138,10 @@ impl<M: Machine> Open<M> {
         due.min(term.calls.drive(now, out)).min(term.health_at)
     }
 
-    fn compact(&mut self, seat: &Seat) -> Result<(), Denial> {
-        if self.bytes_until_snapshot == 0 {
+    fn compact(&mut self, seat: &Seat, now: Now) -> Result<(), Denial> {
+        if self.snapshot_timer.is_time(seat, now.uptime, &mut self.replica) {
             let snapshot = self.machine.snapshot();
-            self.bytes_until_snapshot = snapshot_interval_bytes(seat, &snapshot);
+            self.snapshot_timer = SnapshotTimer::after(&snapshot);
             self.snapshots.push_back((self.applied, snapshot));
         }
         if self.snapshots.is_empty() {
@@ -161,13 +154,4 @@ impl<M: Machine> Open<M> {
             None => Ok(()),
         }
     }
-}
-
-/// Keeps the cost of snapshots below that of the log that they replace. A replica stands still
-/// while it takes one, so each has an interval of its own, and the leader the longest.
-fn snapshot_interval_bytes(seat: &Seat, snapshot: &Bytes) -> u64 {
-    let wanted = &seat.view.map.groups[&seat.group].wanted;
-    let place = wanted.iter().rev().position(|keeper| *keeper == seat.keeper).unwrap_or(0);
-    let bytes = 2 * snapshot.len() + snapshot.len() * place / wanted.len();
-    seat.view.map.shape.tuning.snapshot_after_bytes.max(bytes as u64)
 }

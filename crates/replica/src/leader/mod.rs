@@ -16,6 +16,8 @@ const STEADY_ELECTIONS: u32 = 2;
 
 pub struct Leader {
     pub term: u64,
+    /// Its user is about to stand still.
+    pub steps_aside: bool,
     since: Duration,
     steered_at: Duration,
     /// By how much its turns have lately missed the heartbeat. One long turn counts for little.
@@ -42,6 +44,7 @@ impl Leader {
         let opening = consensus.last().index;
         let mut leader = Self {
             term: consensus.term(),
+            steps_aside: false,
             since: now,
             steered_at: now,
             lateness: Duration::ZERO,
@@ -180,14 +183,14 @@ impl Leader {
         // A starved machine holds up its group as a slow disk does.
         let own_sync = consensus.store().sync_time().max(self.lateness);
         let is_slow = own_sync > config.slow_sync;
-        let is_unwanted = !wanted.is_empty() && !wanted.contains(&config.id);
+        let leaves = self.steps_aside || !wanted.is_empty() && !wanted.contains(&config.id);
         let is_better = |id: &MemberId| {
             let Some(follower) = self.followers.get(id) else { return false };
             let is_preferred =
                 wanted.first() == Some(id) && follower.sync_time < config.slow_sync / 2;
             (is_preferred
                 || is_slow && follower.sync_time < own_sync / 2
-                || is_unwanted
+                || leaves
                     && wanted.contains(id)
                     && follower.sync_time <= config.slow_sync.max(own_sync))
                 && now

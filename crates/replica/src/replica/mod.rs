@@ -237,6 +237,14 @@ impl Replica {
         self.wanted = wanted;
     }
 
+    /// While this is on, a leader hands over to a wanted member as soon as one is fit to lead.
+    pub fn step_aside(&mut self, steps_aside: bool) {
+        if let Some(leader) = &mut self.leader {
+            self.has_input |= steps_aside && !leader.steps_aside;
+            leader.steps_aside = steps_aside;
+        }
+    }
+
     /// Rejoins without the answers of these members. It is an operator's last resort when they are
     /// gone for good: it loses entries if only they and this member's lost disk had them.
     pub fn presume_lost(&mut self, lost: &[MemberId]) {
