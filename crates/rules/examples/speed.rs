@@ -90,14 +90,11 @@ fn measure(name: &str, program: &Arc<Program>, traffic: Traffic) {
         queue.updates.sort_by_key(|update| update.0);
         update_bytes += queue.bytes.len();
         timed(2, &mut || {
-            for updates in queue.updates.chunks(32) {
+            for updates in queue.updates.chunks(256) {
                 let bytes = |range: &Range<usize>| &queue.bytes[range.clone()];
                 let updates: Vec<_> =
                     updates.iter().map(|(order, at)| (*order, bytes(at))).collect();
-                keyed.prefetch(&updates);
-                for (order, update) in updates {
-                    keyed.apply(order, update, &mut Queue::default()).expect("the update is whole");
-                }
+                keyed.apply_all(&updates, &mut Queue::default()).expect("the updates are whole");
             }
             keyed.expire(now);
         });

@@ -47,15 +47,16 @@ pub enum Op {
         lookup: Arc<Lookup>,
         operand: Value,
     },
-    /// Goes on at `end`, unless the condition is `holds`.
+    /// Goes on at `end`, unless `holds` says whether the number in `value` is less than `below`.
     Guard {
-        condition: Value,
+        value: Value,
+        below: i64,
         holds: bool,
         end: usize,
     },
+    /// Encodes the key and item of an access that is to come.
+    Prepare(Box<TableOp>),
     Access(Box<TableOp>),
-    /// Starts to fetch what that access will need.
-    Prefetch(Box<TableOp>),
     Raise(Box<RaiseOp>),
     CountIgnored {
         rule: usize,
@@ -69,10 +70,22 @@ pub struct TableOp {
     /// Its index among all of the program's tables.
     pub table: usize,
     pub how: Access,
+    pub encoding: Encoding,
     pub key: Vec<Slot>,
     pub item: Vec<Slot>,
     pub item_type: Type,
     pub results: Vec<Slot>,
+}
+
+/// Where an access gets its key and item as bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    /// From its own [`Op::Prepare`].
+    Prepared,
+    /// It has no item, and the key of the last prepared access.
+    SameKey,
+    /// From the registers, when it runs.
+    Late,
 }
 
 #[derive(Debug)]
@@ -89,9 +102,9 @@ pub struct Stage {
     pub fields: u16,
     /// The other values that it needs from the tier before.
     pub inputs: Vec<Slot>,
+    /// What depends on none of this tier's tables. It runs for a whole batch before any `code`.
+    pub prepare: Vec<Op>,
     pub code: Vec<Op>,
-    /// Run for all of an event's handlers before any `code`, so that they wait for memory together.
-    pub prefetch: Vec<Op>,
 }
 
 impl Stage {
@@ -115,6 +128,8 @@ pub struct Compiled {
     /// Whether it matters that it runs after the handlers before it. Rules share nothing but
     /// alerts, so that is only for a rule that handles alerts, or whose alerts are handled.
     pub in_order: bool,
+    /// How many registers it uses.
+    pub registers: usize,
     pub whole: Stage,
     pub shard: Vec<Op>,
     /// Chooses the partition in which `keyed` runs.

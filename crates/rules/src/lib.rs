@@ -30,4 +30,4 @@ pub use explain::{Explanation, Line, Placement, RuleInfo, Scope, Setting, Tier};
 pub use program::Program;
 pub use rule_set::{FILE_EXTENSION, LoadError, RuleSet};
 pub use run::{Central, Ignored, Keyed, Local, Updates, Whole};
-pub use wire::StateError;
+pub use wire::{Reader, StateError, put_varint};

@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 
 use crate::Tier;
 use crate::analysis::{Layout, live};
-use crate::check::{Handler, Table};
-use crate::code::{Compiled, Op, RaiseOp, Slot, Stage, TableOp};
-use crate::graph::{Action, Condition, Effect, FALSE, Node, TRUE, Value, field};
+use crate::check::{Handler, Table, Trigger};
+use crate::code::{Compiled, Encoding, Op, RaiseOp, Slot, Stage, TableOp};
+use crate::graph::{Action, Condition, Effect, Entry, FALSE, Node, TRUE, Value, field};
 use crate::operators::Binary;
+use crate::wire::int;
 
 /// The rule that a handler belongs to.
 pub struct Context<'a> {
@@ -45,13 +46,16 @@ pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> 
         gate.map_or(&[][..], |gate| &gate.certain)
     };
     let write = |tier: Option<Tier>, needed: Vec<Value>| {
-        let [mut writer, mut ahead] = [(); 2].map(|()| Writer::new(&slicer, tier, known(tier)));
+        let mut writer = Writer::new(&slicer, tier, known(tier));
+        // A shard runs one event at a time, and alerts come in the middle of a batch.
+        if tier != Some(Tier::Shard) && !matches!(slicer.handler.trigger, Trigger::Alert(_)) {
+            writer.prepare();
+        }
         writer.effects();
         if let Some(Some(gate)) = tier.and_then(|tier| gates.get(tier as usize)) {
             writer.send(gate, &needed);
         }
-        ahead.prefetches();
-        Stage { prefetch: ahead.finish().code, ..writer.finish() }
+        writer.finish()
     };
     // Without a keyed table any partition will do, and the client's is the likeliest to be shared.
     let route = slicer.slot(route.unwrap_or(field::CLIENT));
@@ -59,7 +63,8 @@ pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> 
     let keyed = write(Some(Tier::Keyed), needs(&central).collect());
     let shard = write(Some(Tier::Shard), needs(&keyed).chain([route.register]).collect()).code;
     let whole = write(None, Vec::new());
-    Compiled { in_order: context.in_order, whole, shard, route, keyed, central }
+    let registers = slicer.handler.graph.values().len();
+    Compiled { in_order: context.in_order, registers, whole, shard, route, keyed, central }
 }
 
 fn needs(stage: &Stage) -> impl Iterator<Item = Value> {
@@ -105,6 +110,14 @@ fn cheap(handler: &Handler) -> Vec<bool> {
     cheap
 }
 
+/// Whether all that `later` needs is the key of `earlier`, and it runs only if that one has.
+fn asks_again(earlier: &Effect, later: &Effect) -> bool {
+    let same_key =
+        |((a, _), (b, _)): ((&Entry, _), (&Entry, _))| a.key == b.key && b.key == later.operands();
+    earlier.access().zip(later.access()).is_some_and(same_key)
+        && earlier.guard.iter().all(|condition| later.guard.contains(condition))
+}
+
 struct Slicer<'a> {
     handler: &'a Handler,
     context: &'a Context<'a>,
@@ -122,12 +135,13 @@ impl Slicer<'_> {
         values.iter().map(|&value| self.slot(value)).collect()
     }
 
-    fn op(&self, effect: &Effect) -> Op {
+    fn op(&self, effect: &Effect, encoding: Encoding) -> Op {
         let Context { rule, tables, first_table, .. } = *self.context;
         match &effect.action {
             Action::Access { entry, how, item } => Op::Access(Box::new(TableOp {
                 table: first_table + entry.table,
                 how: *how,
+                encoding,
                 key: self.slots(&entry.key),
                 item: self.slots(item),
                 item_type: tables[entry.table].item.clone(),
@@ -155,12 +169,14 @@ struct Writer<'a> {
     ready: Vec<Value>,
     /// Results that are used where their effect may not have run.
     zeroed: BTreeSet<Value>,
+    /// For each value, whether the stage's `prepare` can have it. Empty if there is no `prepare`.
+    early: Vec<bool>,
 }
 
 impl<'a> Writer<'a> {
     fn new(slicer: &'a Slicer, tier: Option<Tier>, known: &'a [Condition]) -> Self {
-        let (open, ready, zeroed) = Default::default();
-        Self { slicer, tier, known, stage: Stage::default(), open, ready, zeroed }
+        let (open, ready, zeroed, early) = Default::default();
+        Self { slicer, tier, known, stage: Stage::default(), open, ready, zeroed, early }
     }
 
     /// The effects of this tier that matter.
@@ -173,26 +189,55 @@ impl<'a> Writer<'a> {
     }
 
     fn effects(&mut self) {
+        let mut last_prepared = None;
         for effect in self.own_effects() {
             self.enter(&effect.guard);
-            effect.operands().into_iter().for_each(|operand| self.provide(operand));
-            self.stage.code.push(self.slicer.op(effect));
+            let encoding = if self.is_prepared(effect) {
+                last_prepared = Some(effect);
+                Encoding::Prepared
+            } else if last_prepared.is_some_and(|last| asks_again(last, effect)) {
+                Encoding::SameKey
+            } else {
+                effect.operands().into_iter().for_each(|operand| self.provide(operand));
+                Encoding::Late
+            };
+            self.stage.code.push(self.slicer.op(effect, encoding));
             self.ready.extend(&effect.results);
         }
     }
 
-    /// A prefetch for each access whose key and guard follow from the endpoints.
-    fn prefetches(&mut self) {
-        let cheap = |value: Value| self.slicer.cheap[usize::from(value)];
-        for effect in self.own_effects().filter(|effect| effect.conditions().all(cheap)) {
-            if let Op::Access(op) = self.slicer.op(effect)
-                && op.key.iter().all(|slot| cheap(slot.register))
+    /// Prepares each access whose guard, key and item need none of this tier's tables. The guard
+    /// then holds for the access exactly if it held here.
+    fn prepare(&mut self) {
+        let Slicer { handler, tiers, .. } = self.slicer;
+        for value in handler.graph.values() {
+            let earlier = self.tier.is_some_and(|tier| tiers[usize::from(value)] < tier);
+            let is_early = match handler.graph.node(value) {
+                _ if earlier => true,
+                Node::Result(_) => false,
+                node => node.operands().all(|operand| self.early[usize::from(operand)]),
+            };
+            self.early.push(is_early);
+        }
+        for effect in self.own_effects() {
+            if let (true, Op::Access(op)) =
+                (self.is_prepared(effect), self.slicer.op(effect, Encoding::Prepared))
             {
                 self.enter(&effect.guard);
-                op.key.iter().for_each(|slot| self.provide(slot.register));
-                self.stage.code.push(Op::Prefetch(op));
+                effect.operands().into_iter().for_each(|operand| self.provide(operand));
+                self.stage.code.push(Op::Prepare(op));
             }
         }
+        self.enter(&[]);
+        self.stage.prepare = std::mem::take(&mut self.stage.code);
+    }
+
+    fn is_prepared(&self, effect: &Effect) -> bool {
+        let conditions = self.testable(&effect.guard).into_iter().map(|condition| condition.value);
+        let is_early = |value: Value| self.early.get(usize::from(value)) == Some(&true);
+        !self.early.is_empty()
+            && effect.access().is_some()
+            && conditions.chain(effect.operands()).all(is_early)
     }
 
     fn send(&mut self, gate: &Gate, needed: &[Value]) {
@@ -202,47 +247,71 @@ impl<'a> Writer<'a> {
         self.stage.code.push(Op::Send);
     }
 
-    /// Closes and opens guards until the next op is under what this tier can test of `guard`.
-    fn enter(&mut self, guard: &[Condition]) {
-        let testable = |condition: &&Condition| {
+    /// What this tier can and must test of `guard`.
+    fn testable(&self, guard: &[Condition]) -> Vec<Condition> {
+        let is_testable = |condition: &&Condition| {
             let tier = self.slicer.tiers[usize::from(condition.value)];
             self.tier.is_none_or(|own| tier <= own) && !self.known.contains(condition)
         };
-        let guard: Vec<Condition> = guard.iter().filter(testable).copied().collect();
+        guard.iter().filter(is_testable).copied().collect()
+    }
+
+    /// Closes and opens guards until the next op is under what this tier can test of `guard`.
+    fn enter(&mut self, guard: &[Condition]) {
+        let guard = self.testable(guard);
         let shared = guard.iter().zip(&self.open).take_while(|(a, b)| **a == b.0).count();
         while self.open.len() > shared {
             self.close();
         }
         for &condition in &guard[shared..] {
-            self.provide(condition.value);
+            // Most conditions are thresholds. The others are 0 or 1.
+            let (value, below, holds) = match self.threshold(condition.value) {
+                Some((value, below)) => (value, below, condition.holds),
+                None => (condition.value, 1, !condition.holds),
+            };
+            self.provide(value);
             self.open.push((condition, self.stage.code.len(), self.ready.len()));
-            self.stage.code.push(Op::Guard {
-                condition: condition.value,
-                holds: condition.holds,
-                end: 0,
-            });
+            self.stage.code.push(Op::Guard { value, below, holds, end: 0 });
+        }
+    }
+
+    /// The two sides, if this tier computes `condition` as a value being less than a constant.
+    fn threshold(&self, condition: Value) -> Option<(Value, i64)> {
+        let graph = &self.slicer.handler.graph;
+        match *graph.node(condition) {
+            Node::Binary(Binary::Less, value, limit) if !self.is_input(condition) => {
+                Some((value, int(graph.constant(limit)?)))
+            }
+            _ => None,
         }
     }
 
     fn close(&mut self) {
         let here = self.stage.code.len();
-        if let Some((Condition { value, holds }, op, ready)) = self.open.pop() {
-            self.stage.code[op] = Op::Guard { condition: value, holds, end: here };
+        if let Some((_, op, ready)) = self.open.pop() {
+            if let Op::Guard { end, .. } = &mut self.stage.code[op] {
+                *end = here;
+            }
             self.ready.truncate(ready);
         }
     }
 
+    /// Whether it comes in the update.
+    fn is_input(&self, value: Value) -> bool {
+        let Slicer { tiers, cheap, .. } = self.slicer;
+        self.tier.is_some_and(|tier| tiers[usize::from(value)] < tier) && !cheap[usize::from(value)]
+    }
+
     /// Sees to it that `to` is in its register.
     fn provide(&mut self, to: Value) {
-        let Slicer { handler, tiers, cheap, .. } = self.slicer;
+        let handler = self.slicer.handler;
         let node = handler.graph.node(to);
         if *node == Node::Field {
             // An update's order holds its time.
             self.stage.fields |= u16::from(to != field::TIME) << to;
             return;
         }
-        let earlier = self.tier.is_some_and(|tier| tiers[usize::from(to)] < tier);
-        if earlier && !cheap[usize::from(to)] {
+        if self.is_input(to) {
             return self.stage.inputs.push(self.slicer.slot(to));
         }
         if self.ready.contains(&to) {

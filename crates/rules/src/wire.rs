@@ -77,7 +77,7 @@ const IPV4: u8 = 4;
 const IPV6: u8 = 6;
 
 /// Equal values, and only those, have equal encodings.
-#[inline]
+#[inline(always)]
 pub fn put(out: &mut Vec<u8>, repr: Repr, value: Word, texts: &Texts) {
     match repr {
         Repr::Addr if Addr(value).is_v4() => {
@@ -93,7 +93,7 @@ pub fn put(out: &mut Vec<u8>, repr: Repr, value: Word, texts: &Texts) {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
@@ -111,8 +111,8 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
-    #[inline]
-    pub fn value(&mut self, repr: Repr, texts: &mut Texts) -> Result<Word, StateError> {
+    #[inline(always)]
+    pub(crate) fn value(&mut self, repr: Repr, texts: &mut Texts) -> Result<Word, StateError> {
         match repr {
             Repr::Addr => match self.array()? {
                 [IPV4] => Ok(Addr::v4(u32::from_be_bytes(self.array()?)).0),
@@ -124,13 +124,35 @@ impl<'a> Reader<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn int(&mut self) -> Result<i64, StateError> {
         self.varint().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, StateError> {
+        match *self.0 {
+            [low @ ..0x80, ref rest @ ..] => {
+                self.0 = rest;
+                Ok(low.into())
+            }
+            _ => self.long_varint(),
+        }
+    }
+
+    #[inline(always)]
+    fn long_varint(&mut self) -> Result<u64, StateError> {
+        if let Some(bytes) = self.0.first_chunk()
+            && let word = u64::from_le_bytes(*bytes)
+            && let ends @ 1.. = !word & 0x8080_8080_8080_8080
+        {
+            // Without a branch for each byte: keep those up to the first end, and close the gaps.
+            self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
+            let word = word & (ends ^ (ends - 1));
+            let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+            let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+            return Ok(word & 0x0fff_ffff | word >> 32 << 28);
+        }
         let mut number = 0;
         for shift in (0..64).step_by(7) {
             let [byte] = self.array()?;
@@ -142,7 +164,7 @@ impl<'a> Reader<'a> {
         Err(StateError::Malformed)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self) -> Result<&'a [u8], StateError> {
         let len = self.varint()?;
         self.0.split_off(..len as usize).ok_or(StateError::Malformed)

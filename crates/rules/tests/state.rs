@@ -83,6 +83,47 @@ fn damaged_updates_are_errors_or_harmless() {
 }
 
 #[test]
+fn a_batch_gives_what_its_sound_updates_give_one_by_one() {
+    let program = compile("", &["all.threshold=3"]);
+    let (mut shard, mut updates) = (Local::new(program.clone(), 1), Vec::new());
+    let rng = &mut Rng::with_seed(1);
+    for nth in 0..3000 {
+        let mut failure = event(EventKind::AttemptFailed, host(rng.u32(..900)), host(nth), 22);
+        failure.moment.time = START + u64::from(nth);
+        shard.event(&failure, &mut updates);
+    }
+    let [mut single, mut batched] = [(); 2].map(|()| Keyed::new(program.clone()));
+    let (mut expected, mut found) = (Vec::new(), Vec::new());
+    for (_, order, bytes) in &mut updates {
+        match rng.u8(..20) {
+            // Their first parts are sound. The second has more parts than there are handlers.
+            0 => bytes.push(0xff),
+            1 => bytes.extend([0; 100]),
+            _ => single.apply(*order, bytes, &mut expected).unwrap(),
+        }
+    }
+    let batch: Vec<_> = updates.iter().map(|(_, order, bytes)| (*order, &bytes[..])).collect();
+    assert_eq!(batched.apply_all(&batch, &mut found), Err(StateError::Malformed));
+    assert!(expected.len() > 500 && found == expected);
+}
+
+#[test]
+fn a_key_is_shared_only_with_an_access_that_has_run() {
+    let rules = "rule r {
+        table other[addr, int]: counter within window
+        table ssh[addr]: counter within window
+        on attempt_failed {
+            other[client, server_port].add()
+            if server_port == 22 { ssh[client].add() }
+            if other[client, server_port].count >= 2 { alert client with { ssh: ssh[client].count } }
+        }
+    }";
+    let mut run = Run::new(rules, &[]);
+    [22, 23, 23].into_iter().for_each(|port| run.fail(host(1), host(2), port));
+    assert_eq!(run.alerts[0].evidence, [("ssh".into(), vec!["1".into()])]);
+}
+
+#[test]
 fn one_off_sources_cost_little_and_are_forgotten() {
     const SOURCES: usize = 100_000;
     let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));

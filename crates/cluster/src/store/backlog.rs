@@ -1,17 +1,17 @@
 //! Updates that wait for the slowest input. They stay encoded, and are merged as they are applied.
 
-use std::collections::VecDeque;
+use std::collections::{VecDeque, vec_deque};
 
 use bytes::{Buf, Bytes};
 use seine_detect::Tournament;
-use seine_model::{Order, Stamp, Time};
+use seine_model::{Order, Stamp, Time, prefetch};
 use serde::{Deserialize, Serialize};
 
 use super::report::read_update;
 use crate::wire::WireError;
 
 /// Updates that are handed out together, so that they can wait for memory together.
-const HELPING: usize = 32;
+const HELPING: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Backlog {
@@ -60,6 +60,34 @@ impl Run {
     }
 }
 
+/// One input's place in a merge.
+struct Input<'a> {
+    next: (Order, &'a [u8]),
+    from: Time,
+    unread: &'a [u8],
+    later: vec_deque::Iter<'a, Run>,
+}
+
+impl<'a> Input<'a> {
+    fn new(runs: &'a VecDeque<Run>) -> Self {
+        Self { next: Default::default(), from: 0, unread: &[], later: runs.iter() }
+    }
+
+    /// Reads the next update, and returns its time if that is before `until`.
+    #[inline(always)]
+    fn advance(&mut self, until: Time) -> Option<Stamp> {
+        while self.unread.is_empty() {
+            let run = self.later.next()?;
+            (self.from, self.unread) = (run.from, &run.updates);
+        }
+        self.next = read_update(&mut self.unread, self.from).ok()?;
+        // There are more inputs than the processor follows by itself.
+        prefetch(self.unread.as_ptr().wrapping_add(64));
+        let time = self.next.0.moment.time;
+        (time < until).then_some(Stamp { time, source: 0, tie: 0 })
+    }
+}
+
 impl Backlog {
     pub fn new(inputs: u16) -> Self {
         Self { runs: vec![VecDeque::new(); inputs.into()] }
@@ -104,15 +132,10 @@ impl Backlog {
         mut apply: impl FnMut(&[(Order, &[u8])]),
     ) -> Time {
         let inputs = self.runs.iter().filter(|runs| !runs.is_empty());
-        let mut inputs: Vec<_> =
-            inputs.map(|runs| runs.iter().flat_map(Run::iter).peekable()).collect();
-        let due = |next: Option<&(Order, &[u8])>| {
-            let time = next.map(|(order, _)| order.moment.time).filter(|time| *time < until)?;
-            Some(Stamp { time, source: 0, tie: 0 })
-        };
+        let mut inputs: Vec<_> = inputs.map(Input::new).collect();
         let mut tournament = Tournament::new(inputs.len());
         for (index, input) in inputs.iter_mut().enumerate() {
-            tournament.set(index, due(input.peek()));
+            tournament.set(index, input.advance(until));
         }
         // The tournament compares only times, so a helping ends with an instant, and is sorted here.
         let mut helping: Vec<(Order, &[u8])> = Vec::new();
@@ -123,8 +146,8 @@ impl Backlog {
         };
         let (mut bytes, mut reached) = (0, until);
         while let Some(index) = tournament.first() {
-            let Some((order, update)) = inputs[index].next() else { break };
-            tournament.set(index, due(inputs[index].peek()));
+            let (order, update) = inputs[index].next;
+            tournament.set(index, inputs[index].advance(until));
             if helping.last().is_some_and(|(last, _)| last.moment.time != order.moment.time) {
                 if bytes >= max_bytes {
                     reached = order.moment.time;
@@ -187,16 +210,16 @@ mod tests {
 
     #[test]
     fn a_helping_never_splits_an_instant() {
-        let mut backlog = Backlog::new(2);
+        let (mut backlog, tie) = (Backlog::new(2), |nth: Time| (nth % 252) as u8);
         for (input, first) in [(0, 1), (1, 0)] {
-            let updates = (first..210).step_by(2).map(|tie| (Time::from(tie / 7), tie));
+            let updates = (first..1554).step_by(2).map(|nth| (nth / 7, tie(nth)));
             backlog.push(input, run(0, &Vec::from_iter(updates)).unwrap());
         }
         let mut helpings = Vec::new();
-        backlog.drain(99, 999, |updates| {
+        backlog.drain(999, 9999, |updates| {
             helpings.push(Vec::from_iter(updates.iter().map(|u| u.1[0])))
         });
-        assert_eq!(helpings.concat(), Vec::from_iter(0..210));
+        assert_eq!(helpings.concat(), Vec::from_iter((0..1554).map(tie)));
         assert_eq!(helpings.len(), 6);
     }
 

@@ -23,8 +23,7 @@ pub(super) trait Tier: Sized {
     fn load(program: Arc<Program>, saved: &[u8]) -> Result<Self, Denial>;
     fn save(&self, out: &mut Vec<u8>);
     fn set_program(&mut self, program: Arc<Program>);
-    fn prefetch(&mut self, updates: &[(Order, &[u8])]);
-    fn apply(&mut self, order: Order, update: &[u8], out: &mut Self::Output) -> Result<(), Denial>;
+    fn apply(&mut self, updates: &[(Order, &[u8])], out: &mut Self::Output) -> Result<(), Denial>;
     fn expire(&mut self, now: Time);
     fn memory_bytes(&self) -> usize;
 }
@@ -161,14 +160,8 @@ impl<T: Tier> Merge<T> {
             let end = next_rules.map_or(until, |(from, _)| *from);
             inbox.applied = inbox.pending.drain(end, self.piece_bytes, |updates| {
                 inbox.updates += updates.len() as u64;
-                tier.prefetch(updates);
-                for &(order, update) in updates {
-                    if let Err(Denial(error)) = tier.apply(order, update, out) {
-                        tracing::error!(
-                            error,
-                            "a worker sent an update that the rules do not know"
-                        );
-                    }
+                if let Err(Denial(error)) = tier.apply(updates, out) {
+                    tracing::error!(error, "a worker sent an update that the rules do not know");
                 }
             });
             tier.expire(inbox.applied - 1);
@@ -237,17 +230,12 @@ macro_rules! tier {
                 self.set_program(program)
             }
 
-            fn prefetch(&mut self, updates: &[(seine_model::Order, &[u8])]) {
-                self.prefetch(updates)
-            }
-
             fn apply(
                 &mut self,
-                order: seine_model::Order,
-                update: &[u8],
+                updates: &[(seine_model::Order, &[u8])],
                 out: &mut $output,
             ) -> Result<(), Denial> {
-                Ok(self.apply(order, update, out)?)
+                Ok(self.apply_all(updates, out)?)
             }
 
             fn expire(&mut self, now: seine_model::Time) {

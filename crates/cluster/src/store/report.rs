@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seine_model::{Moment, Order, Stamp, Time};
-use seine_rules::RuleSet;
+use seine_rules::{Reader, RuleSet, put_varint};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::WireError;
@@ -51,27 +51,55 @@ impl std::iter::Sum for Tally {
     }
 }
 
-/// Time after the span's start, the cause's age, its source and tie, the step, and the length.
-type UpdateHead = (u64, u64, u16, u32, u32, usize);
-
+/// Its head is the time after the span's start, the cause's age, its source and tie, the step, and
+/// the length.
 pub(crate) fn write_update(out: &mut Vec<u8>, from: Time, order: Order, update: &[u8]) {
     let Moment { time, cause } = order.moment;
-    let head: UpdateHead =
-        (time - from, time - cause.time, cause.source, cause.tie, order.step, update.len());
-    postcard::to_io(&head, &mut *out).expect("a Vec takes any length");
+    let (source, tie, step) = (cause.source.into(), cause.tie.into(), order.step.into());
+    for number in [time - from, time - cause.time, source, tie, step, update.len() as u64] {
+        put_varint(out, number);
+    }
     out.extend_from_slice(update);
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn read_update<'a>(
     bytes: &mut &'a [u8],
     from: Time,
 ) -> Result<(Order, &'a [u8]), WireError> {
-    let ((after, age, source, tie, step, len), rest): (UpdateHead, _) =
-        postcard::take_from_bytes(bytes).or(Err(WireError::Malformed))?;
-    let (update, rest) = rest.split_at_checked(len).ok_or(WireError::Malformed)?;
-    *bytes = rest;
-    let time = from.checked_add(after).ok_or(WireError::Malformed)?;
-    let cause = Stamp { time: time.checked_sub(age).ok_or(WireError::Malformed)?, source, tie };
-    Ok((Order { moment: Moment { time, cause }, step }, update))
+    let mut unread = Reader(bytes);
+    let time = from.checked_add(number(&mut unread)?).ok_or(WireError::Malformed)?;
+    let caused = time.checked_sub(number(&mut unread)?).ok_or(WireError::Malformed)?;
+    let cause = Stamp { time: caused, source: number(&mut unread)?, tie: number(&mut unread)? };
+    let order = Order { moment: Moment { time, cause }, step: number(&mut unread)? };
+    let update = unread.bytes().or(Err(WireError::Malformed))?;
+    *bytes = unread.0;
+    Ok((order, update))
+}
+
+#[inline(always)]
+fn number<T: TryFrom<u64>>(unread: &mut Reader) -> Result<T, WireError> {
+    unread.varint().ok().and_then(|number| number.try_into().ok()).ok_or(WireError::Malformed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_update_is_stored_as_postcard_stores_its_head() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        for _ in 0..10_000 {
+            let [time, age, source, tie, step] = [(); 5].map(|()| rng.u64(..) >> rng.u8(..64));
+            let (age, source, tie, step) = (age.min(time), source as u16, tie as u32, step as u32);
+            let cause = Stamp { time: time - age, source, tie };
+            let order = Order { moment: Moment { time, cause }, step };
+            let (update, mut bytes) = (vec![rng.u8(..); rng.usize(..200) >> rng.u8(..8)], vec![]);
+            write_update(&mut bytes, 0, order, &update);
+            let head = postcard::to_stdvec(&(time, age, source, tie, step, update.len())).unwrap();
+            assert_eq!(bytes, [head, update.clone()].concat());
+            assert_eq!(read_update(&mut &bytes[..], 0).ok(), Some((order, &update[..])));
+            assert!(read_update(&mut &bytes[..rng.usize(..bytes.len())], 0).is_err());
+        }
+    }
 }

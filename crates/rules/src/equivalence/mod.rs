@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use seine_model::{Addr, Alert, Endpoints, Event, EventKind, Moment, SECOND, Service, Stamp, Time};
+use seine_model::{
+    Addr, Alert, Endpoints, Event, EventKind, Moment, Order, SECOND, Service, Stamp, Time,
+};
 
 use crate::analysis::Layout;
 use crate::check::Rule;
@@ -59,6 +61,10 @@ fn events(rng: &mut Rng, count: u32, moment: &mut Moment) -> Vec<Event<'static>>
     events.collect()
 }
 
+fn batch<'a>(updates: impl Iterator<Item = &'a (u64, Order, Vec<u8>)>) -> Vec<(Order, &'a [u8])> {
+    updates.map(|(_, order, bytes)| (*order, &bytes[..])).collect()
+}
+
 struct Cluster {
     shards: Vec<Local>,
     partitions: Vec<Keyed>,
@@ -89,16 +95,11 @@ impl Cluster {
         routed.sort_by_key(|update| update.1);
         assert!(routed.is_sorted_by(|a, b| a.1 < b.1), "two updates have one order");
         for (partition, keyed) in (0..).zip(&mut self.partitions) {
-            for (_, order, bytes) in
-                routed.iter().filter(|update| update.0 % partitions == partition)
-            {
-                keyed.apply(*order, bytes, &mut onward).unwrap();
-            }
+            let own = routed.iter().filter(|update| update.0 % partitions == partition);
+            keyed.apply_all(&batch(own), &mut onward).unwrap();
         }
         onward.sort_by_key(|update| update.1);
-        onward
-            .iter()
-            .for_each(|(_, order, bytes)| self.central.apply(*order, bytes, alerts).unwrap());
+        self.central.apply_all(&batch(onward.iter()), alerts).unwrap();
     }
 
     fn set_program(&mut self, program: &Arc<Program>) {

@@ -5,20 +5,21 @@
 //! handler's index, the event's fields that no earlier part gave, and the handler's own inputs.
 //! It must be applied under the program that made it.
 
+mod batch;
 mod machine;
 mod outbox;
+mod queries;
+mod registers;
 mod state;
 
 use std::sync::Arc;
 
 use seine_model::{Alert, Event, Order, Time};
 
-use self::machine::Machine;
+use self::machine::{Machine, Part};
 pub use self::state::Ignored;
 use self::state::State;
-use crate::code::{Compiled, Stage};
-use crate::graph::field;
-use crate::wire::Reader;
+use crate::graph::MAX_VALUES;
 use crate::{Program, StateError};
 
 /// Takes the updates for the next tier.
@@ -60,14 +61,27 @@ impl Whole {
         if self.state.program.handlers_of(event).next().is_none() {
             return;
         }
-        let is_cold = self.state.warmth.is_cold(event.endpoints.client.0);
         let State { program, tables, .. } = &mut self.state;
-        Machine::with(event.moment.time, |machine, _| {
-            machine.load_event(event);
-            for handler in program.handlers_of(event).take_while(|_| is_cold) {
-                machine.run(&program.handlers[handler].whole.prefetch, program, tables);
+        Machine::with(|machine, _| {
+            for index in program.handlers_of(event) {
+                let handler = &program.handlers[index];
+                if machine.parts.is_empty() {
+                    machine.registers.begin(event.moment.time, handler.registers);
+                    machine.registers.current().load_event(event);
+                } else {
+                    machine.registers.follow(handler.registers);
+                }
+                machine.run(&handler.whole.prepare, program, tables);
+                machine.parts.push(Part {
+                    handler: index,
+                    frame: machine.registers.frame,
+                    update: 0,
+                });
             }
-            for handler in program.handlers_of(event) {
+            machine.queries.fetch_rest(tables);
+            for at in 0..machine.parts.len() {
+                let Part { handler, frame, .. } = machine.parts[at];
+                machine.registers.frame = frame;
                 machine.run(&program.handlers[handler].whole.code, program, tables);
                 machine.deliver_alerts(program, tables, out);
             }
@@ -91,13 +105,19 @@ impl Local {
             return;
         }
         let State { program, tables, next_order, .. } = &mut self.state;
-        Machine::with(event.moment.time, |machine, outbox| {
-            machine.load_event(event);
+        Machine::with(|machine, outbox| {
+            // Each handler is done before the next starts, so they share a frame.
+            machine.registers.begin(event.moment.time, MAX_VALUES);
+            machine.registers.current().load_event(event);
             for index in program.handlers_of(event) {
                 let handler = &program.handlers[index];
                 if machine.run(&handler.shard, program, tables) {
-                    let update = outbox.routed(machine, handler.route, handler.in_order);
-                    update.add_part(machine, index, &handler.keyed);
+                    let update = outbox.routed(
+                        &machine.registers.current(),
+                        handler.route,
+                        handler.in_order,
+                    );
+                    update.add_part(&machine.registers.current(), index, &handler.keyed);
                 }
             }
             for update in outbox.updates() {
@@ -117,25 +137,32 @@ impl Keyed {
         bytes: &[u8],
         out: &mut impl Updates,
     ) -> Result<(), StateError> {
-        let State { program, tables, .. } = &mut self.state;
-        Machine::with(order.moment.time, |machine, outbox| {
-            let mut parts = Reader(bytes);
-            while let Some((index, handler)) =
-                machine.load_part(&mut parts, program, |h| &h.keyed)?
-            {
-                if machine.run(&handler.keyed.code, program, tables) {
-                    outbox.only().add_part(machine, index, &handler.central);
-                }
-            }
-            outbox.updates().iter().for_each(|update| out.push(0, order, update.bytes()));
-            Ok(())
-        })
+        self.apply_all(&[(order, bytes)], out)
     }
 
-    /// Starts to fetch what these updates will touch, so that they wait for memory together. A few
-    /// dozen at a time are best.
-    pub fn prefetch(&mut self, updates: &[(Order, &[u8])]) {
-        prefetch(&mut self.state, updates, |handler| &handler.keyed);
+    /// The same for many, which is faster. A malformed one is left out, and the rest are applied.
+    pub fn apply_all(
+        &mut self,
+        updates: &[(Order, &[u8])],
+        out: &mut impl Updates,
+    ) -> Result<(), StateError> {
+        let State { program, tables, .. } = &mut self.state;
+        batch::apply(
+            program,
+            tables,
+            updates,
+            |handler| &handler.keyed,
+            |machine, outbox, tables, index, ends| {
+                let handler = &program.handlers[index];
+                if machine.run(&handler.keyed.code, program, tables) {
+                    outbox.only().add_part(&machine.registers.current(), index, &handler.central);
+                }
+                if let (Some(order), [update]) = (ends, outbox.updates()) {
+                    out.push(0, *order, update.bytes());
+                    outbox.clear();
+                }
+            },
+        )
     }
 }
 
@@ -147,42 +174,27 @@ impl Central {
         bytes: &[u8],
         out: &mut Vec<Alert>,
     ) -> Result<(), StateError> {
+        self.apply_all(&[(order, bytes)], out)
+    }
+
+    /// As [`Keyed::apply_all`].
+    pub fn apply_all(
+        &mut self,
+        updates: &[(Order, &[u8])],
+        out: &mut Vec<Alert>,
+    ) -> Result<(), StateError> {
         let State { program, tables, .. } = &mut self.state;
-        Machine::with(order.moment.time, |machine, _| {
-            let mut parts = Reader(bytes);
-            while let Some((_, handler)) = machine.load_part(&mut parts, program, |h| &h.central)? {
-                machine.run(&handler.central.code, program, tables);
+        batch::apply(
+            program,
+            tables,
+            updates,
+            |handler| &handler.central,
+            |machine, _, tables, index, _| {
+                machine.run(&program.handlers[index].central.code, program, tables);
                 machine.deliver_alerts(program, tables, out);
-            }
-            Ok(())
-        })
+            },
+        )
     }
-
-    /// As [`Keyed::prefetch`].
-    pub fn prefetch(&mut self, updates: &[(Order, &[u8])]) {
-        prefetch(&mut self.state, updates, |handler| &handler.central);
-    }
-}
-
-fn prefetch(state: &mut State, updates: &[(Order, &[u8])], stage: impl Fn(&Compiled) -> &Stage) {
-    let State { program, tables, warmth, .. } = state;
-    if !warmth.is_large {
-        return;
-    }
-    Machine::with(0, |machine, _| {
-        for (order, bytes) in updates {
-            machine.begin(order.moment.time);
-            let (mut parts, mut is_cold) = (Reader(bytes), false);
-            while let Ok(Some((_, handler))) = machine.load_part(&mut parts, program, &stage) {
-                is_cold = is_cold || warmth.is_cold(machine.get(field::CLIENT));
-                if !is_cold {
-                    break;
-                }
-                machine.run(&stage(handler).prefetch, program, tables);
-            }
-        }
-        machine.prefetch_entries(tables);
-    });
 }
 
 macro_rules! constructors {

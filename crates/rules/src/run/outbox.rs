@@ -1,10 +1,10 @@
 //! Gathers what one event's handlers send, so that those with one route share an update.
 
-use super::machine::Machine;
+use super::registers::Frame;
 use crate::analysis::{ROUTE_V4_BITS, ROUTE_V6_BITS};
 use crate::code::{Slot, Stage};
 use crate::operators::mask;
-use crate::table::stable_hash;
+use crate::table::{equal, stable_hash};
 use crate::wire::{Repr, put, put_varint};
 
 #[derive(Default)]
@@ -32,15 +32,15 @@ impl Outbox {
     /// The update for the partition that `route` chooses. A part that joins an earlier update
     /// overtakes those in between, which one that must stay `in_order` may not do.
     #[inline]
-    pub fn routed(&mut self, machine: &Machine, route: Slot, in_order: bool) -> &mut Update {
-        let word = match (route.repr, machine.get(route.register)) {
+    pub fn routed(&mut self, frame: &Frame, route: Slot, in_order: bool) -> &mut Update {
+        let word = match (route.repr, frame.get(route.register)) {
             (Repr::Addr, addr) => mask(addr, ROUTE_V4_BITS, ROUTE_V6_BITS),
             (_, word) => word,
         };
         self.route.clear();
-        put(&mut self.route, route.repr, word, &machine.texts);
+        put(&mut self.route, route.repr, word, frame.texts);
         let earliest = if in_order { self.len.saturating_sub(1) } else { 0 };
-        match (earliest..self.len).rfind(|&at| self.updates[at].route == self.route) {
+        match (earliest..self.len).rfind(|&at| equal(&self.updates[at].route, &self.route)) {
             Some(at) => &mut self.updates[at],
             None => self.start(),
         }
@@ -72,10 +72,10 @@ impl Outbox {
 
 impl Update {
     #[inline]
-    pub fn add_part(&mut self, machine: &Machine, handler: usize, stage: &Stage) {
+    pub fn add_part(&mut self, frame: &Frame, handler: usize, stage: &Stage) {
         put_varint(&mut self.bytes, handler as u64);
-        for Slot { register, repr } in stage.carried(&mut self.fields) {
-            put(&mut self.bytes, repr, machine.get(register), &machine.texts);
+        for slot in stage.carried(&mut self.fields) {
+            frame.put(slot, &mut self.bytes);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use seine_model::{Order, SECOND, Time};
 
 use crate::table::{Kind, Spec, Table};
-use crate::wire::{Reader, Word, put_varint};
+use crate::wire::{Reader, put_varint};
 use crate::{Program, StateError};
 
 const FORMAT_VERSION: u8 = 1;
@@ -24,23 +24,7 @@ pub struct State {
     pub tables: Tables,
     /// What a shard's next update gets, if it is of the same moment as the last.
     pub next_order: Order,
-    pub warmth: Warmth,
     swept_at: Time,
-}
-
-/// Guesses whether an event's entries are outside the cache, and so worth a prefetch.
-#[derive(Default)]
-pub struct Warmth {
-    /// Whether, at the last sweep, any table had outgrown the cache.
-    pub is_large: bool,
-    last_client: Word,
-}
-
-impl Warmth {
-    #[inline]
-    pub fn is_cold(&mut self, client: Word) -> bool {
-        self.is_large && std::mem::replace(&mut self.last_client, client) != client
-    }
 }
 
 #[derive(Default)]
@@ -57,7 +41,6 @@ impl Tables {
         self.of_rules.get_mut(index)?.as_deref_mut()
     }
 
-    #[inline]
     pub fn created(&mut self, index: usize) -> &mut Table {
         if self.of_rules.len() <= index {
             self.of_rules.resize_with(index + 1, || None);
@@ -83,13 +66,7 @@ impl Tables {
 
 impl State {
     pub fn new(program: Arc<Program>) -> Self {
-        Self {
-            program,
-            tables: Tables::default(),
-            next_order: Order::default(),
-            warmth: Warmth::default(),
-            swept_at: 0,
-        }
+        Self { program, tables: Tables::default(), next_order: Order::default(), swept_at: 0 }
     }
 
     pub fn set_program(&mut self, program: Arc<Program>) {
@@ -114,7 +91,6 @@ impl State {
         {
             table.take_if(|table| !table.sweep(spec, now, elapsed_ns));
         }
-        self.warmth.is_large = of_rules.iter().flatten().any(|table| table.is_large());
         if of_rules.iter().all(Option::is_none) {
             *of_rules = Vec::new();
         }

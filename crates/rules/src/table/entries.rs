@@ -7,6 +7,7 @@ use std::ops::Range;
 use super::entry::Entry;
 use super::hash;
 use super::index::Index;
+use super::query::Query;
 
 const CHUNK: usize = 1024;
 /// The index splits into this many parts at [`SPLIT_AT`] entries, and each then grows alone.
@@ -23,8 +24,10 @@ pub struct Entries {
     parts: Vec<Index>,
     /// What the entries point to.
     spilled_bytes: usize,
-    /// Where a key was last found, which a hot key finds again without hashing.
-    recent: usize,
+    /// The last hash that was guessed at. A hot key's entry is in the cache already.
+    guessed: u64,
+    /// The hash and position of the key that was last found. The entry may have moved since.
+    recent: (u64, usize),
 }
 
 /// The entries that fill whole chunks, then the rest.
@@ -59,46 +62,39 @@ impl Entries {
         result
     }
 
-    /// Whether the index is unlikely to be in the cache.
     #[inline]
-    pub fn is_large(&self) -> bool {
-        !self.parts.is_empty()
-    }
-
-    /// Starts to fetch the index's slot for a key, and returns the key's hash.
-    #[inline]
-    pub fn prefetch_slot(&mut self, key: &[u8]) -> u64 {
-        let hash = hash(key);
+    pub fn prefetch_slot(&mut self, hash: u64) {
         self.index(hash).0.prefetch(hash);
-        hash
     }
 
-    /// The entry that most likely has this hash, found without reading it.
+    /// The position of the entry that most likely has this hash, found without reading it.
     #[inline]
-    pub fn guess(&mut self, hash: u64) -> Option<&Entry> {
-        let (index, chunks) = self.index(hash);
-        index.find(hash, |_| true).map(|at| chunks.get(at as usize))
-    }
-
-    /// The key's position, or else its hash, for [`Self::add`].
-    #[inline]
-    pub fn find(&mut self, key: &[u8]) -> Result<usize, u64> {
-        if self.recent < self.len() && self.get(self.recent).key() == key {
-            return Ok(self.recent);
+    pub fn guess(&mut self, hash: u64) -> Option<usize> {
+        if std::mem::replace(&mut self.guessed, hash) == hash {
+            return None;
         }
-        let hash = hash(key);
-        let (index, chunks) = self.index(hash);
-        let found = index.find(hash, |at| chunks.get(at as usize).key() == key);
-        self.recent = found.ok_or(hash)? as usize;
-        Ok(self.recent)
+        self.index(hash).0.find(hash, |_| true).map(|at| at as usize)
     }
 
+    /// The key's position.
     #[inline]
+    pub fn find(&mut self, query: &Query) -> Option<usize> {
+        let (hash, at) = self.recent;
+        if hash == query.hash && at < self.len() && self.get(at).has_key(query.key()) {
+            return Some(at);
+        }
+        let (index, chunks) = self.index(query.hash);
+        let at = index.find(query.hash, |at| chunks.get(at as usize).has_key(query.key()))?;
+        self.recent = (query.hash, at as usize);
+        Some(at as usize)
+    }
+
+    #[inline(always)]
     pub fn add(&mut self, hash: u64, entry: Entry) {
         let at = self.len();
         self.index(hash).0.insert(hash, at as u32);
         self.push(entry);
-        if at == SPLIT_AT && !self.is_large() {
+        if at == SPLIT_AT && self.parts.is_empty() {
             self.reindex();
         }
     }
@@ -118,19 +114,20 @@ impl Entries {
 
     /// Removes those in `range` that `goes` picks. Entries from beyond it fill the holes.
     pub fn remove_among(&mut self, range: Range<usize>, goes: impl Fn(&Entry) -> bool) {
-        for start in range.clone().step_by(BURST).rev() {
-            let (burst, mut filler) = ((start..range.end.min(start + BURST)).rev(), self.len());
-            for at in burst.clone() {
-                if goes(self.get(at)) {
-                    filler -= 1;
-                    [at, filler].into_iter().for_each(|at| _ = self.prefetch_slot_of(at));
-                }
+        let mut going = [0; BURST];
+        let mut unseen = range.rev();
+        loop {
+            let mut len = 0;
+            for at in unseen.by_ref().filter(|&at| goes(self.get(at))).take(BURST) {
+                (going[len], len) = (at, len + 1);
             }
-            for at in burst {
-                if goes(self.get(at)) {
-                    self.remove(at);
-                }
+            if len == 0 {
+                break;
             }
+            let moved = going[..len].iter().copied().chain(self.len() - len..self.len());
+            moved.clone().for_each(|at| _ = self.get(at).prefetch_body());
+            moved.for_each(|at| _ = self.prefetch_slot_of(at));
+            going[..len].iter().for_each(|&at| self.remove(at));
         }
         self.parts.iter_mut().chain([&mut self.whole]).for_each(Index::shrink);
     }
@@ -141,7 +138,7 @@ impl Entries {
         index + slots * size_of::<Entry>() + self.spilled_bytes
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, entry: Entry) {
         self.spilled_bytes += entry.heap_bytes();
         self.chunks.push(entry);
@@ -168,7 +165,7 @@ impl Entries {
     /// Returns the entry's hash.
     fn prefetch_slot_of(&mut self, at: usize) -> u64 {
         let hash = hash(self.get(at).key());
-        self.index(hash).0.prefetch(hash);
+        self.prefetch_slot(hash);
         hash
     }
 
@@ -204,7 +201,7 @@ impl Chunks {
         &mut self.full.get_mut(at / CHUNK).unwrap_or(&mut self.last)[at % CHUNK]
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, entry: Entry) {
         if self.last.len() == CHUNK {
             self.full.push(std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK)));

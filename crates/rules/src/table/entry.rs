@@ -6,6 +6,7 @@
 use seine_model::{Time, prefetch};
 
 use super::members::Members;
+use super::query::{Padded, equal};
 use super::tally::{self, Tally};
 use super::{Kind, Spec};
 
@@ -65,34 +66,29 @@ pub enum Items<'a> {
     Tally(&'a Tally),
 }
 
-/// What an access reads after the index. Each says where the next one is.
-#[derive(Clone, Copy)]
-pub enum Link {
-    Entry,
-    Body,
-    Items,
-}
-
 const _: () = assert!(size_of::<Entry>() == 24);
 
 impl Entry {
-    #[inline]
-    pub fn new(time: Time, key: &[u8], item: &[u8]) -> Self {
-        let (key_len, item_len) = (key.len() as u8, item.len() as u8);
-        let body = match key.len() + item.len() {
+    #[inline(always)]
+    pub fn new(time: Time, joined: Padded, key_len: usize) -> Self {
+        let (short_key_len, item_len) = (key_len as u8, (joined.len - key_len) as u8);
+        let body = match joined.len {
             0..=SMALL_BYTES => {
-                Body::Small { lens: key_len << 4 | item_len, bytes: joined(key, item) }
+                Body::Small { lens: short_key_len << 4 | item_len, bytes: joined.array() }
             }
             len if len <= MEDIUM_BYTES => {
-                Body::Medium { key_len, item_len, bytes: Box::new(joined(key, item)) }
+                Body::Medium { key_len: short_key_len, item_len, bytes: Box::new(joined.array()) }
             }
-            _ => return Self::large(time, key, Contents::One(Blob::new(item))),
+            _ => {
+                let item = Contents::One(Blob::new(joined.skip(key_len)));
+                return Self::large(time, &joined.room[..key_len], item);
+            }
         };
         Self { time, body }
     }
 
     pub fn large(time: Time, key: &[u8], contents: Contents) -> Self {
-        Self { time, body: Body::Large(Box::new(Large { key: Blob::new(key), contents })) }
+        Self { time, body: Body::Large(Box::new(Large { key: Blob::new(key.into()), contents })) }
     }
 
     #[inline]
@@ -104,7 +100,7 @@ impl Entry {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn items(&self) -> Items<'_> {
         match &self.body {
             Body::Small { lens, bytes } => {
@@ -121,22 +117,28 @@ impl Entry {
         }
     }
 
-    /// Returns whether it has that link.
+    #[inline(always)]
+    pub fn has_key(&self, key: &[u8]) -> bool {
+        equal(self.key(), key)
+    }
+
+    /// Starts to fetch what the entry points to. Returns whether that may point further.
     #[inline]
-    pub fn prefetch(&self, link: Link) -> bool {
-        match link {
-            Link::Entry => prefetch_whole(self),
-            Link::Body => match &self.body {
-                Body::Small { .. } => return false,
-                Body::Medium { bytes, .. } => prefetch_whole(&**bytes),
-                Body::Large(large) => prefetch_whole(&**large),
-            },
-            Link::Items => match self.items() {
-                Items::Members(members) => members.prefetch(),
-                Items::One(_) | Items::Tally(_) => return false,
-            },
+    pub fn prefetch_body(&self) -> bool {
+        match &self.body {
+            Body::Small { .. } => {}
+            Body::Medium { bytes, .. } => prefetch_whole(&**bytes),
+            Body::Large(large) => prefetch_whole(&**large),
         }
-        true
+        matches!(self.body, Body::Large(_))
+    }
+
+    /// Once the body has come, starts to fetch what adding this item reads.
+    #[inline]
+    pub fn prefetch_items(&self, item: &[u8]) {
+        if let Items::Members(members) = self.items() {
+            members.prefetch(item);
+        }
     }
 
     #[inline]
@@ -146,13 +148,13 @@ impl Entry {
 
     /// Adds to a set or a counter that is not wholly expired. Returns the new count.
     #[inline]
-    pub fn add(&mut self, spec: &Spec, window: Window, now: Time, item: &[u8]) -> u64 {
+    pub fn add(&mut self, spec: &Spec, window: Window, now: Time, item: Padded) -> u64 {
         if let Items::One(only) = self.items() {
             let contents = match spec.kind {
                 Kind::Counter => {
                     Contents::Tally([(self.time, tally::amount(only))].into_iter().collect())
                 }
-                _ if only == item => {
+                _ if equal(only, item.bytes()) => {
                     self.time = now;
                     return 1;
                 }
@@ -164,7 +166,7 @@ impl Entry {
         self.trim(window);
         match self.contents() {
             Some(Contents::Members(members)) => members.add(now, item, spec.keep) as u64,
-            Some(Contents::Tally(tally)) => tally.add(now, tally::amount(item), spec.keep),
+            Some(Contents::Tally(tally)) => tally.add(now, tally::amount(item.bytes()), spec.keep),
             _ => 1,
         }
     }
@@ -205,17 +207,9 @@ impl Entry {
 }
 
 #[inline]
-fn prefetch_whole<T>(value: &T) {
+pub fn prefetch_whole<T>(value: &T) {
     let (start, last) = (std::ptr::from_ref(value).cast::<u8>(), size_of::<T>() - 1);
     (0..last).step_by(64).chain([last]).for_each(|offset| prefetch(start.wrapping_add(offset)));
-}
-
-#[inline]
-fn joined<const N: usize>(first: &[u8], second: &[u8]) -> [u8; N] {
-    let mut bytes = [0; N];
-    bytes[..first.len()].copy_from_slice(first);
-    bytes[first.len()..][..second.len()].copy_from_slice(second);
-    bytes
 }
 
 /// Bytes that need no allocation when they are few.
@@ -226,10 +220,10 @@ pub enum Blob {
 
 impl Blob {
     #[inline]
-    pub fn new(bytes: &[u8]) -> Self {
-        match bytes.len() {
-            len @ 0..=BLOB_BYTES => Self::Inline { len: len as u8, bytes: joined(bytes, &[]) },
-            _ => Self::Heap(bytes.into()),
+    pub fn new(bytes: Padded) -> Self {
+        match bytes.len {
+            len @ 0..=BLOB_BYTES => Self::Inline { len: len as u8, bytes: bytes.array() },
+            _ => Self::Heap(bytes.bytes().into()),
         }
     }
 

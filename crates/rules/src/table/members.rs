@@ -7,6 +7,7 @@ use seine_model::{Time, prefetch};
 use super::chains::Chains;
 use super::entry::{Blob, Window};
 use super::hash;
+use super::query::{Padded, equal};
 
 /// A log up to this long is searched from end to end, and has no index.
 const MAX_UNINDEXED: usize = 8;
@@ -36,20 +37,25 @@ impl Members {
     }
 
     pub fn contains(&self, member: &[u8]) -> bool {
-        self.position(member, hash(member)).is_some()
+        self.position(member, self.hash(member)).is_some()
     }
 
-    /// Starts to fetch both ends of the log, which every addition reads.
+    /// Starts to fetch what adding this member reads.
     #[inline]
-    pub fn prefetch(&self) {
+    pub fn prefetch(&self, member: &[u8]) {
         self.log.front().into_iter().chain(self.log.back()).for_each(|slot| prefetch(slot));
+        if self.index.room() == 0 {
+            self.log.iter().step_by(2).for_each(|slot| prefetch(slot));
+        } else {
+            self.index.prefetch(hash(member), self.first.wrapping_add(self.log.len() as u32));
+        }
     }
 
     /// Keeps the newest `keep` members, and returns how many there are.
     #[inline]
-    pub fn add(&mut self, now: Time, member: &[u8], keep: u64) -> usize {
-        let hash = hash(member);
-        match self.position(member, hash) {
+    pub fn add(&mut self, now: Time, member: Padded, keep: u64) -> usize {
+        let hash = self.hash(member.bytes());
+        match self.position(member.bytes(), hash) {
             Some(at) if at + 1 == self.log.len() => self.log[at].0 = now,
             found => {
                 if let Some(at) = found {
@@ -66,7 +72,7 @@ impl Members {
 
     /// Returns how many members are left.
     pub fn remove(&mut self, member: &[u8]) -> usize {
-        if let Some(at) = self.position(member, hash(member)) {
+        if let Some(at) = self.position(member, self.hash(member)) {
             self.take(at);
         }
         self.len()
@@ -86,9 +92,15 @@ impl Members {
             + self.blob_bytes
     }
 
+    /// Only the index needs it.
+    #[inline]
+    fn hash(&self, member: &[u8]) -> u64 {
+        if self.index.room() == 0 { 0 } else { hash(member) }
+    }
+
     #[inline]
     fn position(&self, member: &[u8], hash: u64) -> Option<usize> {
-        let is_at = |at: usize| self.log[at].1.as_deref() == Some(member);
+        let is_at = |at: usize| self.log[at].1.as_deref().is_some_and(|own| equal(own, member));
         if self.index.room() == 0 {
             return (0..self.log.len()).find(|&at| is_at(at));
         }
@@ -107,7 +119,7 @@ impl Members {
     }
 
     #[inline]
-    fn push(&mut self, time: Time, member: &[u8], hash: u64) {
+    fn push(&mut self, time: Time, member: Padded, hash: u64) {
         let serial = self.first.wrapping_add(self.log.len() as u32);
         let member = Blob::new(member);
         self.len += 1;
@@ -142,7 +154,9 @@ impl Members {
 impl<'a> FromIterator<(Time, &'a [u8])> for Members {
     fn from_iter<I: IntoIterator<Item = (Time, &'a [u8])>>(oldest_first: I) -> Self {
         let mut members = Self::default();
-        oldest_first.into_iter().for_each(|(time, member)| _ = members.add(time, member, u64::MAX));
+        oldest_first
+            .into_iter()
+            .for_each(|(time, member)| _ = members.add(time, member.into(), u64::MAX));
         members
     }
 }

@@ -8,6 +8,7 @@ mod entries;
 mod entry;
 mod index;
 mod members;
+mod query;
 mod saved;
 mod tally;
 #[cfg(test)]
@@ -19,8 +20,8 @@ use std::sync::LazyLock;
 use seine_model::{SECOND, Time};
 
 use self::entries::Entries;
-pub use self::entry::Link;
-use self::entry::{Entry, Items, Window};
+use self::entry::{Entry, Items, Window, prefetch_whole};
+pub use self::query::{Padded, Query, equal};
 
 /// How many of a set's newest members evidence shows.
 pub const MAX_SAMPLES: usize = 10;
@@ -71,37 +72,38 @@ pub struct Table {
 impl Table {
     /// Adds a member to a set, or an encoded amount to a counter. Returns the new count.
     #[inline]
-    pub fn add(&mut self, spec: &Spec, now: Time, key: &[u8], item: &[u8]) -> u64 {
-        let amount = if spec.kind == Kind::Counter { tally::amount(item) } else { 1 };
+    pub fn add(&mut self, spec: &Spec, now: Time, query: &Query) -> u64 {
+        let amount =
+            if spec.kind == Kind::Counter { tally::amount(query.item().bytes()) } else { 1 };
         if amount == 0 {
-            return self.count(spec, now, key);
+            return self.count(spec, now, query);
         }
         let window = spec.window(now);
-        let count = self.write(now, key, item, |entry| {
+        let count = self.write(now, query, |entry| {
             if spec.keep == 1 || !window.holds(entry.time) {
-                *entry = Entry::new(now, key, item);
+                *entry = Entry::new(now, query.joined, query.key_len);
                 return amount;
             }
-            entry.add(spec, window, now, item)
+            entry.add(spec, window, now, query.item())
         });
         count.unwrap_or(amount).min(spec.keep)
     }
 
-    pub fn put(&mut self, now: Time, key: &[u8], item: &[u8]) {
-        self.write(now, key, item, |entry| *entry = Entry::new(now, key, item));
+    pub fn put(&mut self, now: Time, query: &Query) {
+        self.write(now, query, |entry| *entry = Entry::new(now, query.joined, query.key_len));
     }
 
     /// Whether this is the key's first claim in the fixed window that holds `now`.
     #[inline]
-    pub fn claim(&mut self, spec: &Spec, now: Time, key: &[u8]) -> bool {
+    pub fn claim(&mut self, spec: &Spec, now: Time, query: &Query) -> bool {
         let start = now - now % spec.window_ns;
-        self.write(start, key, &[], |entry| std::mem::replace(&mut entry.time, start) != start)
+        self.write(start, query, |entry| std::mem::replace(&mut entry.time, start) != start)
             != Some(false)
     }
 
     /// Has the key last until a window after `time`, at least. Returns whether it is new at `now`.
-    pub fn hold(&mut self, spec: &Spec, now: Time, key: &[u8], time: Time) -> bool {
-        let held = self.write(time, key, &[], |entry| {
+    pub fn hold(&mut self, spec: &Spec, now: Time, query: &Query, time: Time) -> bool {
+        let held = self.write(time, query, |entry| {
             let held = spec.window(now).holds(entry.time);
             entry.time = entry.time.max(time);
             held
@@ -109,20 +111,20 @@ impl Table {
         held != Some(true)
     }
 
-    pub fn remove(&mut self, spec: &Spec, now: Time, key: &[u8], member: &[u8]) {
-        if self.read(spec, now, key, |entry| entry.remove(member)) {
-            self.clear(key);
+    pub fn remove(&mut self, spec: &Spec, now: Time, query: &Query) {
+        if self.read(spec, now, query, |entry| entry.remove(query.item().bytes())) {
+            self.clear(query);
         }
     }
 
-    pub fn clear(&mut self, key: &[u8]) {
-        if let Ok(at) = self.entries.find(key) {
+    pub fn clear(&mut self, query: &Query) {
+        if let Some(at) = self.entries.find(query) {
             self.entries.remove(at);
         }
     }
 
-    pub fn count(&mut self, spec: &Spec, now: Time, key: &[u8]) -> u64 {
-        let count = self.read(spec, now, key, |entry| match entry.items() {
+    pub fn count(&mut self, spec: &Spec, now: Time, query: &Query) -> u64 {
+        let count = self.read(spec, now, query, |entry| match entry.items() {
             Items::One(item) if spec.kind == Kind::Counter => tally::amount(item),
             Items::One(_) => 1,
             Items::Members(members) => members.len() as u64,
@@ -131,8 +133,9 @@ impl Table {
         count.min(spec.keep)
     }
 
-    pub fn contains(&mut self, spec: &Spec, now: Time, key: &[u8], member: &[u8]) -> bool {
-        self.read(spec, now, key, |entry| match entry.items() {
+    pub fn contains(&mut self, spec: &Spec, now: Time, query: &Query) -> bool {
+        let member = query.item().bytes();
+        self.read(spec, now, query, |entry| match entry.items() {
             Items::One(only) => only == member,
             Items::Members(members) => members.contains(member),
             Items::Tally(_) => false,
@@ -140,8 +143,8 @@ impl Table {
     }
 
     /// The time of the oldest value that the key keeps, or 0.
-    pub fn first_seen(&mut self, spec: &Spec, now: Time, key: &[u8]) -> Time {
-        self.read(spec, now, key, |entry| match (entry.time, entry.items()) {
+    pub fn first_seen(&mut self, spec: &Spec, now: Time, query: &Query) -> Time {
+        self.read(spec, now, query, |entry| match (entry.time, entry.items()) {
             (time, Items::One(_)) => time,
             (_, Items::Members(members)) => members.iter().next().map_or(0, |(time, _)| time),
             (_, Items::Tally(tally)) => tally.iter().next().map_or(0, |(time, _)| time),
@@ -149,8 +152,8 @@ impl Table {
     }
 
     /// Visits the key's value, or its set's newest members, oldest first.
-    pub fn newest(&mut self, spec: &Spec, now: Time, key: &[u8], mut visit: impl FnMut(&[u8])) {
-        self.read(spec, now, key, |entry| match entry.items() {
+    pub fn newest(&mut self, spec: &Spec, now: Time, query: &Query, mut visit: impl FnMut(&[u8])) {
+        self.read(spec, now, query, |entry| match entry.items() {
             Items::One(item) => visit(item),
             Items::Members(members) => {
                 let newest: Vec<_> = members.iter().rev().take(MAX_SAMPLES).collect();
@@ -184,42 +187,47 @@ impl Table {
         self.entries.len() > 0
     }
 
-    /// Whether [`Self::prefetch`] is worth its cost.
+    /// Starts to fetch the first thing that an access to a key with this hash reads.
     #[inline]
-    pub fn is_large(&self) -> bool {
-        self.entries.is_large()
+    pub fn prefetch_slot(&mut self, hash: u64) {
+        self.entries.prefetch_slot(hash);
     }
 
-    /// Starts to fetch the first thing that an access to this key reads. Returns its hash.
+    /// Once that has come, starts to fetch the entry that most likely has the hash. Returns its
+    /// position.
     #[inline]
-    pub fn prefetch(&mut self, key: &[u8]) -> u64 {
-        self.entries.prefetch_slot(key)
+    pub fn prefetch_entry(&mut self, hash: u64) -> Option<usize> {
+        self.entries.guess(hash).inspect(|&at| prefetch_whole(self.entries.get(at)))
     }
 
-    /// Starts to fetch a later link, once those before it have come. Returns whether there is one.
+    /// The next step. Returns whether there is another.
     #[inline]
-    pub fn prefetch_link(&mut self, hash: u64, link: Link) -> bool {
-        self.entries.guess(hash).is_some_and(|entry| entry.prefetch(link))
+    pub fn prefetch_body(&self, at: usize) -> bool {
+        self.entries.get(at).prefetch_body()
+    }
+
+    #[inline]
+    pub fn prefetch_items(&self, at: usize, item: &[u8]) {
+        self.entries.get(at).prefetch_items(item);
     }
 
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.entries.heap_bytes()
     }
 
-    /// Changes the key's entry, or else starts one with `item` and returns `None`.
+    /// Changes the key's entry, or else starts one with the item and returns `None`.
     #[inline]
     fn write<T>(
         &mut self,
         time: Time,
-        key: &[u8],
-        item: &[u8],
+        query: &Query,
         change: impl FnOnce(&mut Entry) -> T,
     ) -> Option<T> {
         self.newest = self.newest.max(time);
-        match self.entries.find(key) {
-            Ok(at) => Some(self.entries.change(at, change)),
-            Err(hash) => {
-                self.entries.add(hash, Entry::new(time, key, item));
+        match self.entries.find(query) {
+            Some(at) => Some(self.entries.change(at, change)),
+            None => {
+                self.entries.add(query.hash, Entry::new(time, query.joined, query.key_len));
                 self.added_since_sweep += 1;
                 None
             }
@@ -232,11 +240,11 @@ impl Table {
         &mut self,
         spec: &Spec,
         now: Time,
-        key: &[u8],
+        query: &Query,
         look: impl FnOnce(&mut Entry) -> T,
     ) -> T {
         let window = spec.window(now);
-        match self.entries.find(key).ok().filter(|&at| window.holds(self.entries.get(at).time)) {
+        match self.entries.find(query).filter(|&at| window.holds(self.entries.get(at).time)) {
             Some(at) => self.entries.change(at, |entry| {
                 entry.trim(window);
                 look(entry)
@@ -248,7 +256,7 @@ impl Table {
 
 /// Seeded afresh in each process, since attackers choose the keys. It never reaches an output.
 #[inline]
-fn hash(bytes: &[u8]) -> u64 {
+pub fn hash(bytes: &[u8]) -> u64 {
     static SEEDED: LazyLock<foldhash::quality::SeedableRandomState> = LazyLock::new(|| {
         let seed = std::hash::RandomState::new().hash_one(0);
         foldhash::quality::SeedableRandomState::with_seed(

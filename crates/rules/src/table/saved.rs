@@ -42,10 +42,15 @@ impl Table {
 
     pub fn load(saved: &mut Reader) -> Result<Self, StateError> {
         let newest = saved.varint()?;
+        let mut joined = Vec::new();
         let entries = (0..saved.varint()?).map(|_| {
             let (time, key) = (newest.wrapping_sub(saved.varint()?), saved.bytes()?);
             let contents = match saved.array()? {
-                [ONE] => return Ok(Entry::new(time, key, saved.bytes()?)),
+                [ONE] => {
+                    joined.clear();
+                    [key, saved.bytes()?].iter().for_each(|bytes| joined.extend_from_slice(bytes));
+                    return Ok(Entry::new(time, joined[..].into(), key.len()));
+                }
                 [MEMBERS] => Contents::Members(aged(saved, time, Reader::bytes)?),
                 [TALLY] => Contents::Tally(aged(saved, time, Reader::varint)?),
                 _ => return Err(StateError::Malformed),

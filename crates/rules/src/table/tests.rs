@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 
-use super::{Kind, Spec, Table};
+use super::{Kind, Padded, Query, Spec, Table};
 use crate::wire::Reader;
 
 fn reloaded(table: &Table) -> Table {
@@ -28,22 +28,25 @@ fn sets_and_counters_equal_the_model() {
             // Lengths on each side of every inline limit. A counter reads the byte 2n as n.
             let (key, byte) = (vec![7; [0, 13, 39][rng.usize(..3)]], rng.u8(..members));
             let item = vec![2 * byte; [1, 2, 23][usize::from(byte) % 3]];
+            // What follows the item must not matter.
+            let room = [&key[..], &item, &vec![now as u8; now as usize % 50]].concat();
+            let query = &Query::new(Padded { room: &room, len: key.len() + item.len() }, key.len());
             match rng.u8(..100) {
                 0 => table = reloaded(&table),
                 1..5 => _ = table.sweep(&spec, now, rng.u64(..100)),
                 5 => {
-                    table.clear(&key);
+                    table.clear(query);
                     model.retain(|added| added.1 != key);
                 }
                 6..20 if kind == Kind::Set && keep == u64::MAX => {
                     let held = model.iter().any(|added| added.1 == key && added.2 == item);
-                    assert_eq!(table.contains(&spec, now, &key, &item), held);
-                    table.remove(&spec, now, &key, &item);
+                    assert_eq!(table.contains(&spec, now, query), held);
+                    table.remove(&spec, now, query);
                     model.retain(|added| added.1 != key || added.2 != item);
                 }
                 _ => {
-                    let count = table.add(&spec, now, &key, &item);
-                    assert_eq!(count, table.count(&spec, now, &key));
+                    let count = table.add(&spec, now, query);
+                    assert_eq!(count, table.count(&spec, now, query));
                     model.push((now, key.clone(), item));
                 }
             }
@@ -52,7 +55,7 @@ fn sets_and_counters_equal_the_model() {
                 Kind::Set => items.collect::<BTreeSet<_>>().len() as u64,
                 _ => items.map(|item| u64::from(item[0] / 2)).sum(),
             };
-            assert_eq!(table.count(&spec, now, &key), expected.min(keep), "seed {seed}");
+            assert_eq!(table.count(&spec, now, query), expected.min(keep), "seed {seed}");
         }
     }
 }
@@ -62,7 +65,8 @@ fn a_large_table_keeps_exactly_its_window_and_little_else() {
     let spec = Spec { identity: 0, kind: Kind::Set, window_ns: 50_000, keep: 5 };
     let mut table = Table::default();
     for now in 0..400_000_u64 {
-        table.add(&spec, now, &now.to_le_bytes(), b"member");
+        let joined = [&now.to_le_bytes()[..], b"member"].concat();
+        table.add(&spec, now, &Query::new(joined[..].into(), 8));
         if now % 1000 == 0 {
             assert!(table.sweep(&spec, now, 1000));
             assert!(table.entries.len() < 65_000);
@@ -70,7 +74,9 @@ fn a_large_table_keeps_exactly_its_window_and_little_else() {
     }
     for mut table in [reloaded(&table), table] {
         for key in 300_000..400_000_u64 {
-            assert_eq!(table.count(&spec, 399_999, &key.to_le_bytes()), (key >= 350_000).into());
+            let bytes = key.to_le_bytes();
+            let query = &Query::new(bytes[..].into(), 8);
+            assert_eq!(table.count(&spec, 399_999, query), (key >= 350_000).into());
         }
         assert!((0..10).any(|_| !table.sweep(&spec, 500_000, 100_000)));
     }

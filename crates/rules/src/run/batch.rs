@@ -1,0 +1,85 @@
+//! Applies updates a batch at a time: all are read and prepared, and then they run in order.
+
+use seine_model::{Order, Time};
+
+use super::machine::{Machine, Part};
+use super::outbox::Outbox;
+use super::state::Tables;
+use crate::code::{Compiled, Stage};
+use crate::wire::Reader;
+use crate::{Program, StateError};
+
+/// A batch ends with the update that passes this many registers, so that it stays in the cache.
+const BATCH_REGISTERS: usize = 4096;
+
+/// Calls `run` in the frame of each part, with its handler. An update's last part has its order too.
+#[inline]
+pub fn apply(
+    program: &Program,
+    tables: &mut Tables,
+    updates: &[(Order, &[u8])],
+    stage: impl Fn(&Compiled) -> &Stage,
+    mut run: impl FnMut(&mut Machine, &mut Outbox, &mut Tables, usize, Option<&Order>),
+) -> Result<(), StateError> {
+    Machine::with(|machine, outbox| {
+        let mut result = Ok(());
+        for (update, (order, bytes)) in updates.iter().enumerate() {
+            let (parts, queries) = (machine.parts.len(), machine.queries.len());
+            let read = machine.prepare(update, order.moment.time, bytes, program, tables, &stage);
+            if read.is_err() {
+                machine.parts.truncate(parts);
+                machine.queries.truncate(queries);
+                result = read;
+            }
+            machine.queries.fetch_some(tables);
+            if machine.registers.top < BATCH_REGISTERS && update + 1 < updates.len() {
+                continue;
+            }
+            machine.queries.fetch_rest(tables);
+            for at in 0..machine.parts.len() {
+                let Part { handler, frame, update } = machine.parts[at];
+                let ends = machine.parts.get(at + 1).is_none_or(|next| next.update != update);
+                machine.registers.frame = frame;
+                run(machine, outbox, tables, handler, ends.then(|| &updates[update].0));
+            }
+            machine.clear();
+        }
+        result
+    })
+}
+
+impl Machine {
+    /// Reads each of an update's parts into a frame, and prepares its accesses.
+    #[inline]
+    fn prepare(
+        &mut self,
+        update: usize,
+        now: Time,
+        bytes: &[u8],
+        program: &Program,
+        tables: &mut Tables,
+        stage: impl Fn(&Compiled) -> &Stage,
+    ) -> Result<(), StateError> {
+        let (mut unread, mut fields) = (Reader(bytes), 0);
+        // No handler comes twice, which bounds the frames.
+        for part in 0..program.handlers.len() {
+            if unread.0.is_empty() {
+                break;
+            }
+            let index = unread.varint()? as usize;
+            let handler = program.handlers.get(index).ok_or(StateError::Malformed)?;
+            match part {
+                0 => self.registers.begin(now, handler.registers),
+                _ => self.registers.follow(handler.registers),
+            }
+            let stage = stage(handler);
+            let mut frame = self.registers.current();
+            for slot in stage.carried(&mut fields) {
+                frame.read(slot, &mut unread)?;
+            }
+            self.run(&stage.prepare, program, tables);
+            self.parts.push(Part { handler: index, frame: self.registers.frame, update });
+        }
+        unread.0.is_empty().then_some(()).ok_or(StateError::Malformed)
+    }
+}
