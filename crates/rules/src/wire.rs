@@ -31,7 +31,7 @@ pub enum StateError {
     Version(u8),
 }
 
-/// The bytes of all texts that one event's handlers use.
+/// The bytes of all texts that the handlers of one event, or of one batch of updates, use.
 #[derive(Default)]
 pub struct Texts(Vec<u8>);
 

@@ -210,17 +210,20 @@ mod tests {
 
     #[test]
     fn a_helping_never_splits_an_instant() {
-        let (mut backlog, tie) = (Backlog::new(2), |nth: Time| (nth % 252) as u8);
+        const INSTANT: usize = 7;
+        const { assert!(!HELPING.is_multiple_of(INSTANT)) };
+        let helping = HELPING.next_multiple_of(INSTANT);
+        let all = (0..6 * helping).map(|nth| ((nth / INSTANT) as Time, (nth % INSTANT) as u8));
+        let mut backlog = Backlog::new(2);
         for (input, first) in [(0, 1), (1, 0)] {
-            let updates = (first..1554).step_by(2).map(|nth| (nth / 7, tie(nth)));
+            let updates = all.clone().skip(first).step_by(2);
             backlog.push(input, run(0, &Vec::from_iter(updates)).unwrap());
         }
         let mut helpings = Vec::new();
-        backlog.drain(999, 9999, |updates| {
-            helpings.push(Vec::from_iter(updates.iter().map(|u| u.1[0])))
+        backlog.drain(Time::MAX, usize::MAX, |updates| {
+            helpings.push(Vec::from_iter(updates.iter().map(|u| (u.0.moment.time, u.1[0]))))
         });
-        assert_eq!(helpings.concat(), Vec::from_iter((0..1554).map(tie)));
-        assert_eq!(helpings.len(), 6);
+        assert_eq!(helpings, Vec::from_iter(Vec::from_iter(all).chunks(helping)));
     }
 
     #[test]

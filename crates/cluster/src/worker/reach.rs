@@ -126,4 +126,59 @@ mod tests {
         reach.record(0, 2, 20, 5_000);
         assert_eq!((wants(&mut reach, 9), wants(&mut reach, 10)), (None, Some((0, 2..100))));
     }
+
+    /// Shards come and go, also while a fetch is on its way. Batch `n` holds the frames of time `n`.
+    #[test]
+    fn each_shard_gets_each_batch_once_and_in_order_however_shards_come_and_go() {
+        const END: u64 = 100;
+        struct Shard {
+            arrival: Arrival,
+            time: Time,
+            lacks: u64,
+        }
+        for seed in 0..2_000 {
+            let rng = &mut fastrand::Rng::with_seed(seed);
+            let (mut reach, mut arrivals) = (Reach::default(), 1);
+            let mut shards = vec![Shard { arrival: 0, time: 0, lacks: 0 }];
+            let mut open: Option<(Range<Arrival>, Range<u64>, Time)> = None;
+            for step in 0..2_000 {
+                let base = shards.iter().map(|shard| shard.time).min().unwrap();
+                match rng.u8(..8) {
+                    0 if step < 200 => {
+                        let time = rng.u64(..=END.min(base + 20));
+                        reach.admit(arrivals);
+                        shards.push(Shard { arrival: arrivals, time, lacks: time });
+                        arrivals += 1;
+                    }
+                    1 if shards.len() > 1 => _ = shards.swap_remove(rng.usize(..shards.len())),
+                    2 | 3 if open.is_none() => {
+                        reach.join();
+                        let wanted = reach.wants(END, base..END, FETCH);
+                        open = wanted.map(|(first, batches)| (first..arrivals, batches, base));
+                    }
+                    4 | 5 => {
+                        let Some((whom, batches, base)) = open.take() else { continue };
+                        let start = batches.start.max(base);
+                        let sent = start..batches.end.min(start + rng.u64(1..9)).max(start);
+                        for shard in shards.iter_mut().filter(|s| whom.contains(&s.arrival)) {
+                            for batch in sent.start.max(shard.time)..sent.end {
+                                assert_eq!(batch, shard.lacks, "seed {seed}");
+                                shard.lacks += 1;
+                            }
+                        }
+                        let promised = if sent.is_empty() { 0 } else { sent.end };
+                        reach.record(whom.start, sent.end, promised, rng.usize(..3_000));
+                    }
+                    _ => {
+                        let to = reach.covered(END, END).min(base + rng.u64(1..9));
+                        for shard in shards.iter_mut().filter(|shard| shard.time < to) {
+                            assert!(to <= shard.lacks, "seed {seed} runs without a batch");
+                            shard.time = to;
+                        }
+                    }
+                }
+            }
+            assert!(shards.iter().all(|shard| shard.time == END), "seed {seed} stalls");
+        }
+    }
 }

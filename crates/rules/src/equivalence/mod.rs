@@ -4,6 +4,7 @@
 mod programs;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -12,15 +13,16 @@ use seine_model::{
 };
 
 use crate::analysis::Layout;
-use crate::check::Rule;
+use crate::check::{Rule, Trigger};
 use crate::table::stable_hash;
 use crate::{Central, Ignored, Keyed, Local, Program, RuleSet, Tier, Whole};
 
 const SECRET: u64 = 7;
 const RULES: usize = 4;
+const SEVERAL: Range<u8> = 2..9;
 
 /// Set `SEINE_SEEDS` for a longer search.
-fn seeds() -> std::ops::Range<u64> {
+fn seeds() -> Range<u64> {
     0..std::env::var("SEINE_SEEDS").map_or(400, |seeds| seeds.parse().unwrap())
 }
 
@@ -72,9 +74,9 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(program: &Arc<Program>, rng: &mut Rng) -> Self {
+    fn new(program: &Arc<Program>, shards: Range<u8>, rng: &mut Rng) -> Self {
         Self {
-            shards: (0..rng.u8(2..9)).map(|_| Local::new(program.clone(), SECRET)).collect(),
+            shards: (0..rng.u8(shards)).map(|_| Local::new(program.clone(), SECRET)).collect(),
             partitions: (0..rng.u8(2..6)).map(|_| Keyed::new(program.clone())).collect(),
             central: Central::new(program.clone()),
         }
@@ -143,12 +145,13 @@ impl Cluster {
 }
 
 /// The unsliced program's alerts, and whether the cluster's were the same.
-fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
+fn compare(seed: u64, shards: Range<u8>, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
     let rng = &mut Rng::with_seed(seed);
     let compile = |rules| Arc::new(Program::compile_with(&rules, lay_out).unwrap());
     let mut rules = [(); RULES].map(|()| rng.u64(..));
     let mut program = compile(rule_set(&rules, None));
-    let (mut whole, mut cluster) = (Whole::new(program.clone()), Cluster::new(&program, rng));
+    let (mut whole, mut cluster) =
+        (Whole::new(program.clone()), Cluster::new(&program, shards, rng));
     let (mut expected, mut found, mut moment) = (Vec::new(), Vec::new(), Moment::default());
     for _ in 0..12 {
         let count = rng.u32(1..120);
@@ -175,7 +178,7 @@ fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
 fn sliced_and_sharded_equals_unsliced() {
     let mut alerts = 0;
     for seed in seeds() {
-        let (expected, equal) = compare(seed, Layout::of);
+        let (expected, equal) = compare(seed, SEVERAL, Layout::of);
         assert!(equal, "seed {seed}");
         let mut keys: Vec<_> =
             expected.iter().map(|a| (&a.rule, &a.subject, a.window_start_s)).collect();
@@ -184,6 +187,21 @@ fn sliced_and_sharded_equals_unsliced() {
         alerts += keys.len();
     }
     assert!(alerts > 50 * seeds().count(), "too few alerts to prove much: {alerts}");
+}
+
+/// The reference prepares its accesses as the store does. A shard encodes each when it runs.
+#[test]
+fn prepared_accesses_equal_unprepared_ones() {
+    let all_on_the_shard = |rule: &Rule| {
+        let mut layout = Layout::of(rule);
+        if !rule.handlers.iter().any(|handler| matches!(handler.trigger, Trigger::Alert(_))) {
+            layout.tables.iter_mut().for_each(|table| table.tier = Tier::Shard);
+        }
+        layout
+    };
+    for seed in seeds() {
+        assert!(compare(seed, 1..2, all_on_the_shard).1, "seed {seed}");
+    }
 }
 
 #[test]
@@ -213,7 +231,7 @@ macro_rules! noticed {
             }
             layout
         };
-        (0..100).filter(|&seed| !compare(seed, force).1).count() > 20
+        (0..100).filter(|&seed| !compare(seed, SEVERAL, force).1).count() > 20
     }};
 }
 
