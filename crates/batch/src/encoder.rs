@@ -8,6 +8,10 @@ use crate::format::{Ends, kind};
 use crate::writer::{Writer, Written};
 use crate::{Draft, Drafter, Sharder};
 
+/// Packets that come one by one wait in a small group while their places in the tuple tables load.
+const WAITING: usize = 32;
+const WAITING_SPILL_BYTES: usize = 4096;
+
 /// The frames of one source over some span of time, sorted by shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
@@ -22,6 +26,7 @@ pub struct Batch {
 /// Builds one source's batches.
 pub struct Encoder {
     drafter: Arc<Drafter>,
+    waiting: Vec<(Stamp, Draft)>,
     spill: Vec<u8>,
     open: Slices,
 }
@@ -48,7 +53,8 @@ impl Encoder {
             frames: 0,
             checksum: 0,
         };
-        Ok(Self { drafter: Arc::new(Drafter::new(sharder, needs)?), spill: Vec::new(), open })
+        let drafter = Arc::new(Drafter::new(sharder, needs)?);
+        Ok(Self { drafter, waiting: Vec::new(), spill: Vec::new(), open })
     }
 
     /// Applies from the next frame on, also in the middle of a batch.
@@ -65,10 +71,26 @@ impl Encoder {
     /// Adds an accepted frame. Stamps must ascend.
     #[inline(always)]
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
-        let Some(packet) = packet else { return self.open.put_empty(stamp.time, stamp.tie) };
-        self.spill.clear();
+        let Some(packet) = packet else {
+            self.flush();
+            return self.open.put_empty(stamp.time, stamp.tie);
+        };
         let draft = self.drafter.draft(packet, &mut self.spill);
-        self.open.put(stamp, &draft, &self.spill);
+        self.prefetch(&draft);
+        self.waiting.push((stamp, draft));
+        if self.waiting.len() == WAITING || self.spill.len() >= WAITING_SPILL_BYTES {
+            self.flush();
+        }
+    }
+
+    /// Writes the packets that wait.
+    #[inline(never)]
+    pub fn flush(&mut self) {
+        for (stamp, draft) in &self.waiting {
+            self.open.put(*stamp, draft, &self.spill);
+        }
+        self.waiting.clear();
+        self.spill.clear();
     }
 
     /// The same for packets that [`Self::drafter`] has drafted, with this spill.
@@ -78,6 +100,7 @@ impl Encoder {
         drafts: impl Iterator<Item = (Stamp, &'a Draft)>,
         spill: &[u8],
     ) {
+        self.flush();
         for (stamp, draft) in drafts {
             self.open.put(stamp, draft, spill);
         }
@@ -92,19 +115,20 @@ impl Encoder {
         prefetch(select_unpredictable(draft.kind() & kind::WIDE == 0, narrow, wide));
     }
 
-    /// The size of the batch so far.
+    /// The size of the batch so far, which is a guess for the packets that wait.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.open.bytes
+        self.open.bytes + self.waiting.len() + self.spill.len()
     }
 
     /// The frames in the batch so far.
     pub fn frames(&self) -> u64 {
-        self.open.frames
+        self.open.frames + self.waiting.len() as u64
     }
 
     /// Ends the batch and starts the next.
     pub fn finish(&mut self) -> Batch {
+        self.flush();
         let Slices { by_shard, bytes, frames, checksum, .. } = &mut self.open;
         let data = Vec::with_capacity(*bytes);
         let mut batch = Batch { slices: Vec::new(), data, checksum: *checksum };

@@ -24,6 +24,8 @@ fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
         let packet = frame.packet.as_ref().map(|(packet, payload)| Packet { payload, ..*packet });
         encoder.push(frame.stamp, packet.as_ref());
     }
+    assert_eq!(encoder.frames(), frames.len() as u64);
+    encoder.flush();
     let (bytes, count) = (encoder.bytes(), encoder.frames());
     let batch = encoder.finish();
     assert_eq!((bytes, count), (batch.data.len(), frames.len() as u64));
