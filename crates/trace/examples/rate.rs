@@ -1,4 +1,4 @@
-//! Times the generator alone: `cargo run --release -p seine-trace --example speed -- SPEC`.
+//! Times the generator alone: `cargo run --release -p seine-trace --example rate -- SPEC`.
 
 use std::hint::black_box;
 use std::time::Instant;
