@@ -94,6 +94,12 @@ impl Rejoin {
         })
     }
 
+    /// The voters that answered in `round` with a log that ends beyond `last`.
+    pub fn ahead(&self, round: Round, last: Position) -> impl Iterator<Item = MemberId> {
+        let ahead = self.heard.iter().filter(move |(_, h)| h.round == round && h.log > last);
+        ahead.map(|(id, _)| *id)
+    }
+
     /// Settles if the answers allow, without those of the voters that are `lost` for good. A
     /// settled member's floor only sinks, when the entry at the floor has left every disk.
     pub fn conclude(&mut self, round: Round, lost: &[MemberId]) {

@@ -97,7 +97,9 @@ impl Replica {
             let voters = self.rejoin.knowledge().members.voters.iter().chain(&self.wanted).copied();
             let strangers = self.rounds.peers().filter(|_| !self.rejoin.is_settled());
             let known: BTreeSet<_> = voters.chain(strangers).collect();
+            self.unanswered.retain(|id, _| known.contains(id));
             for to in known.into_iter().filter(|&id| id != self.config.id) {
+                self.unanswered.entry(to).or_insert(self.now);
                 self.sender(send)(to, Body::Ask);
             }
         }

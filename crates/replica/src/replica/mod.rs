@@ -5,7 +5,8 @@ mod receive;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -56,6 +57,8 @@ pub struct Replica {
     lost: Vec<MemberId>,
     /// The round of the last call for answers, and when it was made.
     asked: Option<(Round, Duration)>,
+    /// When each member was first asked since its last answer.
+    unanswered: BTreeMap<MemberId, Duration>,
     askers: BTreeSet<MemberId>,
     /// The term whose leader has invited this member to take over.
     invitation: Option<u64>,
@@ -95,6 +98,7 @@ impl Replica {
             wanted: Vec::new(),
             lost: Vec::new(),
             asked: None,
+            unanswered: BTreeMap::new(),
             askers: BTreeSet::new(),
             invitation: None,
             receiving: None,
@@ -258,7 +262,6 @@ impl Replica {
             let leader = self.leader.as_ref();
             leader.is_some_and(|leader| leader.is_caught_up(&self.config, consensus, self.now, *id))
         };
-        let silent = self.rejoin.silent(self.rounds.current());
         Status {
             term: consensus.term(),
             leader: self.leader(),
@@ -266,12 +269,23 @@ impl Replica {
             learners: members.learners.iter().copied().collect(),
             caught_up: members.all().filter(caught_up).collect(),
             rejoining: !self.rejoin.backs(consensus.store().durable()),
-            waiting_for: silent.filter(|_| self.needs_answers()).collect(),
+            waiting_for: self.awaited().filter(|_| self.needs_answers()).collect(),
             commit_index: consensus.committed().index,
             last_index: consensus.last().index,
             snapshot_index: self.snapshot_index(),
             disk_bytes: consensus.store().disk_bytes(),
         }
+    }
+
+    /// The voters that have not answered, and those whose answer holds the floor up and that have
+    /// since gone quiet.
+    fn awaited(&self) -> impl Iterator<Item = MemberId> {
+        let is_quiet = |id: &MemberId| {
+            self.unanswered.get(id).is_some_and(|&since| self.now >= since + self.config.election)
+        };
+        let round = self.rounds.current();
+        let ahead = self.rejoin.ahead(round, self.consensus.last());
+        self.rejoin.silent(round).chain(ahead.filter(is_quiet))
     }
 
     fn snapshot_index(&self) -> u64 {

@@ -32,6 +32,7 @@ impl Replica {
         match body {
             Body::Ask if self.askers.len() < MAX_PEERS => _ = self.askers.insert(from),
             Body::Answer(answer) if stamp.echo.nonce == round.nonce => {
+                self.unanswered.remove(&from);
                 self.rejoin.hear(from, stamp.echo, answer);
                 self.conclude_rejoin();
             }

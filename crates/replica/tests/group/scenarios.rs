@@ -126,6 +126,28 @@ fn three_wait_for_a_dead_member_until_it_is_presumed_lost() {
 }
 
 #[test]
+fn a_member_that_dies_after_its_answer_set_the_floor_is_awaited_until_it_is_presumed_lost() {
+    let mut group = running(3);
+    let committed = commit(&mut group, 10);
+    [2, 3].into_iter().for_each(|id| group.stop(id, ms(5000)));
+    let tail = group.propose(1, 10).unwrap();
+    group.run(ms(5020));
+    let awaited = |group: &mut Group| [2, 3].map(|id| group.status(id).waiting_for);
+    for id in [2, 3] {
+        assert!(group.status(id).rejoining && group.status(id).last_index < tail);
+    }
+    assert_eq!(awaited(&mut group), [[0; 0]; 2], "a member that answers is not awaited");
+    group.stop(1, ms(600_000));
+    group.run(ms(10_000));
+    assert_eq!((group.leader(), awaited(&mut group)), (None, [vec![1], vec![1]]));
+    [2, 3].into_iter().for_each(|id| group.replica(id).presume_lost(&[1]));
+    assert!(group.run_until(ms(3000), |group| group.leader().is_some()));
+    assert!(commit(&mut group, 10) > committed);
+    group.want(&[2, 3, 4]);
+    assert_recovers(group);
+}
+
+#[test]
 fn a_wiped_founder_rejoins_though_the_other_founders_are_gone() {
     let mut group = running(3);
     group.want(&[4, 5, 1]);
