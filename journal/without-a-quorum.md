@@ -25,3 +25,14 @@ the reference's (one run, development build, all on one 32-core machine).
 - The first answer held the whole map, with the secret that places packets, and any reader could ask for it. It is blanked now.
 - Opening a saved keeper at a new address hung, in 5 of 8 runs after a first fix: its replicas sent callers, itself included,
   to the address in the map. A keeper now corrects its own address in every map that it takes; 16 of 16 runs passed.
+
+## A keeper that answers and then dies
+The final check ran 100,000 simulator seeds, and two never converged (F6: 992002757 and 992003716). Both followers of control
+restarted and took their floor from the old leader's log, which ended in uncommitted entries. That leader was then destroyed.
+Neither survivor could be elected, as both logs ended below the floor. But the leader had answered, so nobody counted as
+silent: `status` named no keeper, and `presume-lost` was ignored. The stall was permanent, with two intact disks.
+
+A replica below its floor keeps asking. It now also waits for a voter that answered with a longer log and has then ignored
+its asks for 800 ms. Listing every voter with a longer log would be simpler, but would let a live one be presumed lost.
+The rejoin rule and the formats are unchanged, and the floor still never sinks below an entry known to be committed.
+A scenario test fails without the change. Both seeds now converge after `presume-lost`, and 5,000 others passed.
