@@ -148,6 +148,20 @@ fn a_member_that_dies_after_its_answer_set_the_floor_is_awaited_until_it_is_pres
 }
 
 #[test]
+fn a_member_whose_answer_set_the_floor_is_not_awaited_while_it_answers() {
+    let mut group = running(5);
+    (2..=5).for_each(|id| group.stop(id, ms(5000)));
+    let tail = group.propose(1, 10).unwrap();
+    group.run(ms(5020));
+    [1, 2].into_iter().for_each(|id| group.network.cut_both_ways(id, &[3, 4, 5]));
+    assert!(!group.run_until(ms(10_000), |group| group.status(2).waiting_for.contains(&1)));
+    assert!(group.status(2).rejoining && group.status(2).last_index < tail);
+    group.network.cut_both_ways(1, &[2]);
+    assert!(group.run_until(ms(1500), |group| group.status(2).waiting_for.contains(&1)));
+    assert_recovers(group);
+}
+
+#[test]
 fn a_wiped_founder_rejoins_though_the_other_founders_are_gone() {
     let mut group = running(3);
     group.want(&[4, 5, 1]);
