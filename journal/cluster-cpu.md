@@ -4,7 +4,8 @@
 
 The number that counts is packets per CPU-second of the whole replicated cluster, reading whole
 packets from pcap files. The floor is twice tuned Suricata, and the goal four times. **The goal was
-missed, and a paced replay does not reliably reach the floor**: see [the result](#result).
+missed, and a paced replay did not reliably reach the floor**: see [the result](#result). Later work on
+[ingress](skimming.md), [workers](worker-cpu.md), [keepers](keeper-cpu.md) and [the store](store-cpu.md) passed the floor.
 
 All figures are ns of CPU a packet, with 3 keepers and 20 workers on 4 worker nodes, on a 32-core AMD
 EPYC virtual machine that was also compiling. One binary varies by 50% from minute to minute, so

@@ -54,13 +54,34 @@ bring back the 17 s of the final check, which ran on a more crowded machine.
 Spreading has a small price in syncs. At 2 Mpps with 1M flows, keepers and workers together took 105, 109 and 90 ns a
 packet with it, and 103, 100 and 94 without. Helpings were 50 ms apart then, and are now 0.5 s apart unless they are full.
 
+## A leader's snapshot
+The next check from outside had a healthy alert of 1.10 s, with 613 MB in one partition. A replica stands still for its snapshot,
+about 5 ms for each MB, and staggering them does not help when it is the leader's turn.
+
+A table that can be saved while it changes would need a copy of each entry that is touched meanwhile. A handover was already
+there, and takes 30 to 120 ms. So a leader whose last snapshot was 16 MiB or more steps aside first, and the lead returns by itself.
+
+| Old and new side by side, one run each | Old | New |
+|---|---|---|
+| `rate=16M`, 742 MB of state, at the leader's snapshot | 1.44 s, and an election | 0.83 s |
+| `flood=150k`, at the leader's snapshot | 0.91 s | 0.78 s |
+| `flood=60k`, slowest of the run | 0.49 s | 0.56 s |
+
+Both clusters of the first row were up to 2.5 s late in their first 28 s, while the machine was compiling.
+
+## Opening flows on two cores
+With a whole cluster on two cores at 70% of its top rate, alerts of the first second took up to 1.59 s while 2M flows opened. That
+second's own top rate is 4.5 to 5.0 Mpps, and it was offered 4.5 to 5.6. The profile had one hot spot, a tenth of all CPU: sources
+that are read in order missed the cache in the encoder's tuple table, which only skimmed files prefetched. Packets now wait in
+groups of 32. Ingress with its generator fell from 2.06-2.26 CPU-seconds to 1.60-1.95, in four alternating runs. The slowest alert
+of the next two checks took 1.19 and 1.43 s, so this did not fix it. The rest of the profile is flat.
+
 ## What is left
 - **Opening flows.** A new flow's first packets take twice the journal bytes of others. When 40M open in 1.1 s, 1.3 GB goes
   to three replicas, and the keepers' links set the pace: the cluster's own lag stayed under 0.25 s while the horizon fell
   1.6 s behind. With 32 keepers in place of 12, the slowest alert of the opening fell from 2.3 s to 1.3 s. The generator is not
   the limit: the busiest ingress used 0.7 of its 3 cores on average.
 - **Flow tables grow together**, since all shards fill alike. With 5M flows on a node, that made rounds of 0.3 s.
-- **The store's leader still stands still for its snapshot**, about 5 ms for each MB of it. Handing over first, or a table
-  that can be saved while it changes, would end that.
+- **The store's tables grow on all replicas at once.** At `flood=150k`, with 1.5 GB of state, each step added 0.2 to 0.3 s.
 - **An ingress that restarts reads its file again.** After everything was killed 50 s into a generated trace on two
   cores, that took most of the 11.4 s from the outage's end.

@@ -113,3 +113,34 @@ Two runs went badly.
   new cluster was placing its replicas, and the only working node lost its shards. It seems that it did not reach the new
   leader within 1.5 s. Replay cost 15 s, and the alerts were equal. This is not fixed: more patience in a new leader
   would slow the recovery from every machine that takes a leader and workers with it.
+
+## With 24 keepers
+From here on the large cluster has 24 keepers of 3 cores, 32 journals and 16 partitions. [Performance](../docs/performance.md) has the
+figures. Its run at 20 Mpps, its first at 62 and its rescales are from c8304aa, and the rest from 8c2d6f8.
+
+- **The opening is still at the edge.** 40M flows at 62 Mpps took 0.87 s once, and 1.42 s the next time, on other machines.
+- **Full speed found two faults in fetching**, which [have their own page](moving-under-load.md). On 8c2d6f8 a packet cost 220, 208,
+  229, 230 and 253 ns with 2, 5, 20, 60 and 200 workers, and on the long trace 231 with 20 and 240 with 200.
+- **A new cluster moves 50 replicas in its first 80 s.** Founding puts each group on three neighbouring keepers, which is not what the
+  steward calls even. Changing that would change how a stored control log is read, so it stays.
+- **One series was spoiled by our script**, which started most nodes twice or with the wrong credentials. In it, on bd337cf, a run at
+  62 Mpps with 400 workers took 1.35 s while a journal's replica moved, and the loss of a machine at 4 Mpps took 2.68 s.
+
+## 409 machines (8c2d6f8)
+We asked twice for 1,000 machines, and could not get them. We did not search for the largest number, but took 409, and ran three worker
+nodes on each of 400, so that the keepers had more peers than 1,000 machines would give them. 2 Mpps with 5M flows for 110 s. At 85 s,
+late in a checkpoint interval, the nodes of 40 machines were frozen together, and 3 s later the machines lost power.
+
+All five promises held. The median alert took 0.29 s, the slowest 0.57 s in the opening and 0.51 s in the rounds of checkpoints, and
+3.94 s through the loss. Keepers spent 700 ns a packet, most of it presumably on 1,200 peers' messages.
+
+## Half an hour again (e736aae)
+`rate=1M,seconds=1800` at full speed (35 Mpps) on one machine, with 20 workers. The peak in each span:
+
+| Packet time, s | 0-300 | -600 | -900 | -1,200 | -1,500 | -1,800 |
+|---|---|---|---|---|---|---|
+| Workers' state, MiB | 93 | 95 | 97 | 97 | 98 | 97 |
+| Store's state, MiB | 85 | 126 | 170 | 190 | 200 | 205 |
+| A keeper's memory, MiB | 409 | 451 | 496 | 508 | 553 | 494 |
+| A keeper's disk, MiB | 878 | 987 | 1,028 | 1,091 | 1,127 | 1,201 |
+| Backlog, M packets | 18 | 19 | 19 | 18 | 15 | 23 |
