@@ -144,3 +144,6 @@ All five promises held. The median alert took 0.29 s, the slowest 0.57 s in the 
 | A keeper's memory, MiB | 409 | 451 | 496 | 508 | 553 | 494 |
 | A keeper's disk, MiB | 878 | 987 | 1,028 | 1,091 | 1,127 | 1,201 |
 | Backlog, M packets | 18 | 19 | 19 | 18 | 15 | 23 |
+
+The store and the disk were still creeping, so we ran two hours at 0.3 Mpps (8c2d6f8). In spans of 20 minutes the store peaked at 74, 83,
+88, 89, 90 and 90 MiB, and a keeper's disk at 988, 1,063, 1,101, 1,090, 1,099 and 1,123 MiB.
