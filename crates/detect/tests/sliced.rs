@@ -93,10 +93,10 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
         updates.sort_by_key(|update| update.1);
         let mut onward: Vec<(u64, Order, Vec<u8>)> = Vec::new();
         for (route, order, bytes) in updates {
-            keyed[(route % PARTITIONS) as usize].apply(order, &bytes, &mut onward).unwrap();
+            keyed[(route % PARTITIONS) as usize].apply(&[(order, &bytes)], &mut onward).unwrap();
         }
         for (_, order, bytes) in onward {
-            central.apply(order, &bytes, &mut alerts).unwrap();
+            central.apply(&[(order, &bytes)], &mut alerts).unwrap();
         }
 
         let moved = round % shards.len();

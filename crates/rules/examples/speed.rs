@@ -94,7 +94,7 @@ fn measure(name: &str, program: &Arc<Program>, traffic: Traffic) {
                 let bytes = |range: &Range<usize>| &queue.bytes[range.clone()];
                 let updates: Vec<_> =
                     updates.iter().map(|(order, at)| (*order, bytes(at))).collect();
-                keyed.apply_all(&updates, &mut Queue::default()).expect("the updates are whole");
+                keyed.apply(&updates, &mut Queue::default()).expect("the updates are whole");
             }
             keyed.expire(now);
         });

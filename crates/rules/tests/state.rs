@@ -76,8 +76,9 @@ fn damaged_updates_are_errors_or_harmless() {
     for _ in 0..100_000 {
         let mut bytes = vec![rng.u8(..25), 4, 10, 0, 0, 1, 4, 10, 0, 0, 2];
         bytes.extend((0..rng.u8(..12)).map(|_| rng.u8(..) >> rng.u8(..8)));
-        applied += usize::from(keyed.apply(Order::default(), &bytes, &mut Vec::new()).is_ok());
-        applied += usize::from(central.apply(Order::default(), &bytes, &mut Vec::new()).is_ok());
+        applied += usize::from(keyed.apply(&[(Order::default(), &bytes)], &mut Vec::new()).is_ok());
+        applied +=
+            usize::from(central.apply(&[(Order::default(), &bytes)], &mut Vec::new()).is_ok());
     }
     assert!((1000..100_000).contains(&applied), "{applied}");
 }
@@ -99,11 +100,11 @@ fn a_batch_gives_what_its_sound_updates_give_one_by_one() {
             // Their first parts are sound. The second has more parts than there are handlers.
             0 => bytes.push(0xff),
             1 => bytes.extend([0; 100]),
-            _ => single.apply(*order, bytes, &mut expected).unwrap(),
+            _ => single.apply(&[(*order, bytes)], &mut expected).unwrap(),
         }
     }
     let batch: Vec<_> = updates.iter().map(|(_, order, bytes)| (*order, &bytes[..])).collect();
-    assert_eq!(batched.apply_all(&batch, &mut found), Err(StateError::Malformed));
+    assert_eq!(batched.apply(&batch, &mut found), Err(StateError::Malformed));
     assert!(expected.len() > 500 && found == expected);
 }
 

@@ -235,7 +235,7 @@ macro_rules! tier {
                 updates: &[(seine_model::Order, &[u8])],
                 out: &mut $output,
             ) -> Result<(), Denial> {
-                Ok(self.apply_all(updates, out)?)
+                Ok(self.apply(updates, out)?)
             }
 
             fn expire(&mut self, now: seine_model::Time) {

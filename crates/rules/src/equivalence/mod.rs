@@ -98,10 +98,10 @@ impl Cluster {
         assert!(routed.is_sorted_by(|a, b| a.1 < b.1), "two updates have one order");
         for (partition, keyed) in (0..).zip(&mut self.partitions) {
             let own = routed.iter().filter(|update| update.0 % partitions == partition);
-            keyed.apply_all(&batch(own), &mut onward).unwrap();
+            keyed.apply(&batch(own), &mut onward).unwrap();
         }
         onward.sort_by_key(|update| update.1);
-        self.central.apply_all(&batch(onward.iter()), alerts).unwrap();
+        self.central.apply(&batch(onward.iter()), alerts).unwrap();
     }
 
     fn set_program(&mut self, program: &Arc<Program>) {

@@ -130,18 +130,9 @@ impl Local {
 }
 
 impl Keyed {
-    /// Updates must come sorted by `order`. Each gives at most one, with the same order.
+    /// Updates must come sorted by order. Each gives at most one, with the same order. A malformed
+    /// one is left out, and the rest are applied.
     pub fn apply(
-        &mut self,
-        order: Order,
-        bytes: &[u8],
-        out: &mut impl Updates,
-    ) -> Result<(), StateError> {
-        self.apply_all(&[(order, bytes)], out)
-    }
-
-    /// The same for many, which is faster. A malformed one is left out, and the rest are applied.
-    pub fn apply_all(
         &mut self,
         updates: &[(Order, &[u8])],
         out: &mut impl Updates,
@@ -167,18 +158,8 @@ impl Keyed {
 }
 
 impl Central {
-    /// Updates must come sorted by `order`.
+    /// As [`Keyed::apply`].
     pub fn apply(
-        &mut self,
-        order: Order,
-        bytes: &[u8],
-        out: &mut Vec<Alert>,
-    ) -> Result<(), StateError> {
-        self.apply_all(&[(order, bytes)], out)
-    }
-
-    /// As [`Keyed::apply_all`].
-    pub fn apply_all(
         &mut self,
         updates: &[(Order, &[u8])],
         out: &mut Vec<Alert>,

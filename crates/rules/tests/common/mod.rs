@@ -97,12 +97,12 @@ impl Run {
         self.shards[shard as usize].event(&event, &mut routed);
         for (route, order, bytes) in routed {
             self.updates.push(bytes.len());
-            self.partitions[route as usize % 3].apply(order, &bytes, &mut onward).unwrap();
+            self.partitions[route as usize % 3].apply(&[(order, &bytes)], &mut onward).unwrap();
         }
         self.central_updates += onward.len();
-        onward
-            .iter()
-            .for_each(|(_, order, bytes)| self.central.apply(*order, bytes, &mut found).unwrap());
+        onward.iter().for_each(|(_, order, bytes)| {
+            self.central.apply(&[(*order, bytes)], &mut found).unwrap()
+        });
         [&mut expected, &mut found]
             .into_iter()
             .for_each(|alerts| alerts.sort_by_key(|a| a.rule.clone()));
