@@ -34,7 +34,7 @@ pub(crate) use self::state::Control;
 use self::watchers::Bulletin;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::control::{Command, Note, Query, Reply, Request};
-use crate::message::stored::{self, stored, v1};
+use crate::message::stored::{self, stored};
 use crate::message::watch::{Watch, Watcher};
 use crate::message::wire::{WireError, pack};
 
@@ -85,7 +85,7 @@ fn total(figures: impl IntoIterator<Item = u64>) -> u64 {
     figures.into_iter().fold(0, u64::saturating_add)
 }
 
-stored!(Control => v1::Control);
+stored!(Control => Control);
 
 impl StateMachine for Control {
     type Command = Command;
@@ -234,6 +234,6 @@ impl StateMachine for Control {
 }
 
 #[test]
-fn every_snapshot_of_format_1_converts() {
+fn every_snapshot_of_an_earlier_format_converts() {
     stored::assert_converts::<Control>();
 }

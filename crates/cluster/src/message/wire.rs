@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::message::map::{Address, GroupId, KeeperId};
 
 /// The version of everything that this crate packs, on the wire and on disk.
-/// [`stored`](super::stored) also reads the earlier one.
-const FORMAT: u8 = 2;
+/// [`stored`](super::stored) also reads the earlier ones.
+const FORMAT: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WireError {

@@ -12,7 +12,7 @@ use super::backlog::{Backlog, Run};
 use crate::group::state_machine::Rejection;
 use crate::message::map::in_force;
 use crate::message::store::{Report, Skipped, Span, Tally};
-use crate::message::stored::{self, Stored, stored, v1};
+use crate::message::stored::{self, Stored, stored};
 use crate::message::tuning::Tuning;
 use crate::message::wire::{self, WireError};
 
@@ -49,7 +49,7 @@ struct Inbox {
     skipped: Skipped,
 }
 
-stored!(Inbox => v1::Inbox);
+stored!(Inbox => Inbox);
 
 pub(super) struct Merge<T> {
     inbox: Inbox,
@@ -266,7 +266,7 @@ macro_rules! tier {
 pub(super) use tier;
 
 #[test]
-fn every_snapshot_of_format_1_converts() {
+fn every_snapshot_of_an_earlier_format_converts() {
     stored::assert_converts::<(Inbox, super::partition::Unforwarded)>();
 }
 

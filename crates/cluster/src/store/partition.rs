@@ -13,7 +13,7 @@ use super::merge::{Merge, tier};
 use crate::group::state_machine::{Caller, Context, LeaderTag, Rejection, StateMachine};
 use crate::message::map::{GroupId, Shape};
 use crate::message::store::{Command, Report, Span, write_update};
-use crate::message::stored::{stored, v1};
+use crate::message::stored::stored;
 use crate::message::wire::{WireError, pack};
 
 /// A report to the central partition ends at the first new time past this size.
@@ -27,7 +27,7 @@ pub(super) struct Unforwarded {
     updates: VecDeque<(Order, Vec<u8>)>,
 }
 
-stored!(Unforwarded => v1::Unforwarded);
+stored!(Unforwarded => Unforwarded);
 
 impl Updates for Unforwarded {
     fn push(&mut self, _route: u64, order: Order, update: &[u8]) {

@@ -14,7 +14,16 @@
 //! Old commands are applied again at each start until a snapshot replaces them, so they must keep
 //! the effect that they had.
 
+macro_rules! shapes {
+    ($($(#[$attribute:meta])* $kind:ident $name:ident $body:tt)*) => {$(
+        #[derive(Serialize, Deserialize)]
+        $(#[$attribute])*
+        pub(crate) $kind $name $body
+    )*};
+}
+
 pub(crate) mod v1;
+pub(crate) mod v2;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -25,24 +34,28 @@ use crate::message::{alert_log, checkpoint, control, journal, ledger, map, store
 
 /// A value that outlives the build that wrote it.
 pub(crate) trait Stored: DeserializeOwned {
-    /// Its shape in format 1.
+    /// Its shapes in formats 1 and 2.
     type V1: Serialize + DeserializeOwned;
+    type V2: Serialize + DeserializeOwned;
 }
 
 /// Returns the value and the bytes that follow it.
 pub(crate) fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
-        Some(&v1::FORMAT) => {
-            let (old, rest): (T::V1, _) = wire::unpack_format(v1::FORMAT, bytes)?;
-            Ok((convert(&old)?, rest))
-        }
+        Some(&v1::FORMAT) => convert::<T::V1, T>(v1::FORMAT, bytes),
+        Some(&v2::FORMAT) => convert::<T::V2, T>(v2::FORMAT, bytes),
         _ => wire::unpack(bytes),
     }
 }
 
-fn convert<T: DeserializeOwned>(old: &impl Serialize) -> Result<T, WireError> {
-    let named = rmp_serde::to_vec_named(old).or(Err(WireError::Malformed))?;
-    rmp_serde::from_slice(&named).map_err(|error| WireError::Conversion(error.to_string()))
+fn convert<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(
+    format: u8,
+    bytes: &Bytes,
+) -> Result<(T, Bytes), WireError> {
+    let (old, rest): (Old, _) = wire::unpack_format(format, bytes)?;
+    let named = rmp_serde::to_vec_named(&old).or(Err(WireError::Malformed))?;
+    let present = rmp_serde::from_slice(&named);
+    Ok((present.map_err(|error| WireError::Conversion(error.to_string()))?, rest))
 }
 
 impl map::Charter {
@@ -54,41 +67,56 @@ impl map::Charter {
     }
 }
 
-/// Pairs types with their shapes in format 1.
+/// Pairs types with the name of their frozen shapes.
 macro_rules! stored {
-    ($($present:ty => $v1:ty),* $(,)?) => {$(
+    ($($present:ty => $shape:ident),* $(,)?) => {$(
         impl $crate::message::stored::Stored for $present {
-            type V1 = $v1;
+            type V1 = $crate::message::stored::v1::$shape;
+            type V2 = $crate::message::stored::v2::$shape;
         }
     )*};
 }
 pub(crate) use stored;
 
 stored! {
-    u64 => u64,
-    Vec<seine_model::Alert> => Vec<v1::Alert>,
-    alert_log::Append => v1::Append,
-    checkpoint::Checkpoints => v1::Checkpoints,
-    control::Command => v1::ControlCommand,
-    journal::Command => v1::JournalCommand,
-    std::collections::BTreeMap<map::SourceId, ledger::Ledger> => v1::Ledgers,
-    map::Map => v1::Map,
-    store::Command => v1::StoreCommand,
+    seine_model::Alert => Alert,
+    alert_log::Append => Append,
+    checkpoint::Checkpoints => Checkpoints,
+    control::Command => ControlCommand,
+    journal::Command => JournalCommand,
+    std::collections::BTreeMap<map::SourceId, ledger::Ledger> => Ledgers,
+    map::Map => Map,
+    store::Command => StoreCommand,
+}
+
+impl Stored for u64 {
+    type V1 = u64;
+    type V2 = u64;
+}
+
+impl<T: Stored> Stored for Vec<T> {
+    type V1 = Vec<T::V1>;
+    type V2 = Vec<T::V2>;
 }
 
 impl<A: Stored, B: Stored> Stored for (A, B) {
     type V1 = (A::V1, B::V1);
+    type V2 = (A::V2, B::V2);
 }
 
-/// Panics unless whatever can be read in the frozen shape can also be read as the present type.
+/// Panics unless whatever can be read in a frozen shape can also be read as the present type.
 #[cfg(test)]
-#[track_caller]
 pub(crate) fn assert_converts<T: Stored>() {
+    [v1::FORMAT, v2::FORMAT].into_iter().for_each(assert_converts_from::<T>);
+}
+
+#[cfg(test)]
+fn assert_converts_from<T: Stored>(format: u8) {
     let (rng, mut converted) = (&mut fastrand::Rng::with_seed(1), 0);
     for _ in 0..20_000 {
         // Small bytes are valid as most tags and lengths, and so reach every field and variant.
         let byte = |_| if rng.u8(..16) == 0 { rng.u8(..8) } else { rng.u8(..2) };
-        let bytes: Bytes = std::iter::once(v1::FORMAT).chain((0..400).map(byte)).collect();
+        let bytes: Bytes = std::iter::once(format).chain((0..400).map(byte)).collect();
         match load::<T>(&bytes) {
             Ok(_) => converted += 1,
             Err(WireError::Conversion(why)) => panic!("{why}; see the top of {}", file!()),
@@ -107,7 +135,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_value_of_format_1_converts() {
+    fn every_value_of_an_earlier_format_converts() {
         assert_converts::<alert_log::Append>();
         assert_converts::<checkpoint::Checkpoints>();
         assert_converts::<control::Command>();
@@ -127,7 +155,7 @@ mod tests {
             before: u64,
             shard: u32,
         }
-        stored!(Later => v1::Checkpoint);
+        stored!(Later => Checkpoint);
         let (later, rest) = load::<Later>(&Bytes::from_static(&[1, 7, 8, 9, 10])).unwrap();
         assert_eq!((later, &rest[..]), (Later { added: false, before: 8, shard: 7 }, &[10][..]));
     }
@@ -140,13 +168,13 @@ mod tests {
             #[serde(rename = "added")]
             _added: bool,
         }
-        stored!(Later => v1::Checkpoint);
+        stored!(Later => Checkpoint);
         assert_converts::<Later>();
     }
 
     #[test]
     fn a_message_of_format_1_and_data_of_a_later_format_are_refused() {
         assert!(matches!(wire::unpack::<u64>(&vec![1, 7].into()), Err(WireError::Format(1))));
-        assert!(matches!(load::<u64>(&vec![3, 7].into()), Err(WireError::Format(3))));
+        assert!(matches!(load::<u64>(&vec![4, 7].into()), Err(WireError::Format(4))));
     }
 }

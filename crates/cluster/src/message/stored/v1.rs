@@ -8,19 +8,11 @@ use serde::{Deserialize, Serialize, Serializer};
 
 pub(super) const FORMAT: u8 = 1;
 
-type Time = u64;
-type KeeperId = u64;
-type NodeId = u64;
-type SourceId = u32;
-type ShardId = u16;
-
-macro_rules! shapes {
-    ($($(#[$attribute:meta])* $kind:ident $name:ident $body:tt)*) => {$(
-        #[derive(Serialize, Deserialize)]
-        $(#[$attribute])*
-        pub(crate) $kind $name $body
-    )*};
-}
+pub(super) type Time = u64;
+pub(super) type KeeperId = u64;
+pub(super) type NodeId = u64;
+pub(super) type SourceId = u32;
+pub(super) type ShardId = u16;
 
 // Control, and the map that keepers save.
 shapes! {
