@@ -7,6 +7,7 @@ use seine_model::EventKind;
 use crate::graph::{Access, Typed, Value, field};
 use crate::lookup::Lookup;
 use crate::operators::{Binary, Unary};
+use crate::sentence::Sentence;
 use crate::types::Type;
 use crate::wire::{Repr, Word};
 
@@ -127,6 +128,7 @@ pub struct RaiseOp {
     pub zoned: bool,
     pub rule: usize,
     pub subject: Typed,
+    pub sentence: Option<Sentence>,
     pub evidence: Vec<(String, Typed)>,
 }
 

@@ -106,6 +106,17 @@ impl Sources {
         &self.0[span.file].text[span.start..span.end]
     }
 
+    /// The text of the comment that ends on the line before `span`, with its lines joined.
+    pub fn comment_above(&self, span: Span) -> String {
+        let before = self.0[span.file].text[..span.start].split('\n').rev().skip(1);
+        let mut lines = Vec::from_iter(before.map_while(|line| line.trim().strip_prefix('#')));
+        lines.reverse();
+        let paragraphs = lines.split(|line| line.is_empty());
+        let joined =
+            |lines: &[&str]| Vec::from_iter(lines.iter().map(|line| line.trim())).join(" ");
+        Vec::from_iter(paragraphs.map(joined)).join("\n\n")
+    }
+
     /// The line on which `span` starts.
     pub fn line(&self, span: Span, note: impl Into<String>) -> Line {
         let source = &self.0[span.file];

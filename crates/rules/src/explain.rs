@@ -69,6 +69,8 @@ pub struct Line {
 pub struct RuleInfo {
     pub name: String,
     pub title: String,
+    /// The comment above the rule, with an empty line between its paragraphs.
+    pub description: String,
     pub signature_id: u32,
     pub technique: String,
     pub enabled: bool,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use crate::diagnostics::Span;
 use crate::lookup::Lookup;
 use crate::operators::{Binary, Unary};
+use crate::sentence::Sentence;
 use crate::types::Type;
 use crate::wire::{Repr, Texts, Word};
 
@@ -237,7 +238,7 @@ pub struct Effect {
 #[derive(Debug)]
 pub enum Action {
     Access { entry: Entry, how: Access, item: Vec<Value> },
-    Raise { subject: Typed, evidence: Vec<(String, Typed)> },
+    Raise { subject: Typed, sentence: Option<Sentence>, evidence: Vec<(String, Typed)> },
     CountIgnored,
 }
 
@@ -292,9 +293,10 @@ impl Effect {
     pub fn operands(&self) -> Vec<Value> {
         match &self.action {
             Action::Access { entry, item, .. } => [&entry.key[..], item].concat(),
-            Action::Raise { subject, evidence } => {
+            Action::Raise { subject, sentence, evidence } => {
                 let evidence = evidence.iter().flat_map(|(_, value)| &value.words);
-                field::ENDPOINTS.iter().chain(&subject.words).chain(evidence).copied().collect()
+                let shown = field::ENDPOINTS.iter().chain(&subject.words).chain(evidence).copied();
+                shown.chain(sentence.iter().flat_map(Sentence::operands)).collect()
             }
             Action::CountIgnored => Vec::new(),
         }

@@ -21,6 +21,7 @@ mod program;
 mod random;
 mod rule_set;
 mod run;
+mod sentence;
 mod slice;
 mod stored_layout;
 mod syntax;

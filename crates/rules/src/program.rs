@@ -130,7 +130,7 @@ impl Program {
         self.tables.extend(keeps.iter().enumerate().map(|(at, keep)| Spec {
             identity: identity(&rule, at, &layout),
             kind: rule.tables[at].kind,
-            window_ns: rule.tables[at].window_ns,
+            window_ns: rule.tables[at].kind.lifetime_ns(rule.tables[at].window_ns),
             keep: keep.unwrap_or(u64::MAX),
         }));
         self.table_owners.resize(self.tables.len(), self.rules.len() - 1);
@@ -206,6 +206,7 @@ fn info(rule: &Rule, sources: &Sources) -> RuleInfo {
         name: rule.facts.name.clone(),
         title: rule.facts.title.clone(),
         signature_id: rule.facts.id,
+        description: sources.comment_above(rule.span),
         technique: rule.facts.technique.clone(),
         enabled: rule.enabled,
         file,

@@ -39,6 +39,7 @@ enum Kind {
     Set(Ty),
     Value(Ty),
     Counter,
+    Score,
 }
 
 struct Writer {
@@ -106,16 +107,19 @@ impl Writer {
         let flowless = usize::from(self.tables.is_empty());
         let key = self.pick(&KEYS[..KEYS.len() - flowless]);
         let item = self.pick(&STORABLE[..STORABLE.len() - flowless]).0;
-        let kind = self.pick(&[Kind::Set(item), Kind::Set(item), Kind::Counter, Kind::Value(item)]);
+        let set = Kind::Set(item);
+        let kind = self.pick(&[set, set, Kind::Counter, Kind::Score, Kind::Value(item)]);
         self.tables.push((key, kind));
+        let takes_keep = self.declares_keep && matches!(kind, Kind::Set(_) | Kind::Counter);
         let kind = match kind {
             Kind::Set(item) => format!("set<{}>", name(item)),
             Kind::Value(item) => format!("value<{}>", name(item)),
             Kind::Counter => "counter".into(),
+            Kind::Score => "score".into(),
         };
         let key: Vec<_> = key.iter().map(|&ty| name(ty)).collect();
         let window = self.pick(&["window", "window", "700ms", "20s"]);
-        let keep = if self.declares_keep && !kind.starts_with("value") { " keep 3" } else { "" };
+        let keep = if takes_keep { " keep 3" } else { "" };
         format!(
             "table t{}[{}]: {kind} within {window}{keep}\n",
             self.tables.len() - 1,
@@ -188,16 +192,16 @@ impl Writer {
                 let subject = [self.pick(&STORABLE[..4]).0, Ty::Int].map(|ty| self.value(ty, 2));
                 let shown = match self.entry(1) {
                     (entry, Kind::Counter | Kind::Set(Ty::Flow)) => format!("a: {entry}.count"),
+                    (entry, Kind::Score) => format!("a: {entry}.level, b: {entry}.first_seen"),
                     (entry, Kind::Set(_)) => format!("a: {entry}.samples, b: {entry}.first_seen"),
                     (entry, Kind::Value(Ty::Flow)) => format!("a: {entry} == flow"),
                     (entry, Kind::Value(_)) => format!("a: {entry}"),
                 };
                 let (condition, subject) =
                     (self.value(Ty::Bool, 0), subject[..self.rng.usize(1..3)].join(", "));
-                format!(
-                    "if {condition} {{ alert {subject} with {{ {shown}, c: {} }} }}",
-                    self.value(Ty::Int, 1)
-                )
+                let (said, more) = (self.leaf(Ty::Addr), self.value(Ty::Int, 1));
+                let alert = format!("alert {subject} saying \"from {{{said}}}\"");
+                format!("if {condition} {{ {alert} with {{ {shown}, c: {more} }} }}")
             }
             _ => match (self.entry(0), self.rng.u8(..12)) {
                 ((entry, _), 0) => format!("{entry}.clear()"),
@@ -207,6 +211,8 @@ impl Writer {
                     format!("{entry}.add({}) alert client, {entry}.count", self.value(ty, 1))
                 }
                 ((entry, Kind::Set(ty)), _) => format!("{entry}.add({})", self.value(ty, 1)),
+                ((entry, Kind::Score), 1..=4) => format!("{entry}.lower()"),
+                ((entry, Kind::Score), _) => format!("{entry}.raise({})", self.value(Ty::Int, 1)),
                 ((entry, Kind::Counter), 1..=4) => {
                     format!("{entry}.add({})", self.value(Ty::Int, 1))
                 }
@@ -247,6 +253,8 @@ impl Writer {
                 );
                 format!("({entry}.count {operator} {bound})")
             }
+            ((entry, Kind::Score), Ty::Bool) => format!("({entry}.level >= threshold)"),
+            ((entry, Kind::Score), Ty::Int) => format!("{entry}.level"),
             ((entry, Kind::Set(_) | Kind::Counter), Ty::Int) => format!("{entry}.count"),
             _ => self.leaf(ty),
         }

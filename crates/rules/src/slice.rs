@@ -149,10 +149,11 @@ impl Slicer<'_> {
                 item_type: tables[entry.table].item.clone(),
                 results: self.slots(&effect.results),
             })),
-            Action::Raise { subject, evidence } => Op::Raise(Box::new(RaiseOp {
+            Action::Raise { subject, sentence, evidence } => Op::Raise(Box::new(RaiseOp {
                 zoned,
                 rule,
                 subject: subject.clone(),
+                sentence: sentence.clone(),
                 evidence: evidence.clone(),
             })),
             Action::CountIgnored => Op::CountIgnored { rule },

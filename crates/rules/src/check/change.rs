@@ -86,6 +86,10 @@ impl Change {
         };
         let has_it = |settings: &Settings| settings.names().any(|known| known == name.text);
         if !chosen.iter().any(has_it) {
+            if let Some(advice) = chosen.iter().find_map(|rule| rule.successor_of(&name.text)) {
+                let message = format!("the setting `{}` is no longer used", name.text);
+                return Err(Error::new(name.span, message).help(advice));
+            }
             let known: std::collections::BTreeSet<_> =
                 chosen.iter().flat_map(Settings::names).collect();
             return Err(Error::unknown(name.span, "setting", &name.text, known));

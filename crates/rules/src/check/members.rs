@@ -41,6 +41,13 @@ fn table_members(kind: Kind) -> &'static [(&'static str, Access)] {
             ("count", Access::Count),
             ("first_seen", Access::FirstSeen),
         ],
+        Kind::Score => &[
+            ("raise", Access::Add),
+            ("lower", Access::Remove),
+            ("clear", Access::Clear),
+            ("level", Access::Count),
+            ("first_seen", Access::FirstSeen),
+        ],
         Kind::Value | Kind::Fired => &[("exists", Access::Exists), ("clear", Access::Clear)],
     }
 }
@@ -59,7 +66,7 @@ impl Body<'_> {
                 .iter()
                 .position(|table| table.name == name.text && table.kind != Kind::Fired)
         };
-        match &expr.kind {
+        match &self.defined_entry(expr).unwrap_or(expr).kind {
             ExprKind::Entry(name, _) => declared(name),
             ExprKind::Name(name) => match self.variable(name) {
                 Some(Variable::Entry(entry)) => Some(entry.table),
@@ -77,6 +84,9 @@ impl Body<'_> {
 
     /// `expr` is `table[key]`, a table without a key, or a variable that stands for either.
     pub fn entry(&mut self, expr: &Expr) -> Checked<Entry> {
+        if self.defined_entry(expr).is_some() {
+            return self.expand_value(expr, Self::entry);
+        }
         let (name, parts) = match &expr.kind {
             ExprKind::Entry(name, parts) => (name, &parts[..]),
             ExprKind::Name(name) => match self.variable(name) {
@@ -126,8 +136,9 @@ impl Body<'_> {
     pub fn stored_value(&mut self, expr: &Expr) -> Checked<Typed> {
         let entry = self.entry(expr)?;
         if self.names_a_collection(expr) {
-            return Err(Error::new(expr.span, "a set or a counter is not a value")
-                .help("read it with `.count`, or show a set as evidence with `.samples`"));
+            return Err(Error::new(expr.span, "a set, a counter or a score is not a value").help(
+                "read it with `.count` or `.level`, or show a set as evidence with `.samples`",
+            ));
         }
         let ty = self.tables[entry.table].item.clone();
         Ok(Typed { words: self.access(entry, Access::Get, Vec::new(), &ty.reprs(), expr.span), ty })
@@ -169,7 +180,7 @@ impl Body<'_> {
     ) -> Checked<Vec<Value>> {
         let (kind, ty) = (self.tables[entry.table].kind, self.tables[entry.table].item.clone());
         match (how, arguments) {
-            (Access::Add, []) if kind == Kind::Counter => Ok(vec![self.int(1)]),
+            (Access::Add | Access::Remove, []) if kind.holds_amounts() => Ok(vec![self.int(1)]),
             (Access::Add | Access::Remove | Access::Contains, [first, .., last]) => {
                 let whole = self.tuple(arguments, first.span.to(last.span))?;
                 let message = format!("expected `{ty}`, found `{}`", whole.ty);

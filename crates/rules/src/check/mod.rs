@@ -1,7 +1,9 @@
 //! From rule files and settings to typed rules whose handlers are data-flow graphs.
 
+mod alerts;
 mod change;
 mod constants;
+mod definitions;
 mod events;
 mod members;
 mod rule;
@@ -27,16 +29,16 @@ pub fn check(rule_set: &RuleSet, sources: &mut Sources) -> Result<(Vec<Rule>, Li
         let whole = sources.add(name, text);
         let file = syntax::parse(sources, whole)?;
         let constants = Constants::default().with(&file.constants)?;
+        definitions::check_names(&file.definitions, &constants)?;
         Ok((file, constants))
     }))?;
-    let declared: Vec<(&ast::Rule, &Constants)> = files
-        .iter()
-        .flat_map(|(file, constants)| file.rules.iter().map(move |rule| (rule, constants)))
-        .collect();
+    let declared: Vec<(&ast::Rule, &(ast::File, Constants))> =
+        files.iter().flat_map(|file| file.0.rules.iter().map(move |rule| (rule, file))).collect();
     let names: Vec<&ast::Name> = declared.iter().map(|(rule, _)| &rule.name).collect();
     check_names(&names)?;
 
-    let mut settings = all(declared.iter().map(|(rule, outer)| Settings::declared(rule, outer)))?;
+    let mut settings =
+        all(declared.iter().map(|(rule, (_, outer))| Settings::declared(rule, outer)))?;
     let in_files = files
         .iter()
         .flat_map(|(file, constants)| file.sets.iter().map(|set| Change::of_file(set, constants)));
@@ -46,7 +48,9 @@ pub fn check(rule_set: &RuleSet, sources: &mut Sources) -> Result<(Vec<Rule>, Li
     all(in_files.chain(of_flags).map(|change| change?.apply(&names, &mut settings, &mut limits)))?;
 
     let (rules, zoned) = (declared.iter().zip(&settings), !rule_set.zoneless_keys);
-    let rules = all(rules.map(|((rule, _), settings)| Rule::check(rule, settings, &names, zoned)))?;
+    let rules = all(rules.map(|((rule, (file, _)), settings)| {
+        Rule::check(rule, settings, &file.definitions, &names, zoned)
+    }))?;
     check_ids(&rules)?;
     Ok((rules, limits))
 }

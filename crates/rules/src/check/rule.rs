@@ -74,12 +74,13 @@ impl Rule {
     pub(super) fn check(
         rule: &ast::Rule,
         settings: &Settings,
+        definitions: &[ast::Definition],
         rules: &[&Name],
         zoned: bool,
     ) -> Checked<Self> {
         let constants = &settings.constants;
         let mut tables: Vec<Table> = Vec::new();
-        for table in &rule.tables {
+        for table in &rule.items.tables {
             let Name { text, span } = &table.name;
             constants.check_unused(&table.name)?;
             if let Some(first) = tables.iter().find(|first| first.name == *text) {
@@ -88,7 +89,7 @@ impl Rule {
             tables.push(Table::check(table, constants)?);
         }
         let mut handlers: Vec<Handler> = Vec::new();
-        for handler in &rule.handlers {
+        for handler in &rule.items.handlers {
             for (trigger, span) in &handler.triggers {
                 let trigger = Trigger::check(trigger, constants, rules)?;
                 if let Some(first) = handlers.iter().find(|first| first.trigger == trigger) {
@@ -101,6 +102,7 @@ impl Rule {
                     *span,
                     &handler.body,
                     settings,
+                    definitions,
                     &mut tables,
                     zoned,
                 )?);
@@ -109,7 +111,12 @@ impl Rule {
         Ok(Self {
             facts: Facts::check(rule, settings)?,
             span: rule.span,
-            id_span: rule.facts.iter().find(|fact| fact.0.text == "id").map(|fact| fact.1.span),
+            id_span: rule
+                .items
+                .facts
+                .iter()
+                .find(|fact| fact.0.text == "id")
+                .map(|fact| fact.1.span),
             enabled: settings.enabled,
             zoned,
             settings: settings.in_force(),
@@ -133,8 +140,10 @@ impl Facts {
             technique: String::new(),
             window_ns: settings.window_ns(),
         };
-        for (index, (fact, value)) in rule.facts.iter().enumerate() {
-            if let Some((first, _)) = rule.facts[..index].iter().find(|f| f.0.text == fact.text) {
+        for (index, (fact, value)) in rule.items.facts.iter().enumerate() {
+            if let Some((first, _)) =
+                rule.items.facts[..index].iter().find(|f| f.0.text == fact.text)
+            {
                 return Err(Error::twice("the rule's", &fact.text, first.span, fact.span));
             }
             match fact.text.as_str() {
@@ -157,7 +166,10 @@ impl Table {
             ("set", Some(item)) => (Kind::Set, item),
             ("value", Some(item)) => (Kind::Value, item),
             ("counter", None) => (Kind::Counter, Type::Int),
-            ("counter", _) => return Err(Error::new(*span, "a counter takes no type")),
+            ("score", None) => (Kind::Score, Type::Int),
+            ("counter" | "score", _) => {
+                return Err(Error::new(*span, format!("a {kind} takes no type")));
+            }
             ("set" | "value", _) => {
                 return Err(Error::new(*span, format!("a {kind} needs a type"))
                     .help(format!("such as `{kind}<addr>`")));
@@ -167,7 +179,7 @@ impl Table {
                     *span,
                     "kind of table",
                     kind,
-                    ["set", "counter", "value"],
+                    ["set", "counter", "score", "value"],
                 ));
             }
         };
@@ -177,7 +189,7 @@ impl Table {
         }
         let window_ns = constants.duration(&table.window)?;
         let keep = match &table.keep {
-            Some(keep) if kind == Kind::Value => {
+            Some(keep) if matches!(kind, Kind::Value | Kind::Score) => {
                 return Err(Error::new(keep.span, "only a set or a counter takes `keep`"));
             }
             Some(keep) => Some(constants.int(keep, 1..=i64::MAX)? as u64),

@@ -32,6 +32,7 @@ pub struct Settings {
     /// The file's constants, the rule's own, and its params as they are set.
     pub constants: Constants,
     params: Vec<Param>,
+    retired: Vec<(Name, String)>,
     /// In the order of [`IGNORE_LISTS`].
     ignored: [Vec<Constant>; 4],
 }
@@ -54,10 +55,11 @@ pub struct IgnoreLists {
 
 impl Settings {
     pub fn declared(rule: &ast::Rule, outer: &Constants) -> Checked<Self> {
-        let constants = outer.clone().with(&rule.constants)?;
+        let constants = outer.clone().with(&rule.items.constants)?;
+        let retired = rule.items.retired.clone();
         let mut settings =
-            Self { enabled: true, constants, params: vec![], ignored: <_>::default() };
-        for ast::Param { name, value, by_server } in &rule.params {
+            Self { enabled: true, constants, retired, params: vec![], ignored: <_>::default() };
+        for ast::Param { name, value, by_server } in &rule.items.params {
             if name.text == ENABLED || IGNORE_LISTS.iter().any(|list| list.0 == name.text) {
                 return Err(Error::new(name.span, format!("every rule has `{}`", name.text)).help(
                     format!("write `set {}.{} = ...` after the rule", rule.name.text, name.text),
@@ -134,6 +136,11 @@ impl Settings {
     pub fn names(&self) -> impl Iterator<Item = &str> {
         let params = self.params.iter().map(|param| param.name.as_str());
         params.chain(IGNORE_LISTS.map(|list| list.0)).chain([ENABLED])
+    }
+
+    /// What to do instead, if the rule once had this setting.
+    pub fn successor_of(&self, name: &str) -> Option<&str> {
+        self.retired.iter().find(|retired| retired.0.text == name).map(|retired| &*retired.1)
     }
 
     /// The setting must be one of [`Self::names`].

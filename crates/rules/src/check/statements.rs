@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::definitions::Scope;
 use super::events::{self, Field};
 use super::settings::{IgnoreLists, Settings};
 use super::{Handler, Table, Trigger};
@@ -13,14 +14,12 @@ use crate::graph::{
 };
 use crate::lookup::Lookup;
 use crate::operators::Binary;
-use crate::syntax::ast::{Expr, ExprKind, Name, Statement};
-use crate::table::Kind;
+use crate::syntax::ast::{Definition, Expr, ExprKind, Name, Statement};
 use crate::types::Type;
 use crate::wire::Repr;
 
 /// The most words in one tuple, key or subject.
 pub const MAX_WORDS: usize = 24;
-const MAX_EVIDENCE: usize = 16;
 
 /// A handler that is being checked.
 pub struct Body<'a> {
@@ -36,6 +35,9 @@ pub struct Body<'a> {
     pub guard: Vec<Condition>,
     /// Innermost last.
     pub variables: Vec<(Name, Variable)>,
+    pub scope: Scope<'a>,
+    /// How many uses of definitions have been expanded.
+    pub expansions: usize,
     /// Gathers the trails of the variables that an expression reads.
     pub trail: BTreeSet<Span>,
 }
@@ -54,6 +56,7 @@ impl<'a> Body<'a> {
         span: Span,
         statements: &[Statement],
         settings: &'a Settings,
+        definitions: &'a [Definition],
         tables: &'a mut Vec<Table>,
         zoned: bool,
     ) -> Checked<Handler> {
@@ -71,6 +74,8 @@ impl<'a> Body<'a> {
             effects: Vec::new(),
             guard: Vec::new(),
             variables: Vec::new(),
+            scope: Scope::of_handler(definitions),
+            expansions: 0,
             trail: BTreeSet::new(),
         };
         let ignored = body.is_ignored(&trigger, settings.ignore_lists());
@@ -126,7 +131,7 @@ impl<'a> Body<'a> {
     }
 
     /// Returns whether the block's end is reached, which `return` can make depend on values.
-    fn block(&mut self, statements: &[Statement]) -> Checked<Value> {
+    pub fn block(&mut self, statements: &[Statement]) -> Checked<Value> {
         let (outer_guard, outer_variables) = (self.guard.len(), self.variables.len());
         let mut reached = TRUE;
         for statement in statements {
@@ -153,8 +158,13 @@ impl<'a> Body<'a> {
         match statement {
             Statement::Let(name, value) => self.declare(name, value)?,
             Statement::Assign(target, value) => self.assign(target, value)?,
+            Statement::Call(call) if self.definition(call).is_some() => {
+                return self.expand_block(call);
+            }
             Statement::Call(call) => self.change_table(call)?,
-            Statement::Alert { span, subject, evidence } => self.alert(*span, subject, evidence)?,
+            Statement::Alert { span, subject, saying, evidence } => {
+                self.alert(*span, subject, saying.as_ref(), evidence)?;
+            }
             Statement::If { condition, then, otherwise } => {
                 return self.branch(condition, then, otherwise);
             }
@@ -168,7 +178,13 @@ impl<'a> Body<'a> {
         if self.fields.iter().any(|field| field.name == name.text && !field.can_be_hidden) {
             return Err(Error::new(name.span, format!("`{}` is a field of the event", name.text)));
         }
-        let variable = if self.names_a_collection(value) {
+        let variable = self.bind(name, value)?;
+        self.variables.push((name.clone(), variable));
+        Ok(())
+    }
+
+    pub fn bind(&mut self, name: &Name, value: &Expr) -> Checked<Variable> {
+        Ok(if self.names_a_collection(value) {
             let mut entry = self.entry(value)?;
             entry.trail.insert(entry.span);
             Variable::Entry(entry)
@@ -176,15 +192,13 @@ impl<'a> Body<'a> {
             let value = self.value(value)?;
             self.trail.insert(name.span);
             Variable::Value(value, self.trail.clone())
-        };
-        self.variables.push((name.clone(), variable));
-        Ok(())
+        })
     }
 
     fn assign(&mut self, target: &Expr, value: &Expr) -> Checked<()> {
         if self.names_a_collection(target) {
-            return Err(Error::new(target.span, "a set or a counter cannot be assigned")
-                .help("change it with `.add(...)` or `.clear()`"));
+            return Err(Error::new(target.span, "a set, a counter or a score cannot be assigned")
+                .help("change it with `.add(...)`, `.raise(...)` or `.clear()`"));
         }
         if self.table_of(target).is_some() {
             let entry = self.entry(target)?;
@@ -194,7 +208,7 @@ impl<'a> Body<'a> {
         }
         let ty = self.value(target)?.ty;
         let variable = match &target.kind {
-            ExprKind::Name(name) => self.variables.iter().rposition(|v| v.0.text == name.text),
+            ExprKind::Name(name) => self.variable_index(name),
             _ => None,
         };
         let variable = variable.ok_or_else(|| {
@@ -236,61 +250,5 @@ impl<'a> Body<'a> {
             }
         }
         Ok(self.graph.select(condition, then_goes_on, otherwise_goes_on))
-    }
-
-    /// The subject is claimed before the evidence is read, so that a campaign which stays over
-    /// its threshold costs one look-up an event, and sends nothing further.
-    fn alert(&mut self, span: Span, subject: &[Expr], evidence: &[(Name, Expr)]) -> Checked<()> {
-        let subject = self.tuple(subject, span)?;
-        if let Some(ty) =
-            [Type::Flow, Type::Digest, Type::Samples].iter().find(|ty| subject.ty.holds(ty))
-        {
-            return Err(Error::new(span, format!("a subject cannot hold `{ty}`"))
-                .help("use addresses, prefixes, numbers and text"));
-        }
-        let (table, trail) = (self.tables.len(), self.trail.clone());
-        self.tables.push(Table {
-            name: "fired".into(),
-            span,
-            kind: Kind::Fired,
-            key: vec![subject.ty.clone()],
-            item: Type::Bool,
-            window_ns: self.settings.window_ns(),
-            keep: None,
-        });
-        let key = subject.words.iter().copied().chain(self.key_suffix).collect();
-        let entry = Entry { table, key, span, trail };
-        let first = self.access(entry, Access::Claim, Vec::new(), &[Repr::Int], span)[0];
-        self.given(first, true, |body| {
-            let evidence = body.evidence(evidence)?;
-            body.effect(Action::Raise { subject, evidence }, &[], span);
-            Ok(())
-        })
-    }
-
-    fn evidence(&mut self, evidence: &[(Name, Expr)]) -> Checked<Vec<(String, Typed)>> {
-        let mut checked = Vec::new();
-        for (index, (Name { text, span }, expr)) in evidence.iter().enumerate() {
-            if let Some((first, _)) = evidence[..index].iter().find(|first| first.0.text == *text) {
-                return Err(Error::twice("the evidence", text, first.span, *span));
-            }
-            if index == MAX_EVIDENCE {
-                return Err(Error::new(
-                    *span,
-                    format!("evidence has at most {MAX_EVIDENCE} parts"),
-                ));
-            }
-            let value = self.value(expr)?;
-            if value.ty.holds(&Type::Flow) {
-                return Err(Error::new(expr.span, "a flow cannot be printed")
-                    .help("every alert already names its flow's addresses and ports"));
-            }
-            if value.ty.holds(&Type::Digest) {
-                return Err(Error::new(expr.span, "a digest cannot be printed")
-                    .help("count the distinct ones in a set instead"));
-            }
-            checked.push((text.clone(), value));
-        }
-        Ok(checked)
     }
 }

@@ -38,6 +38,7 @@ impl Body<'_> {
     pub fn value(&mut self, expr: &Expr) -> Checked<Typed> {
         let span = expr.span;
         match &expr.kind {
+            _ if self.definition(expr).is_some() => self.expand_value(expr, Self::value),
             ExprKind::Literal(literal) => self.constant(literal, span),
             ExprKind::List(_) => self.constant(&Constant::List([].into()), span),
             ExprKind::Name(name) if self.table_of(expr).is_none() => self.name(name),
@@ -100,7 +101,12 @@ impl Body<'_> {
     }
 
     pub fn variable(&self, name: &Name) -> Option<&Variable> {
-        self.variables.iter().rfind(|known| known.0.text == name.text).map(|known| &known.1)
+        self.variable_index(name).map(|at| &self.variables[at].1)
+    }
+
+    pub fn variable_index(&self, name: &Name) -> Option<usize> {
+        let innermost = self.variables.iter().rposition(|known| known.0.text == name.text);
+        innermost.filter(|&at| at >= self.scope.first_variable)
     }
 
     fn name(&mut self, name: &Name) -> Checked<Typed> {
@@ -131,11 +137,14 @@ impl Body<'_> {
             return Error::new(*span, format!("this event has no `{text}`"))
                 .help(format!("it is a field of `{}`", having.join("`, `")));
         }
-        let variables = self.variables.iter().map(|variable| variable.0.text.as_str());
+        let variables = self.variables[self.scope.first_variable..]
+            .iter()
+            .map(|variable| variable.0.text.as_str());
         let tables = self.tables.iter().filter(|table| table.kind != Kind::Fired);
         let known = variables
             .chain(self.fields.iter().map(|field| field.name))
             .chain(tables.map(|table| table.name.as_str()))
+            .chain(self.scope.names())
             .chain(self.settings.constants.names());
         Error::unknown(*span, "name", text, known)
     }
@@ -143,7 +152,8 @@ impl Body<'_> {
     fn function(&mut self, name: &Name, arguments: &[Expr]) -> Checked<Typed> {
         const FUNCTIONS: [&str; 2] = ["min", "max"];
         if !FUNCTIONS.contains(&name.text.as_str()) {
-            return Err(Error::unknown(name.span, "function", &name.text, FUNCTIONS));
+            let known = self.scope.names().chain(FUNCTIONS);
+            return Err(Error::unknown(name.span, "function", &name.text, known));
         }
         let [first, second] = arguments else {
             return Err(Error::new(name.span, format!("`{}` takes two values", name.text)));

@@ -14,6 +14,7 @@ use crate::Program;
 use crate::code::{Op, RaiseOp, TableOp};
 use crate::graph::{Access, Typed, field};
 use crate::operators::Binary;
+use crate::sentence::SUMMARY;
 use crate::table::{Query, Spec, Table};
 use crate::types::Type;
 use crate::wire::{Decoder, Texts, Word, int, word};
@@ -230,6 +231,10 @@ fn raise(
             if is_list { printed.lines().map(str::to_owned).collect() } else { vec![printed] };
         (name.clone(), values)
     });
+    let summary = op.sentence.iter().map(|sentence| {
+        let text = sentence.write(|value| frame.get(value) != 0, |value| print(value, frame));
+        (SUMMARY.to_owned(), vec![text])
+    });
     let alert = Alert {
         time: now,
         endpoints: Endpoints {
@@ -249,7 +254,7 @@ fn raise(
         category: rule.category.clone(),
         severity: rule.severity,
         technique: rule.technique.clone(),
-        evidence: evidence.collect(),
+        evidence: summary.chain(evidence).collect(),
     };
     Some((op.rule, alert))
 }

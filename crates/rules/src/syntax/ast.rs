@@ -15,8 +15,21 @@ pub struct Name {
 pub struct File {
     pub uses_builtin: bool,
     pub constants: Vec<(Name, Expr)>,
+    pub definitions: Vec<Definition>,
     pub sets: Vec<Set>,
     pub rules: Vec<Rule>,
+}
+
+/// `define NAME(PARAMETERS) = VALUE`, or with a block in place of the value.
+pub struct Definition {
+    pub name: Name,
+    pub parameters: Vec<Name>,
+    pub meaning: Meaning,
+}
+
+pub enum Meaning {
+    Value(Expr),
+    Block(Vec<Statement>),
 }
 
 /// `set RULE.NAME for PREFIXES = VALUE`
@@ -30,10 +43,18 @@ pub struct Set {
 pub struct Rule {
     pub name: Name,
     pub span: Span,
+    pub items: Items,
+}
+
+/// What a rule or a template holds.
+#[derive(Default)]
+pub struct Items {
     /// `title "..."` and the like.
     pub facts: Vec<(Name, Expr)>,
     pub constants: Vec<(Name, Expr)>,
     pub params: Vec<Param>,
+    /// Settings that the rule no longer has, each with what to do instead.
+    pub retired: Vec<(Name, String)>,
     pub tables: Vec<Table>,
     pub handlers: Vec<Handler>,
 }
@@ -77,8 +98,15 @@ pub enum Statement {
     Assign(Expr, Expr),
     Call(Expr),
     If { condition: Expr, then: Vec<Statement>, otherwise: Vec<Statement> },
-    Alert { span: Span, subject: Vec<Expr>, evidence: Vec<(Name, Expr)> },
+    Alert { span: Span, subject: Vec<Expr>, saying: Option<Sentence>, evidence: Vec<(Name, Expr)> },
     Return,
+}
+
+/// What an alert says of itself.
+pub enum Sentence {
+    /// Each value follows a text, and one more text ends it.
+    Phrases(Vec<(String, Expr)>, String),
+    If(Expr, Box<[Sentence; 2]>),
 }
 
 pub struct Expr {

@@ -101,10 +101,11 @@ impl Parser<'_> {
             });
         }
         if self.eat("if") {
-            let (condition, then) = (self.condition()?, self.braced()?);
+            let (condition, then) = (self.condition()?, self.braced(Self::expression)?);
             self.expect("else")?;
             let chained = self.peek().text == "if";
-            let otherwise = if chained { self.nested(Self::prefixed)? } else { self.braced()? };
+            let otherwise =
+                if chained { self.nested(Self::prefixed)? } else { self.braced(Self::expression)? };
             return Ok(ExprKind::If(Box::new([condition, then, otherwise])));
         }
         let name = self.name("a value")?;
@@ -115,13 +116,6 @@ impl Parser<'_> {
         } else {
             ExprKind::Name(name)
         })
-    }
-
-    fn braced(&mut self) -> Checked<Expr> {
-        self.expect("{")?;
-        let value = self.expression()?;
-        self.expect("}")?;
-        Ok(value)
     }
 
     fn node(&self, start: Span, kind: ExprKind) -> Checked<Expr> {

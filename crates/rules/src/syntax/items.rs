@@ -3,7 +3,8 @@
 use seine_model::{Direction, proto};
 
 use super::ast::{
-    Expr, ExprKind, File, Handler, Name, Param, Rule, Set, Statement, Table, Trigger, Type,
+    Definition, Expr, ExprKind, File, Handler, Items, Meaning, Name, Param, Rule, Set, Statement,
+    Table, Trigger, Type,
 };
 use super::lexer::Kind;
 use super::parser::Parser;
@@ -18,7 +19,13 @@ impl Parser<'_> {
         while self.peek().kind != Kind::End {
             let start = self.peek().span;
             if self.eat("rule") {
-                file.rules.push(self.rule(start)?);
+                let name = self.name("a rule's name")?;
+                let items = self.items(&name, &mut Vec::new())?;
+                file.rules.push(Rule { name, span: self.since(start), items });
+            } else if self.eat("template") {
+                self.template()?;
+            } else if self.eat("define") {
+                file.definitions.push(self.definition()?);
             } else if self.eat("const") {
                 file.constants.push(self.binding()?);
             } else if self.eat("set") {
@@ -33,7 +40,8 @@ impl Parser<'_> {
                 self.expect("builtin")?;
                 file.uses_builtin = true;
             } else {
-                return Err(self.none_of("keyword", &["rule", "const", "set", "disable", "use"]));
+                let words = ["rule", "template", "define", "const", "set", "disable", "use"];
+                return Err(self.none_of("keyword", &words));
             }
         }
         Ok(file)
@@ -54,32 +62,55 @@ impl Parser<'_> {
         Ok(Set { rule, name, prefixes, value: self.expression()? })
     }
 
-    fn rule(&mut self, start: Span) -> Checked<Rule> {
-        let name = self.name("a rule's name")?;
+    fn definition(&mut self) -> Checked<Definition> {
+        let name = self.name("a name")?;
+        let parameter = |parser: &mut Self| parser.name("a parameter's name");
+        let parameters = if self.eat("(") { self.list(")", parameter)? } else { Vec::new() };
+        let meaning = match self.eat("=") {
+            true => Meaning::Value(self.expression()?),
+            false => Meaning::Block(self.block()?),
+        };
+        Ok(Definition { name, parameters, meaning })
+    }
+
+    /// The braces of a rule or a template. `used` gathers the templates that go into it.
+    pub(super) fn items(&mut self, owner: &Name, used: &mut Vec<Name>) -> Checked<Items> {
         self.expect("{")?;
-        let (mut facts, mut constants, mut params) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut tables, mut handlers) = (Vec::new(), Vec::new());
+        let (mut own, mut inherited) = (Items::default(), Items::default());
         while !self.eat("}") {
             if self.eat("on") {
-                handlers.push(self.handler()?);
+                own.handlers.push(self.handler()?);
             } else if self.eat("table") {
-                tables.push(self.table()?);
+                own.tables.push(self.table()?);
             } else if self.eat("const") {
-                constants.push(self.binding()?);
+                own.constants.push(self.binding()?);
             } else if self.eat("param") {
                 let (name, value) = self.binding()?;
                 let by_server = self.eat("by") && self.side()? == Direction::FromServer;
-                params.push(Param { name, value, by_server });
+                own.params.push(Param { name, value, by_server });
+            } else if self.eat("retired") {
+                own.retired.extend(self.retired()?);
+            } else if self.eat("use") {
+                inherited.extend(self.template_items(used)?);
             } else if FACTS.contains(&self.peek().text) {
-                facts.push((self.name("a name")?, self.expression()?));
+                own.facts.push((self.name("a name")?, self.expression()?));
             } else if self.peek().kind == Kind::End || self.peek().text == "rule" {
-                return Err(self.expected("`}`").also(name.span, "this rule is not closed"));
+                return Err(self.expected("`}`").also(owner.span, "this rule is not closed"));
             } else {
-                let words = [&["on", "table", "param", "const"], &FACTS[..]].concat();
-                return Err(self.none_of("keyword", &words));
+                let words = [&["on", "table", "param", "const", "use", "retired"], &FACTS[..]];
+                return Err(self.none_of("keyword", &words.concat()));
             }
         }
-        Ok(Rule { name, span: self.since(start), facts, constants, params, tables, handlers })
+        Ok(inherited.amended_by(own))
+    }
+
+    fn retired(&mut self) -> Checked<Vec<(Name, String)>> {
+        let mut names = Vec::new();
+        while names.is_empty() || self.eat(",") {
+            names.push(self.name("a setting's name")?);
+        }
+        let advice = self.text("advice in double quotes")?;
+        Ok(names.into_iter().map(|name| (name, advice.clone())).collect())
     }
 
     fn side(&mut self) -> Checked<Direction> {
@@ -96,7 +127,7 @@ impl Parser<'_> {
         let name = self.name("a table's name")?;
         let key = if self.eat("[") { self.list("]", Self::ty)? } else { Vec::new() };
         self.expect(":")?;
-        let kind = self.name("`set`, `counter` or `value`")?;
+        let kind = self.name("`set`, `counter`, `score` or `value`")?;
         let item = self.eat("<").then(|| self.types(">")).transpose()?;
         self.expect("within")
             .map_err(|error| error.help("every table forgets: end it with `within window`"))?;
@@ -182,7 +213,7 @@ impl Parser<'_> {
         let target = self.expression()?;
         match &target.kind {
             _ if self.eat("=") => Ok(Statement::Assign(target, self.expression()?)),
-            ExprKind::Member(..) => Ok(Statement::Call(target)),
+            ExprKind::Member(..) | ExprKind::Call(..) => Ok(Statement::Call(target)),
             ExprKind::Name(name) => {
                 let words = ["let", "if", "alert", "return"];
                 Err(Error::unknown(name.span, "statement", &name.text, words))
@@ -197,6 +228,7 @@ impl Parser<'_> {
             subject.push(self.expression()?);
         }
         let span = self.since(start);
+        let saying = self.eat("saying").then(|| self.sentence()).transpose()?;
         let mut evidence = Vec::new();
         if self.eat("with") {
             self.expect("{")?;
@@ -211,6 +243,6 @@ impl Parser<'_> {
                 Ok((name, value))
             })?;
         }
-        Ok(Statement::Alert { span, subject, evidence })
+        Ok(Statement::Alert { span, subject, saying, evidence })
     }
 }

@@ -39,7 +39,8 @@ pub enum Kind {
 }
 
 /// The last token is always `End`.
-pub fn tokens(text: &str, file: usize) -> Checked<Vec<Token<'_>>> {
+pub fn tokens(text: &str, whole: Span) -> Checked<Vec<Token<'_>>> {
+    let file = whole.file;
     let mut tokens: Vec<Token> = Vec::new();
     let mut rest = text.trim_start();
     while !rest.is_empty() {
@@ -47,7 +48,7 @@ pub fn tokens(text: &str, file: usize) -> Checked<Vec<Token<'_>>> {
             rest = rest.split_once(['\r', '\n']).map_or("", |(_, rest)| rest.trim_start());
             continue;
         }
-        let start = text.len() - rest.len();
+        let start = whole.start + text.len() - rest.len();
         let after_dot = tokens.last().is_some_and(|token| token.text == ".");
         let (kind, len) = token(rest, after_dot, &|len| Span { file, start, end: start + len })?;
         tokens.push(Token {
@@ -57,7 +58,7 @@ pub fn tokens(text: &str, file: usize) -> Checked<Vec<Token<'_>>> {
         });
         rest = rest[len..].trim_start();
     }
-    let last = tokens.last().map_or(Span { file, start: 0, end: 0 }, |token| token.span);
+    let last = tokens.last().map_or(Span { end: whole.start, ..whole }, |token| token.span);
     tokens.push(Token { kind: Kind::End, text: "", span: last });
     Ok(tokens)
 }

@@ -5,10 +5,12 @@ mod expressions;
 mod items;
 mod lexer;
 mod parser;
+mod sentences;
+mod templates;
 
 use crate::diagnostics::{Checked, Sources, Span};
 
 /// Parses the file that `whole` spans, up to its first error.
 pub fn parse(sources: &Sources, whole: Span) -> Checked<ast::File> {
-    parser::Parser::new(sources.text(whole), whole.file)?.file()
+    parser::Parser::new(sources.text(whole), whole)?.file()
 }

@@ -2,6 +2,7 @@
 
 use super::ast::Name;
 use super::lexer::{self, Kind, Token};
+use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
 
 /// How deep blocks, types and expressions can nest.
@@ -16,11 +17,30 @@ pub struct Parser<'a> {
     tokens: Vec<Token<'a>>,
     at: usize,
     depth: usize,
+    /// Those declared so far, each with the position of its opening brace.
+    pub templates: Vec<(Name, usize)>,
 }
 
 impl<'a> Parser<'a> {
-    pub fn new(text: &'a str, file: usize) -> Checked<Self> {
-        Ok(Self { tokens: lexer::tokens(text, file)?, at: 0, depth: 0 })
+    /// `span` is where `text` lies in its file.
+    pub fn new(text: &'a str, span: Span) -> Checked<Self> {
+        Ok(Self { tokens: lexer::tokens(text, span)?, at: 0, depth: 0, templates: Vec::new() })
+    }
+
+    pub fn position(&self) -> usize {
+        self.at
+    }
+
+    /// Parses at another position, and comes back.
+    pub fn detour<T>(
+        &mut self,
+        to: usize,
+        parse: impl FnOnce(&mut Self) -> Checked<T>,
+    ) -> Checked<T> {
+        let back = std::mem::replace(&mut self.at, to);
+        let parsed = self.nested(parse);
+        self.at = back;
+        parsed
     }
 
     pub fn peek(&self) -> &Token<'a> {
@@ -73,6 +93,21 @@ impl<'a> Parser<'a> {
             return Err(self.expected(what));
         }
         Ok(Name { text: (*text).to_owned(), span: self.advance() })
+    }
+
+    pub fn text(&mut self, what: &str) -> Checked<String> {
+        let Kind::Literal(Constant::Text(text)) = &self.peek().kind else {
+            return Err(self.expected(what));
+        };
+        let text = String::from_utf8_lossy(text).into_owned();
+        self.advance();
+        Ok(text)
+    }
+
+    pub fn braced<T>(&mut self, parse: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
+        self.expect("{")?;
+        let parsed = parse(self)?;
+        self.expect("}").map(|()| parsed)
     }
 
     /// Items between commas, up to and including `close`.

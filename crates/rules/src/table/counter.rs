@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use seine_model::Time;
 
+use super::Spec;
 use super::entry::Window;
 use crate::wire::Decoder;
 
@@ -33,10 +34,29 @@ impl Counter {
 
     /// Keeps the fewest amounts, from the newest back, that reach `keep`. Returns the sum.
     #[inline]
-    pub fn add(&mut self, now: Time, amount: u64, keep: u64) -> u64 {
+    pub fn add(&mut self, spec: &Spec, now: Time, amount: u64) -> u64 {
         self.sum += u128::from(amount);
-        self.drop_while(|_, rest| rest >= keep.into());
-        self.amounts.push_back((now, amount));
+        self.drop_while(|_, rest| rest >= spec.keep.into());
+        match self.amounts.back_mut() {
+            Some((time, newest)) if now.wrapping_sub(*time) < spec.tick_ns() => {
+                let joined = newest.saturating_add(amount);
+                self.sum -= u128::from(amount - (joined - *newest));
+                *newest = joined;
+            }
+            _ => self.amounts.push_back((now, amount)),
+        }
+        self.sum()
+    }
+
+    /// Takes from the newest amounts, so that what is left is the greatest sum of any span that
+    /// ends now. Returns it.
+    pub fn lower(&mut self, mut amount: u64) -> u64 {
+        while let Some((_, newest)) = self.amounts.back_mut().filter(|_| amount > 0) {
+            let taken = amount.min(*newest);
+            (*newest, amount) = (*newest - taken, amount - taken);
+            self.sum -= u128::from(taken);
+            self.amounts.pop_back_if(|(_, left)| *left == 0);
+        }
         self.sum()
     }
 

@@ -5,10 +5,10 @@
 
 use seine_model::{Time, prefetch};
 
+use super::Spec;
 use super::counter::{self, Counter};
 use super::members::Members;
 use super::query::{Padded, equal};
-use super::{Kind, Spec};
 
 /// Fits the keys and items of the built-in scan rules, for IPv4 and for IPv6.
 const SMALL_BYTES: usize = 14;
@@ -151,9 +151,7 @@ impl Entry {
     pub fn add(&mut self, spec: &Spec, window: Window, now: Time, item: Padded) -> u64 {
         if let Items::One(only) = self.items() {
             let contents = match spec.kind {
-                Kind::Counter => {
-                    Contents::Counter([(self.time, counter::amount(only))].into_iter().collect())
-                }
+                kind if kind.holds_amounts() => self.counter_of(counter::amount(only)),
                 _ if equal(only, item.bytes()) => {
                     self.time = now;
                     return 1;
@@ -167,9 +165,27 @@ impl Entry {
         match self.contents() {
             Some(Contents::Members(members)) => members.add(now, item, spec.keep) as u64,
             Some(Contents::Counter(counter)) => {
-                counter.add(now, counter::amount(item.bytes()), spec.keep)
+                counter.add(spec, now, counter::amount(item.bytes()))
             }
             _ => 1,
+        }
+    }
+
+    fn counter_of(&self, amount: u64) -> Contents {
+        Contents::Counter([(self.time, amount)].into_iter().collect())
+    }
+
+    /// Returns whether that leaves the score at zero.
+    pub fn lower(&mut self, amount: u64) -> bool {
+        if let Items::One(only) = self.items() {
+            match counter::amount(only) {
+                level if level <= amount => return true,
+                level => *self = Self::large(self.time, self.key(), self.counter_of(level)),
+            }
+        }
+        match self.contents() {
+            Some(Contents::Counter(counter)) => counter.lower(amount) == 0,
+            _ => true,
         }
     }
 

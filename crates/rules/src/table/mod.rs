@@ -1,4 +1,4 @@
-//! Rule state: keyed sets, counters and values over sliding windows.
+//! Rule state: keyed sets, counters, scores and values over sliding windows.
 //!
 //! Keys and items are encoded bytes. Time never goes back, and every operation first discounts
 //! what has left the window, so no answer depends on when memory is freed.
@@ -40,6 +40,24 @@ pub enum Kind {
     Value = 2,
     /// The subjects that have fired, each with its time.
     Fired = 3,
+    /// A counter that can be lowered, and joins the amounts of one tick so that it needs no cap.
+    Score = 4,
+}
+
+/// How many ticks a score's window has.
+const SCORE_TICKS: u64 = 64;
+
+impl Kind {
+    /// How long a table with this window holds a value. A score's points are dated by the first
+    /// of their tick, and none may fade early.
+    pub fn lifetime_ns(self, window_ns: u64) -> u64 {
+        window_ns + if self == Self::Score { window_ns / SCORE_TICKS } else { 0 }
+    }
+
+    #[inline]
+    pub fn holds_amounts(self) -> bool {
+        matches!(self, Self::Counter | Self::Score)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +75,12 @@ impl Spec {
     fn window(&self, now: Time) -> Window {
         Window { first: now.saturating_add(1).saturating_sub(self.window_ns) }
     }
+
+    /// Amounts that come less than this after the newest one join it.
+    #[inline]
+    fn tick_ns(&self) -> u64 {
+        if self.kind == Kind::Score { self.window_ns / (SCORE_TICKS + 1) } else { 0 }
+    }
 }
 
 #[derive(Default)]
@@ -70,11 +94,11 @@ pub struct Table {
 }
 
 impl Table {
-    /// Adds a member to a set, or an encoded amount to a counter. Returns the new count.
+    /// Adds a member to a set, or an encoded amount to a counter or a score. Returns the new count.
     #[inline]
     pub fn add(&mut self, spec: &Spec, now: Time, query: &Query) -> u64 {
         let amount =
-            if spec.kind == Kind::Counter { counter::amount(query.item().bytes()) } else { 1 };
+            if spec.kind.holds_amounts() { counter::amount(query.item().bytes()) } else { 1 };
         if amount == 0 {
             return self.count(spec, now, query);
         }
@@ -111,8 +135,14 @@ impl Table {
         held != Some(true)
     }
 
+    /// Takes a member from a set, or an encoded amount from a score.
     pub fn remove(&mut self, spec: &Spec, now: Time, query: &Query) {
-        if self.read(spec, now, query, |entry| entry.remove(query.item().bytes())) {
+        let item = query.item().bytes();
+        let is_empty = self.read(spec, now, query, |entry| match spec.kind {
+            Kind::Score => entry.lower(counter::amount(item)),
+            _ => entry.remove(item),
+        });
+        if is_empty {
             self.clear(query);
         }
     }
@@ -125,7 +155,7 @@ impl Table {
 
     pub fn count(&mut self, spec: &Spec, now: Time, query: &Query) -> u64 {
         let count = self.read(spec, now, query, |entry| match entry.items() {
-            Items::One(item) if spec.kind == Kind::Counter => counter::amount(item),
+            Items::One(item) if spec.kind.holds_amounts() => counter::amount(item),
             Items::One(_) => 1,
             Items::Members(members) => members.len() as u64,
             Items::Counter(counter) => counter.sum(),

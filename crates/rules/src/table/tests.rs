@@ -81,3 +81,53 @@ fn a_large_table_keeps_exactly_its_window_and_little_else() {
         assert!((0..10).any(|_| !table.sweep(&spec, 500_000, 100_000)));
     }
 }
+
+/// Points last for a window at least, and for one tick more at most.
+#[test]
+fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
+    for seed in 0..60 {
+        let rng = &mut Rng::with_seed(seed);
+        let window_ns = rng.u64(1..2000);
+        let lifetime_ns = Kind::Score.lifetime_ns(window_ns);
+        let spec = Spec { identity: 0, kind: Kind::Score, window_ns: lifetime_ns, keep: u64::MAX };
+        let (mut table, mut now, raises) = (Table::default(), 0, rng.u8(30..80));
+        let mut changes: Vec<(u64, i64)> = Vec::new();
+        for _ in 0..2000 {
+            now += rng.u64(..5);
+            let amount = rng.u8(..7);
+            let joined = [9, 2 * amount];
+            let query = &Query::new(joined[..].into(), 1);
+            match rng.u8(..100) {
+                0 => table = reloaded(&table),
+                1..5 => _ = table.sweep(&spec, now, rng.u64(..100)),
+                draw if draw < raises => {
+                    table.add(&spec, now, query);
+                    changes.push((now, amount.into()));
+                }
+                _ => {
+                    table.remove(&spec, now, query);
+                    changes.push((now, -i64::from(amount)));
+                }
+            }
+            let greatest = |span: u64| {
+                let within = changes.iter().filter(|change| change.0 + span > now);
+                within.fold(0, |level, change| (level + change.1).max(0)) as u64
+            };
+            let level = table.count(&spec, now, query);
+            assert!((greatest(window_ns)..=greatest(lifetime_ns)).contains(&level), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_score_has_no_cap_yet_stays_small_and_leaves_nothing_at_zero() {
+    let window_ns = Kind::Score.lifetime_ns(1_000_000);
+    let spec = Spec { identity: 0, kind: Kind::Score, window_ns, keep: u64::MAX };
+    let (mut table, query) = (Table::default(), &Query::new([9, 2][..].into(), 1));
+    table.remove(&spec, 0, query);
+    assert_eq!(table.entries.len(), 0);
+    (0..1_000_000).for_each(|now| assert_eq!(table.add(&spec, now, query), now + 1));
+    assert!(table.memory_bytes() < 4096);
+    (0..1_000_000).for_each(|_| table.remove(&spec, 999_999, query));
+    assert_eq!(table.entries.len(), 0);
+}

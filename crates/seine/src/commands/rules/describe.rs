@@ -52,8 +52,8 @@ pub fn explain(
     Ok(())
 }
 
-/// Prints rules with their comments, each file's after the constants at its top, so that the output
-/// can be edited and used.
+/// Prints rules with their comments, and whatever their files declare before them, so that the
+/// output can be edited and used.
 pub fn source(
     rules: &RuleSet,
     program: &Program,
@@ -63,14 +63,16 @@ pub fn source(
     let (selected, all) = (selection(program, names)?, program.rules());
     for (file, text) in &rules.files {
         let lines: Vec<_> = text.lines().collect();
-        let mut top = None;
+        let (mut declared, mut end) = (Vec::new(), 0);
         for rule in all.iter().filter(|rule| rule.file == *file) {
-            let above = &lines[..rule.first_line as usize - 1];
+            let above = lines.get(end..rule.first_line as usize - 1).unwrap_or_default();
             let comment =
                 above.iter().rposition(|line| !line.starts_with('#')).map_or(0, |at| at + 1);
-            let top = top.get_or_insert(&above[..comment]);
+            end = rule.first_line as usize - 1 + rule.source.lines().count();
+            declared.extend(&above[..comment]);
             if selected(&rule.name) {
-                let mut before = std::mem::replace(top, &[""]).iter().chain(&above[comment..]);
+                declared.dedup_by(|a: &mut &str, b| a.is_empty() && b.is_empty());
+                let mut before = declared.drain(..).chain(above[comment..].iter().copied());
                 before.try_for_each(|line| writeln!(out, "{line}"))?;
                 writeln!(out, "{}", rule.source.trim_end())?;
             }
