@@ -12,8 +12,10 @@ mod chunk;
 mod clock;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
+mod leaving;
 mod overlap;
 mod recorder;
+mod recording;
 mod report;
 mod segment;
 mod session;
@@ -24,7 +26,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seine_capture::{Frames, Refusal};
+use seine_capture::Frames;
 use seine_encryption::Keyring;
 use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
@@ -33,12 +35,13 @@ pub use self::chunk::frame_hash;
 use self::clock::TapClock;
 #[cfg(feature = "fuzzing")]
 pub use self::fuzzing::count_spooled_chunks;
+use self::leaving::Leaving;
 use self::recorder::Recorder;
 pub use self::report::Shipment;
 pub use self::segment::SpoolDisk;
 use self::spool::Spool;
 use self::writer::{Holdings, Writer};
-use super::admission::{self, Admission, Applicant, Manner, Permit, Spooled};
+use super::admission::{self, Admission};
 use super::{Cut, IngressError, IngressTag};
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
@@ -51,22 +54,12 @@ use crate::message::wire::Port;
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
 
-/// Frames wait in the ring this long for the cluster's settings, where the spool has saved some
-/// and where it has none. Then the recorder starts on those, or on the defaults.
-const WAIT_WITH_SAVED_SETTINGS: Duration = ms(300);
-const WAIT_WITHOUT_SETTINGS: Duration = ms(5_000);
 const LOOK_AGAIN_AFTER: Duration = ms(10);
 /// Control is out of reach once it has not answered for this long.
 const UNHEARD_AFTER: Duration = ms(1_500);
 /// A chunk that is not settled this long after its end goes to the disk.
 const WRITE_AFTER: Time = SECOND * 7 / 10;
-/// While control is out of reach, a silent tap gets a chunk this often.
-const QUIET_CHUNK: Time = 5 * SECOND;
 const ADOPT_EVERY: Duration = ms(250);
-/// A writer says this much later that it ships what new rules need, so that its standbys do too.
-const STANDBYS_FOLLOW_RULES_IN: Time = SECOND;
-/// How long an ingress that is told to stop waits for a successor, or for a silent cluster.
-const STOP_PATIENCE: Duration = ms(4_000);
 const PROBE_DISK_EVERY: Duration = ms(5_000);
 
 pub struct TapOptions {
@@ -89,18 +82,6 @@ enum Capture {
     },
     Running(Box<Recorder>),
     Ended,
-}
-
-/// Why an ingress means to leave.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Leaving {
-    /// A standby took its place while it was out of reach.
-    Displaced,
-    /// Its successor has been started.
-    HandingOver,
-    Stopped {
-        at: Duration,
-    },
 }
 
 pub struct TapIngress {
@@ -232,93 +213,6 @@ impl TapIngress {
         })
     }
 
-    fn start_recording(&mut self, now: Now) -> Result<(), IngressError> {
-        let Capture::Waiting { frames, saved } = &mut self.capture else { return Ok(()) };
-        let heard = self.control.view.as_ref().map(|view| Map::clone(&view.map));
-        let is_known = heard.is_some() || saved.is_some();
-        let patience = if is_known { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
-        let must_start = self.clock.is_calibrated()
-            || self.leaving.is_some()
-            || now.uptime - self.started >= patience
-            || frames.kernel_drops() > 0;
-        if must_start
-            && let Capture::Waiting { frames, saved } =
-                std::mem::replace(&mut self.capture, Capture::Ended)
-        {
-            let map = heard.or(saved.map(|map| *map)).unwrap_or_else(Map::guessed);
-            let (since, is_calibrated) =
-                (self.clock.time_at(self.started), self.clock.is_calibrated());
-            let recorder = Recorder::new(
-                self.id,
-                frames,
-                &map,
-                (since, self.clock.time_at(now.uptime)),
-                is_calibrated,
-            )?;
-            self.capture = Capture::Running(recorder.into());
-        }
-        Ok(())
-    }
-
-    fn record(&mut self, now: Now) {
-        let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
-        let Capture::Running(recorder) = &mut self.capture else { return };
-        let everything = Permit::all(recorder.batch_bytes());
-        let permit = match (&self.writer, &self.control.view) {
-            _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
-            (Some(writer), Some(view)) if in_touch => {
-                let oldest = self.spool.oldest_after(writer.until()).unwrap_or(time_now);
-                let waited = Duration::from_nanos(time_now.saturating_sub(oldest));
-                let (intake, outgoing) = (recorder.intake(), &writer.outgoing);
-                let accepted =
-                    outgoing.saved_frames() + outgoing.unsaved_frames() + self.unsent_frames;
-                let applicant = Applicant {
-                    manner: Manner::Live,
-                    intake,
-                    outgoing,
-                    spooled: Spooled { frames: self.unsent_frames, waited },
-                    read_frames: accepted
-                        + intake.frames()
-                        + self.refused_frames
-                        + recorder.refused(),
-                    blocked: Duration::ZERO,
-                    due: (!recorder.is_idle).then(|| Recorder::due(&self.clock, now.uptime)),
-                    next_frame: None,
-                };
-                self.admission.permit(now, view, &applicant).unwrap_or(everything)
-            }
-            _ => everything,
-        };
-        recorder.read(&mut self.clock, now.uptime, permit, if in_touch { 0 } else { QUIET_CHUNK });
-        self.cut = recorder.failure.take();
-        let has_ended =
-            self.cut.is_some() || self.ends_at.is_some_and(|end| recorder.passed() >= end);
-        let mut chunks = recorder.take_chunks();
-        if has_ended
-            && let Capture::Running(recorder) = std::mem::replace(&mut self.capture, Capture::Ended)
-        {
-            chunks.extend(recorder.finish(time_now));
-            self.leaving = self.leaving.max(Some(Leaving::Stopped { at: Duration::ZERO }));
-        }
-        for mut chunk in chunks {
-            chunk.batch.rules = self.report_rules(chunk.batch.rules, chunk.outline.until);
-            self.refused_frames += chunk.offered - chunk.outline.accepted;
-            self.unsent_frames += chunk.outline.accepted;
-            self.spool.push(chunk);
-        }
-    }
-
-    fn report_rules(&mut self, newest: u32, time: Time) -> u32 {
-        let (reported, newer_since) = self.reported_rules.get_or_insert((newest, None));
-        let may_report = *reported == newest
-            || self.news.others == 0
-            || time >= *newer_since.get_or_insert(time) + STANDBYS_FOLLOW_RULES_IN;
-        if may_report {
-            (*reported, *newer_since) = (newest, None);
-        }
-        *reported
-    }
-
     fn tend_spool(&mut self, now: Now) -> Result<(), IngressError> {
         if now.uptime >= self.adopt_at {
             self.adopt_at = now.uptime + ADOPT_EVERY;
@@ -357,6 +251,7 @@ impl TapIngress {
             _ => (None, true),
         };
         writer.outgoing.release_credit(view.clock.saved);
+        let sent_until = writer.until();
         let (spool, gap_at, known_rules) = (&mut self.spool, self.gap_at, &self.known_rules);
         let mut held = Holdings { spool, running, gap_at, map: &view.map, known_rules };
         while now.uptime >= self.hold_until
@@ -364,7 +259,6 @@ impl TapIngress {
             && admission::may_send(view, &writer.outgoing)
             && let Some(chunk) = writer.next(&mut held).map_err(|error| error.to_string())?
         {
-            self.unsent_frames = self.unsent_frames.saturating_sub(chunk.outline.accepted);
             let shown = self.observer.as_ref().map(|_| chunk.clone());
             let batch = writer.send(now, chunk);
             if let Some((observe, chunk)) = self.observer.as_mut().zip(shown) {
@@ -377,59 +271,16 @@ impl TapIngress {
         }
         let journal = view.map.sources.get(&session.source).map_or(0, |source| source.journal);
         writer.outgoing.send(GroupId::Journal(journal), &mut self.calls);
+        if writer.until() > sent_until {
+            self.count_unsent();
+        }
         Ok(())
     }
 
-    /// It captures for as long as it waits for anything, so that no wait costs a frame.
-    fn tend_leaving(&mut self, now: Now) {
-        let Some(leaving) = self.leaving else { return };
-        let time_now = self.clock.time_at(now.uptime);
-        let has_successor = self.spool.has_sibling || self.is_in_touch(now) && self.news.others > 0;
-        let told_at = if let Leaving::Stopped { at } = leaving { at } else { Duration::ZERO };
-        let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
-        let gives_up = is_stuck && (has_successor || !self.options.patient);
-        let is_level = self.writer.is_some() && self.settled.0 + SECOND >= time_now;
-        let ends = match leaving {
-            Leaving::Displaced => false,
-            Leaving::HandingOver => gives_up && self.spool.has_sibling,
-            Leaving::Stopped { at } => {
-                gives_up || is_level && (!has_successor || now.uptime - at >= STOP_PATIENCE)
-            }
-        };
-        if ends {
-            self.ends_at.get_or_insert(time_now);
-        }
-        if !matches!(self.capture, Capture::Ended) {
-            return;
-        }
-        let is_sent = |writer: &&mut Writer| self.spool.oldest_after(writer.until()).is_none();
-        let is_settled = self.writer.as_mut().filter(is_sent).is_some_and(|writer| {
-            if !has_successor && !writer.outgoing.is_closed() {
-                writer.close(now);
-            }
-            writer.outgoing.is_settled()
-        });
-        let is_settled_by_another = self.session.is_none()
-            && self.news.settled_until.is_some()
-            && self.clock.is_calibrated()
-            && self.spool.is_listed()
-            && self.spool.oldest_after(self.settled.0).is_none();
-        if is_settled || is_settled_by_another || gives_up {
-            self.outcome = Some(Ok(()));
-        }
-    }
-
-    /// Leaves on the disk just what a later ingress must send.
-    fn finish(&mut self, now: Now) {
-        let is_relieved = self.news.relieved_by.is_some();
-        if let Capture::Running(recorder) = std::mem::replace(&mut self.capture, Capture::Ended) {
-            let chunks = recorder.finish(self.clock.time_at(now.uptime));
-            chunks.into_iter().for_each(|chunk| self.spool.push(chunk));
-        }
-        let settled = if self.clock.is_calibrated() { self.settled.0 } else { 0 };
-        self.spool.discard(|_, chunk| is_relieved || chunk.until <= settled);
-        self.spool.write_after(0);
-        self.spool.unlock_if_empty(self.id);
+    /// It is counted afresh, since a takeover passes over frames without sending them.
+    fn count_unsent(&mut self) {
+        let unsent = self.writer.iter().flat_map(|writer| self.spool.after(writer.until()));
+        self.unsent_frames = unsent.map(|chunk| chunk.accepted).sum();
     }
 }
 

@@ -6,7 +6,7 @@ use seine_model::{SECOND, Time};
 
 use super::overlap::{FAR, NEAR};
 use super::writer::Writer;
-use super::{Capture, Leaving, STOP_PATIENCE, TapIngress};
+use super::{Capture, Leaving, TapIngress};
 use crate::actor::Now;
 use crate::actor::calls::Answer;
 use crate::ingress::admission::Admission;
@@ -15,7 +15,7 @@ use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, View};
-use crate::message::tap::{Successor, TapHealth, TapReport};
+use crate::message::tap::{TapHealth, TapReport};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
@@ -186,26 +186,6 @@ impl TapIngress {
         self.calls.command(GroupId::Control, vec![pack(&register)], IngressTag::Register);
     }
 
-    fn consider_relief(&mut self, now: Now) {
-        self.outcome = match (self.news.relieved_by, self.leaving) {
-            (Some(Successor::Newer), _) if !self.options.standby => Some(Ok(())),
-            (Some(_), Some(Leaving::Displaced)) => Some(Err(IngressError::Fenced)),
-            // The writer may have died a moment ago, and then only this one has the last frames.
-            (Some(_), Some(Leaving::Stopped { at }))
-                if self.settled.0 < self.clock.time_at(at) && now.uptime - at < STOP_PATIENCE =>
-            {
-                None
-            }
-            (Some(_), Some(_)) => Some(Ok(())),
-            (None, Some(_)) if self.options.standby && self.news.settled_until.is_none() => {
-                self.spool.discard(|_, _| true);
-                self.capture = Capture::Ended;
-                Some(Err("stopped before any frame was offered".to_owned().into()))
-            }
-            _ => None,
-        };
-    }
-
     fn open(&mut self, now: Now, ledger: Ledger) {
         let Some(session) =
             self.session.filter(|session| session.number == ledger.progress.session)
@@ -219,9 +199,9 @@ impl TapIngress {
             self.hold_until = now.uptime + TAPS_RETURN_WITHIN;
         }
         self.settle(now, until);
-        self.unsent_frames = self.spool.after(until).map(|chunk| chunk.accepted).sum();
         (self.admission, self.refused_frames) = (Admission::starting(has_backlog), 0);
         self.writer = Some(Writer::new(session, ledger));
+        self.count_unsent();
     }
 
     fn be_fenced(&mut self, now: Now) {

@@ -1,0 +1,101 @@
+//! When a live ingress may end, and what it leaves behind.
+
+use std::time::Duration;
+
+use seine_model::SECOND;
+
+use super::writer::Writer;
+use super::{Capture, TapIngress};
+use crate::actor::Now;
+use crate::ingress::IngressError;
+use crate::message::tap::Successor;
+use crate::message::tuning::ms;
+
+/// How long an ingress that is told to stop waits for a successor, or for a silent cluster.
+const STOP_PATIENCE: Duration = ms(4_000);
+
+/// Why an ingress means to leave.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Leaving {
+    /// A standby took its place while it was out of reach.
+    Displaced,
+    /// Its successor has been started.
+    HandingOver,
+    Stopped {
+        at: Duration,
+    },
+}
+
+impl TapIngress {
+    pub(super) fn consider_relief(&mut self, now: Now) {
+        self.outcome = match (self.news.relieved_by, self.leaving) {
+            (Some(Successor::Newer), _) if !self.options.standby => Some(Ok(())),
+            (Some(_), Some(Leaving::Displaced)) => Some(Err(IngressError::Fenced)),
+            // The writer may have died a moment ago, and then only this one has the last frames.
+            (Some(_), Some(Leaving::Stopped { at }))
+                if self.settled.0 < self.clock.time_at(at) && now.uptime - at < STOP_PATIENCE =>
+            {
+                None
+            }
+            (Some(_), Some(_)) => Some(Ok(())),
+            (None, Some(_)) if self.options.standby && self.news.settled_until.is_none() => {
+                self.spool.discard(|_, _| true);
+                self.capture = Capture::Ended;
+                Some(Err("stopped before any frame was offered".to_owned().into()))
+            }
+            _ => None,
+        };
+    }
+
+    /// It captures for as long as it waits for anything, so that no wait costs a frame.
+    pub(super) fn tend_leaving(&mut self, now: Now) {
+        let Some(leaving) = self.leaving else { return };
+        let time_now = self.clock.time_at(now.uptime);
+        let has_successor = self.spool.has_sibling || self.is_in_touch(now) && self.news.others > 0;
+        let told_at = if let Leaving::Stopped { at } = leaving { at } else { Duration::ZERO };
+        let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
+        let gives_up = is_stuck && (has_successor || !self.options.patient);
+        let is_level = self.writer.is_some() && self.settled.0 + SECOND >= time_now;
+        let ends = match leaving {
+            Leaving::Displaced => false,
+            Leaving::HandingOver => gives_up && self.spool.has_sibling,
+            Leaving::Stopped { at } => {
+                gives_up || is_level && (!has_successor || now.uptime - at >= STOP_PATIENCE)
+            }
+        };
+        if ends {
+            self.ends_at.get_or_insert(time_now);
+        }
+        if !matches!(self.capture, Capture::Ended) {
+            return;
+        }
+        let is_sent = |writer: &&mut Writer| self.spool.oldest_after(writer.until()).is_none();
+        let is_settled = self.writer.as_mut().filter(is_sent).is_some_and(|writer| {
+            if !has_successor && !writer.outgoing.is_closed() {
+                writer.close(now);
+            }
+            writer.outgoing.is_settled()
+        });
+        let is_settled_by_another = self.session.is_none()
+            && self.news.settled_until.is_some()
+            && self.clock.is_calibrated()
+            && self.spool.is_listed()
+            && self.spool.oldest_after(self.settled.0).is_none();
+        if is_settled || is_settled_by_another || gives_up {
+            self.outcome = Some(Ok(()));
+        }
+    }
+
+    /// Leaves on the disk just what a later ingress must send.
+    pub(super) fn finish(&mut self, now: Now) {
+        let is_relieved = self.news.relieved_by.is_some();
+        if let Capture::Running(recorder) = std::mem::replace(&mut self.capture, Capture::Ended) {
+            let chunks = recorder.finish(self.clock.time_at(now.uptime));
+            chunks.into_iter().for_each(|chunk| self.spool.push(chunk));
+        }
+        let settled = if self.clock.is_calibrated() { self.settled.0 } else { 0 };
+        self.spool.discard(|_, chunk| is_relieved || chunk.until <= settled);
+        self.spool.write_after(0);
+        self.spool.unlock_if_empty(self.id);
+    }
+}
