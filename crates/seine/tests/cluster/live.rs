@@ -1,30 +1,13 @@
 //! Live taps, in a network namespace of the test's own, which takes root and `ip`.
 
 use std::net::{TcpStream, UdpSocket};
-use std::process::Command;
 
 use seine_drill::Signal;
 use serde_json::Value;
 
+pub use crate::fixture::network::{in_own_network, ip};
 use crate::fixture::{Lab, finish, until};
 use crate::offline::Dir;
-
-pub fn ip(line: &str) -> bool {
-    Command::new("ip").args(line.split(' ')).status().is_ok_and(|status| status.success())
-}
-
-/// Whether this thread, and all that it starts, now has a network with nothing but loopback and
-/// two ends of one silent cable.
-fn enter_own_network() -> bool {
-    // SAFETY: the call takes no pointer, and moves this thread only.
-    let entered = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
-    entered
-        && ip("link set lo up")
-        && ip("link add idle type veth peer name dead")
-        && ["idle", "dead"].iter().all(|end| {
-            ip(&format!("link set {end} addrgenmode none")) && ip(&format!("link set {end} up"))
-        })
-}
 
 /// Nothing listens there, so each attempt fails at once.
 fn sweep(lab: &Lab, port: u16) {
@@ -65,14 +48,6 @@ fn idle_and_dead_taps_do_not_hold_time_back() {
     let lo = &receipt["sources"][1];
     assert!(lo["accepted"].as_u64() >= Some(4 * 18), "{lo}");
     assert_eq!(status["packets"]["applied"], status["packets"]["accepted"]);
-}
-
-pub fn in_own_network(test: fn()) {
-    let run = move || {
-        assert!(enter_own_network(), "cannot set up a network namespace");
-        test();
-    };
-    std::thread::spawn(run).join().unwrap();
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod offline;
 mod config;
 mod mistakes;
 mod nodes;
+mod releases;
 mod rules;
 mod saved;
 mod upgrade;
-mod v1;

@@ -1,4 +1,5 @@
-//! Whole clusters as 0.1.0 left them in the middle of an attack. README.md says what they hold.
+//! Whole clusters as each release left them in the middle of an attack. The README.md of each folder
+//! says what they hold.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,19 +14,41 @@ use seine_net::Credential;
 use serde_json::Value;
 
 use crate::fixture::Lab;
+use crate::fixture::network::in_own_network;
 use crate::offline::{Dir, files_with, metadata};
 
-const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/v1");
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/releases");
+
+struct Release {
+    format: u64,
+    /// The files that its clusters have yet to get, as flags.
+    rest: &'static str,
+    /// The frames that are accepted and refused in the end.
+    frames: (u64, u64),
+}
+
+const V1: Release = Release {
+    format: 1,
+    rest: "-r east=captures/east-3.pcap -r west=captures/west-2.pcap",
+    frames: (9_702, 1),
+};
+const V2: Release = Release {
+    format: 2,
+    rest: "-r east=captures/east-3.pcap -r west=captures/west-2.pcap -r north=captures/north-2.pcap",
+    frames: (12_802, 1),
+};
 
 struct Sample {
+    release: &'static Release,
     lab: Lab,
     /// The keepers' addresses are part of the sample, so two runs of one test take turns.
     _addresses: UnixListener,
 }
 
 impl Sample {
-    fn unpack(name: &str) -> Self {
-        let turn = SocketAddr::from_abstract_name(format!("seine sample {name}")).unwrap();
+    fn unpack(release: &'static Release, name: &str) -> Self {
+        let archive = format!("v{}/{name}", release.format);
+        let turn = SocketAddr::from_abstract_name(format!("seine sample {archive}")).unwrap();
         let addresses = loop {
             match UnixListener::bind_addr(&turn) {
                 Ok(held) => break held,
@@ -33,14 +56,15 @@ impl Sample {
             }
         };
         let lab = Lab::new(Dir::new());
-        extract("captures", lab.dir.path());
-        extract(name, lab.dir.path());
+        (1..=release.format)
+            .for_each(|format| extract(&format!("v{format}/captures"), lab.dir.path()));
+        extract(&archive, lab.dir.path());
         let nodes = fs::read_to_string(lab.path("cluster/nodes.json")).unwrap();
         let here = lab.dir.path().canonicalize().unwrap().display().to_string();
         let nodes = nodes.replace(&format!("/tmp/seine-sample/{name}"), &here);
         fs::write(lab.path("cluster/nodes.json"), nodes).unwrap();
         renew_credentials_that_expire(&lab);
-        Self { lab, _addresses: addresses }
+        Self { release, lab, _addresses: addresses }
     }
 
     fn records(&self, name: &str) -> Vec<Value> {
@@ -48,11 +72,14 @@ impl Sample {
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    /// Feeds the rest of both taps, and expects all that 0.1.0 finds in the whole of them.
     fn finish_the_attack(&self) {
+        self.lab.seine(&format!("ingest {} --wait", self.release.rest)).exits(0);
+        self.assert_outcome(self.release.frames);
+    }
+
+    /// Expects all that the release finds in the whole of the traffic.
+    fn assert_outcome(&self, frames: (u64, u64)) {
         let lab = &self.lab;
-        lab.seine("ingest -r east=captures/east-3.pcap -r west=captures/west-2.pcap --wait")
-            .exits(0);
         let alerts = lab.seine("alerts").exits(0).records();
         for (now, then) in alerts.iter().zip(self.records("saved.jsonl")) {
             assert!(holds(now, &then), "a saved alert has changed:\n{then}\n{now}");
@@ -81,7 +108,7 @@ impl Sample {
             let taps = sources.filter(|source| source["name"] != "wire");
             taps.map(|source| source[field].as_u64().unwrap()).sum()
         };
-        assert_eq!((total("accepted"), total("refused")), (9_702, 1));
+        assert_eq!((total("accepted"), total("refused")), frames);
     }
 
     fn assert_no_node_logged_an_error(&self) {
@@ -121,29 +148,28 @@ fn holds(now: &Value, then: &Value) -> bool {
     }
 }
 
-#[test]
-fn a_cluster_that_was_killed_finishes_the_attack() {
-    let sample = Sample::unpack("killed");
+fn finish_the_attack_after_a_kill(release: &'static Release, flags: &str, rules_version: u32) {
+    let sample = Sample::unpack(release, "killed");
     let with_passwords = || files_with(&sample.lab.path("cluster"), b"wrong-one").len();
-    assert!(with_passwords() > 0);
+    assert_eq!(with_passwords() > 0, release.format == 1, "only 0.1.0 did not encrypt");
     // As a script would that starts the cluster with the same flags each time.
     fs::copy(sample.lab.path("captures/later.seine"), sample.lab.path("later.seine")).unwrap();
-    sample.lab.seine("up --rules later.seine --set password_guessing.threshold=2").exits(0);
+    sample.lab.seine(&format!("up {flags} --set password_guessing.threshold=2")).exits(0);
     sample.lab.seine("keepers wait").exits(0);
     assert_eq!(with_passwords(), 0);
     sample.finish_the_attack();
-    assert_eq!(sample.lab.status()["rules"]["version"], 3);
-    // These are what 0.1.0 reads first, and it refuses any format but 1.
+    assert_eq!(sample.lab.status()["rules"]["version"], rules_version);
+    // These are what the release reads first, and it refuses any later format.
     for file in ["local.json", "data/keeper-1/identity.json"] {
-        assert_ne!(sample.lab.dir.json(&format!("cluster/{file}"))["format"], 1);
+        let format = &sample.lab.dir.json(&format!("cluster/{file}"))["format"];
+        assert!(format.as_u64() > Some(release.format));
     }
     sample.assert_no_node_logged_an_error();
 }
 
 /// The second start finds both formats on the disks.
-#[test]
-fn a_cluster_that_was_stopped_finishes_the_attack_and_keeps_its_rules() {
-    let sample = Sample::unpack("stopped");
+fn finish_the_attack_after_a_stop_and_keep_the_rules(release: &'static Release) {
+    let sample = Sample::unpack(release, "stopped");
     let lab = &sample.lab;
     lab.seine("up").exits(0);
     lab.status_when("the replay", |status| status["saved_ns"] == status["horizon_ns"]);
@@ -167,4 +193,39 @@ fn a_cluster_that_was_stopped_finishes_the_attack_and_keeps_its_rules() {
         let present = lab.dir.seine(&format!("{shown} {sets}")).exits(0).stdout;
         assert_eq!(lab.seine(shown).exits(0).stdout, present);
     }
+}
+
+#[test]
+fn a_killed_cluster_of_0_1_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V1, "--rules later.seine", 3);
+}
+
+#[test]
+fn a_killed_cluster_of_0_2_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V2, "--set guess_succeeded.threshold=2", 1);
+}
+
+#[test]
+fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
+    finish_the_attack_after_a_stop_and_keep_the_rules(&V1);
+}
+
+#[test]
+fn a_stopped_cluster_of_0_2_0_finishes_the_attack_and_keeps_its_rules() {
+    finish_the_attack_after_a_stop_and_keep_the_rules(&V2);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_spool_of_0_2_0_is_sent_whole() {
+    in_own_network(|| {
+        let sample = Sample::unpack(&V2, "spooled");
+        let lab = &sample.lab;
+        let _ingress = lab.spawn("ingest -i idle --ring 16MiB");
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+        lab.seine("up").exits(0);
+        lab.status_when("the present", |status| status["saved_ns"].as_u64() > Some(now));
+        sample.assert_outcome((2_515, 0));
+        sample.assert_no_node_logged_an_error();
+    });
 }
