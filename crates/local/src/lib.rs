@@ -24,7 +24,7 @@ use seine_node::problems;
 use seine_node::{Access, Client, files, found, memory, random};
 use seine_node::{At, Error};
 
-const SETTINGS: &str = "local.json";
+const SETTINGS: &str = Access::LOCAL_SETTINGS;
 
 #[derive(Serialize, Deserialize)]
 struct Settings {

@@ -55,6 +55,8 @@ pub(crate) fn make_private_unsynced(dir: &Path) -> Result<Vec<&Path>, Error> {
 }
 
 impl Access {
+    pub const LOCAL_SETTINGS: &str = "local.json";
+
     pub fn exists(dir: &Path) -> bool {
         dir.join(ADDRESSES).exists()
     }
@@ -66,6 +68,11 @@ impl Access {
         }
         let Addresses { seeds } = files::read_versioned(&dir.join(ADDRESSES))?;
         Ok(Self { dir: dir.into(), seeds })
+    }
+
+    /// Whether it is the folder of a cluster that `seine up` runs on this machine.
+    pub fn is_local(&self) -> bool {
+        self.dir.join(Self::LOCAL_SETTINGS).exists()
     }
 
     pub fn save_seeds(&self) -> Result<(), Error> {

@@ -84,3 +84,35 @@ fn a_frame_that_the_spool_lets_go_is_caught() {
     cut_off(&mut run, |job| matches!(job, Job::Feeder(_)), 10);
     assert_eq!(Bug::ForgetUnsentChunks.during(|| outcome(run)).0, Some(check::Promise::Whole));
 }
+
+#[test]
+fn a_spool_whose_key_is_gone_costs_only_its_own_frames_and_they_are_counted() {
+    let mut run = runs().next().unwrap();
+    cut_off(&mut run, |job| matches!(job, Job::Keeper(_)), 5);
+    run.wait_until(FAULT_AT + Duration::from_secs(4), |_| None).unwrap();
+    let tap = run.site.the(Job::Feeder(0));
+    run.site.world.kill(tap);
+    assert!(run.site.tap_machine(tap).unwrap().spool.lock().lose_key());
+    let record = run.site.record.clone();
+    assert!(matches!(outcome(run).0, None | Some(check::Promise::Whole)));
+    let receipt = record.lock().sources[0].tap.receipt.clone().unwrap();
+    assert!(receipt.missed > 0 && receipt.accepted > 2 * receipt.missed, "{receipt:?}");
+}
+
+#[test]
+fn frames_that_a_full_disk_did_not_take_are_not_said_to_wait_in_the_spool() {
+    let stop_in_outage = |mut run: Run, full_until| {
+        let tap = run.site.the(Job::Feeder(0));
+        run.site.tap_machine(tap).unwrap().spool.lock().full_until = full_until;
+        cut_off(&mut run, |job| matches!(job, Job::Keeper(_)), 10);
+        run.site.world.stop(tap);
+        run.wait_until(FAULT_AT + Duration::from_secs(9), |_| None).unwrap();
+        let story = &run.site.record.lock().story;
+        story.iter().map(|(_, news)| news.clone()).find(|news| news.contains("spooled"))
+    };
+    // Some ingresses wait for the cluster instead.
+    let last_words = [Duration::ZERO, Duration::MAX]
+        .map(|full_until| runs().find_map(|run| stop_in_outage(run, full_until)).unwrap());
+    let is_empty = last_words.each_ref().map(|words| words.ends_with(" 0 spooled"));
+    assert_eq!(is_empty, [false, true], "{last_words:?}");
+}

@@ -12,7 +12,7 @@ use crate::{At, Error, files, program};
 /// Standbys have files of their own, since only a standby replaces a standby.
 pub(super) struct CapturingBuilds {
     folder: PathBuf,
-    _own: File,
+    own: Vec<File>,
 }
 
 impl CapturingBuilds {
@@ -23,7 +23,11 @@ impl CapturingBuilds {
         let path = folder.join(folder_name(program::build()));
         let own = files::open_lock(&path)?;
         own.lock_shared().at(&path)?;
-        Ok(Self { folder, _own: own })
+        Ok(Self { folder, own: vec![own] })
+    }
+
+    pub fn also_show_in(&mut self, other: Self) {
+        self.own.extend(other.own);
     }
 
     pub fn contains(&self, build: &str) -> bool {

@@ -3,6 +3,7 @@
 mod builds;
 mod files;
 mod spool;
+mod spool_place;
 mod threads;
 
 use std::path::PathBuf;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use seine_capture::Frames;
 use seine_cluster::status::{Standing, Status};
-use seine_cluster::{Cut, IngressError, Phase, Session, Tap, TapIngress, TapOptions};
+use seine_cluster::{Cut, IngressError, Phase, Session, SpoolDisk, Tap, TapIngress, TapOptions};
 use seine_detect::Receipt;
 use seine_encryption::Keyring;
 use seine_model::Time;
@@ -20,6 +21,7 @@ use seine_rules::RuleSet;
 
 use self::builds::CapturingBuilds;
 use self::spool::SpoolFolder;
+use self::spool_place::{MovedSpool, default_root, former_root};
 use self::threads::Threads;
 use crate::driver::{now, random};
 use crate::{Access, Client, Error};
@@ -61,14 +63,7 @@ pub struct IngestOptions {
     pub wait: bool,
     /// For each source. By default, a share of the disk.
     pub spool_bytes: Option<u64>,
-    /// By default, `spool` in the access folder.
     pub spool_dir: Option<PathBuf>,
-}
-
-impl IngestOptions {
-    fn spool_dir(&self, access: &Access) -> PathBuf {
-        self.spool_dir.clone().unwrap_or_else(|| access.dir.join("spool"))
-    }
 }
 
 #[derive(Clone, Default)]
@@ -114,11 +109,14 @@ pub fn ingest(
     let (mut threads, taps, has_files) =
         (Threads::new(signals.clone()), interfaces.len(), !files.is_empty());
     // A slow disk must not start one tap long after another, so all folders come first.
-    let prepared = interfaces.iter().map(|tap| TapFolders::open(&tap.source, access, options));
-    let prepared = prepared.collect::<Result<Vec<_>, _>>()?;
-    for (interface, TapFolders { spool, keys, builds }) in interfaces.into_iter().zip(prepared) {
-        let tap = open_tap(interface, taps, (spool, keys), access, options)?;
-        threads.spawn(Box::new(tap), Some(builds), access)?;
+    let prepare = |tap: &Interface| TapFolders::open(&tap.source, taps, access, options);
+    let prepared = interfaces.iter().map(prepare).collect::<Result<Vec<_>, _>>()?;
+    for (Interface { source, open }, folders) in interfaces.into_iter().zip(prepared) {
+        let TapFolders { spool, spool_bytes, keys, builds } = folders;
+        let (seeds, standby, patient) = (access.seeds.clone(), options.standby, options.wait);
+        let options = TapOptions { source, seeds, nonce: random(), standby, patient, spool_bytes };
+        let tap = TapIngress::new(options, (spool, keys), || Ok((open()?, now())));
+        threads.spawn(Box::new(tap.map_err(Error::Other)?), Some(builds), access)?;
     }
     on_event(IngestEvent::Capturing);
     for ingress in files::open(client, files, options, &signals.stop)? {
@@ -162,40 +160,39 @@ pub fn ingest(
 
 /// What a live tap needs of the disk.
 struct TapFolders {
-    spool: SpoolFolder,
+    spool: Box<dyn SpoolDisk>,
+    spool_bytes: u64,
     keys: Keyring,
     builds: CapturingBuilds,
 }
 
 impl TapFolders {
-    fn open(source: &str, access: &Access, options: &IngestOptions) -> Result<Self, Error> {
+    fn open(
+        source: &str,
+        taps: usize,
+        access: &Access,
+        options: &IngestOptions,
+    ) -> Result<Self, Error> {
         let keys = Keyring::load_or_create(&access.dir)
             .map_err(|error| Error::Other(error.to_string()))?;
-        let root = options.spool_dir(access);
-        let spool = SpoolFolder::open(&root, source).map_err(|error| {
-            Error::Other(format!("{error}; give the spool another place with --spool-dir"))
-        })?;
-        Ok(Self { spool, keys, builds: CapturingBuilds::join(&root, source, options.standby)? })
+        let advise =
+            |error| Error::Other(format!("{error}; give the spool another place with --spool-dir"));
+        let (root, former) = match &options.spool_dir {
+            Some(root) => (root.clone(), None),
+            None => (default_root(access).map_err(advise)?, former_root(access, source)),
+        };
+        let folder = SpoolFolder::open(&root, source).map_err(advise)?;
+        let spool_bytes = options.spool_bytes.unwrap_or_else(|| folder.default_bytes(taps));
+        let mut builds = CapturingBuilds::join(&root, source, options.standby)?;
+        let spool: Box<dyn SpoolDisk> = match former {
+            Some(former) => {
+                builds.also_show_in(CapturingBuilds::join(&former, source, options.standby)?);
+                Box::new(MovedSpool::open(folder, &former, source)?)
+            }
+            None => Box::new(folder),
+        };
+        Ok(Self { spool, spool_bytes, keys, builds })
     }
-}
-
-fn open_tap(
-    Interface { source, open }: Interface,
-    taps: usize,
-    (folder, keys): (SpoolFolder, Keyring),
-    access: &Access,
-    options: &IngestOptions,
-) -> Result<TapIngress, Error> {
-    let options = TapOptions {
-        spool_bytes: options.spool_bytes.unwrap_or_else(|| folder.default_bytes(taps)),
-        source,
-        seeds: access.seeds.clone(),
-        nonce: random(),
-        standby: options.standby,
-        patient: options.wait,
-    };
-    TapIngress::new(options, (Box::new(folder), keys), || Ok((open()?, now())))
-        .map_err(Error::Other)
 }
 
 /// What the reference needs in order to give the cluster's alerts.

@@ -37,6 +37,10 @@ impl SpoolFolder {
         Ok(folder)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// One source's share of half the disk's room, counting what it holds already.
     pub fn default_bytes(&self, sources: usize) -> u64 {
         let files = fs::read_dir(&self.path).into_iter().flatten().flatten();

@@ -64,7 +64,8 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = spool_bytes)]
     spool: Option<u64>,
 
-    /// Where live taps are spooled [default: `spool` in the folder of --dir]
+    /// Where live taps are spooled [default: data/spool in a local cluster's folder, or else under
+    /// ~/.local/state/seine]
     #[arg(long, value_name = "DIR")]
     spool_dir: Option<PathBuf>,
 
@@ -133,6 +134,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     write_receipt(args.receipt.as_deref(), &Receipt::default())?;
     let mut signals = Signals::default();
     if !sources.interfaces.is_empty() {
+        crate::logs::start()?;
         signals.stop = exit::stop_on_signal()?;
     }
     // A successor would take files away from this process in the middle.

@@ -38,11 +38,16 @@ impl Nemesis {
     pub(super) fn damage_spool(&mut self, site: &mut Site) -> Option<String> {
         let id = site.any_tap().filter(|_| site.is_storm())?;
         let (spool, until) = (site.tap_machine(id)?.spool.clone(), self.soon(site));
-        let how = if site.world.rng.bool() {
-            spool.lock().full_until = until;
-            format!("takes no writes until {until:.3?}")
-        } else {
-            spool.lock().corrupt(&mut site.world.rng).then(|| "is damaged".into())?
+        let how = match site.world.rng.u8(..3) {
+            0 => {
+                spool.lock().full_until = until;
+                format!("takes no writes until {until:.3?}")
+            }
+            1 => spool.lock().corrupt(&mut site.world.rng).then(|| "is damaged".into())?,
+            _ => {
+                spool.lock().lose_key().then(|| site.world.kill(id))?;
+                "loses its key in a restart".into()
+            }
         };
         Some(format!("the spool of {} {how}", site.name(id)))
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use seine_cluster::SpoolDisk;
+use seine_encryption::{Header, Key, Keyring};
 
 /// A write is safe from a loss of power after this long.
 const SYNCED_AFTER: Duration = Duration::from_secs(1);
@@ -45,6 +46,20 @@ impl SpoolState {
         let at = rng.usize(..bytes.len());
         bytes[at] ^= 1 << rng.u8(..8);
         true
+    }
+
+    /// Puts its segments under a key that no ingress has, and says whether there were any.
+    pub fn lose_key(&mut self) -> bool {
+        let lost = Keyring::from(Key::derive(b"sim", "lost"));
+        let segments = self.files.iter_mut().filter(|(name, _)| name.ends_with(".spool"));
+        let headers =
+            segments.filter_map(|(name, file)| Some((name, file.bytes.get_mut(..Header::BYTES)?)));
+        let mut has_any = false;
+        for (name, header) in headers {
+            header.copy_from_slice(&lost.create_file(name).header().to_bytes());
+            has_any = true;
+        }
+        has_any
     }
 
     fn file(&mut self, name: &str) -> io::Result<&mut File> {

@@ -7,6 +7,7 @@ use seine_model::SECOND;
 use super::writer::Writer;
 use super::{Capture, TapIngress};
 use crate::actor::Now;
+use crate::ingress::Cut;
 use crate::ingress::IngressError;
 use crate::message::tap::Successor;
 use crate::message::tuning::ms;
@@ -96,6 +97,16 @@ impl TapIngress {
         let settled = if self.clock.is_calibrated() { self.settled.0 } else { 0 };
         self.spool.discard(|_, chunk| is_relieved || chunk.until <= settled);
         self.spool.write_after(0);
+        let [_, lost] = self.spool.frames_on_disk_and_in_memory();
+        if lost > 0 {
+            let (source, why) = (&self.options.source, self.spool.write_error.as_deref());
+            let message = format!(
+                "{source}: {lost} frames could not be written to the spool ({}); unless another \
+                 ingress has captured them, they are lost and will count as missed",
+                why.unwrap_or("an earlier write failed")
+            );
+            self.cut.get_or_insert(Cut { message, mid_frame: false });
+        }
         self.spool.unlock_if_empty(self.id);
     }
 }

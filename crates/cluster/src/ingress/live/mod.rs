@@ -196,7 +196,7 @@ impl TapIngress {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             self.take_answer(now, tag, answer)?;
         }
-        self.tend_spool(now)?;
+        self.tend_spool(now);
         self.start_recording(now)?;
         if let Some(view) = self.control.view.clone() {
             self.tend_session(now, &view)?;
@@ -213,14 +213,14 @@ impl TapIngress {
         })
     }
 
-    fn tend_spool(&mut self, now: Now) -> Result<(), IngressError> {
+    fn tend_spool(&mut self, now: Now) {
         if now.uptime >= self.adopt_at {
             self.adopt_at = now.uptime + ADOPT_EVERY;
             if let Err(error) = self.spool.adopt() {
                 tracing::warn!(%error, "cannot look through the spool");
             }
         }
-        self.spool.list_next()?;
+        self.spool.list_next();
 
         let (time_now, settled) = (self.clock.time_at(now.uptime), self.settled.0);
         let mark = self.writer.as_ref().and_then(|writer| writer.outgoing.ledger().tap.as_ref());
@@ -241,7 +241,6 @@ impl TapIngress {
             self.probe_at = now.uptime + PROBE_DISK_EVERY;
             self.spool.probe();
         }
-        Ok(())
     }
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {

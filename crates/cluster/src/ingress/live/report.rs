@@ -93,7 +93,8 @@ impl SourceIngress for TapIngress {
 
     fn left_in_spool(&self) -> u64 {
         let successor_has_them = self.spool.has_sibling;
-        self.spool.after(0).filter(|_| !successor_has_them).map(|chunk| chunk.accepted).sum()
+        let [on_disk, _] = self.spool.frames_on_disk_and_in_memory();
+        if successor_has_them { 0 } else { on_disk }
     }
 
     fn keepers(&self) -> Vec<Address> {

@@ -179,21 +179,23 @@ impl Spool {
     }
 
     /// Lists one adopted segment, so that the tap is read in between.
-    pub fn list_next(&mut self) -> Result<(), String> {
-        let Some(name) = self.unlisted.pop() else { return Ok(()) };
+    pub fn list_next(&mut self) {
+        let Some(name) = self.unlisted.pop() else { return };
         let capture = segment::capture_of(&name).expect("it was adopted by its name");
-        let opened = Segment::open(&mut *self.disk, &self.keys, name.clone());
-        match opened.map_err(|error| format!("cannot read the spool file {name}: {error}"))? {
-            Some((segment, chunks)) if !chunks.is_empty() => {
+        match Segment::open(&mut *self.disk, &self.keys, name.clone()) {
+            Ok(Some((segment, chunks))) if !chunks.is_empty() => {
                 let segment = Arc::new(segment);
                 for (outline, extent) in chunks {
                     self.add(capture, outline, Place::Disk(segment.clone(), extent));
                 }
             }
-            _ => self.remove_file(&name),
+            Ok(_) => self.remove_file(&name),
+            // It may be whole, so it stays. To wait for it would cost all later frames too.
+            Err(error) => {
+                tracing::error!(%error, name, "cannot read a spool file; its frames count as missed");
+            }
         }
         self.unlock_if_empty(capture);
-        Ok(())
     }
 
     pub fn push(&mut self, chunk: Chunk) {
@@ -225,6 +227,15 @@ impl Spool {
     pub fn is_full(&self) -> bool {
         self.bytes >= self.limit_bytes
             || self.write_error.is_some() && self.memory_bytes >= UNWRITTEN_BYTES
+    }
+
+    /// The accepted frames that would outlive this process, and those that would not.
+    pub fn frames_on_disk_and_in_memory(&self) -> [u64; 2] {
+        let mut frames = [0; 2];
+        for entry in self.runs.iter().flat_map(|run| &run.entries) {
+            frames[usize::from(matches!(entry.place, Place::Memory(_)))] += entry.outline.accepted;
+        }
+        frames
     }
 
     pub fn runs(&self) -> &[Run] {
