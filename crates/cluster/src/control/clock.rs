@@ -10,7 +10,7 @@ use crate::actor::Now;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::KeeperId;
-use crate::message::tap::Lead;
+use crate::message::tap::{Lead, MOST_AHEAD};
 use crate::message::tuning::ms;
 
 /// A reading is old when it arrives, so the latest time among recent ones is nearest the truth.
@@ -23,8 +23,16 @@ const ALL_HEARD_WITHIN: Duration = ms(1_200);
 const OWN_CLOCK_WITHIN: Time = SECOND / 4;
 /// A lead over the clocks shrinks by one part in this many. Taps can slow down by more.
 const LEAD_SHRINKS: Time = 25;
-/// A lead under this passes by itself.
-const LEAST_LEAD: Time = SECOND / 2;
+/// A lead under this passes by itself. So no live source can start one.
+const LEAST_LEAD: Time = MOST_AHEAD + SECOND / 10;
+
+#[derive(Clone, Copy)]
+pub(super) struct ClusterTime {
+    /// What no live source can move, and so what journals hold them to.
+    pub keepers: Time,
+    /// What taps follow. It is never before a time that they have reached.
+    pub taps: Time,
+}
 
 #[derive(Default)]
 pub(super) struct ClusterClock {
@@ -48,7 +56,7 @@ impl ClusterClock {
         control: &Control,
         has_no_taps: bool,
         context: &mut Context,
-    ) -> Option<Time> {
+    ) -> Option<ClusterTime> {
         let (clock, lead) = (self.median(control, context.now, context.since)?, control.lead);
         let elapsed = clock.saturating_sub(lead.clock);
         let led = lead.time.saturating_add(elapsed - elapsed / LEAD_SHRINKS);
@@ -57,7 +65,7 @@ impl ClusterClock {
             context.propose(&Command::Lead(Lead { time: reached, clock }));
             context.settled = false;
         }
-        Some(time.max(reached))
+        Some(ClusterTime { keepers: time, taps: time.max(reached) })
     }
 
     fn median(&self, control: &Control, now: Now, since: Duration) -> Option<Time> {

@@ -193,7 +193,8 @@ impl StateMachine for Control {
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
         leader.activity.read(self, &leader.sources, context.now.uptime);
         let time = leader.clock.read(self, leader.sources.taps.is_empty(), context);
-        leader.delay.read(self, &leader.sources, context.now.uptime, time.unwrap_or(self.horizon));
+        let present = time.map_or(self.horizon, |time| time.taps);
+        leader.delay.read(self, &leader.sources, context.now.uptime, present);
         let status_at = leader.give_status(self, context);
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, .. } = leader;
         let now = context.now.uptime;

@@ -3,9 +3,8 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use seine_model::Time;
-
 use super::Control;
+use super::clock::ClusterTime;
 use super::scheduler::Scheduler;
 use super::sources::SourceTracker;
 use crate::group::state_machine::{Caller, Context};
@@ -16,7 +15,7 @@ use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Watch, Watcher};
 /// What the leader has worked out for its watchers.
 pub(super) struct Bulletin<'a> {
     pub pressure: &'a Pressure,
-    pub time: Option<Time>,
+    pub time: Option<ClusterTime>,
     pub unheard: &'a [Unheard],
 }
 
@@ -76,7 +75,7 @@ impl Watchers {
         context: &mut Context,
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.version);
-        let map_mark = mark((version, control.trim, unheard));
+        let map_mark = mark((version, control.trim, unheard, time.is_some()));
         let is_full = [pressure.memory_is_full, pressure.disks_are_full];
         let saved_mark = mark((version, sources.saved.until, is_full, time.is_some()));
         let work_mark =
@@ -104,11 +103,13 @@ impl Watchers {
                 || !std::mem::replace(&mut poll.is_weighed, true) && is_urgent(poll)
         };
         for poll in self.0.extract_if(.., is_due) {
-            let is_ingress = matches!(poll.interest, Interest::Saved | Interest::Tap { .. });
+            let sent = time.and_then(|time| match poll.interest {
+                Interest::Saved | Interest::Tap { .. } => Some(time.taps),
+                Interest::Map => Some(time.keepers),
+                Interest::Work(_) => None,
+            });
             let clock = Clock {
-                time: time
-                    .filter(|_| is_ingress)
-                    .map(|sent| TimeReading { sent, held: now - poll.since }),
+                time: sent.map(|sent| TimeReading { sent, held: now - poll.since }),
                 unheard: unheard.to_vec(),
                 ..sources.clock(control, pressure.clone())
             };

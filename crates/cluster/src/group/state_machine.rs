@@ -32,6 +32,11 @@ pub(crate) trait StateMachine: Send {
 
     fn permits_query(role: Role, query: &Self::Query) -> bool;
 
+    /// The leader's packed answer to a command that must not be proposed now.
+    fn answer_at_once(&self, _: &Self::Leader, _now: Duration, _: &Self::Command) -> Option<Bytes> {
+        None
+    }
+
     /// Returns the packed answer. An error must leave the state as it was.
     fn apply(
         &mut self,

@@ -25,7 +25,7 @@ impl Ingress {
             (IngressTag::Ledger, _) => self.open(answer.value()?)?,
             (IngressTag::Append(number), Some((_, outgoing))) => match answer.value()? {
                 Verdict::Accepted => self.file_begun |= outgoing.accept_through(number),
-                Verdict::TooEarly => outgoing.send_again(&mut self.calls),
+                Verdict::TooEarly | Verdict::Ahead => outgoing.send_again(&mut self.calls),
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
                 Verdict::Fenced => return Err(IngressError::Fenced),
             },

@@ -2,6 +2,7 @@
 //! The batches stay in the group's log and are read by index.
 
 mod batch_index;
+mod present;
 mod pulls;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use seine_model::Role;
 
 use self::batch_index::BatchIndex;
+use self::present::Present;
 use self::pulls::Pulls;
 use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMachine};
 use crate::message::control::Note;
@@ -33,6 +35,7 @@ pub(crate) struct Journal {
 pub(crate) struct Leader {
     notifier: Notifier,
     pulls: Pulls,
+    present: Present,
     opening: Vec<(Caller, SourceId, u64)>,
 }
 
@@ -85,6 +88,15 @@ impl StateMachine for Journal {
             Query::Ledger { .. } => matches!(role, Role::Ingress | Role::Operator),
             Query::Pull(_) => role == Role::Worker,
         }
+    }
+
+    fn answer_at_once(&self, leader: &Leader, now: Duration, command: &Command) -> Option<Bytes> {
+        let Command::Append(batch) = command else { return None };
+        let until = batch.live_until()?;
+        let promised = self.ledgers.get(&batch.source).map_or(0, |it| it.progress.promised);
+        // A session starts at the horizon, which files may have moved ahead of the keepers.
+        let is_ahead = until > promised && !leader.present.has_come(until, now);
+        is_ahead.then(|| pack(&Verdict::Ahead))
     }
 
     fn apply(&mut self, index: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
@@ -140,6 +152,7 @@ impl StateMachine for Journal {
     }
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
+        leader.present.hear(context.view.clock.time, context.now.uptime);
         if context.settled {
             self.tend_sessions(context);
         }

@@ -215,6 +215,7 @@ impl Actor for Keeper {
         // What the replicas act on, besides the map.
         let orders = |view: &View| (view.clock.trim, view.clock.unheard.clone());
         let orders_before = self.control.view.as_ref().map(orders);
+        let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
             if let Err(error) = self.control.hear(answer, &mut self.calls) {
@@ -233,8 +234,10 @@ impl Actor for Keeper {
         if is_new {
             self.arrange(&view);
         }
-        if is_new || orders_before != Some(orders(&view)) {
-            for &group in &self.hosted {
+        let has_orders = is_new || orders_before != Some(orders(&view));
+        for &group in &self.hosted {
+            if has_orders || matches!(group, GroupId::Journal(_)) && view.clock.time != time_before
+            {
                 self.host.tell(group, Input::View(view.clone()));
             }
         }

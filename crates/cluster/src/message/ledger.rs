@@ -63,6 +63,11 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    /// The latest time that a live source's batch speaks of.
+    pub fn live_until(&self) -> Option<Time> {
+        Some(self.tap.as_ref()?.mark.until.max(self.promised).max(self.last.unwrap_or(0)))
+    }
+
     /// Of each slice it checks only the start. To read them all would cost as much as a worker.
     fn is_sound(&self, mut slices: Bytes) -> bool {
         let starts_well = |&(_, len): &(ShardId, u32)| {
@@ -133,6 +138,8 @@ pub(crate) enum Verdict {
     Sealed(Standing),
     /// Another writer has taken the source.
     Fenced,
+    /// It is a live source's, and the keepers' time has yet to reach its end.
+    Ahead,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// A tap that has been away for longer is taken to be gone, and silence counts again.
 pub(crate) const LONGEST_ABSENCE: Time = 600 * SECOND;
 
+/// A journal takes no batch of a live source that ends further after the keepers' time.
+pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
+
 /// Names what one process read from one socket. It is drawn at each start.
 pub(crate) type CaptureId = u64;
 

@@ -118,7 +118,7 @@ pub struct TapIngress {
     session: Option<Session>,
     writer: Option<Writer>,
     gap_at: Option<Time>,
-    /// Until then, other taps get to register before this one's backlog moves the horizon.
+    /// It sends nothing until then, so that other taps can register or the keepers' time can come.
     hold_until: Duration,
     /// The frames before this time are settled, and since when that has been so.
     settled: (Time, Duration),
@@ -250,11 +250,13 @@ impl TapIngress {
             _ => (None, true),
         };
         writer.outgoing.release_credit(view.clock.saved);
+        if now.uptime < self.hold_until {
+            return Ok(());
+        }
         let sent_until = writer.until();
         let (spool, gap_at, known_rules) = (&mut self.spool, self.gap_at, &self.known_rules);
         let mut held = Holdings { spool, running, gap_at, map: &view.map, known_rules };
-        while now.uptime >= self.hold_until
-            && held.spool.is_listed()
+        while held.spool.is_listed()
             && admission::may_send(view, &writer.outgoing)
             && let Some(chunk) = writer.next(&mut held).map_err(|error| error.to_string())?
         {

@@ -26,6 +26,8 @@ const CLAIM_BITS: u32 = u16::BITS;
 const TAPS_RETURN_WITHIN: Duration = ms(2_000);
 /// A fence that shows this soon after a silence was raised during it.
 const FENCED_IN_SILENCE_WITHIN: Duration = ms(1_000);
+/// A batch that was ahead of the keepers' time is sent again after this.
+const AHEAD_WAITS: Duration = ms(100);
 
 impl TapIngress {
     pub(super) fn watch(&mut self, now: Now) {
@@ -94,6 +96,10 @@ impl TapIngress {
                     self.settle(now, observed);
                 }
                 Verdict::TooEarly => writer.outgoing.send_again(&mut self.calls),
+                Verdict::Ahead => {
+                    writer.outgoing.send_again(&mut self.calls);
+                    self.hold_until = now.uptime + AHEAD_WAITS;
+                }
                 Verdict::Sealed(Standing::LeftBehind) => self.drop_session(),
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
                 Verdict::Fenced => self.be_fenced(now),
