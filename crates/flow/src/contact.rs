@@ -78,7 +78,7 @@ pub fn packet<K: Key>(
         flow.state &= !(bit::UNANSWERED | bit::MISSED);
         // A connection that is met in mid-stream says nothing of how its client fares.
         if late || !is_stray(flow, output) {
-            output.event(flow, opener, EventData::ContactMade { answered, late });
+            output.event(flow, opener, EventData::ContactMade { answered, late, stray: false });
         }
     }
 }
@@ -86,7 +86,11 @@ pub fn packet<K: Key>(
 #[inline]
 pub fn miss<K: Key>(flow: &mut Flow, opener: Side, output: &mut Output<K, impl FnMut(&Event)>) {
     flow.state |= bit::MISSED;
-    output.event(flow, opener, EventData::ContactMissed { stray: is_stray(flow, output) });
+    // A RST ends the wait, and a timer does not.
+    let (stray, refused) = (is_stray(flow, output), !is_awaited(flow));
+    let followed_up = flow.has(bit::CLIENT_ACKED) && !flow.has(of(!opener, bit::SENT));
+    let missed = EventData::ContactMissed { stray, refused, followed_up, repeated: false };
+    output.event(flow, opener, missed);
 }
 
 #[inline]

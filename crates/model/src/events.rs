@@ -21,9 +21,13 @@ declare_events! {
     ContactMade "contact_made" "a client gets to talk with a service, at most once a minute for each" {
         answered: bool = "unless the tap saw only the client go on",
         late: bool = "if it takes back a miss",
+        stray: bool = "if that miss was stray",
     }
     ContactMissed "contact_missed" "a try comes to nothing, at a service that the client has not just reached" {
         stray: bool = "if it was a TCP segment with no handshake",
+        refused: bool = "if a RST ended it",
+        followed_up: bool = "if the client sent an ACK, though no answer was seen",
+        repeated: bool = "if the client has just missed this service",
     }
 
     LoginFailed "login_failed" "the server refuses credentials" {
@@ -69,4 +73,6 @@ declare_events! {
         from_client: bool,
         pattern: PatternIndex,
     }
+
+    ContactLost "contact_lost" "a service that the client has just reached stops answering it" {}
 }

@@ -130,6 +130,6 @@ fn failed_attempt(time: u64, traffic: Traffic, rng: &mut Rng) -> Event<'static> 
             zone: 0,
         },
         flow_serial: 0,
-        data: EventData::ContactMissed { stray: false },
+        data: EventData::with_fields(seine_model::EventKind::ContactMissed, &[]),
     }
 }

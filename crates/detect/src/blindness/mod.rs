@@ -73,8 +73,9 @@ impl BlindSpots {
             && self.is_in_doubt(limits, event)
         {
             // A conversation that goes on has most likely been answered.
-            let EventData::ContactMade { late, .. } = event.data else { return };
-            assumed = Event { data: EventData::ContactMade { answered: true, late }, ..*event };
+            let EventData::ContactMade { late, stray, .. } = event.data else { return };
+            assumed =
+                Event { data: EventData::ContactMade { answered: true, late, stray }, ..*event };
             event = &assumed;
         }
         emit(event);
@@ -112,7 +113,8 @@ fn silence_before(limits: &Limits, event: &Event) -> Option<Time> {
     let as_probe = if event.endpoints.proto == proto::UDP { limits.linger } else { 0 };
     match event.data {
         // With its handshake lost, any connection that is still open looks like this.
-        EventData::ContactMissed { stray: true } => Some(limits.tcp_idle),
+        EventData::ContactMissed { stray: true, .. } => Some(limits.tcp_idle),
+        EventData::ContactMissed { refused: true, .. } => None,
         EventData::ContactMade { answered: false, .. } => Some(limits.linger),
         EventData::ContactMissed { .. }
         | EventData::AttemptFailed {}
