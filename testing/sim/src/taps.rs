@@ -104,9 +104,10 @@ fn frames_that_a_full_disk_did_not_take_are_not_said_to_wait_in_the_spool() {
     let stop_in_outage = |mut run: Run, full_until| {
         let tap = run.site.the(Job::Feeder(0));
         run.site.tap_machine(tap).unwrap().spool.lock().full_until = full_until;
-        cut_off(&mut run, |job| matches!(job, Job::Keeper(_)), 10);
+        cut_off(&mut run, |job| matches!(job, Job::Keeper(_)), 14);
+        run.wait_until(FAULT_AT + Duration::from_secs(5), |_| None).unwrap();
         run.site.world.stop(tap);
-        run.wait_until(FAULT_AT + Duration::from_secs(9), |_| None).unwrap();
+        run.wait_until(FAULT_AT + Duration::from_secs(13), |_| None).unwrap();
         let story = &run.site.record.lock().story;
         story.iter().map(|(_, news)| news.clone()).find(|news| news.contains("spooled"))
     };
