@@ -1,6 +1,8 @@
 //! Builds events, and runs them through the unsliced and the sliced program at once.
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod price;
+
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -72,6 +74,8 @@ pub struct Run {
     pub partitions: [Keyed; 3],
     pub central: Central,
     pub now: Time,
+    /// If not, only the unsliced program runs, which is faster.
+    pub is_sliced: bool,
     pub alerts: Vec<Alert>,
     /// The sizes of the updates that shards have sent, and how many reached the central tier.
     pub updates: Vec<usize>,
@@ -87,6 +91,7 @@ impl Run {
             partitions: [(); 3].map(|()| Keyed::new(program.clone())),
             central: Central::new(program),
             now: START,
+            is_sliced: true,
             alerts: Vec::new(),
             updates: Vec::new(),
             central_updates: 0,
@@ -104,6 +109,9 @@ impl Run {
     /// Stamps the event with `now`, and checks that both ways raise the same alerts.
     pub fn send(&mut self, mut event: Event) {
         event.moment = Moment::of_packet(Stamp { time: self.now, source: 0, tie: 0 });
+        if !self.is_sliced {
+            return self.whole.event(&event, &mut self.alerts);
+        }
         let (mut expected, mut found, mut routed, mut onward) = (vec![], vec![], vec![], vec![]);
         self.whole.event(&event, &mut expected);
         let shard = (event.endpoints.client.0 ^ event.endpoints.server.0) % 3;
