@@ -147,6 +147,12 @@ groups:
         annotations:
           summary: The tap {{ $labels.subject }} had no ingress for a while, and missed frames.
 
+      - alert: SeineEventsWithheld
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="events_withheld"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Unanswered tries are kept from the rules because frames are lost, so scans may go unnamed.
+
       - alert: SeineInterfaceDown
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="interface_down"}) == 1
         labels: { severity: critical }

@@ -11,7 +11,7 @@ mod reference;
 mod shard;
 mod tournament;
 
-pub use blindness::{BlindSpot, GROUPS, Group, Grouper, Groups};
+pub use blindness::{BlindSpot, GROUPS, Group, Grouper, Groups, Loss, Ranking, Reach};
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp};
 pub use lane::Lane;

@@ -5,7 +5,7 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlindSpot, Grouper, Groups};
+use crate::{BlindSpot, Groups, Reach};
 
 /// What ingress did with each frame. With it, the reference gives the cluster's alerts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,27 +25,33 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    pub(crate) fn grouper(&self) -> Grouper {
-        Grouper::new(self.sources.iter().find_map(|source| source.group_key).unwrap_or(0))
+    pub(crate) fn group_key(&self) -> u64 {
+        self.sources.iter().find_map(|source| source.group_key).unwrap_or(0)
     }
 
-    pub(crate) fn blind_spots(&self) -> impl Iterator<Item = BlindSpot> {
-        let own = self.sources.iter().flat_map(|source| &source.blind_spots).copied();
-        own.chain(self.absences.iter().map(Absence::blind_spot))
+    /// Each with the name of its source.
+    pub fn blind_spots(&self) -> impl Iterator<Item = (&str, BlindSpot)> {
+        let own = self
+            .sources
+            .iter()
+            .flat_map(|source| source.blind_spots.iter().map(|&spot| (source.name.as_str(), spot)));
+        own.chain(self.absences.iter().map(|gone| (gone.source.as_str(), gone.blind_spot())))
     }
 }
 
-/// The time in which the other taps' silence is no evidence, because this one is missing.
+/// A time in which silence is no evidence, because this tap is missing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Absence {
     pub source: String,
     pub from_ns: Time,
     pub until_ns: Time,
+    #[serde(default)]
+    pub reach: Reach,
 }
 
 impl Absence {
     pub fn blind_spot(&self) -> BlindSpot {
-        BlindSpot::of_all(self.from_ns..self.until_ns)
+        BlindSpot::of_all(self.from_ns..self.until_ns).reaching(self.reach)
     }
 }
 
@@ -72,7 +78,7 @@ pub struct SourceReceipt {
     /// Where its refused and lost frames keep silence from counting.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub blind_spots: Vec<BlindSpot>,
-    /// Puts address pairs into groups. It is only given where some are named.
+    /// Puts address pairs into groups, and picks the misses that count. It is only given if needed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_key: Option<u64>,
 }

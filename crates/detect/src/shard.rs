@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::blindness::BlindSpots;
 use crate::lane::{Lane, LaneReader, Run};
 use crate::tournament::Tournament;
-use crate::{BlindSpot, Detector, Grouper};
+use crate::{Detector, Grouper, Loss, Ranking};
 
-/// Version 1 had no blind spots.
-const VERSION: u8 = 2;
+/// Version 1 had no blind spots, and version 2 did not know their sources.
+const VERSION: u8 = 3;
 
 /// Buffers that stay in the cache from one shard to the next.
 #[derive(Default)]
@@ -47,6 +47,8 @@ pub struct Tally {
     pub memory_bytes: u64,
     /// Events that rules ignored, over all rules.
     pub ignored: u64,
+    /// Events that no rule got, because of a blind spot.
+    pub withheld: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -66,13 +68,19 @@ pub enum ShardError {
 impl Shard {
     pub fn new(detector: Arc<Detector>, secret: u64) -> Self {
         let rules = Local::new(detector.program().clone(), secret);
-        let blind = BlindSpots::new(Grouper::new(Grouper::key_of(secret)));
+        let blind = BlindSpots::new(Grouper::key_of(secret));
         Self { detector, flows: Flows::new(secret), blind, rules, applied: Sum::default() }
     }
 
     /// Takes the parts of these that lie in `span`, which must be run next.
-    pub fn add_blind_spots(&mut self, spots: impl Iterator<Item = BlindSpot>, span: &Range<Time>) {
-        self.blind.add(spots.filter_map(|spot| spot.within(span)));
+    pub fn add_losses(
+        &mut self,
+        losses: impl Iterator<Item = Loss>,
+        ranking: &Ranking,
+        span: &Range<Time>,
+    ) {
+        let within = |loss: Loss| Some(Loss { spot: loss.spot.within(span)?, ..loss });
+        self.blind.add(losses.filter_map(within), ranking);
     }
 
     /// Applies from the next span on.
@@ -165,6 +173,7 @@ impl Shard {
             flows: self.flows.open_flows(),
             memory_bytes: (self.flows.memory_bytes() + self.rules.memory_bytes()) as u64,
             ignored: self.ignored().values().sum(),
+            withheld: self.blind.withheld(),
         }
     }
 
@@ -198,9 +207,10 @@ impl Shard {
         secret: u64,
         mut bytes: &[u8],
     ) -> Result<Self, ShardError> {
-        let mut blind = BlindSpots::new(Grouper::new(Grouper::key_of(secret)));
+        let mut blind = BlindSpots::new(Grouper::key_of(secret));
         match *bytes.split_off_first().ok_or(ShardError::Malformed)? {
             1 => {}
+            2 => blind.load_version_2(&mut bytes).ok_or(ShardError::Malformed)?,
             VERSION => blind.load(&mut bytes).ok_or(ShardError::Malformed)?,
             version => return Err(ShardError::Version(version)),
         }

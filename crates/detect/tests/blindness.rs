@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use seine_capture::{Frames, Next, Refusal};
 use seine_detect::{
-    Absence, BlindSpot, Detector, Groups, Options, Receipt, Reference, RefusedRange, Share,
+    Absence, BlindSpot, Detector, Groups, Options, Reach, Receipt, Reference, RefusedRange, Share,
     SourceReceipt,
 };
 use seine_model::{SECOND, Time};
@@ -49,7 +49,7 @@ fn refusing(tap: usize, spans: &[(Time, Time)], groups: Groups) -> SourceReceipt
         let share = (groups != Groups::ALL).then_some(Share { groups, count: 1 });
         let reason = Refusal::Overload;
         receipt.refusals.push(RefusedRange { first: before + 1, last, reason, share });
-        receipt.blind_spots.push(BlindSpot { from_ns, until_ns, groups });
+        receipt.blind_spots.push(BlindSpot { groups, ..BlindSpot::of_all(from_ns..until_ns) });
     }
     receipt
 }
@@ -84,7 +84,8 @@ fn taps_that_shed_different_shares_accuse_nobody_and_keep_most_of_what_both_saw(
 fn a_missing_tap_accuses_nobody_and_misses_count_again_after_it() {
     let mut gone = refusing(1, &[(3_000, 6_000)], Groups::ALL);
     let BlindSpot { from_ns, until_ns, .. } = gone.blind_spots.remove(0);
-    let absences = vec![Absence { source: gone.name.clone(), from_ns, until_ns }];
+    let absences =
+        vec![Absence { source: gone.name.clone(), from_ns, until_ns, reach: Reach::Everyone }];
     let receipt = Receipt { sources: vec![gone], absences, ..Receipt::default() };
     let left = assert_accuses_nobody(&each_miss(), receipt);
     assert!(left.iter().filter(|(rule, _)| rule == "failure").count() > 7 * 2_500);

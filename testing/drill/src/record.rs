@@ -126,8 +126,10 @@ pub fn merge(receipts: &[Receipt]) -> Receipt {
     let fullest = receipts.iter().max_by_key(|r| (r.rules.len(), r.zones != Default::default()));
     // An absence can only be cut short later.
     let mut absences: Vec<_> = receipts.iter().flat_map(|r| r.absences.clone()).collect();
-    absences.sort_by_key(|absence| (absence.from_ns, absence.source.clone(), absence.until_ns));
-    absences.dedup_by_key(|absence| (absence.from_ns, absence.source.clone()));
+    absences.sort_by_key(|absence| {
+        (absence.from_ns, absence.source.clone(), absence.reach, absence.until_ns)
+    });
+    absences.dedup_by_key(|absence| (absence.from_ns, absence.source.clone(), absence.reach));
     Receipt { sources, pace, absences, ..fullest.cloned().unwrap_or_default() }
 }
 

@@ -1,7 +1,7 @@
 //! Schedules the times in which silence is no evidence, because a live tap is missing.
 
-use seine_detect::Absence;
-use seine_model::SECOND;
+use seine_detect::{Absence, Reach};
+use seine_model::{SECOND, Time};
 
 use super::Control;
 use crate::message::ledger::{Progress, Standing};
@@ -11,6 +11,9 @@ use crate::message::tap::LONGEST_ABSENCE;
 /// Absences that no replay can need, and that are still listed for receipts.
 const LISTED: usize = 1_024;
 
+/// The end of an absence that only the tap's return cuts short. JSON readers can hold it.
+const OPEN_ENDED: Time = i64::MAX as Time;
+
 impl Control {
     /// Takes news of a source, before time goes on without it.
     pub(super) fn begin_absence(&mut self, source: SourceId, progress: &Progress) {
@@ -18,36 +21,51 @@ impl Control {
         else {
             return;
         };
+        let mut other_taps = self.map.sources.iter().filter(|(id, tap)| **id != source && tap.live);
+        let has_others = other_taps.clone().next().is_some();
         let is_missed = is_one_way && !info.abandoned;
-        let (delay, length) = match progress.standing {
-            Standing::LeftBehind if is_missed => (0, LONGEST_ABSENCE),
-            // It took no answer from the other taps, so only its own last tries are in doubt.
-            Standing::LeftBehind => (0, 1),
-            // It was stopped on purpose, perhaps for a restart. Its last second's timers still fire.
-            Standing::Ended if is_missed && self.has_other_tap(source) => {
-                (SECOND + 1, self.map.shape.tuning.leave_source_after_ms.saturating_mul(1_000_000))
-            }
-            _ => return,
+        let now = progress.promised.max(self.horizon);
+        let absence = |delay: Time, length: Time, reach| {
+            let from_ns = now.saturating_add(delay);
+            let until_ns = from_ns.saturating_add(length).min(OPEN_ENDED);
+            Absence { source: info.name.clone(), from_ns, until_ns, reach }
         };
-        let from_ns = progress.promised.max(self.horizon).saturating_add(delay);
-        let (source, until_ns) = (info.name.clone(), from_ns.saturating_add(length));
-        let trim = self.trim;
-        let absences = &mut self.edit_map().absences;
-        absences.push(Absence { source, from_ns, until_ns });
-        while absences.len() > LISTED && absences[0].until_ns <= trim {
-            absences.remove(0);
+        let mut begun = Vec::from_iter(match progress.standing {
+            Standing::Open | Standing::Waiting => return,
+            Standing::LeftBehind if is_missed => Some(absence(0, LONGEST_ABSENCE, Reach::Everyone)),
+            Standing::LeftBehind => Some(absence(0, 1, Reach::Own)),
+            // It was stopped on purpose, perhaps for a restart. Its last second's timers still fire.
+            Standing::Ended => {
+                let length = self.map.shape.tuning.leave_source_after_ms.saturating_mul(1_000_000);
+                let others_go_on =
+                    other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
+                (is_missed && others_go_on).then(|| absence(SECOND + 1, length, Reach::Everyone))
+            }
+        });
+        // However long it stays away, a client that goes on may have had its answer there.
+        begun.extend((is_one_way && has_others).then(|| absence(0, OPEN_ENDED, Reach::Handshakes)));
+        if !begun.is_empty() {
+            let trim = self.trim;
+            let absences = &mut self.edit_map().absences;
+            absences.extend(begun);
+            let surplus = absences.len().saturating_sub(LISTED);
+            absences.extract_if(.., |old| old.until_ns <= trim).take(surplus).for_each(drop);
         }
     }
 
-    fn has_other_tap(&self, source: SourceId) -> bool {
-        let mut others = self.map.sources.iter().filter(|(id, info)| **id != source && info.live);
-        others.any(|(id, _)| self.progress[id].standing == Standing::Open)
+    /// The tap has returned.
+    pub(super) fn end_absence(&mut self, source: &str) {
+        self.cut_absences(|absence| absence.source == source);
     }
 
-    /// The tap has returned, or an operator has sealed it.
-    pub(super) fn end_absence(&mut self, source: &str) {
+    /// An operator has sealed the tap.
+    pub(super) fn give_up_on(&mut self, source: &str) {
+        self.cut_absences(|absence| absence.source == source && absence.reach != Reach::Handshakes);
+    }
+
+    fn cut_absences(&mut self, is_meant: impl Fn(&Absence) -> bool) {
         let horizon = self.horizon;
-        for absence in self.edit_map().absences.iter_mut().filter(|a| a.source == source) {
+        for absence in self.edit_map().absences.iter_mut().filter(|absence| is_meant(absence)) {
             absence.until_ns = absence.until_ns.min(horizon.max(absence.from_ns.saturating_add(1)));
         }
     }
@@ -55,8 +73,6 @@ impl Control {
 
 #[cfg(test)]
 mod tests {
-    use seine_model::Time;
-
     use super::*;
     use crate::message::control::{Claim, Request};
     use crate::message::map::{Charter, Shape};
@@ -80,31 +96,49 @@ mod tests {
         control.advance(vec![(source, progress)], 0);
     }
 
+    const NEVER: Time = OPEN_ENDED / SECOND;
+
     /// West goes at second 100, and `then` happens at second 110. Gives the absences in seconds.
-    fn absences(standing: Standing, one_way: bool, then: fn(&mut Control)) -> Vec<(Time, Time)> {
+    fn absences(
+        standing: Standing,
+        one_way: bool,
+        then: fn(&mut Control),
+    ) -> Vec<(Time, Time, Reach)> {
         let (shape, founders, rules) = (Shape::smallest(), Vec::new(), Default::default());
         let control = &mut Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
         ["east", "west"].into_iter().for_each(|name| register(control, name));
         hear(control, 1, 100, standing, one_way);
         hear(control, 0, 110, Standing::Open, one_way);
         then(control);
-        control.map.absences.iter().map(|a| (a.from_ns / SECOND, a.until_ns / SECOND)).collect()
+        control
+            .map
+            .absences
+            .iter()
+            .map(|a| (a.from_ns / SECOND, a.until_ns / SECOND, a.reach))
+            .collect()
     }
 
     #[test]
-    fn a_one_way_tap_is_missed_until_it_returns_or_is_sealed_or_given_up() {
+    fn a_one_way_tap_is_missed_until_it_is_sealed_or_given_up_and_for_handshakes_until_it_returns()
+    {
         let seal = |control: &mut Control| {
             control.grant(Request::Seal { source: "west".into() }).unwrap();
         };
-        assert_eq!(absences(Standing::LeftBehind, true, |_| {}), [(100, 700)]);
-        assert_eq!(absences(Standing::LeftBehind, true, |c| register(c, "west")), [(100, 110)]);
-        assert_eq!(absences(Standing::LeftBehind, true, seal), [(100, 110)]);
-        assert_eq!(absences(Standing::Ended, true, |_| {}), [(101, 114)]);
+        let missed = |from, until, returns| {
+            [(from, until, Reach::Everyone), (100, returns, Reach::Handshakes)]
+        };
+        assert_eq!(absences(Standing::LeftBehind, true, |_| {}), missed(100, 700, NEVER));
+        assert_eq!(
+            absences(Standing::LeftBehind, true, |c| register(c, "west")),
+            missed(100, 110, 110)
+        );
+        assert_eq!(absences(Standing::LeftBehind, true, seal), missed(100, 110, NEVER));
+        assert_eq!(absences(Standing::Ended, true, |_| {}), missed(101, 114, NEVER));
     }
 
     #[test]
     fn a_tap_that_sees_both_sides_is_not_missed() {
-        assert_eq!(absences(Standing::LeftBehind, false, |_| {}), [(100, 100)]);
+        assert_eq!(absences(Standing::LeftBehind, false, |_| {}), [(100, 100, Reach::Own)]);
         assert_eq!(absences(Standing::Ended, false, |_| {}), []);
     }
 }

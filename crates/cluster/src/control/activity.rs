@@ -25,6 +25,8 @@ const HALF_LIFE: Time = 300 * SECOND;
 pub(super) struct Activities {
     sources: BTreeMap<SourceId, Activity>,
     read_at: Option<Duration>,
+    /// `None` until the store has reported to this leader.
+    pub withheld: Option<Counter>,
 }
 
 #[derive(Default)]
@@ -47,6 +49,10 @@ impl Activities {
         }
         // What a new leader finds may be long past.
         let at = self.read_at.replace(now).map(|_| now);
+        if sources.has_heard_saved {
+            let at = self.withheld.as_ref().map(|_| now);
+            self.withheld.get_or_insert_default().read(sources.saved.tally.withheld, at);
+        }
         for (&source, info) in &control.map.sources {
             let activity = self.sources.entry(source).or_default();
             let progress = sources.latest(control, source);

@@ -50,6 +50,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         packets,
         alerts: saved.alerts,
         ignored_events: saved.tally.ignored,
+        withheld_events: saved.tally.withheld,
         skipped: saved.tally.skipped,
         horizon_ns: control.horizon,
         saved_ns: saved.until,

@@ -90,7 +90,7 @@ impl Control {
                 };
                 let (id, _) = self.map.source_named(&source).ok_or_else(unknown)?;
                 self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
-                self.end_absence(&source);
+                self.give_up_on(&source);
             }
             Request::Scale(size) if size.is_sound() => self.pool.resize(size),
             Request::Scale(_) => return Err(Rejection(PoolSize::ADVICE.into())),
@@ -141,8 +141,17 @@ impl Control {
         self.end_absence(&name);
         let map = self.edit_map();
         let journal = (source % u32::from(map.shape.journals)) as u16;
-        let info =
-            SourceInfo { name, journal, live, session: number, writer, start, abandoned: false };
+        let joined = map.sources.get(&source).map_or(start, |known| known.joined);
+        let info = SourceInfo {
+            name,
+            journal,
+            live,
+            session: number,
+            writer,
+            start,
+            abandoned: false,
+            joined,
+        };
         if map.sources.insert(source, info).is_none() {
             let mut ranking: Vec<_> = map.sources.keys().copied().collect();
             ranking.sort_by_key(|id| &map.sources[id].name);

@@ -171,7 +171,7 @@ impl Intake {
         let is_near = |spot: &BlindSpot| time < spot.until_ns.saturating_add(ONE_SPOT_WITHIN);
         if !self.blind_spots.last().is_some_and(is_near) {
             let groups = Groups::default();
-            self.blind_spots.push(BlindSpot { from_ns: time, until_ns: time, groups });
+            self.blind_spots.push(BlindSpot { groups, ..BlindSpot::of_all(time..time) });
         }
         let spot = self.blind_spots.last_mut().expect("there is one by now");
         spot.from_ns = spot.from_ns.min(time);

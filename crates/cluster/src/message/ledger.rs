@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use seine_batch::Cursor;
 use seine_capture::Refusal;
-use seine_detect::{BlindSpan, BlindSpot, Blindness, Groups, RefusedRange, Share, SourceReceipt};
+use seine_detect::{BlindSpan, BlindSpot, Groups, RefusedRange, Share, SourceReceipt};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ const SHOWN_BLIND_SPANS: usize = 8;
 /// Overload adds about one for each batch, so these last for half a day of it.
 const LISTED_BLIND_SPOTS: usize = 1 << 18;
 /// Beyond any capture's time, and any count in one batch. Sums of these do not overflow.
-const MAX_TIME: Time = 3 << 62;
+pub(super) const MAX_TIME: Time = 3 << 62;
 const MAX_FRAMES: u64 = 1 << 44;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub(crate) struct Batch {
     pub close: Option<Close>,
     #[serde(default)]
     pub tap: Option<TapBatch>,
-    /// Where its ingress knows of lost frames. See [`Ledger::blind_spots_of`].
+    /// Where its ingress knows of lost frames. See [`super::blind_spots`].
     #[serde(default)]
     pub blind_spots: Vec<BlindSpot>,
     /// The key of its groups of pairs. Format 1 has none, and its refusals blinded nothing.
@@ -278,33 +278,6 @@ impl Ledger {
         }))
     }
 
-    /// The blind spots that the next batch gives. Time may have passed what the source had
-    /// promised, so an earlier loss is dated then: it still cuts the conversations that go on.
-    fn blind_spots_of(&self, batch: &Batch) -> Vec<BlindSpot> {
-        let (promised, mut spots) = (self.progress.promised, batch.blind_spots.clone());
-        if batch.group_key.is_some() && batch.refusals.iter().any(|run| run.reason == Refusal::Late)
-        {
-            let until = batch.tap.as_ref().map_or(promised, |_| batch.promised);
-            spots.push(BlindSpot::of_all(promised..until));
-        }
-        if let Some(tap) = &batch.tap {
-            let is_two_way = ![tap.is_one_way, self.progress.is_one_way].contains(&Some(true));
-            for &BlindSpan { from_ns, until_ns, cause, .. } in &tap.blind_spans {
-                if is_two_way && cause == Blindness::NoCapture {
-                    // In between, the tries were lost together with their answers.
-                    spots.extend([from_ns, until_ns].map(|edge| BlindSpot::of_all(edge..edge)));
-                } else {
-                    spots.push(BlindSpot::of_all(from_ns..until_ns));
-                }
-            }
-        }
-        for spot in &mut spots {
-            spot.from_ns = spot.from_ns.min(MAX_TIME).max(promised);
-            spot.until_ns = spot.until_ns.min(MAX_TIME).max(spot.from_ns.saturating_add(1));
-        }
-        spots
-    }
-
     /// The last time of which a stored batch tells.
     pub fn reach(&self) -> Option<Time> {
         self.progress.last.max(self.last_blind)
@@ -312,7 +285,7 @@ impl Ledger {
 
     /// Returns the batch's blind spots.
     pub fn record(&mut self, batch: Batch, bytes: usize) -> Vec<BlindSpot> {
-        let spots = self.blind_spots_of(&batch);
+        let spots = super::blind_spots::of(&batch, &self.progress);
         self.last_blind = self.last_blind.max(spots.iter().map(|spot| spot.until_ns - 1).max());
         if batch.starts_file {
             let earlier = std::mem::take(&mut self.file).mark;
@@ -327,15 +300,12 @@ impl Ledger {
         file.finished = batch.close.is_some() || file.finished && file.mark == batch.file;
         file.mark = batch.file;
         for &spot in &spots {
-            match file.blind_spots.back_mut().filter(|last| last.groups == spot.groups) {
-                Some(last) if (last.from_ns..=last.until_ns).contains(&spot.from_ns) => {
-                    last.until_ns = last.until_ns.max(spot.until_ns);
-                }
-                _ => file.blind_spots.push_back(spot),
+            if !file.blind_spots.back_mut().is_some_and(|last| last.absorb(&spot)) {
+                file.blind_spots.push_back(spot);
             }
         }
         file.blind_spots.drain(..file.blind_spots.len().saturating_sub(LISTED_BLIND_SPOTS));
-        if batch.blind_spots.iter().any(|spot| spot.groups != Groups::ALL)
+        if spots.iter().any(|spot| spot.groups != Groups::ALL || spot.trust > 0)
             || batch.refusals.iter().any(|run| run.share.is_some())
         {
             file.group_key = batch.group_key;

@@ -178,6 +178,9 @@ pub(crate) struct SourceInfo {
     pub start: Time,
     /// An operator has asked to end this session.
     pub abandoned: bool,
+    /// The horizon when its first session began, from which on it is ranked.
+    #[serde(default)]
+    pub joined: Time,
 }
 
 /// The right to write one source.

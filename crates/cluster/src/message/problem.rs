@@ -51,6 +51,7 @@ kinds! {
     Overload = "overload", Failing;
     MemoryFull = "memory_full", Failing;
     SkippedMalformed = "skipped_malformed", Failing;
+    EventsWithheld = "events_withheld", Failing;
     TotalsUnknown = "totals_unknown", Failing;
 
     SourceLost = "source_lost", Failing;

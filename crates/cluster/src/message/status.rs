@@ -35,6 +35,8 @@ pub struct Status {
     pub packets: Packets,
     pub alerts: u64,
     pub ignored_events: u64,
+    /// Events that no rule got, because a lost frame could explain them.
+    pub withheld_events: u64,
     /// Acknowledged or not.
     pub skipped: Skipped,
     /// All sources have passed this time.

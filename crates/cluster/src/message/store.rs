@@ -51,6 +51,8 @@ pub(crate) struct Tally {
     pub ignored: u64,
     #[serde(default)]
     pub skipped: Skipped,
+    #[serde(default)]
+    pub withheld: u64,
 }
 
 /// The latest packet times at which something malformed was left out, which no sound cluster does.
@@ -81,6 +83,7 @@ impl std::iter::Sum for Tally {
             updates: a.updates.saturating_add(b.updates),
             ignored: a.ignored.saturating_add(b.ignored),
             skipped: a.skipped.latest(b.skipped),
+            withheld: a.withheld.saturating_add(b.withheld),
         })
     }
 }

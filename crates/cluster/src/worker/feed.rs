@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_batch::{Cursor, Record, SliceError};
-use seine_detect::Lane;
+use seine_detect::{Lane, Loss};
 use seine_model::Time;
 
 use super::fetch_progress::{Arrival, FetchProgress};
@@ -139,7 +139,8 @@ impl Feed {
         for PulledSource { source, next_batch, promised, slices, blind_spots } in sources {
             if !blind_spots.is_empty() {
                 let cohort = slots.values_mut().filter(|slot| asked_for.contains(&slot.arrival));
-                cohort.for_each(|slot| slot.blind_spots.extend(&blind_spots));
+                let losses = blind_spots.iter().map(|&spot| Loss { source: Some(source), spot });
+                cohort.for_each(|slot| slot.losses.extend(losses.clone()));
             }
             let before = data.len();
             if !slices.is_empty() && !self.lanes.contains(&source) {

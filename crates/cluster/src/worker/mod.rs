@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_detect::{Absence, Detector};
+use seine_detect::{Detector, Loss};
 use seine_model::Time;
 
 use self::checkpoints::Checkpointer;
@@ -247,13 +247,17 @@ impl WorkerNode {
         }
         let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
         let (_, ranking) = in_force(&map.rankings, from).ok_or(WireError::Malformed)?;
-        let absences = map.absences.iter().map(Absence::blind_spot);
+        let losses = map.absences.iter().filter_map(|absence| {
+            let spot = absence.blind_spot().within(&(from..to))?;
+            Some(Loss { source: Some(map.source_named(&absence.source)?.0), spot })
+        });
         let round = Round {
             to,
             ranks: self.feed.ranks(ranking),
             rules: rules.number,
             detector: self.detector(view, rules)?,
-            blind_spots: absences.filter_map(|spot| spot.within(&(from..to))).collect(),
+            losses: losses.collect(),
+            ranking: ranking.iter().map(|id| (*id, map.sources[id].joined)).collect(),
         };
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let (workers, bytes) = (self.assignment.workers, self.feed.bytes_before(to));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seine_detect::{BlindSpot, Detector, Lane, Shard, ShardError};
+use seine_detect::{Detector, Lane, Loss, Ranking, Shard, ShardError};
 use seine_model::{Moment, Order, Time};
 use seine_rules::Updates;
 
@@ -21,7 +21,8 @@ pub(super) struct Round {
     pub rules: u32,
     pub detector: Arc<Detector>,
     /// Those of missing taps.
-    pub blind_spots: Vec<BlindSpot>,
+    pub losses: Vec<Loss>,
+    pub ranking: Ranking,
 }
 
 /// The updates of a shard's last round, by partition.
@@ -57,7 +58,7 @@ pub(super) struct Slot {
     pub time: Time,
     pub lanes: Vec<Lane>,
     /// Those that came with the slices, until the shard has passed them.
-    pub blind_spots: Vec<BlindSpot>,
+    pub losses: Vec<Loss>,
     pub output: Output,
     pub tally: Tally,
     pub tally_reported: Option<Tally>,
@@ -89,7 +90,7 @@ impl Slot {
             rules,
             time,
             lanes: Vec::new(),
-            blind_spots: Vec::new(),
+            losses: Vec::new(),
             output: Output {
                 from: time,
                 partitions: vec![Vec::new(); shape.partitions.into()],
@@ -112,12 +113,13 @@ impl Slot {
         self.lanes.iter_mut().zip(&round.ranks).for_each(|(lane, rank)| lane.rank = *rank);
         self.output.from = self.time;
         let span = self.time..round.to;
-        let spots = self.blind_spots.iter().chain(&round.blind_spots).copied();
+        let losses = self.losses.iter().chain(&round.losses).copied();
         #[cfg(feature = "planted-bugs")]
-        let spots =
-            spots.filter(|spot| !Bug::ForgetBlindSpots.is_planted() || spot.from_ns >= span.start);
-        self.shard.add_blind_spots(spots, &span);
-        self.blind_spots.retain(|spot| spot.until_ns > round.to);
+        let losses = losses.filter(|Loss { spot, .. }| {
+            !Bug::ForgetBlindSpots.is_planted() || spot.from_ns >= span.start
+        });
+        self.shard.add_losses(losses, &round.ranking, &span);
+        self.losses.retain(|loss| loss.spot.until_ns > round.to);
         self.shard.run(&mut self.lanes, span, &mut self.output)?;
         self.time = round.to;
         self.tally = Tally { skipped: self.output.skipped, ..tally(&self.shard) };
@@ -131,6 +133,15 @@ impl Slot {
 }
 
 fn tally(shard: &Shard) -> Tally {
-    let seine_detect::Tally { packets, checksum, flows, memory_bytes, ignored } = shard.tally();
-    Tally { packets, checksum, flows, worker_bytes: memory_bytes, ignored, ..Tally::default() }
+    let seine_detect::Tally { packets, checksum, flows, memory_bytes, ignored, withheld } =
+        shard.tally();
+    Tally {
+        packets,
+        checksum,
+        flows,
+        worker_bytes: memory_bytes,
+        ignored,
+        withheld,
+        ..Tally::default()
+    }
 }

@@ -14,6 +14,7 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     metrics.one("cluster_keeping_up", "Whether alerts are saved in time.", status.keeping_up.into());
     metrics.one("cluster_problems", "Problems that `seine status` lists.", status.problems.len() as f64);
     metrics.one("cluster_alerts_total", "Saved alerts.", status.alerts as f64);
+    metrics.one("cluster_withheld_events_total", "Events that no rule got, because a lost frame could explain them.", status.withheld_events as f64);
     metrics.one("cluster_alert_delay_seconds", "The longest that a packet has waited for its alerts to be saved, in the last two seconds.", status.delay_ms as f64 / 1e3);
     metrics.one("cluster_horizon_seconds", "The packet time that all sources have passed.", seconds(status.horizon_ns));
     metrics.one("cluster_saved_seconds", "The packet time up to which all alerts are saved.", seconds(status.saved_ns));

@@ -51,6 +51,10 @@ impl Groups {
         self.0[usize::from(group / 64)] |= 1 << (group % 64);
     }
 
+    pub fn without(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
     pub fn iter(self) -> impl Iterator<Item = Group> {
         (0..=Group::MAX).filter(move |&group| self.has(group))
     }

@@ -3,65 +3,96 @@
 //! Every event passes here on its way from the flows to the rules. What was seen always counts.
 
 mod groups;
+mod silence;
+mod spot;
 
-use std::ops::Range;
+use std::hash::Hasher;
+use std::sync::Arc;
 
-use seine_model::{Event, EventData, Limits, SECOND, Time, proto};
+use seine_model::{Endpoints, Event, EventData, Limits, Stamp, Time};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 pub use self::groups::{GROUPS, Group, Grouper, Groups};
+use self::silence::Silence;
+pub use self::spot::{BlindSpot, Reach};
 
-/// How far an answer on one tap can be stamped before its try on another.
-const TAP_SKEW: Time = SECOND / 10;
-
-/// A span of packet time in which frames of these groups may have been lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlindSpot {
-    pub from_ns: Time,
-    pub until_ns: Time,
-    pub groups: Groups,
+/// A blind spot, and the number of the source that had it. With none, every source had it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Loss {
+    pub source: Option<u32>,
+    pub spot: BlindSpot,
 }
 
-impl BlindSpot {
-    pub fn of_all(span: Range<Time>) -> Self {
-        Self { from_ns: span.start, until_ns: span.end, groups: Groups::ALL }
-    }
+/// The sources in the order of their names, each with its number and the time at which it joined.
+#[derive(Clone, Default)]
+pub struct Ranking(Arc<[(u32, Time)]>);
 
-    /// Its part within a span, if it has one.
-    pub fn within(self, span: &Range<Time>) -> Option<Self> {
-        let (from_ns, until_ns) = (self.from_ns.max(span.start), self.until_ns.min(span.end));
-        (from_ns < until_ns).then_some(Self { from_ns, until_ns, ..self })
+impl FromIterator<(u32, Time)> for Ranking {
+    fn from_iter<I: IntoIterator<Item = (u32, Time)>>(sources: I) -> Self {
+        Self(sources.into_iter().collect())
+    }
+}
+
+impl Ranking {
+    /// A stamp holds its source's rank among those that had joined by then.
+    fn source_of(&self, stamp: Stamp) -> Option<u32> {
+        let mut joined = self.0.iter().filter(|(_, joined)| *joined <= stamp.time);
+        joined.nth(stamp.source.into()).map(|(source, _)| *source)
     }
 }
 
 /// The blind spots so far.
 pub(crate) struct BlindSpots {
+    key: u64,
     grouper: Grouper,
+    ranking: Ranking,
     /// Those that no event has reached yet, latest first.
-    upcoming: Vec<BlindSpot>,
-    /// By group, the end of the others. Empty while there are none.
-    blind_until: Vec<Time>,
+    upcoming: Vec<Loss>,
+    /// The others, by their ends. Each keeps only the groups that no later one blinds as much.
+    begun: Vec<Loss>,
+    withheld: u64,
 }
 
 impl BlindSpots {
-    pub fn new(grouper: Grouper) -> Self {
-        Self { grouper, upcoming: Vec::new(), blind_until: Vec::new() }
+    pub fn new(key: u64) -> Self {
+        let (ranking, upcoming, begun) = Default::default();
+        Self { key, grouper: Grouper::new(key), ranking, upcoming, begun, withheld: 0 }
+    }
+
+    /// How many events the rules did not get.
+    pub fn withheld(&self) -> u64 {
+        self.withheld
     }
 
     /// Each must be added before any event that is later than its start.
-    pub fn add(&mut self, spots: impl Iterator<Item = BlindSpot>) {
-        self.upcoming.extend(spots);
-        self.upcoming.sort_by_key(|spot| std::cmp::Reverse(spot.from_ns));
+    pub fn add(&mut self, losses: impl Iterator<Item = Loss>, ranking: &Ranking) {
+        self.upcoming.extend(losses);
+        self.upcoming.sort_by_key(|loss| std::cmp::Reverse(loss.spot.from_ns));
+        if self.has_any() {
+            self.ranking = ranking.clone();
+        }
+    }
+
+    #[inline(always)]
+    fn has_any(&self) -> bool {
+        !(self.upcoming.is_empty() && self.begun.is_empty())
     }
 
     /// Takes in those that begin before `time`. No later event may be older than that.
     pub fn advance(&mut self, time: Time) {
-        while let Some(spot) = self.upcoming.pop_if(|spot| spot.from_ns < time) {
-            self.blind_until.resize(GROUPS, 0);
-            for group in spot.groups.iter() {
-                let until = &mut self.blind_until[usize::from(group)];
-                *until = spot.until_ns.max(*until);
-            }
+        while let Some(new) = self.upcoming.pop_if(|loss| loss.spot.from_ns < time) {
+            self.begun.retain_mut(|Loss { source, spot }| {
+                if (*source, spot.reach) == (new.source, new.spot.reach)
+                    && spot.until_ns <= new.spot.until_ns
+                    && spot.trust >= new.spot.trust
+                {
+                    spot.groups = spot.groups.without(&new.spot.groups);
+                }
+                spot.groups != Groups::default()
+            });
+            let place = self.begun.partition_point(|old| old.spot.until_ns <= new.spot.until_ns);
+            self.begun.insert(place, new);
         }
     }
 
@@ -69,11 +100,11 @@ impl BlindSpots {
     pub fn pass(&mut self, limits: &Limits, event: &Event, emit: impl FnOnce(&Event)) {
         let mut event = event;
         let assumed;
-        if !(self.upcoming.is_empty() && self.blind_until.is_empty())
-            && self.is_in_doubt(limits, event)
-        {
+        if self.has_any() && self.is_excused(limits, event) {
             // A conversation that goes on has most likely been answered.
-            let EventData::ContactMade { late, stray, .. } = event.data else { return };
+            let EventData::ContactMade { late, stray, .. } = event.data else {
+                return self.withheld += 1;
+            };
             assumed =
                 Event { data: EventData::ContactMade { answered: true, late, stray }, ..*event };
             event = &assumed;
@@ -82,44 +113,53 @@ impl BlindSpots {
     }
 
     #[inline(never)]
-    fn is_in_doubt(&mut self, limits: &Limits, event: &Event) -> bool {
-        let Some(silence) = silence_before(limits, event) else { return false };
+    fn is_excused(&mut self, limits: &Limits, event: &Event) -> bool {
+        let Some(silence) = Silence::behind(event, limits) else { return false };
         self.advance(event.moment.time);
-        let group = self.grouper.group(Some((event.endpoints.client, event.endpoints.server)));
-        let since = event.moment.cause.time.saturating_sub(silence.saturating_add(TAP_SKEW));
-        self.blind_until.get(usize::from(group)).is_some_and(|&until| until > since)
+        let recent = self.begun.iter().rev().take_while(|loss| loss.spot.until_ns > silence.since);
+        if recent.clone().next().is_none() {
+            return false;
+        }
+        let ends = &event.endpoints;
+        let group = self.grouper.group(Some((ends.client, ends.server)));
+        let carrier = self.ranking.source_of(event.moment.cause);
+        let explaining = recent.filter(|Loss { source, spot }| {
+            let is_own = source.is_none() || *source == carrier;
+            spot.groups.has(group) && silence.is_explained_by(spot.reach, is_own)
+        });
+        let trust = explaining.map(|loss| loss.spot.trust).min();
+        trust.is_some_and(|trust| trust == 0 || self.lot(ends) >= trust)
+    }
+
+    /// Below 255. It is keyed, so that no scanner can choose the targets that are excused.
+    fn lot(&self, ends: &Endpoints) -> u8 {
+        let mut hasher = SipHasher13::new_with_keys(self.key, 1);
+        hasher.write(&ends.client.0.to_le_bytes());
+        hasher.write(&ends.server.0.to_le_bytes());
+        hasher.write(&[ends.server_port.to_le_bytes(), [ends.proto, 0]].concat());
+        (hasher.finish() % u64::from(u8::MAX)) as u8
     }
 
     /// Once it has been advanced past all that were added.
     pub fn save(&self, out: &mut Vec<u8>) {
         debug_assert!(self.upcoming.is_empty());
-        out.push((!self.blind_until.is_empty()).into());
-        out.extend(self.blind_until.iter().flat_map(|until| until.to_le_bytes()));
+        postcard::to_io(&(self.withheld, &self.begun), out).expect("a Vec takes any length");
     }
 
     pub fn load(&mut self, bytes: &mut &[u8]) -> Option<()> {
-        let groups = GROUPS * usize::from(*bytes.split_off_first()? != 0);
-        let (words, _) = bytes.split_off(..groups * size_of::<Time>())?.as_chunks();
-        self.blind_until = words.iter().copied().map(Time::from_le_bytes).collect();
+        ((self.withheld, self.begun), *bytes) = postcard::take_from_bytes(bytes).ok()?;
         Some(())
     }
-}
 
-/// For an event that rests on something not having been seen: for how long before the packet that
-/// caused it. For a timer, that is the packet that set it.
-fn silence_before(limits: &Limits, event: &Event) -> Option<Time> {
-    let is_timed_out = event.moment.cause.time < event.moment.time;
-    // What looks like a probe may be the reply to a datagram that was lost.
-    let as_probe = if event.endpoints.proto == proto::UDP { limits.linger } else { 0 };
-    match event.data {
-        // With its handshake lost, any connection that is still open looks like this.
-        EventData::ContactMissed { stray: true, .. } => Some(limits.tcp_idle),
-        EventData::ContactMissed { refused: true, .. } => None,
-        EventData::ContactMade { answered: false, .. } => Some(limits.linger),
-        EventData::ContactMissed { .. }
-        | EventData::AttemptFailed {}
-        | EventData::AttemptUnconfirmed {}
-        | EventData::ProbeUnanswered {} => is_timed_out.then_some(as_probe),
-        _ => None,
+    /// A checkpoint of version 2 holds, for each group, until when it was blind.
+    pub fn load_version_2(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let groups = GROUPS * usize::from(*bytes.split_off_first()? != 0);
+        let (ends, _) = bytes.split_off(..groups * size_of::<Time>())?.as_chunks();
+        self.upcoming.extend((0..=Group::MAX).zip(ends).map(|(group, &end)| {
+            let all = BlindSpot::of_all(0..Time::from_le_bytes(end));
+            Loss { source: None, spot: BlindSpot { groups: Groups::from_iter([group]), ..all } }
+        }));
+        self.advance(Time::MAX);
+        Some(())
     }
 }

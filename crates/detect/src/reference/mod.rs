@@ -16,7 +16,7 @@ pub use self::summary::{Refused, SourceSummary, Summary};
 use self::tap::Tap;
 use crate::blindness::BlindSpots;
 use crate::tournament::Tournament;
-use crate::{Detector, Receipt};
+use crate::{Detector, Loss, Receipt};
 
 /// How often, in packet time, rules free the state that has left their windows.
 const EXPIRY_INTERVAL: Time = SECOND / 100;
@@ -70,6 +70,17 @@ pub struct Reference<F> {
     on_alert: F,
 }
 
+/// Numbers each source by its rank. One that is only in the receipt has carried no try.
+fn blind_spots(receipt: &Receipt, ranked: &[(String, Box<dyn Frames>)]) -> BlindSpots {
+    let losses = receipt.blind_spots().map(|(name, spot)| {
+        let rank = ranked.binary_search_by(|input| input.0.as_str().cmp(name));
+        Loss { source: Some(rank.unwrap_or(ranked.len()) as u32), spot }
+    });
+    let mut blind = BlindSpots::new(receipt.group_key());
+    blind.add(losses, &(0..ranked.len() as u32).map(|rank| (rank, 0)).collect());
+    blind
+}
+
 impl<F: FnMut(Alert)> Reference<F> {
     /// Reads the named sources to their ends. One that fails ends early, and the summary says why.
     ///
@@ -81,12 +92,11 @@ impl<F: FnMut(Alert)> Reference<F> {
         on_alert: F,
     ) -> Summary {
         inputs.sort_by(|a, b| a.0.cmp(&b.0));
+        let no_receipt = Receipt::default();
+        let blind = blind_spots(options.receipt.as_ref().unwrap_or(&no_receipt), &inputs);
         let ranked = (0..).zip(inputs);
         let mut taps: Vec<_> =
             ranked.map(|(rank, input)| Tap::new(rank, input, &options)).collect();
-        let receipt = options.receipt.take().unwrap_or_default();
-        let mut blind = BlindSpots::new(receipt.grouper());
-        blind.add(receipt.blind_spots());
         let mut reference = Self::new(options.schedule.clone(), blind, on_alert);
         reference.merge(&mut taps, &mut options);
 
@@ -94,7 +104,11 @@ impl<F: FnMut(Alert)> Reference<F> {
         let end = last_frame.map_or(0, |time| time.saturating_add(SECOND + 1));
         reference.advance(taps.iter().map(Tap::promised).fold(end, Time::max));
         let sources = taps.into_iter().map(Tap::summary).collect();
-        Summary::new(sources, reference.flows.counts(), reference.alerts, reference.rules.ignored())
+        let Self { flows, blind, rules, alerts, .. } = reference;
+        Summary {
+            withheld: blind.withheld(),
+            ..Summary::new(sources, flows.counts(), alerts, rules.ignored())
+        }
     }
 
     fn new(mut upcoming: Vec<(Time, Arc<Detector>)>, blind: BlindSpots, on_alert: F) -> Self {

@@ -24,6 +24,8 @@ pub struct Summary {
     pub unread: BTreeMap<&'static str, u64>,
     /// Events on an ignore list, by rule.
     pub ignored: Ignored,
+    /// Events that no rule got, because of a receipt's blind spots.
+    pub withheld: u64,
     pub sources: Vec<SourceSummary>,
 }
 
@@ -74,6 +76,7 @@ impl Summary {
             undecoded,
             unread: flows.unread().into_iter().filter(|&(_, count)| count > 0).collect(),
             ignored: ignored.clone(),
+            withheld: 0,
             sources,
         }
     }

@@ -1,5 +1,7 @@
 //! Problems of the path from frames to alerts as a whole.
 
+use std::time::Duration;
+
 use seine_capture::Refusal;
 use seine_model::SECOND;
 
@@ -13,11 +15,18 @@ pub(super) fn find(
     status: &Status,
     control: &Control,
     leader: &Leader,
+    now: Duration,
     problems: &mut Vec<Problem>,
 ) {
     problems.extend(skips(status.skipped, control.acknowledged));
     problems.extend(refusals(status));
     problems.extend(lateness(status));
+    if let Some(events) = leader.activity.withheld.as_ref().and_then(|count| count.if_recent(now)) {
+        problems.push(Kind::EventsWithheld.of_cluster(format!(
+            "unanswered tries are kept from the rules ({events} so far), because a source loses \
+             frames or is missing, so scans may go unnamed"
+        )));
+    }
     if !leader.sources.has_heard_saved {
         let text = "the store has not reported since an election: its totals read 0";
         problems.push(Kind::TotalsUnknown.of_cluster(text));

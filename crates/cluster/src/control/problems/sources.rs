@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use seine_detect::Reach;
 use seine_model::{SECOND, Time};
 
 use super::BEHIND_AFTER;
@@ -42,12 +43,14 @@ fn absence(
 ) -> Option<(Kind, String)> {
     let holds_time = source.promised_ns <= status.horizon_ns;
     let mut absences = status.absences.iter().filter(|absence| absence.source == source.name);
-    let is_missed = absences.any(|absence| absence.until_ns > status.horizon_ns.saturating_add(1));
+    let is_missed = absences.any(|absence| {
+        absence.reach == Reach::Everyone && absence.until_ns > status.horizon_ns.saturating_add(1)
+    });
     let others_wait = holds_time && furthest - source.promised_ns > BEHIND_AFTER.as_nanos() as u64;
     let (kind, what) = match source.standing {
         Standing::LeftBehind if is_missed => (
             Kind::SourceLost,
-            "went unheard and is left behind, so unanswered tries on the other taps count as no \
+            "went unheard and is left behind, so pings and UDP probes on the other taps count as no \
              scan: bring it back, or `seine seal` it",
         ),
         Standing::LeftBehind => (Kind::SourceLost, "went unheard and is left behind"),

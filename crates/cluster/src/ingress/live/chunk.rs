@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use seine_batch::{Sharder, SliceError, Unsharded};
 use seine_capture::{Frame, Refusal, Zones};
-use seine_detect::BlindSpan;
+use seine_detect::{BlindSpan, Grouper, Groups};
 use seine_model::{GOLDEN_RATIO, Time, folded_multiply};
 use serde::{Deserialize, Serialize};
 
@@ -136,6 +136,14 @@ impl Chunk {
     pub fn add_gap(&mut self, gap: Option<BlindSpan>) {
         self.tap.missed += gap.and_then(|gap| gap.frames).unwrap_or(0);
         self.tap.blind_spans.splice(..0, gap);
+    }
+
+    /// One that was encoded before the cluster's secret was known has other groups.
+    pub fn adopt_groups_of(&mut self, shape: &Shape) {
+        if self.encoding.secret != shape.secret {
+            self.batch.group_key = Some(Grouper::key_of(shape.secret));
+            self.batch.blind_spots.iter_mut().for_each(|spot| spot.groups = Groups::ALL);
+        }
     }
 
     pub fn forget_refusals(&mut self) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use seine_capture::{Counters, Frame, Frames, Offered, offer};
-use seine_detect::{BlindSpan, BlindSpot, Blindness};
+use seine_detect::{BlindSpan, BlindSpot, Blindness, Reach};
 use seine_model::{SECOND, Time};
 
 use super::chunk::{Chunk, Encoding, Outline, frame_hash};
@@ -20,6 +20,8 @@ use crate::message::tap::{CaptureId, InterfaceCount, LONGEST_ABSENCE, TapBatch, 
 
 /// How long a stamped frame can take to become readable, and how long one turn can read.
 const SLACK: Time = SECOND / 10;
+/// A mirror that has stopped looks like a quiet one. This is known before its last tries time out.
+const SILENT_AFTER: Time = SECOND / 2;
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 32_768;
 /// Frames can wait in the ring for this long before the first is read.
@@ -317,9 +319,14 @@ impl Builder {
         }
         // Time is about to pass the drops that still wait. They are dated from the reading of the
         // counters before them, which is early.
-        let first_drop = self.drops.front().map(|span| span.from_ns + 2 * SLACK);
-        let begun = first_drop.filter(|&from| from < until);
-        batch.blind_spots.extend(begun.map(|from| BlindSpot::of_all(from..until)));
+        let begun = self.drops.front().filter(|span| span.from_ns + 2 * SLACK < until);
+        batch.blind_spots.extend(begun.map(|&BlindSpan { from_ns, frames, .. }| {
+            BlindSpot::of_drops(from_ns + 2 * SLACK..until, frames.unwrap_or(0), self.offered)
+        }));
+        let silent = self.mark.tail_time.saturating_add(SILENT_AFTER).max(self.from)..until;
+        if self.offered == 0 && !silent.is_empty() {
+            batch.blind_spots.push(BlindSpot::of_all(silent).reaching(Reach::Handshakes));
+        }
         batch.blind_spots.append(&mut self.link_spots);
         self.symmetry.add(&batch.slices, &slices, until);
         tap.is_one_way = self.symmetry.is_one_way();

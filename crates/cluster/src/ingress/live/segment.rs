@@ -12,10 +12,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
+use crate::message::stored::{self, v2};
 use crate::message::tap::CaptureId;
 
 /// The first byte of each record.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 
@@ -37,6 +38,19 @@ pub trait SpoolDisk: Send {
 
     /// Creates and locks a file until it is removed or this process ends. False if another has it.
     fn try_lock(&mut self, name: &str) -> io::Result<bool>;
+}
+
+/// A record, with its shape in format 1. It is converted as [`stored`] says.
+pub(super) trait Spooled: DeserializeOwned {
+    type V1: Serialize + DeserializeOwned;
+}
+
+impl Spooled for Outline {
+    type V1 = v2::Outline;
+}
+
+impl Spooled for Chunk {
+    type V1 = v2::Chunk;
 }
 
 pub(super) struct Segment {
@@ -134,10 +148,14 @@ impl Segment {
         extent
     }
 
-    pub fn read<T: DeserializeOwned>(&self, disk: &mut dyn SpoolDisk, at: Extent) -> io::Result<T> {
+    pub fn read<T: Spooled>(&self, disk: &mut dyn SpoolDisk, at: Extent) -> io::Result<T> {
         let mut record = disk.read(&self.name, at.offset, at.len)?;
         match &*self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)? {
             [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
+            [1, packed @ ..] => {
+                let old: T::V1 = postcard::from_bytes(packed).map_err(|_| damaged())?;
+                stored::by_name(&old).map_err(io::Error::other)
+            }
             _ => {
                 Err(io::Error::other("it is in a format that this version of Seine does not read"))
             }

@@ -168,6 +168,7 @@ impl Writer {
             // It only has to follow the source's own last frame, which another clock stamped.
             true => self.floor.saturating_sub(FAR),
         };
+        chunks.iter_mut().for_each(|chunk| chunk.adopt_groups_of(shape));
         if let ([only], []) = (&chunks[..], settled) {
             let fits = only.first >= Some(self.floor) && only.encoding.is_sharded_for(shape);
             if only.first.is_none() || fits && is_usable {

@@ -53,9 +53,12 @@ fn convert<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
     let (old, rest): (Old, _) = wire::unpack_format(format, bytes)?;
-    let named = rmp_serde::to_vec_named(&old).or(Err(WireError::Malformed))?;
-    let present = rmp_serde::from_slice(&named);
-    Ok((present.map_err(|error| WireError::Conversion(error.to_string()))?, rest))
+    Ok((by_name(&old)?, rest))
+}
+
+pub(crate) fn by_name<T: DeserializeOwned>(old: &impl Serialize) -> Result<T, WireError> {
+    let named = rmp_serde::to_vec_named(old).or(Err(WireError::Malformed))?;
+    rmp_serde::from_slice(&named).map_err(|error| WireError::Conversion(error.to_string()))
 }
 
 impl map::Charter {

@@ -141,3 +141,13 @@ shapes! {
         schedule: BTreeMap<Time, RuleSet>, applied: Time, updates: u64, skipped: Skipped,
     }
 }
+
+// A spool's records, in its own format 1.
+shapes! {
+    struct Outline { number: u64, from: Time, until: Time, accepted: u64, is_calibrated: bool }
+    struct Encoding { secret: u64, shards: u16, zones: Zones, rules: Vec<u32> }
+    struct Chunk {
+        outline: Outline, encoding: Encoding, batch: Batch, tap: TapBatch, first: Option<Time>,
+        offered: u64, slices: bytes::Bytes, hashes: bytes::Bytes,
+    }
+}

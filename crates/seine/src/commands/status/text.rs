@@ -45,6 +45,10 @@ pub fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
     for (frames, how) in lost.into_iter().filter(|(frames, _)| *frames > 0) {
         writeln!(out, "         {} {how}", HumanCount(frames))?;
     }
+    if status.withheld_events > 0 {
+        let events = HumanCount(status.withheld_events);
+        writeln!(out, "Events   {events} withheld, because a lost frame could explain them")?;
+    }
     let (on_workers, in_store) =
         (HumanBytes(status.worker_state_bytes), HumanBytes(status.store_state_bytes));
     writeln!(out, "State    {flows} open flows, {on_workers} on workers, {in_store} in the store")?;

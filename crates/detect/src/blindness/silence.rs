@@ -1,0 +1,62 @@
+//! Which events rest on something not having been seen, and on what.
+
+use seine_model::{Event, EventData, Limits, Time, proto};
+
+use super::Reach;
+
+/// How far an answer on one tap can be stamped before its try on another.
+const TAP_SKEW: Time = seine_model::SECOND / 10;
+
+/// What was not seen, from a time until the event.
+#[derive(Clone, Copy)]
+pub(super) struct Silence {
+    missing: Missing,
+    pub since: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Missing {
+    /// More from the client, which takes the same path as its try.
+    FollowUp,
+    /// Anything from the server, which may take any path.
+    Answer,
+    /// The same, where the client acts as if it had come.
+    AcknowledgedAnswer,
+}
+
+impl Silence {
+    #[inline]
+    pub fn behind(event: &Event, limits: &Limits) -> Option<Self> {
+        let tried_at = event.moment.cause.time;
+        let is_timed_out = tried_at < event.moment.time;
+        // Without a handshake, what looks like a try may be the rest of something that was lost.
+        let as_probe = if event.endpoints.proto == proto::UDP { limits.linger } else { 0 };
+        let (missing, before) = match event.data {
+            EventData::ContactMissed { stray: true, refused: true, .. } => {
+                (Missing::FollowUp, limits.linger)
+            }
+            EventData::ContactMissed { refused: true, .. } => return None,
+            EventData::ContactMissed { stray: true, .. }
+            | EventData::ContactMade { answered: false, .. } => (Missing::Answer, limits.linger),
+            EventData::ContactMissed { followed_up: true, .. } => (Missing::AcknowledgedAnswer, 0),
+            EventData::ContactMissed { .. } if event.endpoints.proto == proto::TCP => {
+                (Missing::FollowUp, 0)
+            }
+            EventData::AttemptFailed {} if is_timed_out => (Missing::FollowUp, 0),
+            EventData::ContactMissed { .. }
+            | EventData::AttemptUnconfirmed {}
+            | EventData::ProbeUnanswered {} => (Missing::Answer, as_probe),
+            _ => return None,
+        };
+        Some(Self { missing, since: tried_at.saturating_sub(before.saturating_add(TAP_SKEW)) })
+    }
+
+    /// Whether a loss can explain it, on the source that carried the try or on another.
+    pub fn is_explained_by(self, reach: Reach, is_own: bool) -> bool {
+        match reach {
+            Reach::Everyone => is_own || self.missing != Missing::FollowUp,
+            Reach::Own => is_own,
+            Reach::Handshakes => !is_own && self.missing == Missing::AcknowledgedAnswer,
+        }
+    }
+}
