@@ -43,6 +43,7 @@ mod waiting;
 mod wrapped;
 
 pub use conversation::Conversation;
+pub use dns::has_public_suffix;
 pub use password::PasswordKey;
 pub use patterns::Error;
 use probe::Probe;

@@ -1,7 +1,7 @@
 //! Pure operations on words. All are total, so they can run earlier or later than written.
 
 use seine_model::{Addr, ServiceId};
-use seine_protocols::Service;
+use seine_protocols::{Service, has_public_suffix};
 
 use crate::wire::{Texts, Word, int, word};
 
@@ -26,6 +26,7 @@ pub enum Unary {
     LongestLabel,
     /// The most bytes in a row that are no vowel, dot, hyphen or underscore. A number counts as one.
     LongestConsonantRun,
+    HasPublicSuffix,
     ServiceName,
 }
 
@@ -48,6 +49,7 @@ pub enum Binary {
     EndsWith,
     Contains,
     WithoutSuffix,
+    Differences,
     LastLabels,
 }
 
@@ -73,6 +75,7 @@ impl Unary {
                     .max()
                     .unwrap_or(0) as Word
             }
+            Self::HasPublicSuffix => has_public_suffix(texts.get(value)).into(),
             Self::ServiceName => {
                 texts.add(Service::of(ServiceId(value as u8)).map_or("", Service::name).as_bytes())
             }
@@ -100,6 +103,10 @@ impl Binary {
             Self::StartsWith => texts.get(a).starts_with(texts.get(b)).into(),
             Self::EndsWith => texts.get(a).ends_with(texts.get(b)).into(),
             Self::Contains => memchr::memmem::find(texts.get(a), texts.get(b)).is_some().into(),
+            Self::Differences => {
+                let (a, b) = (texts.get(a), texts.get(b));
+                (a.len().max(b.len()) - a.iter().zip(b).filter(|(a, b)| a == b).count()) as Word
+            }
             Self::WithoutSuffix => {
                 let rest = texts.get(a).strip_suffix(texts.get(b));
                 rest.map_or(a, |rest| Texts::prefix(a, rest.len()))

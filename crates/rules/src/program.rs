@@ -45,6 +45,14 @@ impl Program {
         Self::compile_with(rules, Layout::of)
     }
 
+    /// Refuses what only rules that a cluster has already stored may do.
+    pub fn check_new(rule_set: &RuleSet) -> Result<(), Diagnostics> {
+        let mut sources = Sources::default();
+        let checked = check::check(rule_set, &mut sources)
+            .and_then(|(rules, _)| check::all(rules.iter().map(analysis::check_bounds)));
+        checked.map(drop).map_err(|errors| Diagnostics::new(sources, errors))
+    }
+
     /// Tests pass a `lay_out` that is wrong on purpose, to show that they notice.
     pub(crate) fn compile_with(
         rule_set: &RuleSet,

@@ -77,6 +77,13 @@ impl RuleSet {
         &self.files[builtin.unwrap_or(0)..]
     }
 
+    /// Whether it holds the built-in rules of another release.
+    pub fn has_earlier_builtin(&self) -> bool {
+        let builtin = &self.files[..self.files.len() - self.own_files().len()];
+        let texts = builtin.iter().map(|(name, text)| (name.as_str(), text.as_str()));
+        !builtin.is_empty() && texts.ne(BUILTIN)
+    }
+
     /// Its files, with this release's built-in ones in place of any others.
     pub fn renewed_files(&self) -> Vec<(String, String)> {
         let own = self.own_files();

@@ -72,6 +72,60 @@ fn neither_do_missing_policies() {
 }
 
 #[test]
+fn nor_random_names_under_a_search_suffix() {
+    let probe = |run: &mut Run, rng: &mut Rng| {
+        send(run, Nxdomain, 0, A, &(random(rng, LETTERS, 12) + ".station"));
+    };
+    assert_eq!(fired(200, probe), NOTHING);
+}
+
+/// A bot pays for each unknown domain at once, or leaves a threshold's worth unpaid in the end.
+#[test]
+fn hiding_generated_domains_takes_good_answers_for_each() {
+    for (size, unpaid) in
+        [1, 100, 10_000].into_iter().flat_map(|times| [49, 50].map(|n| (50 * times, n)))
+    {
+        let mut run = Run::new("", &[]);
+        for nth in 0..size {
+            run.now += 50 * SECOND / size;
+            send(&mut run, Nxdomain, 0, A, &format!("abode{nth}.com"));
+            let answers = if nth + unpaid < size { 4 } else { 0 };
+            (0..answers).for_each(|_| send(&mut run, DnsAnswered, 1, A, "good.com"));
+        }
+        assert_eq!(run.raised().len(), usize::from(unpaid == 50), "{size} {unpaid}");
+    }
+}
+
+/// Each stays under the threshold for every domain, until one more name comes.
+#[test]
+fn hiding_a_flood_takes_another_domain_for_each_threshold() {
+    for times in [1, 100, 10_000] {
+        let mut run = Run::new("", &[]);
+        for (domain, nth) in (0..times).flat_map(|domain| (0..149).map(move |nth| (domain, nth))) {
+            send(&mut run, Nxdomain, 0, A, &format!("n{nth}.v{domain}.lan"));
+        }
+        assert_eq!(run.raised(), NOTHING);
+        send(&mut run, Nxdomain, 0, A, "more.v0.lan");
+        assert_eq!(run.raised(), ["subdomain_flood 10.0.0.1 v0.lan"]);
+    }
+}
+
+#[test]
+fn no_number_of_good_look_ups_hides_a_tunnel_but_names_as_short_as_a_hash_do() {
+    for count in [50, 5_000, 500_000] {
+        let sent = |bytes| {
+            fired(count, |run, rng| {
+                send(run, DnsQuery, 0, A, &(random(rng, LETTERS, bytes) + ".t.example"));
+                send(run, DnsQuery, 0, A, "www.t.example");
+                send(run, DnsAnswered, 0, A, "www.t.example");
+            })
+        };
+        assert_eq!(sent(41), ["dns_tunnel"]);
+        assert_eq!(sent(40), NOTHING);
+    }
+}
+
+#[test]
 fn generated_domains_are_named_alone_behind_a_nat_and_over_many_resolvers() {
     for (count, servers, mistyped, generated) in
         [(60, 2, 0, 100), (60, 1, 100, 0), (1500, 1, 6, 10), (200, 200, 0, 100)]
@@ -111,8 +165,9 @@ fn tunnels_are_told_from_other_long_names() {
     let asked = |(query_type, name): (u64, Name)| {
         fired(100, |run, rng| send(run, DnsQuery, 0, query_type, &name(rng)))
     };
-    let tunnels: [(u64, Name); 8] = [
+    let tunnels: [(u64, Name); 9] = [
         (A, |rng| labels(rng, 1, 50) + "t.example"),
+        (A, |rng| labels(rng, 1, 52) + "_tag." + &labels(rng, 1, 30) + "t.example"),
         (A, |rng| labels(rng, 12, 8) + "t.example"),
         (A, |rng| labels(rng, 100, 1) + "t.example"),
         (MX, |rng| labels(rng, 1, 18) + "t.example"),
@@ -137,13 +192,14 @@ fn tunnels_are_told_from_other_long_names() {
     let list =
         fired(900, |run, rng| send(run, DnsQuery, 0, TXT, &(wordy(rng) + ".com.dbl.t.example")));
     assert_eq!(list, NOTHING);
-    let others: [(u64, Name); 6] = [
+    let others: [(u64, Name); 7] = [
         (A, |rng| labels(rng, 1, 52) + "_file.hbl.lists.example"),
         (A, |rng| labels(rng, 1, 40) + "hashes.example"),
         (TXT, |rng| labels(rng, 32, 1) + "origin6.asn.a-long-list-name.example"),
         (TXT, |rng| labels(rng, 1, 32) + "_domainkey." + &wordy(rng) + ".com"),
         (MX, |rng| wordy(rng) + "-and-sons.com"),
         (A, |rng| wordy(rng) + ".cdn.example"),
+        (A, |rng| random(rng, HEX, 32) + "-measures-the-nearest-cache.edge.cdn.example"),
     ];
     others.into_iter().for_each(|other| assert_eq!(asked(other), NOTHING));
 }

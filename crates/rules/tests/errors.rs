@@ -178,3 +178,21 @@ fn mangled_rules_compile_and_run_or_give_a_report() {
     }
     assert!(compiled > 200 && refused > 200, "{compiled} compiled and {refused} were refused");
 }
+
+#[test]
+fn a_bound_that_could_decide_is_refused_in_new_rules_alone() {
+    for (body, is_refused) in [
+        ("if seen.count >= 500 { alert client with { n: seen.count, seen: seen.samples } }", false),
+        ("if seen.count >= server_port { alert client }", true),
+        ("if seen.count * 2 > 500 { alert client }", true),
+        ("if seen.contains(client) { alert client }", true),
+        ("if time - seen.first_seen > 1s { alert client }", true),
+        ("seen.remove(client) if seen.count > 5 { alert client }", true),
+    ] {
+        let table = "table seen: set<addr> within window keep 100";
+        let text = format!("rule r {{ {table} on packet {{ seen.add(server) {body} }} }}");
+        compile(&text, &[]);
+        let refusal = Program::check_new(&rule_set(&text, &[])).err().map(|e| e.to_string());
+        assert_eq!(refusal.is_some_and(|text| text.contains("could decide")), is_refused, "{body}");
+    }
+}

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use self::message::{
     HEADER_BYTES, MAX_NAME_BYTES, Question, extended_code, number_at, walk_question,
 };
+pub use self::name::has_public_suffix;
 use self::name::{Name, last_two_labels, registered_domain};
 use crate::Probe;
 use crate::protocol::{
@@ -23,13 +24,14 @@ const INTERNET_CLASS: u16 = 1;
 const MAX_HELD_BYTES: usize = 2 + HEADER_BYTES + MAX_NAME_BYTES + 2;
 const MAX_HELD_NXDOMAIN_BYTES: usize = 4096;
 
-/// The event that a message is, by its header.
+/// The event that a message is, by its header. Only a standard query is a look-up: to an UPDATE, code 3
+/// says that a prerequisite failed (RFC 2136).
 fn kind_by_header(message: &[u8]) -> Option<EventKind> {
     let header = message.first_chunk::<HEADER_BYTES>()?;
     match (header[2] >> 7, header[2] >> 3 & 0xf, header[3] & 0xf) {
         (0, 0, _) => Some(EventKind::DnsQuery),
         (1, 0, 0) => Some(EventKind::DnsAnswered),
-        (1, _, 3) => Some(EventKind::Nxdomain),
+        (1, 0, 3) => Some(EventKind::Nxdomain),
         _ => None,
     }
 }

@@ -58,3 +58,8 @@ pub(super) fn registered_domain(name: &[u8]) -> &[u8] {
         _ => psl::domain(name).map_or(&[], |domain| &name[name.len() - domain.as_bytes().len()..]),
     }
 }
+
+/// Whether the name ends in a suffix on the public list, as one under `.lan` does not.
+pub fn has_public_suffix(name: &[u8]) -> bool {
+    psl::suffix(name).is_some_and(|suffix| suffix.is_known())
+}

@@ -38,6 +38,13 @@ fn read(readers: &Readers, from_client: bool, payload: &[u8]) -> Vec<String> {
 }
 
 #[test]
+fn the_reply_to_an_update_is_no_failed_look_up() {
+    const UPDATE: u16 = 5 << 11;
+    let reply = message(NXDOMAIN | UPDATE, &["ex", "com"]);
+    assert_eq!(read(&readers(&[]), false, &reply), [""; 0]);
+}
+
+#[test]
 fn the_domain_is_the_last_two_labels() {
     let readers = readers(&[]);
     let nxdomain = |labels| read(&readers, false, &message(NXDOMAIN, labels));

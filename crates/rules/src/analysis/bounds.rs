@@ -2,11 +2,12 @@
 //!
 //! A window holds at least N values exactly when the N-th newest is in it. So a table whose count
 //! is only compared with numbers up to N keeps its newest N values, and no answer changes.
-//! Where a rule declares what a table keeps, that is the table's meaning, but it always keeps
-//! enough for a threshold to be reached.
+//! Where a rule declares what a table keeps, it always keeps enough for a threshold to be reached.
+//! A declared bound that could decide any other comparison is a cap for attackers to hide behind.
 
-use super::{feeding, live, uses};
+use super::{Use, feeding, live, uses};
 use crate::check::{Handler, Rule};
+use crate::diagnostics::{Checked, Error};
 use crate::graph::{Access, Action, Effect, Graph, Node, Value};
 use crate::operators::Binary;
 use crate::table::{Kind, MAX_SAMPLES};
@@ -49,6 +50,32 @@ pub fn keeps(rule: &Rule) -> Vec<Option<u64>> {
         most.or(only_samples.then_some(MAX_SAMPLES as u64)).map(|most| most.max(1))
     };
     (0..rule.tables.len()).map(keep).collect()
+}
+
+/// Finds a `keep` that can change what the rule decides.
+pub fn check_bounds(rule: &Rule) -> Checked<()> {
+    let facts: Vec<Facts> = rule.handlers.iter().map(Facts::of).collect();
+    for (at, table) in rule.tables.iter().enumerate().filter(|(_, table)| table.keep.is_some()) {
+        let loses_members = uses(rule, at).any(|used| used.how == Access::Remove);
+        let is_decided_by_bound = |used: &Use| {
+            let (facts, is_count) =
+                (&facts[used.at], matches!(used.how, Access::Add | Access::Count));
+            let mut results = used.effect.results.iter().map(|&result| usize::from(result));
+            results.any(|result| {
+                facts.decides[result]
+                    && (loses_members || !is_count || facts.needed[result].is_none())
+            })
+        };
+        if let Some(used) = uses(rule, at).find(is_decided_by_bound) {
+            return Err(Error::new(
+                table.span,
+                format!("`keep` on `{}` could decide a comparison", table.name),
+            )
+            .also(used.effect.span, "past the bound, this gives a wrong answer")
+            .help("drop `keep`, or weigh failures against successes in a `score`"));
+        }
+    }
+    Ok(())
 }
 
 /// About each of a handler's values.

@@ -8,7 +8,7 @@ mod ports;
 mod report;
 mod scope;
 
-pub use self::bounds::keeps;
+pub use self::bounds::{check_bounds, keeps};
 pub use self::chains::{chained, check_cycles};
 pub use self::classes::Classes;
 pub use self::placement::{Layout, ROUTE_V4_BITS, ROUTE_V6_BITS};

@@ -10,13 +10,15 @@ use crate::table::Kind;
 use crate::types::Type;
 use crate::wire::Repr;
 
-const TEXT_MEMBERS: [&str; 11] = [
+const TEXT_MEMBERS: [&str; 13] = [
     "length",
     "lower",
     "starts_with",
     "ends_with",
     "contains",
     "without_suffix",
+    "differences",
+    "has_public_suffix",
     "labels",
     "first_label",
     "last_labels",
@@ -290,6 +292,8 @@ impl Body<'_> {
             "contains" => return with(Binary::Contains, Type::Text, Type::Bool),
             "last_labels" => return with(Binary::LastLabels, Type::Int, Type::Text),
             "without_suffix" => return with(Binary::WithoutSuffix, Type::Text, Type::Text),
+            "differences" => return with(Binary::Differences, Type::Text, Type::Int),
+            "has_public_suffix" => (Unary::HasPublicSuffix, Type::Bool),
             "labels" => (Unary::Labels, Type::Int),
             "first_label" => (Unary::FirstLabel, Type::Text),
             "longest_consonant_run" => (Unary::LongestConsonantRun, Type::Int),
