@@ -1,6 +1,7 @@
 //! Makes interfaces fit for capture, and follows them as they come and go.
 
 use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
 
 use super::counters::{self, Counters};
 use super::netlink::{Link, Netlink, Statistics};
@@ -11,6 +12,13 @@ use crate::Fault;
 
 /// The name that stands for every interface.
 const ANY: &str = "any";
+
+/// Amazon's cards report what they drop as `rx_dropped` alone, and pass on nothing that the kernel
+/// would add to it.
+const DRIVER_WITH_DROPPED_ALONE: &[u8] = b"ena";
+
+/// By then the kernel has passed on whatever an interface had counted.
+const QUIET_FOR: Duration = Duration::from_millis(200);
 
 /// Tells the user of a change to an interface.
 pub type Warn = fn(&str);
@@ -25,6 +33,12 @@ pub struct Device {
     links: Vec<Link>,
     /// The sum of their own counts of drops, when they were last read.
     card_drops: u64,
+    /// The indexes of the interfaces whose `dropped` is their card's.
+    with_dropped_alone: Vec<u32>,
+    /// The frames that the rings had been offered at the last refresh.
+    offered: u64,
+    /// When that or the interfaces' count last changed.
+    quiet_since: Instant,
     counters: Counters,
 }
 
@@ -44,7 +58,19 @@ impl Device {
             })?;
         }
         let (name, counters) = (name.into(), Counters::default());
-        Ok(Self { name, warn, netlink, promiscuous, links: Vec::new(), card_drops: 0, counters })
+        let (links, with_dropped_alone, card_drops, offered) = Default::default();
+        Ok(Self {
+            name,
+            warn,
+            netlink,
+            promiscuous,
+            links,
+            card_drops,
+            with_dropped_alone,
+            offered,
+            quiet_since: Instant::now(),
+            counters,
+        })
     }
 
     /// Starts the capture.
@@ -71,6 +97,7 @@ impl Device {
             followed => followed?,
         }
         if let Some(now) = self.statistics()?.filter(|_| !self.is_missing()) {
+            self.pass_over_unshown(now.frames, rings.totals().frames);
             self.counters.seen = now.frames;
             self.counters.card_drops += now.card_drops.saturating_sub(self.card_drops);
             self.card_drops = now.card_drops;
@@ -81,6 +108,17 @@ impl Device {
     pub fn counters(&self, rings: &mut Rings) -> Counters {
         let is_up = self.links.iter().any(Link::has_carrier);
         Counters { kernel_drops: rings.totals().drops, is_up, ..self.counters }
+    }
+
+    /// An interface may count frames that it shows to no capture, or shows merged. The next
+    /// capture must not take those for missed. On a quiet link none is on its way, so they are known.
+    fn pass_over_unshown(&mut self, seen: u64, offered: u64) {
+        if (seen, offered) != (self.counters.seen, self.offered) {
+            (self.offered, self.quiet_since) = (offered, Instant::now());
+        } else if self.quiet_since.elapsed() >= QUIET_FOR {
+            let unshown = seen.wrapping_sub(offered) as i64;
+            self.counters.seen_before = self.counters.seen_before.max(unshown);
+        }
     }
 
     fn follow_one(&mut self, rings: &mut Rings) -> io::Result<()> {
@@ -148,6 +186,12 @@ impl Device {
     }
 
     fn start_series(&mut self, rings: &mut Rings) -> io::Result<()> {
+        let has_dropped_alone = |link: &&Link| {
+            let offloads = Offloads { socket: &self.netlink.socket, interface: &link.name };
+            offloads.driver().is_ok_and(|driver| driver == DRIVER_WITH_DROPPED_ALONE)
+        };
+        self.with_dropped_alone =
+            self.links.iter().filter(has_dropped_alone).map(|link| link.index).collect();
         let indexes = self.links.iter().map(|link| link.index);
         let series = counters::series(&self.netlink.socket, indexes);
         let mut last = Statistics::default();
@@ -167,7 +211,9 @@ impl Device {
         for link in &self.links {
             let Some(one) = self.netlink.statistics(link)? else { return Ok(None) };
             sum.frames = sum.frames.wrapping_add(one.frames);
-            sum.card_drops = sum.card_drops.wrapping_add(one.card_drops);
+            let dropped =
+                if self.with_dropped_alone.contains(&link.index) { one.dropped } else { 0 };
+            sum.card_drops = sum.card_drops.wrapping_add(one.card_drops.max(dropped));
         }
         Ok(Some(sum))
     }

@@ -44,6 +44,20 @@ pub struct Statistics {
     pub frames: u64,
     /// Frames for which the card had no room.
     pub card_drops: u64,
+    /// With most drivers, this also counts frames that were captured and that no protocol wanted.
+    pub dropped: u64,
+}
+
+impl Statistics {
+    /// From the start of `rtnl_link_stats64`.
+    fn of(counts: [u64; 16], link: &Link) -> Self {
+        let [received, sent, _, _, _, _, dropped, .., overruns, _, _, fifo_errors, missed] = counts;
+        // Loopback counts each frame as both sent and received.
+        let sent = if link.hardware == libc::ARPHRD_LOOPBACK { 0 } else { sent };
+        // Drivers such as igb list one drop under several of these names.
+        let card_drops = missed.max(fifo_errors).max(overruns);
+        Self { frames: received.wrapping_add(sent), card_drops, dropped }
+    }
 }
 
 /// Unlike /sys, it answers for the network namespace that it was opened in.
@@ -88,15 +102,8 @@ impl Netlink {
     pub fn statistics(&mut self, link: &Link) -> io::Result<Option<Statistics>> {
         let question = [0, link.index, 1 << (IFLA_STATS_LINK_64 - 1)].map(u32::to_ne_bytes);
         let parse = |body: &[u8]| {
-            // The start of `rtnl_link_stats64`. Its `rx_dropped` is no use: it also counts frames
-            // that were captured, and that no protocol wanted afterwards.
-            let counts: [u64; 16] =
-                read(attribute(body.get(STATS_HEADER_BYTES..)?, IFLA_STATS_LINK_64)?, 0)?;
-            let [received, sent, .., overruns, _, _, fifo_errors, missed] = counts;
-            // Loopback counts each frame as both sent and received.
-            let sent = if link.hardware == libc::ARPHRD_LOOPBACK { 0 } else { sent };
-            let card_drops = missed.wrapping_add(fifo_errors.max(overruns));
-            Some(Statistics { frames: received.wrapping_add(sent), card_drops })
+            let counts = read(attribute(body.get(STATS_HEADER_BYTES..)?, IFLA_STATS_LINK_64)?, 0)?;
+            Some(Statistics::of(counts, link))
         };
         Ok(self.ask(RTM_GETSTATS, 0, question.as_flattened(), parse)?.pop())
     }
@@ -167,4 +174,13 @@ fn take_body<'a, Header>(rest: &mut &'a [u8], len: usize) -> Option<&'a [u8]> {
     let body = rest.get(size_of::<Header>()..len)?;
     *rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
     Some(body)
+}
+
+#[test]
+fn a_drop_that_a_driver_lists_twice_counts_once() {
+    let link = Link { index: 2, name: "eth0".into(), hardware: libc::ARPHRD_ETHER, flags: 0 };
+    let [dropped, fifo_errors, missed] = [900, 7, 5];
+    let counts = [10, 1, 0, 0, 0, 0, dropped, 0, 0, 0, 0, 0, 0, 0, fifo_errors, missed];
+    let found = Statistics::of(counts, &link);
+    assert_eq!((found.frames, found.card_drops, found.dropped), (11, 7, 900));
 }

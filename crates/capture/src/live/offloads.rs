@@ -11,6 +11,8 @@ use super::sys::check;
 const MERGING: [(&str, &str); 3] =
     [("gro", "rx-gro"), ("lro", "rx-lro"), ("rx-gro-hw", "rx-gro-hw")];
 
+const GET_DRIVER: u32 = 0x03;
+const DRIVER_WORDS: usize = 48;
 const GET_STRINGS: u32 = 0x1b;
 const GET_FEATURES: u32 = 0x3a;
 const SET_FEATURES: u32 = 0x3b;
@@ -35,10 +37,7 @@ impl Offloads<'_> {
         let blocks = self.blocks()?;
         let features = self.call(&[GET_FEATURES, blocks as u32], 4 * blocks)?;
         let names = self.call(&[GET_STRINGS, FEATURE_NAMES, 0], 32 * blocks * NAME_WORDS)?;
-        let names = names[3..].chunks(NAME_WORDS).map(|words| {
-            let bytes = words.iter().flat_map(|word| word.to_ne_bytes());
-            bytes.take_while(|&byte| byte != 0).collect::<Vec<_>>()
-        });
+        let names = names[3..].chunks(NAME_WORDS).map(name);
         // Each block is what is available, requested, active and never changed.
         let is_active = |bit: usize| features[2 + bit / 32 * 4 + 2] & 1 << (bit % 32) != 0;
         let active = names.enumerate().filter(|&(bit, _)| is_active(bit));
@@ -47,6 +46,10 @@ impl Offloads<'_> {
             Some(Merging { name, bit })
         });
         Ok(merging.collect())
+    }
+
+    pub fn driver(&self) -> io::Result<Vec<u8>> {
+        Ok(name(&self.call(&[GET_DRIVER], DRIVER_WORDS)?[1..=NAME_WORDS]))
     }
 
     /// The driver may leave some of them on.
@@ -79,4 +82,8 @@ impl Offloads<'_> {
         check(unsafe { libc::ioctl(fd, libc::SIOCETHTOOL as libc::Ioctl, &mut call) })?;
         Ok(words)
     }
+}
+
+fn name(words: &[u32]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_ne_bytes()).take_while(|&byte| byte != 0).collect()
 }

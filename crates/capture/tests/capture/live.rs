@@ -48,12 +48,21 @@ fn receive(frames: &mut dyn Frames) -> Vec<(u32, Vec<u8>)> {
 }
 
 fn inject(interface: &std::ffi::CStr, data: &[u8]) {
+    inject_with(interface, data, false);
+}
+
+/// A frame that bypasses the queue is counted, but the sending interface shows it to no capture.
+fn inject_with(interface: &std::ffi::CStr, data: &[u8], bypasses_queue: bool) {
+    const PACKET_QDISC_BYPASS: libc::c_int = 20;
+    let bypass = libc::c_int::from(bypasses_queue);
     // SAFETY: each pointer comes with the length of what it points to.
     unsafe {
         let mut address: libc::sockaddr_ll = std::mem::zeroed();
         address.sll_ifindex = libc::if_nametoindex(interface.as_ptr()) as i32;
         let (to, to_len) = ((&raw const address).cast(), size_of_val(&address) as u32);
         let socket = libc::socket(libc::AF_PACKET, libc::SOCK_RAW, 0);
+        let (value, len) = ((&raw const bypass).cast(), size_of_val(&bypass) as u32);
+        assert!(libc::setsockopt(socket, libc::SOL_PACKET, PACKET_QDISC_BYPASS, value, len) == 0);
         assert!(libc::sendto(socket, data.as_ptr().cast(), data.len(), 0, to, to_len) > 0);
         libc::close(socket);
     }
@@ -298,9 +307,10 @@ fn a_capture_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() 
     in_own_namespace(|| {
         let (socket, done) = (looped_socket(), AtomicBool::new(false));
         let mut frames = open_live("lo", 256 << 20, |warning| panic!("{warning}")).unwrap();
+        // Beside a heading and the socket that keeps the interface promiscuous.
         let rings =
-            || std::fs::read_to_string("/proc/thread-self/net/packet").unwrap().lines().count();
-        let (at_first, mut read) = (rings(), 0u32);
+            || std::fs::read_to_string("/proc/thread-self/net/packet").unwrap().lines().count() - 2;
+        let mut read = 0u32;
         let mut read_on = || {
             while let Next::Frame(frame) = frames.next().unwrap() {
                 assert_eq!(frame.data.last_chunk(), Some(&read.to_be_bytes()));
@@ -317,7 +327,7 @@ fn a_capture_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() 
                 numbers.map(send).count()
             });
             let moved = scope.spawn(|| {
-                while rings() == at_first {
+                while rings() > 1 {
                     read_on();
                 }
             });
@@ -332,5 +342,23 @@ fn a_capture_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() 
         assert_eq!(drain(&mut *frames).len(), 3000);
         let Counters { seen, seen_before, kernel_drops, .. } = counters(&mut *frames);
         assert_eq!((seen as usize, seen_before, kernel_drops), (sent + 3000, 0, 0));
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn frames_that_an_interface_counts_and_never_shows_leave_no_gap_before_the_next_capture() {
+    in_own_namespace(|| {
+        add_veth();
+        let mut first = open("tap");
+        (0..5).for_each(|_| inject_with(c"tap", &datagram(b"unshown"), true));
+        assert_eq!(drain(&mut *first), []);
+        let next = counters(&mut *open("tap")).seen_before;
+        assert!(next >= 5);
+        let has_caught_up = |_| {
+            thread::sleep(Duration::from_millis(50));
+            counters(&mut *first).seen_before == next
+        };
+        assert!((0..100).any(has_caught_up));
     });
 }
