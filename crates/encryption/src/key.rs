@@ -1,6 +1,7 @@
 //! One storage key, and its file.
 
 use std::path::Path;
+use std::time::SystemTime;
 use std::{fs, io};
 
 use ring::aead::{AES_256_GCM, UnboundKey};
@@ -8,7 +9,9 @@ use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
 use crate::{Error, random};
 
-const FIRST_LINE: &str = "seine storage key 1";
+const DERIVATION_SALT: &str = "seine storage key 1";
+/// In format 1, the first line is followed by the secret alone.
+const FIRST_LINES: [&str; 2] = ["seine storage key 1", "seine storage key 2"];
 const FILE_PREFIX: &str = "storage-";
 const FILE_SUFFIX: &str = ".key";
 
@@ -37,7 +40,7 @@ impl Key {
     /// The same `root` and `holder` always give the same key, which reveals neither the root nor
     /// another holder's key.
     pub fn derive(root: &[u8], holder: &str) -> Self {
-        let root = Salt::new(HKDF_SHA256, FIRST_LINE.as_bytes()).extract(root);
+        let root = Salt::new(HKDF_SHA256, DERIVATION_SALT.as_bytes()).extract(root);
         Self::from_secret(expand(&root, &[holder.as_bytes()]))
     }
 
@@ -50,9 +53,11 @@ impl Key {
         self.id
     }
 
-    /// Writes it into `dir` in one step, readable by its owner only.
+    /// Writes it into `dir` in one step, with the time of its issue, readable by its owner only.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
-        let text = format!("{FIRST_LINE}\n{}\n", hex::encode(self.secret));
+        let (secret, issued) = (hex::encode(self.secret), SystemTime::UNIX_EPOCH.elapsed());
+        let text =
+            format!("{}\n{secret}\n{}\n", FIRST_LINES[1], issued.unwrap_or_default().as_nanos());
         seine_files::replace(&dir.join(self.id.file_name()), text.as_bytes())
     }
 
@@ -60,14 +65,25 @@ impl Key {
         name.starts_with(FILE_PREFIX) && name.ends_with(FILE_SUFFIX)
     }
 
-    pub(crate) fn load(path: &Path) -> Result<Self, Error> {
+    /// With the time of its issue in Unix nanoseconds, which format 1 does not give.
+    pub(crate) fn load(path: &Path) -> Result<(Option<u128>, Self), Error> {
         let bytes = fs::read(path).map_err(|error| Error::File { path: path.into(), error })?;
-        let mut secret = [0; 32];
-        let digits = bytes.strip_prefix(FIRST_LINE.as_bytes()).unwrap_or_default().trim_ascii();
-        let key =
-            hex::decode_to_slice(digits, &mut secret).ok().map(|()| Self::from_secret(secret));
-        key.filter(|key| path.ends_with(key.id.file_name()))
+        Self::parse(&String::from_utf8_lossy(&bytes))
+            .filter(|(_, key)| path.ends_with(key.id.file_name()))
             .ok_or_else(|| Error::DamagedKey(path.into()))
+    }
+
+    fn parse(text: &str) -> Option<(Option<u128>, Self)> {
+        let (digits, issued) = match Vec::from_iter(text.trim().lines().map(str::trim))[..] {
+            [first, digits] if first == FIRST_LINES[0] => (digits, None),
+            [first, digits, issued] if first == FIRST_LINES[1] => {
+                (digits, Some(issued.parse().ok()?))
+            }
+            _ => return None,
+        };
+        let mut secret = [0; 32];
+        hex::decode_to_slice(digits, &mut secret).ok()?;
+        Some((issued, Self::from_secret(secret)))
     }
 
     pub(crate) fn for_file(&self, salt: &[u8; 16], name: &str) -> UnboundKey {

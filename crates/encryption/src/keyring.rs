@@ -81,7 +81,8 @@ fn find<'a>(keys: &'a [Key], header: Header, dir: &Path) -> Result<&'a Key, Erro
     key.ok_or_else(|| Error::MissingKey { id: header.key, dir: dir.into() })
 }
 
-/// In the order in which their files were written.
+/// In the order of their issue, which no copy or restore changes. Keys of format 1 come first, in the
+/// order that their releases gave them.
 fn load(dir: &Path) -> Result<Vec<Key>, Error> {
     let list = || {
         let mut files = Vec::new();
@@ -95,5 +96,7 @@ fn load(dir: &Path) -> Result<Vec<Key>, Error> {
     };
     let mut files = list().map_err(|error| Error::File { path: dir.into(), error })?;
     files.sort();
-    files.iter().map(|(_, path)| Key::load(path)).collect()
+    let mut keys = files.iter().map(|(_, path)| Key::load(path)).collect::<Result<Vec<_>, _>>()?;
+    keys.sort_by_key(|&(issued, _)| issued);
+    Ok(keys.into_iter().map(|(_, key)| key).collect())
 }

@@ -69,9 +69,10 @@ fn a_key_that_is_added_takes_over_and_the_old_one_still_decrypts() {
     let dir = tempfile::tempdir().unwrap();
     let (old, new) = (Key::generate(), Key::generate());
     old.save(dir.path()).unwrap();
-    let old_file = fs::File::open(dir.path().join(old.id().file_name())).unwrap();
-    old_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
     new.save(dir.path()).unwrap();
+    // A restore or a copy may date the files in any order.
+    let new_file = fs::File::open(dir.path().join(new.id().file_name())).unwrap();
+    new_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
     let both = Keyring::load_or_create(dir.path()).unwrap();
     let before = Keyring::from(old).encrypt_file("map", b"text");
     assert!(both.decrypt_file("map", &before).unwrap().is_some());
