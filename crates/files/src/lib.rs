@@ -1,10 +1,28 @@
-//! Writes that survive a crash or a power loss.
+//! Reads with a bound, and writes that survive a crash or a power loss.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 const UNFINISHED_PREFIX: &str = ".tmp";
+
+/// The most that a file of rules, settings or credentials may hold.
+const MAX_SETTINGS_BYTES: u64 = 64 << 20;
+
+/// Reads a file that a user names, which may be a device or a pipe with no end.
+pub fn read(path: &Path, most_bytes: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if File::open(path)?.take(most_bytes + 1).read_to_end(&mut bytes)? as u64 > most_bytes {
+        let message = format!("it is larger than {} MiB", most_bytes >> 20);
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    Ok(bytes)
+}
+
+/// The same for settings. A comment in Latin-1 is no reason to refuse them.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&read(path, MAX_SETTINGS_BYTES)?).into_owned())
+}
 
 /// Neither a crash nor a concurrent reader sees half of the file, and only its owner can read it.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -32,4 +50,10 @@ pub fn remove_unfinished(dir: &Path) -> io::Result<()> {
 /// Makes a new name survive a power loss, which syncing the file or folder itself does not.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
+
+#[test]
+fn a_file_without_an_end_is_refused() {
+    let error = read_text(Path::new("/dev/zero")).unwrap_err();
+    assert_eq!(error.to_string(), "it is larger than 64 MiB");
 }

@@ -116,9 +116,8 @@ fn read_files(path: &Path) -> Result<Vec<(String, String)>, LoadError> {
         return Err(LoadError::NoFiles(path.to_owned()));
     }
     let read = |path: &PathBuf| {
-        let bytes = fs::read(path).map_err(|cause| failed(path, cause))?;
-        // A comment in Latin-1 is no reason to refuse a file.
-        Ok((path.display().to_string(), String::from_utf8_lossy(&bytes).into_owned()))
+        let text = seine_files::read_text(path).map_err(|cause| failed(path, cause))?;
+        Ok((path.display().to_string(), text))
     };
     paths.iter().map(read).collect()
 }

@@ -2,6 +2,7 @@
 
 mod common;
 
+use common::price::Price;
 use common::{NOTHING, Run, event, host, with_fields};
 use fastrand::Rng;
 use seine_model::EventKind::{self, DnsAnswered, DnsQuery, Nxdomain};
@@ -79,35 +80,17 @@ fn nor_random_names_under_a_search_suffix() {
     assert_eq!(fired(200, probe), NOTHING);
 }
 
-/// A bot pays for each unknown domain at once, or leaves a threshold's worth unpaid in the end.
 #[test]
-fn hiding_generated_domains_takes_good_answers_for_each() {
-    for (size, unpaid) in
-        [1, 100, 10_000].into_iter().flat_map(|times| [49, 50].map(|n| (50 * times, n)))
-    {
-        let mut run = Run::new("", &[]);
-        for nth in 0..size {
-            run.now += 50 * SECOND / size;
-            send(&mut run, Nxdomain, 0, A, &format!("abode{nth}.com"));
-            let answers = if nth + unpaid < size { 4 } else { 0 };
-            (0..answers).for_each(|_| send(&mut run, DnsAnswered, 1, A, "good.com"));
-        }
-        assert_eq!(run.raised().len(), usize::from(unpaid == 50), "{size} {unpaid}");
-    }
-}
-
-/// Each stays under the threshold for every domain, until one more name comes.
-#[test]
-fn hiding_a_flood_takes_another_domain_for_each_threshold() {
-    for times in [1, 100, 10_000] {
-        let mut run = Run::new("", &[]);
-        for (domain, nth) in (0..times).flat_map(|domain| (0..149).map(move |nth| (domain, nth))) {
-            send(&mut run, Nxdomain, 0, A, &format!("n{nth}.v{domain}.lan"));
-        }
-        assert_eq!(run.raised(), NOTHING);
-        send(&mut run, Nxdomain, 0, A, "more.v0.lan");
-        assert_eq!(run.raised(), ["subdomain_flood 10.0.0.1 v0.lan"]);
-    }
+fn hiding_unknown_names_costs_what_the_rules_say() {
+    let good = |run: &mut Run, _| send(run, DnsAnswered, 1, A, "good.com");
+    let unknown =
+        |name: fn(u32) -> String| move |run: &mut Run, nth| send(run, Nxdomain, 0, A, &name(nth));
+    Price { rule: "nxdomain_burst", limit: 50, successes: 4, failures: 1 }
+        .holds(&unknown(|nth| format!("abode{nth}.com")), &good);
+    Price { rule: "subdomain_flood", limit: 150, successes: 0, failures: 1 }
+        .holds(&unknown(|nth| format!("n{nth}.victim.com")), &good);
+    Price { rule: "subdomain_flood", limit: 450, successes: 0, failures: 1 }
+        .holds(&unknown(|nth| format!("{nth:032}.victim.com")), &good);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -85,13 +85,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(exit_code(&summary))
 }
 
+const MAX_RECEIPT_BYTES: u64 = 512 << 20;
+
 fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     let mut options = Options::new(args.rules.compile()?.1);
     options.live = inputs.iter().filter(|i| i.live).map(|input| input.name.clone()).collect();
     options.zones = args.zones.unwrap_or_default();
     let Some(path) = &args.receipt else { return Ok(options) };
 
-    let text = fs::read(path).with_context(|| cannot("read the receipt", path))?;
+    let text = seine_files::read(path, MAX_RECEIPT_BYTES)
+        .with_context(|| cannot("read the receipt", path))?;
     let receipt: Receipt = serde_json::from_slice(&text)
         .map_err(|error| usage(format!("{} is not a receipt: {error}", path.display())))?;
     for name in receipt.sources.iter().map(|source| &source.name) {

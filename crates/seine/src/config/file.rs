@@ -1,7 +1,6 @@
 //! Reads a config file, and checks all of it against the flags of every command.
 
 use std::ffi::OsString;
-use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -28,10 +27,8 @@ type Value<'a> = Spanned<DeValue<'a>>;
 /// Top-level settings come first, and otherwise they are in the file's order.
 pub fn read(path: &Path, root: &Command) -> anyhow::Result<Vec<Setting>> {
     let name = path.display();
-    let bytes =
-        fs::read(path).map_err(|error| usage(format!("cannot read the config {name}: {error}")))?;
-    // A comment in Latin-1 is no reason to refuse a file.
-    let text = String::from_utf8_lossy(&bytes);
+    let text = seine_files::read_text(path)
+        .map_err(|error| usage(format!("cannot read the config {name}: {error}")))?;
     let mut reader =
         ConfigParser { root, folder: path.parent().unwrap_or(path), settings: Vec::new() };
     DeTable::parse(&text)

@@ -1,7 +1,6 @@
 //! Holds what rules raise on a capture against the alerts that their author expects.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
@@ -47,7 +46,7 @@ pub fn test(
 /// Each as `RULE SUBJECT`.
 fn expected_alerts(path: &Path) -> anyhow::Result<BTreeSet<String>> {
     let name = path.display();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
+    let text = seine_files::read_text(path).with_context(|| format!("cannot read {name}"))?;
     let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
     let listed = lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
     let wrong =
