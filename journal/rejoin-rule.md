@@ -89,7 +89,9 @@ Random faults rarely build the five-replica cases. The model and the scenarios c
 whole rule, 100,000 simulated runs (25,000 seeds from each of 100,000, 200,000, 300,000 and 400,000)
 lost nothing and all converged, with 377 entries committed in an average run.
 
-## Four of five
+## Four of five, which 0.2.0 shipped
+
+This rule lost saved data, and the next section withdraws it.
 
 The price of closing hole 2 proved too high: after a power loss that one of five keepers did not
 survive, the other four waited for an operator.
@@ -132,3 +134,29 @@ The simulator's storms now keep to the promise: they roll a disk back only while
 
 `--keepers 5` used to give three replicas, so for most groups four of five were two of three. Exactly five
 founders now get five replicas. Larger clusters keep three, as they are there for throughput.
+
+## Why four of five was withdrawn
+
+A check from outside lost saved alerts on five keepers in three ways, each with only two damaged disks.
+
+| Faults | What the rule did |
+|---|---|
+| Two corrupt disks, the fifth keeper down, and one of the two restarted once more | Opening a corrupt log repairs it, so the second start saw an intact disk. The mark "damaged" lived only in memory. |
+| A paused leader, one old disk and one empty | The leader was "unreachable" after 3.2 s, though it was only slow and its disk was whole. |
+| One flipped bit, one empty disk and one member away | A flipped bit in the last writes looks like a torn tail. 175 of 200 seeds lost data. |
+
+All three come from one guess: that damage can be seen. The model assumed it, since it had a flag for visible damage which
+survived restarts, and the real disk had no such thing. We had also been warned twice. The model showed a loss with two old
+disks, and a simulator seed lost two batches. Both times we narrowed the faults to fit the rule, and called the rest a price.
+**When a fault test finds a loss, the fault stays and the rule goes.**
+
+| Option | Verdict |
+|---|---|
+| Keep the mark on the disk | It mends the first row alone. Old disks and torn tails still look intact. |
+| Wait longer | A paused leader can outlast any wait. |
+| Commit on four of five | Safe. An entry is then on four disks, so with one away and two damaged, one within reach has it. But the group stops when two keepers are down, which is what five are bought for, and each commit waits for the fourth sync. It would suit a site that fears power loss more than a double failure. Not built. |
+| **The first rule: a settled majority, or everybody** | Chosen. Four that return name the fifth and wait, and `presume-lost` lets an operator vouch for their disks. |
+
+The model again lets any minority of disks be old, and the storms again roll a disk back while another is damaged. The
+blackout that one disk does not return from stays in the simulator, now for three replicas too, and ends with an empty
+keeper or with `presume-lost`. One scenario plays every pair of old, empty and corrupt disks against a leader that is paused or down.

@@ -126,11 +126,6 @@ impl LogStore {
         self.wal.last.max(self.metadata.base())
     }
 
-    /// Whether the disk is empty, or opening it dropped committed entries.
-    pub fn looks_damaged(&self) -> bool {
-        self.wal.lost_committed || self.durable() == Position::default()
-    }
-
     pub fn is_written(&self) -> bool {
         self.written == self.metadata.last().index
     }

@@ -29,8 +29,6 @@ pub struct RejoinResponse {
     pub log: Position,
     /// Its own floor, once it is settled.
     pub floor: Option<Position>,
-    /// Its disk was empty or corrupt at its start, and it has not caught up since.
-    pub damaged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,7 +36,6 @@ struct PeerState {
     round: Round,
     log: Position,
     floor: Option<Position>,
-    damaged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -46,14 +43,12 @@ pub struct Rejoin {
     id: MemberId,
     group_state: GroupState,
     floor: Option<Position>,
-    /// The disk was empty or corrupt at the start. An old one cannot be told from an intact one.
-    damaged: bool,
     heard: BTreeMap<MemberId, PeerState>,
 }
 
 impl Rejoin {
-    pub fn new(id: MemberId, group_state: GroupState, damaged: bool) -> Self {
-        Self { id, group_state, floor: None, damaged, heard: BTreeMap::new() }
+    pub fn new(id: MemberId, group_state: GroupState) -> Self {
+        Self { id, group_state, floor: None, heard: BTreeMap::new() }
     }
 
     pub fn group_state(&self) -> &GroupState {
@@ -80,17 +75,16 @@ impl Rejoin {
     }
 
     pub fn answer(&self, log: Position) -> RejoinResponse {
-        let damaged = self.damaged && !self.backs(log);
-        RejoinResponse { group_state: self.group_state.clone(), log, floor: self.floor, damaged }
+        RejoinResponse { group_state: self.group_state.clone(), log, floor: self.floor }
     }
 
     /// Takes an answer that was given in `round`, a round of this run.
     pub fn hear(&mut self, from: MemberId, round: Round, answer: RejoinResponse) {
-        let RejoinResponse { group_state, log, floor, damaged } = answer;
+        let RejoinResponse { group_state, log, floor } = answer;
         self.learn(group_state);
         let newest = self.heard.get(&from).is_none_or(|old| old.round.number <= round.number);
         if newest && self.group_state.members.voters.contains(&from) {
-            self.heard.insert(from, PeerState { round, log, floor, damaged });
+            self.heard.insert(from, PeerState { round, log, floor });
         }
     }
 
@@ -107,17 +101,17 @@ impl Rejoin {
         ahead.map(|(id, _)| *id)
     }
 
-    /// Settles if the answers allow. It does without those of the voters that are `lost` for good,
-    /// and of those that are `unreachable` if the group can spare them. A settled member's floor only
-    /// sinks, when the entry at the floor has left every disk within reach.
-    pub fn conclude(&mut self, round: Round, lost: &[MemberId], unreachable: &[MemberId]) {
+    /// Settles if the answers allow, without those of the voters that are `lost` for good. A
+    /// settled member's floor only sinks, when the entry at the floor has left every disk.
+    ///
+    /// No wait makes it safe to do without a silent voter: the two other disks that had an entry
+    /// may be old, and then look just like two that never had it.
+    pub fn conclude(&mut self, round: Round, lost: &[MemberId]) {
         let settled = |id| self.heard.get(&id).is_some_and(|heard| heard.floor.is_some());
-        let absent =
-            if lost.is_empty() && self.can_spare(unreachable) { unreachable } else { lost };
-        let best = if self.silent(round).all(|id| absent.contains(&id)) {
-            // Any answerer may have lost its disk too, but one of them has each committed entry.
-            // What an absent voter said before it went is out of reach.
-            let present = self.heard.iter().filter(|(id, _)| !absent.contains(id));
+        let best = if self.silent(round).all(|id| lost.contains(&id)) {
+            // Any answerer may have lost its disk too, but some disk has each committed entry.
+            // What a lost voter said before it went is out of reach.
+            let present = self.heard.iter().filter(|(id, _)| !lost.contains(id));
             present.map(|(_, heard)| heard.log).max()
         } else if self.group_state.members.has_majority(settled) {
             // Every quorum has one of these in it, and each vouches for its own earlier runs.
@@ -127,21 +121,6 @@ impl Rejoin {
         };
         let floor = best.unwrap_or_default().max(self.group_state.committed);
         self.floor = Some(self.floor.map_or(floor, |old| old.min(floor)));
-    }
-
-    /// A committed entry is on a majority, so an intact disk within reach has it while the voters
-    /// that are unreachable or damaged are a minority. One disk counts as damaged in any case, as it
-    /// may be an old one. So five can spare one, and three or four none.
-    fn can_spare(&self, unreachable: &[MemberId]) -> bool {
-        let voters = &self.group_state.members.voters;
-        let is_damaged = |id: &&MemberId| match self.heard.get(id) {
-            _ if **id == self.id => self.damaged,
-            heard => heard.is_some_and(|heard| heard.damaged),
-        };
-        let (absent, present): (Vec<_>, Vec<_>) =
-            voters.iter().partition(|id| unreachable.contains(id));
-        let damaged = present.into_iter().filter(is_damaged).count().max(1);
-        2 * (absent.len() + damaged) < voters.len()
     }
 
     /// Settles on no evidence.

@@ -88,11 +88,7 @@ impl Replica {
         let consensus = Consensus::new(config.id, store);
         let replica = Self {
             rounds: Rounds::new(config.seed),
-            rejoin: Rejoin::new(
-                config.id,
-                consensus.group_state(),
-                consensus.store().looks_damaged(),
-            ),
+            rejoin: Rejoin::new(config.id, consensus.group_state()),
             election: ElectionTimer::new(&config, now),
             config,
             consensus,
@@ -288,14 +284,12 @@ impl Replica {
     /// The voters that have not answered, and those whose answer holds the floor up and that have
     /// since gone quiet.
     fn awaited(&self) -> impl Iterator<Item = MemberId> {
-        let is_quiet = |id: &MemberId| self.has_ignored(*id, self.config.election);
+        let is_quiet = |id: &MemberId| {
+            self.unanswered.get(id).is_some_and(|&since| self.now >= since + self.config.election)
+        };
         let round = self.rounds.current();
         let ahead = self.rejoin.ahead(round, self.consensus.last());
         self.rejoin.silent(round).chain(ahead.filter(is_quiet))
-    }
-
-    fn has_ignored(&self, id: MemberId, time: Duration) -> bool {
-        self.unanswered.get(&id).is_some_and(|&since| self.now >= since + time)
     }
 
     fn snapshot_index(&self) -> u64 {

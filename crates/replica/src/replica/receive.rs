@@ -13,10 +13,6 @@ use crate::{
     wire::{Body, Message, RaftMessage},
 };
 
-/// For how many election timeouts a voter must ignore a rejoining member to count as unreachable.
-/// Members that start within this time of each other all hear from all, which survives more damage.
-const UNREACHABLE_AFTER_ELECTIONS: u32 = 4;
-
 impl Replica {
     /// Takes a message, whole. One that is malformed is ignored.
     pub fn handle(&mut self, now: Duration, from: MemberId, message: Bytes) {
@@ -77,10 +73,7 @@ impl Replica {
 
     pub(super) fn conclude_rejoin(&mut self) {
         let was_settled = self.rejoin.is_settled();
-        let patience = self.config.election * UNREACHABLE_AFTER_ELECTIONS;
-        let unreachable: Vec<_> =
-            self.unanswered.keys().copied().filter(|&id| self.has_ignored(id, patience)).collect();
-        self.rejoin.conclude(self.rounds.current(), &self.lost, &unreachable);
+        self.rejoin.conclude(self.rounds.current(), &self.lost);
         if self.rejoin.is_settled() && !was_settled {
             self.consensus.abstain(self.rejoin.group_state().term);
             self.consensus.learn_commit(self.rejoin.group_state().committed);

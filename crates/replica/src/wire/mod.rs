@@ -15,7 +15,7 @@ use crate::{
 #[cfg(test)]
 mod tests;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 1;
 /// No real term or index comes near this, so sums of them cannot overflow.
 const MAX_NUMBER: u64 = 1 << 60;
 

@@ -62,7 +62,6 @@ impl Forger {
                 let group_state =
                     GroupState { term, committed: self.position(), members: self.members() };
                 Body::RejoinResponse(RejoinResponse {
-                    damaged: false,
                     group_state,
                     log: self.position(),
                     floor: Some(self.position()),
@@ -101,9 +100,9 @@ fn the_format_is_stable_and_other_versions_are_ignored() {
         echo: Round::default(),
     };
     let message = Message { header, sync_ms: 5, body: Body::Raft { term: 3, step } };
-    let saved = b"\x02\x07\0\0\0\0\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\x05\x02\x03\0\x02\x09\x08\x01\x03\0\x01\x02hi";
+    let saved = b"\x01\x07\0\0\0\0\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\x05\x02\x03\0\x02\x09\x08\x01\x03\0\x01\x02hi";
     assert_eq!(Message::decode(&Bytes::from_static(saved)), Some(message));
-    assert_eq!(Message::decode(&[b"\x01", &saved[1..]].concat().into()), None);
+    assert_eq!(Message::decode(&[b"\x02", &saved[1..]].concat().into()), None);
 }
 
 #[test]

@@ -113,60 +113,68 @@ fn five_go_on_with_one_dead_and_one_restarted() {
     assert!(group.run_until(ms(500), |group| !group.status(2).rejoining));
 }
 
-/// Five that have all stopped, with an entry on 1, 2 and 3 alone. Member 1 stays away. Returns a
-/// copy of the disk of member 2 from before that entry too.
-fn four_of_five_about_to_return() -> (Group, MemoryDisk) {
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    Old,
+    Empty,
+    Corrupt,
+}
+
+/// Five with an entry on 1, 2 and 3 alone. The disks of 2 and 3 then suffer, and both restart.
+fn five_with_two_damaged(damage: [Damage; 2], seed: u64) -> Group {
     let mut group = running(5);
-    let old = group.member(2).disk.deep_copy();
+    let old = [2, 3].map(|id| group.member(id).disk.deep_copy());
     group.network.cut_both_ways(1, &[4, 5]);
     commit(&mut group, 10);
-    (2..=5).for_each(|id| group.stop(id, ms(100)));
-    group.stop(1, ms(600_000));
-    (group, old)
-}
-
-#[test]
-fn four_of_five_resume_by_themselves_with_one_disk_intact_old_or_empty() {
-    for damage in 0..3 {
-        let (mut group, old) = four_of_five_about_to_return();
-        let disk = &group.members[&2].disk;
-        disk.roll_back(&[disk.deep_copy(), old, MemoryDisk::new()][damage]);
-        group.run(ms(3000));
-        assert_eq!(group.status(3).waiting_for, [1], "a member that starts late is waited for");
-        assert!(group.run_until(ms(2000), |group| group.leader().is_some()));
-        commit(&mut group, 10);
-        assert!(group.run_until(ms(500), |group| (2..=5).all(|id| !group.status(id).rejoining)));
-        group.stop(1, ms(0));
-        assert_recovers(group);
-    }
-}
-
-#[test]
-fn four_of_five_wait_if_two_disks_are_empty_and_so_do_three_of_five() {
-    for third_stays_down in [false, true] {
-        let (mut group, old) = four_of_five_about_to_return();
-        if third_stays_down {
-            group.member(2).disk.roll_back(&old);
-            group.stop(3, ms(600_000));
-        } else {
-            [2, 3].into_iter().for_each(|id| wipe(&mut group, id));
+    for ((id, damage), old) in (2..).zip(damage).zip(old) {
+        group.stop(id, ms(0));
+        let disk = &group.member(id).disk;
+        match damage {
+            Damage::Old => disk.roll_back(&old),
+            Damage::Empty => disk.roll_back(&MemoryDisk::new()),
+            Damage::Corrupt => assert!(disk.corrupt(seed + id)),
         }
-        assert!(!group.run_until(ms(30_000), |group| group.leader().is_some()));
-        assert!(group.status(2).waiting_for.contains(&1));
-        [1, 3].into_iter().for_each(|id| group.stop(id, ms(0)));
+    }
+    group
+}
+
+/// Whatever the four see of the damage, and even if a second restart hides it from them.
+#[test]
+fn four_of_five_wait_for_the_one_that_may_alone_have_an_entry() {
+    let kinds = [Damage::Old, Damage::Empty, Damage::Corrupt];
+    let pairs = kinds.into_iter().flat_map(|one| kinds.map(|other| [one, other]));
+    for (seed, damage) in (0..36).zip(pairs.cycle()) {
+        let mut group = five_with_two_damaged(damage, seed);
+        let is_only_paused = seed % 2 == 0;
+        if is_only_paused {
+            group.member(1).asleep_until = group.now + ms(25_000);
+        } else {
+            group.stop(1, ms(25_000));
+            [4, 5].into_iter().for_each(|id| group.stop(id, ms(0)));
+        }
+        for restarted in [2, 3] {
+            group.run(ms(10_000));
+            assert_eq!(group.status(restarted).waiting_for, [1], "{damage:?}");
+            assert!((2..=5).all(|id| group.status(id).leader != Some(id)), "{damage:?}");
+            group.stop(restarted, ms(0));
+        }
+        group.run(ms(5_000));
         assert_recovers(group);
     }
 }
 
 #[test]
-fn four_of_five_resume_though_the_fifth_raised_their_floors_before_it_died() {
+fn four_of_five_with_one_damaged_disk_lose_nothing_once_the_fifth_is_presumed_lost() {
     let mut group = running(5);
-    (2..=5).for_each(|id| group.stop(id, ms(5000)));
-    let tail = group.propose(1, 10).unwrap();
-    group.run(ms(5020));
-    assert!((2..=5).all(|id| group.status(id).rejoining && group.status(id).last_index < tail));
+    group.network.cut_both_ways(1, &[4, 5]);
+    let committed = commit(&mut group, 10);
+    wipe(&mut group, 2);
+    (3..=5).for_each(|id| group.stop(id, ms(0)));
     group.stop(1, ms(600_000));
-    assert!(group.run_until(ms(6000), |group| group.leader().is_some()));
+    assert!(!group.run_until(ms(30_000), |group| group.leader().is_some()));
+    (2..=5).for_each(|id| group.replica(id).presume_lost(&[1]));
+    assert!(group.run_until(ms(3_000), |group| group.leader().is_some()));
+    assert!(commit(&mut group, 10) > committed);
     group.stop(1, ms(0));
     assert_recovers(group);
 }

@@ -26,10 +26,13 @@ fn after_a_blackout(keepers: u8) -> (Lab, Vec<Node>) {
 }
 
 #[test]
-fn four_of_five_keepers_resume_by_themselves_though_one_has_lost_its_disk() {
+fn four_of_five_keepers_resume_once_the_fifth_is_presumed_lost_though_one_has_lost_its_disk() {
     let (lab, keepers) = after_a_blackout(5);
     fs::remove_dir_all(&keepers[1].data_dir).unwrap();
     keepers[1..].iter().for_each(|keeper| _ = lab.cluster.start(keeper).unwrap());
+    let advice = "seine keepers presume-lost keeper-1";
+    until("the advice", || lab.seine("status").stdout.contains(advice));
+    lab.seine("keepers presume-lost keeper-1 --disks-are-intact").exits(0);
     lab.seine("ingest -r tap=second --wait").exits(0);
     assert_eq!(lab.equals_reference("-r tap=all"), 1);
 }

@@ -7,8 +7,8 @@ use crate::scenario::pick;
 use crate::site::Site;
 use crate::world::{LinkFault, ProcessId, Side, Storage};
 
-/// Three replicas with one destroyed and one restarted must wait for the destroyed one. So this
-/// long after a storm, it comes back empty or the administrator presumes it lost.
+/// Keepers that restart may have to wait for one that is destroyed. So this long after a storm,
+/// it comes back empty or the administrator presumes it lost.
 const RESCUE_AFTER: Duration = Duration::from_secs(8);
 /// Unlike `Duration::MAX`, which marks a spare that can still be added.
 const FOR_GOOD: Duration = Duration::from_secs(1_000_000);
@@ -47,20 +47,10 @@ impl Nemesis {
         {
             self.damaged.retain(|_, since| asked_at.saturating_sub(*since) < REPAIR_SHOWS_AFTER);
         }
-        self.rolled_back.take_if(|id| !self.damaged.contains_key(id));
-        if self.damaged.len() < minority && self.rolled_back.is_none() {
+        if self.damaged.len() < minority {
             self.damaged.entry(site.any(is_keeper)?).or_insert(site.world.now);
         }
         site.world.rng.choice(self.damaged.keys()).copied().filter(|id| self.destroyed != Some(*id))
-    }
-
-    /// Puts in an empty disk, or an old copy if no other is damaged. An old one looks intact, so five
-    /// replicas are not promised to survive it, a second damaged disk and a third that is away.
-    fn replace_disk(&mut self, id: ProcessId, storage: &mut Storage, is_old: bool) -> &'static str {
-        let backup = self.backups.get(&id).filter(|_| is_old && self.damaged.len() == 1);
-        *storage = backup.map(Storage::copy).unwrap_or_default();
-        self.rolled_back = backup.map(|_| id).or(self.rolled_back);
-        if backup.is_some() { "is rolled back" } else { "is wiped" }
     }
 
     /// Notes when the keeper can start its repair.
@@ -91,9 +81,9 @@ impl Nemesis {
             }
         }
         site.world.kill(id);
+        site.hardware(id).state().storage = self.backups.get(&id)?.copy();
         self.mark_damaged(id, until.max(site.down_until[id]));
-        let how = self.replace_disk(id, &mut site.hardware(id).state().storage, true);
-        Some(format!("the disk of {} {how}", site.name(id)))
+        Some(format!("the disk of {} is rolled back", site.name(id)))
     }
 
     pub(super) fn damage_disk(&mut self, site: &mut Site) -> Option<String> {
@@ -106,25 +96,31 @@ impl Nemesis {
         // A flipped bit in use may stay unread, and so unrepaired, for any time.
         self.mark_damaged(id, if how == 0 { Duration::MAX } else { until });
         let storage = &mut hardware.state().storage;
-        let how = if how < 2 {
-            storage.corrupt(&mut site.world.rng);
-            if how == 0 { "is corrupted in use" } else { "is corrupted" }
-        } else {
-            self.replace_disk(id, storage, how > 2)
+        let how = match (how, self.backups.get(&id)) {
+            (0 | 1, _) => {
+                storage.corrupt(&mut site.world.rng);
+                if how == 0 { "is corrupted in use" } else { "is corrupted" }
+            }
+            (3.., Some(backup)) => {
+                *storage = backup.copy();
+                "is rolled back"
+            }
+            _ => {
+                *storage = Storage::default();
+                "is wiped"
+            }
         };
         Some(format!("the disk of {} {how}; it runs from {until:.3?}", site.name(id)))
     }
 
-    /// With five replicas the others must resume by themselves, so no administrator helps.
     pub(super) fn all_but_one_return(&mut self, site: &mut Site) -> Option<String> {
         let is_founded = site.record.lock().status.as_ref().is_some_and(|(_, all)| is_whole(all));
-        let has_five = site.scenario.charter.shape.replicas == 5;
-        (has_five && is_founded && site.is_storm() && self.destroyed.is_none()).then_some(())?;
+        (is_founded && site.is_storm() && self.destroyed.is_none()).then_some(())?;
         let spare = self.add_keeper(site)?;
         let Some(id) = self.expendable(site) else { return Some(spare) };
         let blackout = self.blackout(site)?;
         self.destroy(site, id);
-        Some(format!("{spare}, {blackout}, and {} never returns", site.name(id)))
+        Some(format!("{spare}, {blackout}, and the disk of {} never returns", site.name(id)))
     }
 
     fn destroy(&mut self, site: &mut Site, id: ProcessId) {
@@ -133,6 +129,12 @@ impl Nemesis {
         site.down_until[id] = FOR_GOOD;
         self.destroyed = Some(id);
         self.mark_damaged(id, Duration::MAX);
+        let rescue_at = self.heals_at + RESCUE_AFTER;
+        match (site.is_storm(), site.world.rng.bool()) {
+            (true, true) => site.down_until[id] = rescue_at,
+            (true, false) => site.record.lock().lost = Some((rescue_at, site.name(id).into())),
+            (false, _) => {}
+        }
     }
 
     pub(super) fn destroy_keeper(&mut self, site: &mut Site) -> Option<String> {
@@ -140,12 +142,6 @@ impl Nemesis {
         let spare = self.add_keeper(site)?;
         let Some(id) = self.expendable(site) else { return Some(spare) };
         self.destroy(site, id);
-        let rescue_at = self.heals_at + RESCUE_AFTER;
-        match (site.is_storm(), site.world.rng.bool()) {
-            (true, true) => site.down_until[id] = rescue_at,
-            (true, false) => site.record.lock().lost = Some((rescue_at, site.name(id).into())),
-            (false, _) => {}
-        }
         Some(format!("{spare}, and {} is destroyed", site.name(id)))
     }
 }

@@ -55,8 +55,6 @@ pub struct Nemesis {
     pub destroyed: Option<ProcessId>,
     /// The keepers whose disks may be damaged, and since when. They are a minority of any group.
     damaged: BTreeMap<ProcessId, Duration>,
-    /// The one of them whose disk is an old copy.
-    rolled_back: Option<ProcessId>,
     backups: BTreeMap<ProcessId, Storage>,
     rules: RuleSet,
 }
@@ -112,7 +110,7 @@ impl Nemesis {
     pub fn new(site: &Site, heals_at: Duration) -> Self {
         let (damaged, backups) = Default::default();
         let rules = site.scenario.charter.rules.clone();
-        Self { heals_at, destroyed: None, damaged, rolled_back: None, backups, rules }
+        Self { heals_at, destroyed: None, damaged, backups, rules }
     }
 
     /// The end of something that the cluster can only wait out.

@@ -22,7 +22,6 @@ pub struct Member {
     pub log: Position,
     /// It lost the promise, and has not caught up with its floor since.
     pub damaged: bool,
-    pub looks_damaged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -33,8 +32,6 @@ pub struct State {
     pub decided: bool,
     pub restarts: u8,
     pub lost_a_disk: bool,
-    /// The members that stay down, as bits.
-    pub down: u32,
     pub held: Vec<Message>,
 }
 
@@ -63,11 +60,6 @@ impl Member {
 impl State {
     pub fn member(&mut self, id: MemberId) -> &mut Member {
         &mut self.members[id as usize - 1]
-    }
-
-    /// The members for which `holds`, as bits.
-    pub fn set(&self, holds: impl Fn(&Member) -> bool) -> u32 {
-        (1..).zip(&self.members).map(|(id, member)| u32::from(holds(member)) << id).sum()
     }
 
     pub fn collects(&self, id: MemberId) -> bool {
@@ -100,18 +92,16 @@ impl State {
 /// differ in nothing else behave alike, and without this there are far too many.
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.counted, self.decided, self.restarts, self.lost_a_disk, self.down, self.held.len())
+        (&self.counted, self.decided, self.restarts, self.lost_a_disk, self.held.len())
             .hash(hasher);
         for (from, member) in (1..).zip(&self.members) {
-            let Member { rounds, rejoin, promised, damaged, looks_damaged, .. } = member;
-            (rejoin.group_state.term, rejoin.floor, promised, damaged, looks_damaged).hash(hasher);
+            let Member { rounds, rejoin, promised, damaged, .. } = member;
+            (rejoin.group_state.term, rejoin.floor, promised, damaged).hash(hasher);
             for to in (1..=self.members.len() as u64).filter(|&to| to != from) {
                 self.hash_header(from, to, &rounds.header(to), hasher);
                 let heard = rejoin.heard.get(&to).filter(|_| member.asks());
                 heard
-                    .map(|heard| {
-                        (heard.round == rounds.current(), heard.log, heard.floor, heard.damaged)
-                    })
+                    .map(|heard| (heard.round == rounds.current(), heard.log, heard.floor))
                     .hash(hasher);
             }
         }

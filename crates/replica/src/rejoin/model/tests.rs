@@ -2,29 +2,25 @@ use rand::{SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
 use stateright::{Checker, Model};
 
-use super::{Action, Faults, Promise, RECOVERS, Rejoining, Rule, SAFE};
+use super::{Action, Promise, RECOVERS, Rejoining, Rule, SAFE};
 
 const THREE: Rejoining = Rejoining {
     rule: Rule::Whole,
     promise: Promise::Entry,
-    faults: Faults::Unreachable,
     size: 3,
     restarts: 1,
     whole_group: false,
-    stay_down: 0,
     held_messages: 0,
 };
 const FIVE: Rejoining = Rejoining { size: 5, ..THREE };
-const FOUR_RETURN: Rejoining = Rejoining { whole_group: true, stay_down: 1, ..FIVE };
 
 /// Visits every state.
 fn is_safe(model: Rejoining) -> bool {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let checked = model.checker().threads(threads).spawn_dfs().join();
     println!("{} states", checked.unique_state_count());
-    let is_safe = checked.discovery(SAFE).is_none();
-    assert!(!is_safe || model.rule != Rule::Whole || checked.discovery(RECOVERS).is_some());
-    is_safe
+    assert!(model.rule != Rule::Whole || checked.discovery(RECOVERS).is_some());
+    checked.discovery(SAFE).is_none()
 }
 
 /// Takes random walks through a model that is too large to visit whole.
@@ -87,37 +83,9 @@ fn without_rounds_five_lose_a_promise_but_three_do_not() {
 
 #[test]
 fn five_that_restart_together_lose_a_promise_if_any_answer_counts() {
-    let model = Rejoining { whole_group: true, faults: Faults::OldDisks, ..FIVE };
+    let model = Rejoining { whole_group: true, ..FIVE };
     assert!(!seems_safe(Rejoining { rule: Rule::AnyAnswerCounts, ..model }, 500));
     assert!(seems_safe(model, 500));
-}
-
-#[test]
-fn four_of_five_that_return_settle_and_are_safe() {
-    assert_eq!(both_promises(FOUR_RETURN).map(is_safe), [true; 2]);
-    assert!(seems_safe(Rejoining { stay_down: 0, ..FOUR_RETURN }, 500));
-}
-
-#[test]
-fn three_of_five_or_two_of_three_lose_a_promise_if_they_go_on() {
-    let rule = Rule::SparesAnyMinority;
-    let two_of_three = Rejoining { rule, size: 3, ..FOUR_RETURN };
-    for model in [Rejoining { rule, stay_down: 2, ..FOUR_RETURN }, two_of_three] {
-        assert_eq!(both_promises(model).map(is_safe), [false; 2]);
-    }
-}
-
-#[test]
-fn four_of_five_lose_a_promise_if_they_go_on_with_two_empty_disks() {
-    let model = Rejoining { rule: Rule::IgnoresDamage, ..FOUR_RETURN };
-    assert_eq!(both_promises(model).map(is_safe), [false; 2]);
-}
-
-/// The price of going on: it looks just like four intact disks.
-#[test]
-fn two_old_disks_and_an_unreachable_member_are_too_much_for_five() {
-    let model = Rejoining { faults: Faults::Both, ..FOUR_RETURN };
-    assert_eq!(both_promises(model).map(is_safe), [false; 2]);
 }
 
 #[test]
@@ -135,11 +103,8 @@ fn larger_models_are_safe_takes_minutes() {
 #[test]
 #[ignore = "takes minutes"]
 fn walks_through_five_with_many_restarts_are_safe_takes_minutes() {
-    let faults = [Faults::OldDisks, Faults::Unreachable];
-    for (whole_group, faults) in
-        faults.into_iter().flat_map(|faults| [(false, faults), (true, faults)])
-    {
-        let model = Rejoining { whole_group, faults, restarts: 4, held_messages: 3, ..FIVE };
+    for whole_group in [false, true] {
+        let model = Rejoining { whole_group, restarts: 4, held_messages: 3, ..FIVE };
         assert!(both_promises(model).into_iter().all(|model| seems_safe(model, 100_000)));
     }
 }

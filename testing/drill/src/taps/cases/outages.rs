@@ -56,7 +56,7 @@ pub const CASES: &[Case] = &[
     },
     Case {
         name: "four-of-five-return",
-        about: "All five keepers stop and four return, which is enough",
+        about: "All five keepers stop and four return, and an operator presumes the fifth lost",
         full: usual(10),
         short: light(2),
         play: four_of_five_return,
@@ -139,9 +139,10 @@ fn four_of_five_return(rig: &mut Rig) -> Outcome {
     rig.begin_with(&["--keepers", "5", "--replicas", "5"], &[])?;
     rig.outage("keepers away", |rig| {
         let mut keepers = rig.kill_all("keeper")?;
-        keepers.remove(rig.plan.seed as usize % keepers.len());
+        let fifth = keepers.remove(rig.plan.seed as usize % keepers.len());
+        rig.restart(&keepers)?;
         rig.hold()?;
-        rig.restart(&keepers)
+        rig.cluster.run(&["keepers", "presume-lost", &fifth.name, "--disks-are-intact"]).map(drop)
     })?;
     Ok(Expected::Whole)
 }
