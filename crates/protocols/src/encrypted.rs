@@ -1,7 +1,10 @@
 //! Follows a login that TLS hides, by the lengths of the two sides' turns.
 //!
-//! A refused client has little to say and little to hear. One that got in goes on to different
-//! commands, with replies of different lengths. Further tries only repeat earlier lengths.
+//! A refused client has sent something as long as credentials, and heard something as long as a
+//! refusal. Then it only tries again or says goodbye. One that got in goes on to different
+//! commands, with replies of different lengths. A session that shows neither gives no event.
+
+use std::ops::RangeInclusive;
 
 use seine_model::{EventData, EventKind};
 use serde::{Deserialize, Serialize};
@@ -22,32 +25,83 @@ const MAX_RETRY_REQUEST_BYTES: u32 = 120;
 const MIN_HELLO_BYTES: u32 = 150;
 /// The client's last flight of the handshake. In TLS 1.3: with each hash, with or without
 /// ChangeCipherSpec, and with or without a close. In TLS 1.2: resumed, with each usual curve, and RSA.
-const LAST_FLIGHT_BYTES: &[u32] =
-    &[58, 64, 74, 80, 82, 88, 98, 104, 43, 51, 85, 93, 118, 126, 158, 194, 318, 358];
+const TLS13_FLIGHT_BYTES: &[u32] = &[58, 64, 74, 80, 82, 88, 98, 104];
+const TLS12_FLIGHT_BYTES: &[u32] = &[43, 51, 85, 93, 118, 126, 158, 194, 318, 358];
+/// The longest of TLS 1.3 that a command can follow.
+const OPEN_FLIGHT_BYTES: u32 = 80;
 /// The alert that closes a session, in TLS 1.3 and under the two usual ciphers of TLS 1.2.
 const CLOSE_NOTIFY_BYTES: &[u32] = &[24, 23, 31];
-/// A client that sends less than this, such as a health check, has sent no credentials.
-const MIN_LOGIN_BYTES: u32 = 40;
+/// A command of four letters, such as QUIT, holds no credentials.
+const MIN_ARGUMENT_BYTES: u32 = 7;
+/// A shorter reply is a prompt or a plain "OK", and a longer one lists capabilities or mail.
+const TEXT_REFUSAL_BYTES: RangeInclusive<u32> = 21..=200;
 /// Certificates and tickets together are no longer than this.
 const MAX_HANDSHAKE_TURN_BYTES: u32 = 16_384;
 
-/// How far a refused login goes in some protocol.
+/// What a refused login looks like in some protocol. Single messages are measured without TLS.
 pub(crate) struct Limits {
     /// The client's turns before its hello.
-    pub turns_before_tls: u8,
-    /// Replies of different lengths.
-    pub replies: usize,
+    turns_before_tls: u8,
+    /// Whether credentials can be in the client's first message.
+    opens_with_login: bool,
+    /// The least that holds credentials, unless the server has prompted for them.
+    login_bytes: u32,
+    refusal_bytes: RangeInclusive<u32>,
+    /// The most replies of different lengths.
+    replies: usize,
     /// In those exchanges, both ways.
-    pub bytes: u32,
+    bytes: u32,
     /// Whether a server that refuses closes the connection before the client says more.
-    pub server_closes: bool,
+    server_closes: bool,
 }
 
 impl Limits {
-    pub const MAIL: Self =
-        Self { turns_before_tls: 0, replies: 4, bytes: 900, server_closes: false };
-    pub const FTP: Self = Self { replies: 5, ..Self::MAIL };
-    pub const DATABASE: Self = Self { replies: 4, bytes: 1600, server_closes: true, ..Self::MAIL };
+    pub const SMTP: Self = Self {
+        turns_before_tls: 0,
+        opens_with_login: false,
+        login_bytes: MIN_ARGUMENT_BYTES,
+        refusal_bytes: TEXT_REFUSAL_BYTES,
+        replies: 4,
+        bytes: 900,
+        server_closes: false,
+    };
+    pub const POP3: Self = Self::SMTP;
+    /// Each command has a tag, so CAPABILITY takes up to 18 bytes.
+    pub const IMAP: Self = Self { opens_with_login: true, login_bytes: 19, ..Self::SMTP };
+    pub const FTP: Self = Self { replies: 5, ..Self::SMTP };
+    pub const POSTGRES: Self =
+        Self { refusal_bytes: 0..=u32::MAX, bytes: 1600, server_closes: true, ..Self::SMTP };
+    pub const MYSQL: Self = Self { opens_with_login: true, ..Self::POSTGRES };
+    /// Network Level Authentication has two or three exchanges. A desktop has dozens.
+    pub const RDP: Self = Self {
+        turns_before_tls: 1,
+        replies: 5,
+        bytes: 8192,
+        server_closes: false,
+        ..Self::POSTGRES
+    };
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Handshake {
+    /// TLS 1.3, unless its last flight shows otherwise.
+    #[default]
+    Usual,
+    /// The server may have asked for another hello.
+    Retried,
+    Tls12,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    #[default]
+    Opening,
+    Done,
+    /// The latest try got what could be a refusal.
+    Refused,
+    /// One other command has followed, which must be the goodbye.
+    Leaving,
+    LoggedIn,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,14 +115,14 @@ pub(crate) struct Encrypted {
     replies: Vec<u32>,
     bytes: u32,
     client_bytes: u32,
-    is_retried: bool,
-    is_done: bool,
+    handshake: Handshake,
+    stage: Stage,
 }
 
 impl Encrypted {
     /// One that has nothing more to tell.
     pub fn done() -> Self {
-        Self { is_done: true, ..Self::default() }
+        Self { stage: Stage::Done, ..Self::default() }
     }
 
     pub fn data(
@@ -98,15 +152,14 @@ impl Encrypted {
     }
 
     pub fn end(&mut self, service: Service, limits: &Limits, emit: Emit) {
+        // The close may be forged, so without an event the session is still followed.
         let mut whole = self.clone();
         whole.end_exchange(limits);
         let client_spoke_last = self.reply == 0 && !CLOSE_NOTIFY_BYTES.contains(&self.request);
-        let was_heard = whole.turns > limits.turns_before_tls + 1;
-        if whole.client_bytes < MIN_LOGIN_BYTES || !was_heard {
-            // The close may be forged, so the session is still followed.
-        } else if whole.is_long(limits) || (limits.server_closes && client_spoke_last) {
+        let is_refused = matches!(whole.stage, Stage::Refused | Stage::Leaving);
+        if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
-        } else {
+        } else if is_refused {
             self.tell(EventData::ShortSession { service: service.into() }, emit);
         }
     }
@@ -115,27 +168,59 @@ impl Encrypted {
         let (request, reply) = (std::mem::take(&mut self.request), std::mem::take(&mut self.reply));
         let client_bytes = match self.turns.checked_sub(limits.turns_before_tls) {
             None => 0,
-            Some(0) => {
-                self.is_retried = reply <= MAX_RETRY_REQUEST_BYTES;
+            Some(0) if reply <= MAX_RETRY_REQUEST_BYTES => {
+                self.handshake = Handshake::Retried;
                 0
             }
-            Some(1) if std::mem::take(&mut self.is_retried) && request >= MIN_HELLO_BYTES => return,
-            Some(1) if LAST_FLIGHT_BYTES.contains(&request) => 0,
+            Some(0) => 0,
+            Some(1) if self.handshake == Handshake::Retried && request >= MIN_HELLO_BYTES => {
+                return self.handshake = Handshake::Usual;
+            }
+            Some(1) if TLS12_FLIGHT_BYTES.contains(&request) => {
+                self.handshake = Handshake::Tls12;
+                0
+            }
+            Some(1) if TLS13_FLIGHT_BYTES.contains(&request) => 0,
             // A client need not wait for the greeting.
-            Some(1) => MIN_LOGIN_BYTES,
+            Some(1) => request.saturating_sub(OPEN_FLIGHT_BYTES).max(1),
             _ if CLOSE_NOTIFY_BYTES.contains(&request) => 0,
             _ => request,
         };
-        let is_new = client_bytes > 0 && reply > 0 && !self.replies.contains(&reply);
-        if is_new && self.replies.len() <= limits.replies {
-            self.replies.push(reply);
+        if client_bytes > 0 && reply > 0 {
             // The reply to the last flight holds tickets too.
-            if self.turns > limits.turns_before_tls + 1 {
-                self.bytes = self.bytes.saturating_add(request).saturating_add(reply);
+            let has_tickets = self.turns == limits.turns_before_tls + 1;
+            self.stage = self.next_stage(client_bytes, reply, has_tickets, limits);
+            if !self.replies.contains(&reply) && self.replies.len() <= limits.replies {
+                self.replies.push(reply);
+                let bytes = if has_tickets { 0 } else { request.saturating_add(reply) };
+                self.bytes = self.bytes.saturating_add(bytes);
             }
         }
         self.client_bytes = self.client_bytes.saturating_add(client_bytes);
         self.turns = self.turns.saturating_add((reply > 0).into());
+    }
+
+    fn next_stage(&self, request: u32, reply: u32, has_tickets: bool, limits: &Limits) -> Stage {
+        // A record's header and tag, and in TLS 1.3 its type, or else its nonce.
+        let overhead = if self.handshake == Handshake::Tls12 { 29 } else { 22 };
+        let text = |bytes: u32| bytes.saturating_sub(overhead);
+        let is_prompt = |&reply: &u32| text(reply) < *limits.refusal_bytes.start();
+        let was_prompted = self.replies.iter().any(is_prompt);
+        let is_try = (limits.opens_with_login || self.client_bytes > 0)
+            && text(request) >= if was_prompted { MIN_ARGUMENT_BYTES } else { limits.login_bytes };
+        let is_new = !self.replies.contains(&reply);
+        match self.stage {
+            Stage::Done | Stage::LoggedIn => self.stage,
+            Stage::Leaving => Stage::LoggedIn,
+            // The steps of a further try.
+            _ if is_prompt(&reply) && (is_try || !is_new) => self.stage,
+            _ if is_try && (has_tickets || limits.refusal_bytes.contains(&text(reply))) => {
+                Stage::Refused
+            }
+            _ if is_try && is_new => Stage::LoggedIn,
+            Stage::Refused if !is_try => Stage::Leaving,
+            _ => self.stage,
+        }
     }
 
     fn is_long(&self, limits: &Limits) -> bool {
@@ -143,18 +228,20 @@ impl Encrypted {
         if self.turns < limits.turns_before_tls + 2 {
             return self.turns > limits.turns_before_tls && open_bytes > MAX_HANDSHAKE_TURN_BYTES;
         }
-        self.replies.len() > limits.replies || self.bytes.saturating_add(open_bytes) > limits.bytes
+        self.stage == Stage::LoggedIn
+            || self.replies.len() > limits.replies
+            || self.bytes.saturating_add(open_bytes) > limits.bytes
     }
 
     fn tell(&mut self, data: EventData, emit: Emit) {
-        if !self.is_done {
+        if !self.is_done() {
             emit(Finding { data, from_client: false });
         }
         *self = Self::done();
     }
 
     pub fn is_done(&self) -> bool {
-        self.is_done
+        self.stage == Stage::Done
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -1,5 +1,7 @@
 //! MySQL and MariaDB logins.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::{Credentials, extend_user};
@@ -26,6 +28,12 @@ const REFUSAL: &[u8] = b"?\0\0?\xff\x15\x04?28000";
 
 const OK: u8 = 0;
 const ERROR: u8 = 0xff;
+/// How `caching_sha2_password` says that the scramble is not that of a password in its cache.
+const MORE_DATA: u8 = 1;
+const FULL_AUTHENTICATION: u8 = 4;
+/// A bad handshake, and the errors of reading and writing packets. They judge no password.
+const BAD_HANDSHAKE: u64 = 1043;
+const NETWORK_ERRORS: RangeInclusive<u64> = 1153..=1161;
 /// Access denied, with or without a password, and an account locked after failures.
 const REFUSALS: [u64; 3] = [1045, 1698, 3955];
 
@@ -64,7 +72,16 @@ pub(crate) struct Handshake {
     /// The start of the client's first packet, and then its user.
     response: Vec<u8>,
     user: Vec<u8>,
-    has_user: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Stage {
+    #[default]
+    BeforeUser,
+    AfterUser,
+    /// The server wants the whole password. A client that leaves now has learned enough.
+    ScrambleRefused,
 }
 
 impl Handshake {
@@ -79,9 +96,11 @@ impl Handshake {
             };
         }
         let rest = std::mem::take(bytes);
-        if !self.has_user {
+        if self.stage == Stage::BeforeUser {
             extend_user(&mut self.user, until_zero(rest));
-            self.has_user = until_zero(rest).len() < rest.len();
+            if rest.contains(&0) {
+                self.stage = Stage::AfterUser;
+            }
         }
         Next::Cleartext
     }
@@ -99,11 +118,19 @@ impl Handshake {
         }
         let packet = std::mem::take(&mut self.packet);
         let credentials = Credentials::of_user(&self.user[..]);
+        let (has_user, error) = (self.stage != Stage::BeforeUser, little_endian(&packet, 5..7));
         // A login's verdict is at least its third packet. The reply to a query starts at its second.
         match packet[HEADER_BYTES - 1..] {
-            [2..=255, OK, ..] if self.has_user => emit(credentials.judged(Service::Mysql, true)),
-            [2..=255, ERROR, ..] if REFUSALS.contains(&little_endian(&packet, 5..7)) => {
+            [2..=255, OK, ..] if has_user => emit(credentials.judged(Service::Mysql, true)),
+            [2..=255, ERROR, ..] if REFUSALS.contains(&error) => {
                 emit(credentials.judged(Service::Mysql, false));
+            }
+            [2..=255, MORE_DATA, FULL_AUTHENTICATION] if has_user => {
+                self.stage = Stage::ScrambleRefused;
+                return Next::Cleartext;
+            }
+            [_, ERROR, ..] if error == BAD_HANDSHAKE || NETWORK_ERRORS.contains(&error) => {
+                self.end(emit);
             }
             [_, OK | ERROR, ..] => {}
             _ => return Next::Cleartext,
@@ -114,17 +141,25 @@ impl Handshake {
 
 impl Cleartext for Handshake {
     const SERVICE: Service = Service::Mysql;
-    const LIMITS: Limits = Limits::DATABASE;
+    const LIMITS: Limits = Limits::MYSQL;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], _: Context, emit: Emit) -> Next {
         if from_client { self.read_client(bytes) } else { self.read_server(bytes, emit) }
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {
-        if from_client {
-            self.has_user |= self.response.len() == CLIENT_HEAD_BYTES;
-        } else {
-            self.packet = Vec::new();
+        if !from_client {
+            // The verdict may have been in it.
+            (self.packet, self.stage) = (Vec::new(), self.stage.min(Stage::AfterUser));
+        } else if self.response.len() == CLIENT_HEAD_BYTES {
+            self.stage = self.stage.max(Stage::AfterUser);
+        }
+    }
+
+    fn end(&mut self, emit: Emit) {
+        if self.stage == Stage::ScrambleRefused {
+            self.stage = Stage::AfterUser;
+            emit(Credentials::of_user(&self.user[..]).judged(Service::Mysql, false));
         }
     }
 

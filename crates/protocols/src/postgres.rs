@@ -18,6 +18,11 @@ const MAX_HELD_BYTES: usize = 512;
 /// What the requests for TLS and for GSSAPI encryption start with, in place of a version.
 const REQUEST_CODE: &[u8] = b"\x04\xd2";
 const TLS_HANDSHAKE_RECORD: u8 = 22;
+/// A request for encryption, and a startup of any version 3 with a parameter or a protocol option.
+const OPENINGS: &[&[u8]] =
+    &[b"\0\0\0\x08\x04\xd2\x16", b"\0\0??\0\x03??~~~", b"\0\0??\0\x03??_pq_"];
+/// A request for authentication, and the NegotiateProtocolVersion that may come before it.
+const FIRST_REPLIES: &[&[u8]] = &[b"R\0\0\0?\0\0\0", b"v\0\0??\0?\0?\0\0"];
 
 pub(crate) type Postgres = StartTls<Startup>;
 
@@ -34,11 +39,11 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
     let any = |bytes, patterns| Probe::pattern(bytes, patterns).up_to(DEPTH_BYTES);
     match bytes {
         _ if !is_start => Probe::No,
-        [0, ..] if from_client => any(bytes, &[b"\0\0\0\x08\x04\xd2\x16", b"\0\0??\0\x03\0?~~~"]),
+        [0, ..] if from_client => any(bytes, OPENINGS),
         _ if from_client => Probe::No,
         // Each N turns down a kind of encryption.
-        [b'N', b'N', rest @ ..] | [b'N', rest @ ..] | rest @ [b'R', ..] => {
-            any(rest, &[b"R\0\0\0?\0\0\0"])
+        [b'N', b'N', rest @ ..] | [b'N', rest @ ..] | rest @ [b'R' | b'v', ..] => {
+            any(rest, FIRST_REPLIES)
         }
         [b'S', ..] => any(bytes, &[b"S\x16\x03???\x02\0"]),
         _ => Probe::No,
@@ -176,7 +181,7 @@ impl Startup {
 
 impl Cleartext for Startup {
     const SERVICE: Service = Service::Postgres;
-    const LIMITS: Limits = Limits::DATABASE;
+    const LIMITS: Limits = Limits::POSTGRES;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
         if from_client {

@@ -80,11 +80,15 @@ impl Smb {
             index.filter(|_| status != STATUS_PENDING).map(|index| self.waiting.remove(index).1);
         let is_guest = field(37..39, 66..68) & GUEST_FLAGS[usize::from(!message.is_smb1())] != 0;
         let succeeded = status == 0 && !is_guest && request.is_some();
-        let user = request.flatten();
-        if (succeeded || REFUSALS.contains(&status))
-            && user.as_ref().is_none_or(|user| !user.is_empty())
-        {
-            emit(Credentials::of_user(user.unwrap_or_default()).judged(Service::Smb, succeeded));
+        let is_refused = REFUSALS.contains(&status);
+        match request {
+            None if is_refused => emit(Credentials::default().judged(Service::Smb, false)),
+            // A ticket holds no password, and is refused where a key or a clock is wrong.
+            Some(None) if succeeded => emit(Credentials::default().judged(Service::Smb, true)),
+            Some(Some(user)) if (succeeded || is_refused) && !user.is_empty() => {
+                emit(Credentials::of_user(user).judged(Service::Smb, succeeded));
+            }
+            _ => {}
         }
     }
 }

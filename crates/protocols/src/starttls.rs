@@ -18,6 +18,9 @@ pub(crate) trait Cleartext {
 
     fn missed_greeting(&mut self) {}
 
+    /// Either side has sent a FIN or a RST.
+    fn end(&mut self, _emit: Emit) {}
+
     fn heap_bytes(&self) -> usize;
 }
 
@@ -74,8 +77,9 @@ impl<C: Cleartext> Protocol for StartTls<C> {
     }
 
     fn end(&mut self, _: Context, emit: Emit) {
-        if let Self::Encrypted(session) = self {
-            session.end(C::SERVICE, &C::LIMITS, emit);
+        match self {
+            Self::Cleartext(reader) => reader.end(emit),
+            Self::Encrypted(session) => session.end(C::SERVICE, &C::LIMITS, emit),
         }
     }
 

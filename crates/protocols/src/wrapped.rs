@@ -6,9 +6,6 @@ use crate::encrypted::{Encrypted, Limits, SESSIONS};
 use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Segment, Tcp};
 use crate::{Probe, Service};
 
-/// Network Level Authentication has two or three exchanges. A desktop has dozens.
-const RDP_LIMITS: Limits =
-    Limits { turns_before_tls: 1, replies: 5, bytes: 8192, server_closes: false };
 const RDP_PROBED_BYTES: usize = 8;
 /// Enough for a handshake and the limits.
 const RDP_DEPTH_BYTES: u32 = 32_768;
@@ -76,9 +73,9 @@ macro_rules! wrapped {
 }
 
 wrapped! {
-    Rdp "rdp" RDP_LIMITS, RDP;
-    Smtps "smtps" Limits::MAIL, lengths_on(&[465]);
-    Imaps "imaps" Limits::MAIL, lengths_on(&[993]);
-    Pop3s "pop3s" Limits::MAIL, lengths_on(&[995]);
+    Rdp "rdp" Limits::RDP, RDP;
+    Smtps "smtps" Limits::SMTP, lengths_on(&[465]);
+    Imaps "imaps" Limits::IMAP, lengths_on(&[993]);
+    Pop3s "pop3s" Limits::POP3, lengths_on(&[995]);
     Ftps "ftps" Limits::FTP, lengths_on(&[990]);
 }

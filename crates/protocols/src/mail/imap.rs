@@ -130,7 +130,7 @@ impl Session {
 
 impl Cleartext for Session {
     const SERVICE: Service = Service::Imap;
-    const LIMITS: Limits = Limits::MAIL;
+    const LIMITS: Limits = Limits::IMAP;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
         if !from_client {

@@ -139,7 +139,7 @@ impl Session {
 
 impl Cleartext for Session {
     const SERVICE: Service = Service::Pop3;
-    const LIMITS: Limits = Limits::MAIL;
+    const LIMITS: Limits = Limits::POP3;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
         if !from_client {

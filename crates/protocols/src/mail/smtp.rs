@@ -129,7 +129,7 @@ impl Session {
 
 impl Cleartext for Session {
     const SERVICE: Service = Service::Smtp;
-    const LIMITS: Limits = Limits::MAIL;
+    const LIMITS: Limits = Limits::SMTP;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
         if !from_client {

@@ -8,9 +8,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use self::requests::Requests;
-use crate::credentials::Credentials;
-use crate::lines::{Lines, contains, number, split_word};
+use self::requests::{Request, Requests};
+use crate::lines::{Lines, number, split_word};
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp, take};
 use crate::sasl::is_mechanism;
 use crate::{Probe, Service};
@@ -18,14 +17,15 @@ use crate::{Probe, Service};
 /// A login beyond this many unanswered ones is judged without its user.
 const MAX_WAITING: usize = 1024;
 const USEFUL_REPLY_BYTES: usize = 48;
-/// How far a direction is read after a try or a refusal, and after a sign of success.
+/// How far a direction is read after a try or a refusal, and after a sign of success, which a
+/// refusal may follow in the same segment.
 const DEPTH_BYTES: u32 = 4096;
-const SUCCESS_DEPTH_BYTES: u32 = 8;
+const SUCCESS_DEPTH_BYTES: u32 = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Redis {
     requests: Requests,
-    waiting: VecDeque<Credentials>,
+    waiting: VecDeque<Request>,
     replies: Lines,
     /// What is left of a string in a reply.
     left: u64,
@@ -40,29 +40,25 @@ impl Redis {
         udp: None,
     };
 
-    /// Before a login, every other command gets an error, so replies need no counting.
+    /// Replies answer requests in order.
     fn reply(&mut self, line: &[u8], emit: Emit) {
-        let succeeded = match line {
-            [b'$', digits @ ..] => return self.left = number(digits, 10).unwrap_or(0),
-            // HELLO is answered with a map, or with an array in its place.
-            b"+OK" | [b'%' | b'*', ..] => Some(true),
-            _ if line.starts_with(b"-WRONGPASS") => {
-                return emit(
-                    self.waiting.pop_front().unwrap_or_default().judged(Service::Redis, false),
-                );
-            }
-            _ if line.starts_with(b"-ERR invalid password") => Some(false),
-            // No password is set, or HELLO named an unknown version.
-            _ if line.starts_with(b"-NOPROTO")
-                || (line.starts_with(b"-ERR") && contains(line, " auth")) =>
-            {
-                None
-            }
-            _ => return,
-        };
-        if let (Some(credentials), Some(succeeded)) = (self.waiting.pop_front(), succeeded) {
-            emit(credentials.judged(Service::Redis, succeeded));
-            self.is_logged_in = succeeded && self.waiting.is_empty();
+        if line.starts_with(b"-WRONGPASS") || line.starts_with(b"-ERR invalid password") {
+            let login = std::iter::from_fn(|| self.waiting.pop_front()).find(Request::is_login);
+            return emit(login.unwrap_or_default().0.judged(Service::Redis, false));
+        }
+        if let [b'$', digits @ ..] = line {
+            self.left = number(digits, 10).map_or(0, |len| len.saturating_add(2));
+        }
+        let login = self.waiting.pop_front().filter(Request::is_login);
+        // HELLO is answered with a map, or with an array in its place.
+        let has_parts = matches!(line, [b'%' | b'*' | b'~' | b'>' | b'|', ..]);
+        if let Some(Request(credentials)) = login.filter(|_| has_parts || line == b"+OK") {
+            emit(credentials.judged(Service::Redis, true));
+            self.is_logged_in = self.waiting.is_empty();
+        }
+        // A part could pass for the next reply, so from here on only refusals count.
+        if has_parts {
+            self.waiting = VecDeque::new();
         }
     }
 }
@@ -70,9 +66,10 @@ impl Redis {
 fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
     let any = |starts| Probe::line(bytes, starts);
     match bytes {
-        [b'*', ..] if from_client => {
-            Probe::pattern(bytes, &[b"*#\r\n$4\r\nAUTH", b"*#\r\n$5\r\nHELLO"])
-        }
+        [b'*', ..] if from_client => Probe::pattern(
+            bytes,
+            &[b"*#\r\n$4\r\nAUTH", b"*#\r\n$5\r\nHELLO", b"*1\r\n$5\r\nRESET"],
+        ),
         [b'P' | b'p', ..] if from_client && is_start => any(&["PING "]),
         // The mail protocols have an AUTH too.
         _ if from_client => match Probe::command(bytes, &["AUTH ", "HELLO "]) {
@@ -83,6 +80,7 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
         },
         [b'-', ..] if is_start => any(&["-WRONGPASS", "-NOAUTH", "-ERR "]),
         [b'-', ..] => any(&["-WRONGPASS", "-NOAUTH", "-ERR invalid password"]),
+        [b'+', b'R', ..] => Probe::prefix(bytes, b"+RESET\r\n"),
         [b'+' | b'%' | b'*', ..] if is_start => {
             Probe::pattern(bytes, &[b"+OK\r\n", b"%#\r\n$6\r\nserver", b"*##\r\n$6\r\nserver"])
                 .up_to(SUCCESS_DEPTH_BYTES)
@@ -96,8 +94,8 @@ impl Protocol for Redis {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
         while !bytes.is_empty() && !self.is_logged_in {
             if from_client {
-                let credentials = self.requests.next(&mut bytes, context.key);
-                self.waiting.extend(credentials.filter(|_| self.waiting.len() < MAX_WAITING));
+                let request = self.requests.next(&mut bytes, context.key);
+                self.waiting.extend(request.filter(|_| self.waiting.len() < MAX_WAITING));
             } else if self.left > 0 {
                 take(&mut bytes, &mut self.left);
             } else if let Some(line) = self.replies.next(&mut bytes, |_| USEFUL_REPLY_BYTES) {
@@ -124,10 +122,8 @@ impl Protocol for Redis {
     }
 
     fn heap_bytes(&self) -> usize {
-        let waiting = self
-            .waiting
-            .iter()
-            .map(|credentials| size_of::<Credentials>() + credentials.user.len());
+        let waiting =
+            self.waiting.iter().map(|request| size_of::<Request>() + request.0.user.len());
         self.requests.heap_bytes() + self.replies.heap_bytes() + waiting.sum::<usize>()
     }
 }

@@ -1,5 +1,6 @@
 //! The client's side of Redis: arrays of strings, or words on a line.
 
+use seine_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::PasswordKey;
@@ -10,6 +11,16 @@ use crate::protocol::take;
 const USEFUL_LENGTH_BYTES: usize = 24;
 /// Enough for AUTH, HELLO and SETNAME.
 const MAX_KEYWORD_BYTES: usize = 8;
+
+/// One that is no login has empty credentials.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Request(pub Credentials);
+
+impl Request {
+    pub fn is_login(&self) -> bool {
+        !self.0.user.is_empty() || self.0.password != Digest::UNKNOWN
+    }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Requests {
@@ -56,8 +67,8 @@ enum Role {
 }
 
 impl Requests {
-    /// Takes some bytes, and returns the credentials of a request that they end.
-    pub fn next(&mut self, bytes: &mut &[u8], key: PasswordKey) -> Option<Credentials> {
+    /// Takes some bytes, and returns the request that they end.
+    pub fn next(&mut self, bytes: &mut &[u8], key: PasswordKey) -> Option<Request> {
         match self.place {
             Place::Start if bytes.first() == Some(&b'*') => self.place = Place::ArrayLength,
             Place::Start => self.place = Place::BetweenWords,
@@ -90,7 +101,7 @@ impl Requests {
         Some(line.get(1..).and_then(|digits| number(digits, 10)).unwrap_or(0))
     }
 
-    fn read_line(&mut self, byte: u8, key: PasswordKey) -> Option<Credentials> {
+    fn read_line(&mut self, byte: u8, key: PasswordKey) -> Option<Request> {
         match (self.place, byte) {
             (Place::BetweenWords, b'\n') => return self.end_request(),
             (_, b'\n') => {
@@ -152,10 +163,16 @@ impl Requests {
         };
     }
 
-    fn end_request(&mut self) -> Option<Credentials> {
+    fn end_request(&mut self) -> Option<Request> {
         let Self { role, user, password, .. } = std::mem::take(self);
-        matches!(role, Role::End | Role::MaybePassword)
-            .then(|| Credentials { user: user.into(), password: password.digest() })
+        match role {
+            // An empty line gets no reply.
+            Role::Verb => None,
+            Role::End | Role::MaybePassword => {
+                Some(Request(Credentials { user: user.into(), password: password.digest() }))
+            }
+            _ => Some(Request::default()),
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {

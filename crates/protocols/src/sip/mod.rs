@@ -87,6 +87,11 @@ impl Protocol for Sip {
         self.transactions.message(forward, head, context.now, emit);
     }
 
+    /// A close that comes before any data may be forged, so it leaves the streams to be read.
+    fn end(&mut self, _: Context, _: Emit) {
+        self.streams.get_or_insert_default();
+    }
+
     fn is_done(&self) -> bool {
         self.streams.is_none() && self.transactions.is_empty()
     }

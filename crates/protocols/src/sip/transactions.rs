@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use super::head::{Answer, Head};
+use super::head::{Answer, FORBIDDEN, Head};
 use crate::Service;
 use crate::credentials::Credentials;
 use crate::protocol::Emit;
@@ -87,7 +87,7 @@ impl Transactions {
             if is_challenge {
                 remember(&mut self.nonces, Nonce { value, status, time: now });
             }
-            if status < 300 || status == 403 || (is_challenge && was_fresh) {
+            if status < 300 || status == FORBIDDEN || (is_challenge && was_fresh) {
                 let credentials = Credentials::of_user(std::mem::take(&mut request.answer.user));
                 emit(credentials.judged(Service::Sip, status < 300));
             }

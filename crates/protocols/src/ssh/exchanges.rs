@@ -130,4 +130,9 @@ impl Ignores {
     pub fn end_turn(&mut self) {
         self.is_passed = false;
     }
+
+    /// Gives back what passed for an IGNORE, if no message has followed it.
+    pub fn take_lone(&mut self) -> Option<u32> {
+        self.is_passed.then(|| std::mem::take(self).size)?
+    }
 }

@@ -66,15 +66,29 @@ impl Ssh {
     };
 
     fn finish_message(&mut self, from_client: bool, emit: Emit) {
+        let size = std::mem::take(&mut self.sides[usize::from(from_client)].unfinished);
+        if size < MIN_MESSAGE_BYTES || self.is_done() {
+            return;
+        }
+        // Newer releases send no IGNORE before the request for the service, or its acceptance.
+        if self.exchanges.accept.is_none()
+            && let Some(lone) = self.sides[usize::from(!from_client)].ignores.take_lone()
+        {
+            self.message(!from_client, lone, emit);
+        }
         let side = &mut self.sides[usize::from(from_client)];
-        let (size, time) = (std::mem::take(&mut side.unfinished), side.time);
         let size = match side.peer.software {
-            _ if size < MIN_MESSAGE_BYTES => None,
             Software::AsyncSsh => side.ignores.strip(from_client, size),
             _ => Some(size),
         };
-        let Some(size) = size.filter(|_| !self.is_done()) else { return };
-        self.sides[usize::from(!from_client)].ignores.end_turn();
+        if let Some(size) = size {
+            self.sides[usize::from(!from_client)].ignores.end_turn();
+            self.message(from_client, size, emit);
+        }
+    }
+
+    fn message(&mut self, from_client: bool, size: u32, emit: Emit) {
+        let time = self.sides[usize::from(from_client)].time;
         if from_client {
             self.stopped |= !self.exchanges.request(size, time);
             return;

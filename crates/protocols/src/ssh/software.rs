@@ -17,7 +17,7 @@ pub(super) enum Software {
     Paramiko,
     /// Pads whatever holds a password to 256 bytes.
     Putty,
-    /// Sends IGNORE before each message.
+    /// Sends IGNORE before each message of a login, and its password if it gets no prompt.
     AsyncSsh,
     /// Under curl, asks for a prompt after a refused password.
     Libssh2,

@@ -117,7 +117,10 @@ impl Tries {
     pub fn end(&mut self, say: Say) {
         let open = match self.last {
             Last::First(exchange) | Last::MaybePrompted(exchange) => Some(exchange),
-            Last::MaybeNoPrompt(exchange) if self.sizes.is_padded(exchange.request) => {
+            Last::MaybeNoPrompt(exchange)
+                if self.sizes.is_padded(exchange.request)
+                    || self.sizes.client == Software::AsyncSsh =>
+            {
                 Some(exchange)
             }
             // The server answered one try too many by disconnecting.

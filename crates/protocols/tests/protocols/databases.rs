@@ -30,6 +30,61 @@ fn mysql_counts_a_refused_change_of_user_but_not_a_refused_query() {
 }
 
 #[test]
+fn mysql_counts_a_client_that_leaves_when_its_scramble_is_not_the_cached_one() {
+    let with = |rest: &[Step], expected| {
+        let start = [down(MYSQL_GREETING), mysql_login("ann"), down(b"\x02\0\0\x02\x01\x04")];
+        check(3306, &[&start, rest, &[Step::Close, Step::Close]].concat(), expected)
+    };
+    with(&[], &["-ann"]);
+    with(&[down(b"\x09\0\0\x03\xff\x86\x04#08S01")], &["-ann"]);
+    with(&[up(b"\x01\0\0\x03x"), down(b"\x09\0\0\x04\xff\x15\x04#28000")], &["-ann"]);
+    with(&[up(b"\x01\0\0\x03x"), down(b"\x01\0\0\x04\0")], &["+ann"]);
+    // The password is right, and the database unknown.
+    with(&[up(b"\x01\0\0\x03x"), down(b"\x09\0\0\x04\xff\x19\x04#42000")], &[]);
+}
+
+#[test]
+fn postgres_may_first_say_which_version_and_options_it_knows() {
+    for (startup, known) in [
+        (&b"\0\0\0\x12\0\x03\x27\x0fuser\0ann\0\0"[..], &b"v\0\0\0\x0c\0\x03\0\x02\0\0\0\0"[..]),
+        (b"\0\0\0\x1b\0\x03\0\0_pq_.a\0b\0user\0ann\0\0", b"v\0\0\0\x13\0\0\0\0\0\0\0\x01_pq_.a\0"),
+    ] {
+        let ask = down([known, b"R\0\0\0\x08\0\0\0\x03"].concat());
+        let script = [up(startup), ask, up(b"p\0\0\0\x06x\0"), down("E\0\0\0\x0cC28P01\0\0")];
+        check(5432, &script, &["-ann"]);
+    }
+}
+
+#[test]
+fn smb_counts_no_refused_ticket() {
+    let setup = |status: u32, body: &[u8]| {
+        let head = [&b"\xfeSMB@\0\0\0"[..], &status.to_le_bytes(), &[1], &[0; 59]].concat();
+        [&((head.len() + body.len()) as u32).to_be_bytes()[..], &head, body].concat()
+    };
+    let with = |status, expected| {
+        check(445, &[up(setup(0, b"a ticket")), down(setup(status, b""))], expected)
+    };
+    with(0xc000_006d, &[]);
+    with(0, &["+"]);
+}
+
+#[test]
+fn redis_takes_no_other_commands_reply_for_a_login() {
+    let with = |requests: &str, replies: String, expected| {
+        check(6379, &[up(requests), down(replies)], expected)
+    };
+    with("AUTH a\r\nQUIT\r\nAUTH b\r\n", format!("{WRONGPASS}+OK\r\n"), &["-"]);
+    with("AUTH a\r\nSELECT 1\r\nAUTH b\r\n", format!("{WRONGPASS}+OK\r\n{WRONGPASS}"), &["-", "-"]);
+    with(
+        "AUTH a\r\nEXEC\r\nAUTH b\r\n",
+        format!("{WRONGPASS}*1\r\n+OK\r\n{WRONGPASS}"),
+        &["-", "-"],
+    );
+    with("AUTH a\r\nGET k\r\nAUTH b\r\n", format!("{WRONGPASS}$1\r\nv\r\n+OK\r\n"), &["-", "+"]);
+    with("*1\r\n$5\r\nRESET\r\nAUTH a\r\n", format!("+RESET\r\n{WRONGPASS}"), &["-"]);
+}
+
+#[test]
 fn postgres_goes_on_in_the_clear_and_tells_a_refusal_from_its_own_trouble() {
     let with = |code: &str, expected| {
         let script = [

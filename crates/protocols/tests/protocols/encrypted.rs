@@ -43,6 +43,58 @@ fn a_session_with_no_room_for_credentials_is_neither() {
     check(443, &session(&[(60, 75)]), &[]);
 }
 
+/// The lengths are those of the text, as Dovecot and Postfix write it.
+fn dialogue(port: u16, is_tls12: bool, exchanges: &[(usize, usize)], expected: &[&str]) {
+    let (flight, seal) = if is_tls12 { (93, 29) } else { (80, 22) };
+    let mut script = session(&Vec::from_iter(exchanges.iter().map(|&(a, b)| (a + seal, b + seal))));
+    script[2] = up(vec![7; flight]);
+    check(port, &script, expected);
+}
+
+#[test]
+fn a_short_session_must_end_in_what_could_be_a_refusal() {
+    let (ehlo, quit, logout) = ((20, 170), (6, 15), (11, 60));
+    for is_tls12 in [false, true] {
+        let with =
+            |port, exchanges: &[_], expected: &[_]| dialogue(port, is_tls12, exchanges, expected);
+        // Health checks.
+        with(993, &[logout], &[]);
+        with(993, &[(17, 150), logout], &[]);
+        with(465, &[ehlo, (6, 40)], &[]);
+        // Polls of an empty mailbox.
+        with(995, &[(10, 5), (17, 16), (6, 9), (6, 40)], &[]);
+        with(995, &[(10, 22), (17, 30), (6, 9), (6, 40)], &["long_session"]);
+        with(993, &[(30, 410), (30, 70), logout], &["long_session"]);
+        // A mail of two bytes.
+        with(465, &[ehlo, (33, 37), (24, 14), (23, 14), (6, 37), (7, 37), quit], &["long_session"]);
+        // Refusals, the last of a user whose name is as short as QUIT.
+        with(995, &[(6, 120), (10, 5), (17, 36), (6, 18)], &["short_session"]);
+        with(993, &[(17, 150), (30, 55), logout], &["short_session"]);
+        let guess = [(12, 18), (6, 18), (14, 62)];
+        dialogue(
+            465,
+            is_tls12,
+            &[&[ehlo], &guess[..], &guess, &[quit]].concat(),
+            &["short_session"],
+        );
+    }
+}
+
+#[test]
+fn a_database_that_only_asks_for_a_password_has_refused_none() {
+    let start = [
+        up(b"\0\0\0\x08\x04\xd2\x16\x2f"),
+        down(b"S"),
+        up([22; 300]),
+        down(b"\x16\x03\x03\0\x58\x02\0".repeat(200)),
+    ];
+    let with = |exchanges: &[_], expected| {
+        check(5432, &[&start, &session(exchanges)[2..]].concat(), expected)
+    };
+    with(&[(83, 65), (24, 24)], &[]);
+    with(&[(83, 35), (63, 122), (24, 24)], &["short_session"]);
+}
+
 #[test]
 fn bytes_that_were_not_captured_count() {
     let mut script = session(&[(60, 75)]);

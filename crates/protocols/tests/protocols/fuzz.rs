@@ -26,7 +26,7 @@ const VOCABULARIES: &[(u16, &str)] = &[
     (993, "|1234567890123456"),
     (
         5060,
-        "\nACK sip:\nCSeq: 1\nAuthorization: username=a\n|\nSIP/2.0 403 refused\nCSeq: 1\n|l: 3|\n\n",
+        "\nACK sip:\nCSeq: 1 REGISTER\nAuthorization: username=a\n|\nSIP/2.0 403 refused\nCSeq: 1 REGISTER\n|l: 3|\n\n",
     ),
 ];
 

@@ -116,6 +116,21 @@ fn a_retransmission_or_a_servers_fault_is_no_try() {
 }
 
 #[test]
+fn a_call_that_is_forbidden_is_no_wrong_password() {
+    let message = |start, more| format!("{start}\r\ni: c\r\nCSeq: 1 INVITE\r\n{more}\r\n");
+    let call = message("INVITE sip:a SIP/2.0", "Authorization: Digest username=ann, nonce=a\r\n");
+    check_both(&[up(&call), down(message("SIP/2.0 403 x", ""))], &[]);
+    let again = message("SIP/2.0 401 x", "WWW-Authenticate: Digest nonce=b\r\n");
+    check_both(&[challenge(9, "a"), up(&call), down(again)], &["-ann"]);
+}
+
+#[test]
+fn a_close_before_any_data_hides_nothing() {
+    let script = [Step::Close, up("\r\n"), answer(1, "ann", "a"), response(1, 403, "")];
+    check(5060, &script, &["-ann"]);
+}
+
+#[test]
 fn headers_may_be_short_folded_and_spaced_and_bodies_are_skipped() {
     let body = "SIP/2.0 200 x\r\ni: c\r\nCSeq: 1 REGISTER\r\n\r\n";
     let script = [
@@ -132,7 +147,7 @@ fn headers_may_be_short_folded_and_spaced_and_bodies_are_skipped() {
 #[test]
 fn any_datagram_reads_the_same_when_thinned() {
     let words = Vec::from_iter(
-        "\r\n|\n|\r| |\t|x|i|:|\nCSeq: 1 A|\nCall-ID: c|\nAuthorization:| username=a| response=|b|\nWWW-Authenticate: nonce=n| nonce=n"
+        "\r\n|\n|\r| |\t|x|i|:|\nCSeq: 1 REGISTER|\nCall-ID: c|\nAuthorization:| username=a| response=|b|\nWWW-Authenticate: nonce=n| nonce=n"
             .split('|'),
     );
     let (mut rng, mut found) = (fastrand::Rng::with_seed(1), 0);
