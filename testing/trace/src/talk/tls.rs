@@ -42,11 +42,19 @@ pub fn mail_session(flow: &mut Flow, out: &mut Calendar, accepted: bool) -> Time
     const SEAL_BYTES: usize = 17;
     connect(flow, out);
     let login = flow.rng.usize(30..50);
-    let refused = [(53, 620), (15, 170), (login, 56), (11, 55)];
-    let inbox = [(53, 620), (15, 170), (login, 420), (17, 390), (32, 75), (24, 130), (11, 55)];
+    let refused = [(58, 620), (15, 170), (login, 56), (11, 55)];
+    let inbox = [(58, 620), (15, 170), (login, 420), (17, 390), (32, 75), (24, 130), (11, 55)];
     for &(request, reply) in if accepted { &inbox[..] } else { &refused } {
-        send(flow, out, Side::Client, request + SEAL_BYTES);
-        send(flow, out, Side::Server, reply + SEAL_BYTES);
+        // The lengths are the evidence, so they stay even where other ciphertext is made tiny.
+        for (side, len) in
+            [(Side::Client, request + SEAL_BYTES), (Side::Server, reply + SEAL_BYTES)]
+        {
+            flow.say(
+                out,
+                side,
+                [&record_header(APPLICATION_DATA, len)[..], &vec![0xa5; len]].concat(),
+            );
+        }
     }
     flow.close(out, Side::Client)
 }
