@@ -44,12 +44,13 @@ pub use ingress::{
     SourceIngress, SpoolDisk, Tap, TapIngress, TapOptions, frame_hash,
 };
 pub use keeper::{Keeper, KeeperHost};
-pub use message::alert_log::{PAGE_ALERTS, SavedAlert};
+pub use message::alert_log::{Page, SavedAlert};
 pub use message::control::{Claim, Reply, Request};
 pub use message::map::{
     Address, Charter, GroupId, KeeperInfo, Map, PoolSize, Session, Shape, View,
 };
 pub use message::memory::MemoryLimit;
+pub use message::search::{Filter, Search, Subject, Want};
 pub use message::status;
 pub use message::tuning::Tuning;
 pub use message::wire::{Message, Port, WireError};

@@ -16,6 +16,8 @@ const FRESH_FOR: Duration = Duration::from_millis(400);
 #[derive(Serialize)]
 pub(crate) struct Sample {
     pub sampled_unix_ms: u64,
+    /// Changes with the process, which may then serve another cluster or another page.
+    server_id: String,
     #[serde(flatten)]
     pub status: Status,
 }
@@ -30,13 +32,15 @@ type Sampled = Result<Arc<Sample>, String>;
 
 pub(crate) struct Cluster {
     access: Access,
+    server_id: String,
     client: Mutex<Option<Client>>,
     last: Mutex<Option<(Instant, Sampled)>>,
 }
 
 impl Cluster {
     pub fn new(access: Access) -> Self {
-        Self { access, client: Mutex::default(), last: Mutex::default() }
+        let server_id = format!("{:x}", seine_node::random());
+        Self { access, server_id, client: Mutex::default(), last: Mutex::default() }
     }
 
     fn ask<T>(&self, ask: impl FnOnce(&mut Client) -> Result<T, Error>) -> Result<T, String> {
@@ -52,7 +56,8 @@ impl Cluster {
             return sampled.clone();
         }
         let sampled = self.ask(Client::status).map(|status| {
-            Arc::new(Sample { sampled_unix_ms: seine_detect::wall_clock() / 1_000_000, status })
+            let sampled_unix_ms = seine_detect::wall_clock() / 1_000_000;
+            Arc::new(Sample { sampled_unix_ms, server_id: self.server_id.clone(), status })
         });
         last.insert((Instant::now(), sampled)).1.clone()
     }

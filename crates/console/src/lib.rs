@@ -1,5 +1,6 @@
 //! What a cluster shows the outside: the console, metrics, and the alert API.
 
+mod advice;
 mod alerts;
 mod cluster;
 mod error;
@@ -8,7 +9,7 @@ mod http;
 mod metrics;
 mod site;
 
-pub use alerts::{Filter, parse_time};
+pub use alerts::{Results, SearchError, parse_time};
 pub use error::Error;
 pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;

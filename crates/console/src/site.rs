@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use hyper::{StatusCode, Uri};
+use seine_cluster::Filter;
 use seine_node::{Access, vitals};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-use crate::alerts::{self, Searcher};
+use crate::alerts::{self, SearchError};
 use crate::cluster::Cluster;
-use crate::health;
 use crate::http::{Refusal, Reply, json, reply};
 use crate::metrics::{self, Metrics};
+use crate::{advice, health};
 
 /// Each has a thread and connections of its own while it lasts.
 const MAX_ALERT_READS: usize = 16;
@@ -31,12 +32,16 @@ const PAGE: &[(&str, &str, &str)] = files! {
     "icon.svg": "image/svg+xml",
     "alerts.js": SCRIPT,
     "dom.js": SCRIPT,
+    "evidence.js": SCRIPT,
     "format.js": SCRIPT,
     "health.js": SCRIPT,
     "main.js": SCRIPT,
     "plots.js": SCRIPT,
+    "problems.js": SCRIPT,
+    "record.js": SCRIPT,
     "rules.js": SCRIPT,
     "shards.js": SCRIPT,
+    "view.js": SCRIPT,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +57,6 @@ pub struct Site {
     name: String,
     access: Access,
     cluster: Cluster,
-    searcher: Searcher,
     alert_reads: Semaphore,
 }
 
@@ -77,7 +81,6 @@ impl Site {
             host,
             name: name.into(),
             cluster: Cluster::new(access.clone()),
-            searcher: Searcher::new(access.clone()),
             access,
             alert_reads: Semaphore::new(MAX_ALERT_READS),
         }
@@ -98,17 +101,18 @@ impl Site {
             ("/metrics", _) => self.blocking(|site| Ok(site.metrics())).await,
             ("/api/status", _) => self.blocking(|site| Ok(json(&site.cluster.sample()?))).await,
             ("/api/rules", _) => self.blocking(|site| Ok(json(&site.cluster.rules()?))).await,
+            ("/api/advice", _) => Ok(json(&advice::by_kind())),
             ("/api/search", _) => {
-                let (filter, search) = query(&uri, &alerts::Search::NAMES)?;
-                self.blocking(move |site| {
-                    let saved = site.cluster.sample()?.status.alerts;
-                    Ok(json(&site.searcher.search(saved, &filter, &search)?))
-                })
-                .await
+                let (filter, browse): (_, alerts::Browse) = query(&uri, &alerts::Browse::NAMES)?;
+                Ok(json(&self.search(move |access| browse.run(access, filter)).await?))
             }
             ("/api/alerts", _) => {
-                let (filter, read) = query(&uri, &alerts::Read::NAMES)?;
-                self.blocking(move |site| site.read_alerts(&filter, &read)).await
+                let (filter, read): (_, alerts::Read) = query(&uri, &alerts::Read::NAMES)?;
+                let lines = self.search(move |access| read.run(access, filter)).await?;
+                let mut reply = reply("application/x-ndjson", lines.eve);
+                reply.headers_mut().insert("seine-next-offset", lines.next.into());
+                reply.headers_mut().insert("seine-oldest-offset", lines.oldest.into());
+                Ok(reply)
             }
             (path, _) => {
                 let wanted = if path == "/" { "/index.html" } else { path }.strip_prefix('/');
@@ -142,13 +146,19 @@ impl Site {
         reply("text/plain; version=0.0.4; charset=utf-8", metrics.finish())
     }
 
-    fn read_alerts(&self, filter: &alerts::Filter, read: &alerts::Read) -> Result<Reply, String> {
-        let busy = |_| format!("{MAX_ALERT_READS} reads are under way; try again");
-        let _place = self.alert_reads.try_acquire().map_err(busy)?;
-        let (lines, next) = read.run(&self.access, filter).map_err(|error| error.to_string())?;
-        let mut reply = reply("application/x-ndjson", lines);
-        reply.headers_mut().insert("seine-next-offset", next.into());
-        Ok(reply)
+    async fn search<T: Send + 'static>(
+        self: &Arc<Self>,
+        run: impl FnOnce(&Access) -> Result<T, SearchError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let found = self.blocking(|site| {
+            let busy = |_| format!("{MAX_ALERT_READS} reads are under way; try again");
+            let _place = site.alert_reads.try_acquire().map_err(busy)?;
+            Ok(run(&site.access))
+        });
+        found.await?.map_err(|error| match error {
+            SearchError::Cluster(error) => Refusal::unavailable(error),
+            wrong => Refusal(StatusCode::BAD_REQUEST, wrong.to_string()),
+        })
     }
 }
 
@@ -160,13 +170,14 @@ fn verdict(reasons: Vec<String>) -> Result<Reply, Refusal> {
 }
 
 /// A filter, and the parameters with these names. A misspelt name must not widen an answer.
-fn query<T: DeserializeOwned>(uri: &Uri, names: &[&str]) -> Result<(alerts::Filter, T), Refusal> {
+fn query<T: DeserializeOwned>(uri: &Uri, names: &[&str]) -> Result<(Filter, T), Refusal> {
     let wrong = |why: String| Refusal(StatusCode::BAD_REQUEST, why);
     let text = uri.query().unwrap_or_default();
     let pairs: Vec<(String, String)> = serde_urlencoded::from_str(text).unwrap_or_default();
-    let mut filter = alerts::Filter::default();
+    let mut filter = Filter::default();
     for (name, value) in pairs.iter().filter(|(name, _)| !names.contains(&name.as_str())) {
-        filter.set(name, value).map_err(|why| wrong(format!("{name}: {why}")))?;
+        alerts::set_parameter(&mut filter, name, value)
+            .map_err(|why| wrong(format!("{name}: {why}")))?;
     }
     Ok((filter, serde_urlencoded::from_str(text).map_err(|error| wrong(error.to_string()))?))
 }

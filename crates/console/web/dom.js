@@ -44,6 +44,17 @@ export function toggle(pressed, onClick, ...children) {
 }
 
 /**
+ * Names an element that can have the focus, so that its successor inherits it.
+ * @template {HTMLElement} T
+ * @param {T} element
+ * @param {string} key
+ */
+export function keyed(element, key) {
+  element.dataset["key"] = key;
+  return element;
+}
+
+/**
  * Leaves unchanged children alone, so that a selection, a tooltip or the focus outlives a refresh.
  * @param {string} id
  * @param {Node[]} children
@@ -51,11 +62,14 @@ export function toggle(pressed, onClick, ...children) {
 export function fill(id, children) {
   const parent = byId(id);
   const old = [...parent.childNodes];
+  const focused = parent.querySelector(":scope > :focus")?.getAttribute("data-key");
   children.forEach((child, nth) => {
     if (!old[nth]) parent.append(child);
     else if (!old[nth].isEqualNode(child)) old[nth].replaceWith(child);
   });
   for (const extra of old.slice(children.length)) extra.remove();
+  const heir = focused && parent.querySelector(`[data-key="${CSS.escape(focused)}"]`);
+  if (heir instanceof HTMLElement) heir.focus({ preventScroll: true });
 }
 
 /**
@@ -69,19 +83,23 @@ export function emptyRow(columns, text) {
   return el("tr", "", cell);
 }
 
-const ANSWER_WITHIN_MS = 15_000;
+/** Long enough for a search that has to read much of a large log. */
+const ANSWER_WITHIN_MS = 60_000;
+
+/** @param {string} path */
+export async function askText(path) {
+  // Not relative to the document: its address may hold a password, which fetch refuses.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.text();
+}
 
 /**
  * @param {string} path
  * @returns {Promise<unknown>}
  */
-export async function ask(path) {
-  // Not relative to the document: its address may hold a password, which fetch refuses.
-  const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
-  if (!response.ok) throw new Error((await response.text()).trim());
-  return response.json();
-}
+export const ask = (path) => askText(path).then(JSON.parse);
 
 /** @param {unknown} error */
 export const reason = (error) => (error instanceof Error ? error.message : String(error));

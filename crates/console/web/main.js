@@ -7,35 +7,22 @@ import { ask, byId, el, fill, reason } from "./dom.js";
 import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
 import { plot } from "./plots.js";
+import { fetchAdvice, judge } from "./problems.js";
 import { refreshRules } from "./rules.js";
 import { showShards } from "./shards.js";
 
 const REFRESH_MS = 1000;
+/** An answer that takes longer leaves the figures on the page too old to pass for live. */
+const OVERDUE_MS = 1500;
 /** Counters move a batch at a time, so a rate over one refresh would be ragged. */
 const RATE_OVER_MS = 3500;
 
 /** @type {Status[]} */
 let recent = [];
 
-/**
- * @param {string} tone
- * @param {string} verdict
- * @param {string[]} problems
- */
-function judge(tone, verdict, problems) {
-  byId("verdict").className = `badge ${tone}`;
-  byId("verdict").textContent = verdict;
-  byId("problems").className = tone;
-  document.title = `Seine: ${verdict}`;
-  fill(
-    "problems",
-    problems.map((problem) => el("li", "", problem)),
-  );
-}
-
 /** @param {Status} status */
 function show(status) {
-  const { keeping_up, problems } = status;
+  const { keeping_up, named_problems: problems } = status;
   const tone = keeping_up ? (problems.length ? "warn" : "calm") : "bad";
   const verdicts = { calm: "Keeping up", warn: "Keeping up, but at risk", bad: "Not keeping up" };
   judge(tone, verdicts[tone], problems);
@@ -43,7 +30,7 @@ function show(status) {
     Packets: short(status.packets.accepted),
     Flows: short(status.flows),
     State: bytes(status.worker_state_bytes + status.store_state_bytes),
-    Alerts: whole(status.alerts),
+    "Alerts raised": whole(status.alerts),
     "Saved up to": status.saved_ns ? `${utc(status.saved_ns / 1e6).slice(0, -4)} UTC` : "–",
   });
   fill(
@@ -64,19 +51,41 @@ function show(status) {
   void refreshRules(status.rules);
 }
 
+/** @param {string} why */
+function showSilence(why) {
+  const last = recent.at(-1);
+  const age = last
+    ? [`the figures below are of ${utc(last.sampled_unix_ms).slice(0, -4)} UTC`]
+    : [];
+  judge(
+    "bad",
+    "No answer",
+    [why, ...age].map((text) => ({ kind: "", text })),
+  );
+  document.body.classList.add("stale");
+}
+
 async function refresh() {
+  const wasLive = byId("verdict").textContent !== "No answer";
+  const overdue = setTimeout(() => wasLive && showSilence("the answer is overdue"), OVERDUE_MS);
   try {
-    show(/** @type {Status} */ (await ask("api/status")));
+    const [answer] = await Promise.all([ask("api/status"), fetchAdvice()]);
+    const status = /** @type {Status} */ (answer);
+    // Nothing on the page may outlive its cluster, and the view itself is in the address.
+    if (recent.some((old) => old.server_id !== status.server_id)) return location.reload();
+    show(status);
     document.body.classList.remove("stale");
   } catch (error) {
     const gone = "this node does not answer; every keeper serves the same console";
-    judge("bad", "No answer", [error instanceof TypeError ? gone : reason(error)]);
-    document.body.classList.add("stale");
+    showSilence(error instanceof TypeError || error instanceof DOMException ? gone : reason(error));
+  } finally {
+    clearTimeout(overdue);
   }
 }
 
 for (;;) {
   const pause = new Promise((resume) => setTimeout(resume, REFRESH_MS));
-  if (!document.hidden) await refresh();
+  if (document.hidden) document.body.classList.add("stale");
+  else await refresh();
   await pause;
 }

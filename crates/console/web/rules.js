@@ -2,19 +2,20 @@
 
 /** @import { Rule, Rules, State, Status } from "./types" */
 
-import { ask, byId, el, fill, reason, titled, toggle } from "./dom.js";
+import { ask, byId, el, fill, keyed, reason, titled, toggle } from "./dom.js";
 import { counted } from "./format.js";
+import { changeView, view, watchView } from "./view.js";
 
 const TOKENS = /#.*|"(?:\\.|[^"\\])*"|\.?\w+|[^#".\w]+|./g;
 const KEYWORDS = new Set(
-  "alert and by const else if in let not on or param return rule table with within".split(" "),
+  `alert and by const define else if in let not on or param retired return rule saying table
+  template use with within`.split(/\s+/),
 );
 
 /** @type {Rules} */
 let known = { rules: [], state: [] };
 /** @type {number | null} */
 let version = null;
-let chosen = "";
 
 /** @param {Rule} rule */
 const stateOf = (rule) => known.state.filter((state) => state.rule === rule.name);
@@ -45,18 +46,28 @@ function card({ state, scope, placement, reason }) {
   return el("div", scope, heading, el("p", "note", reason));
 }
 
+/** Gives each element that names a rule in `data-describes` that rule's description. */
+export function describeRules() {
+  for (const element of document.querySelectorAll("[data-describes]")) {
+    const name = element.getAttribute("data-describes");
+    element.textContent = known.rules.find((rule) => rule.name === name)?.description ?? "";
+  }
+}
+
 function show() {
+  const chosen = view().get("source");
   const rule = known.rules.find(({ name }) => name === chosen) ?? known.rules[0];
   const buttons = known.rules.map((listed) => {
-    const choose = () => {
-      chosen = listed.name;
-      show();
-    };
+    const choose = () => changeView("rules", { source: [listed.name] });
     const scopes = stateOf(listed).map(({ scope }) => el("span", `key ${scope}`));
     const name = el("span", listed.enabled ? "" : "off", listed.name);
-    return titled(toggle(listed === rule, choose, name, ...scopes), listed.title);
+    const button = toggle(listed === rule, choose, name, ...scopes);
+    return keyed(titled(button, listed.title), listed.name);
   });
   fill("rule-list", buttons);
+  byId("rule-title").textContent = rule?.title ?? "";
+  byId("rule-description").dataset["describes"] = rule?.name ?? "";
+  describeRules();
   if (!rule) return;
   const states = stateOf(rule);
   // To raise an alert is to use the rule's fired keys.
@@ -97,3 +108,5 @@ export async function refreshRules(rules) {
     byId("rules-note").textContent = reason(error);
   }
 }
+
+watchView(show);

@@ -2,8 +2,8 @@
 
 export interface Status {
   sampled_unix_ms: number;
+  server_id: string;
   keeping_up: boolean;
-  problems: string[];
   named_problems: Problem[];
   workers: number;
   workers_wanted: number;
@@ -81,28 +81,26 @@ export interface Group {
 }
 
 export interface Found {
-  from: number;
-  to: number;
-  matches: number;
+  kept: { start: number; end: number };
+  alerts: string[];
   by_rule: Record<string, number>;
-  alerts: Summary[];
-}
-
-export interface Summary {
-  offset: number;
-  time_ms: number;
-  rule: string;
-  title: string;
-  severity: number;
-  subject: string;
-  client: string;
-  server: string;
+  counted_all: boolean;
 }
 
 export interface EveRecord {
+  timestamp: string;
+  src_ip: string;
+  src_port?: number;
+  dest_ip: string;
+  dest_port?: number;
   proto: string;
   community_id?: string;
-  alert: { category: string; metadata: Record<string, string[]> };
+  alert: {
+    signature: string;
+    category: string;
+    severity: number;
+    metadata: Record<string, string[]>;
+  };
 }
 
 export interface Rules {
@@ -113,6 +111,7 @@ export interface Rules {
 export interface Rule {
   name: string;
   title: string;
+  description: string;
   enabled: boolean;
   file: string;
   first_line: number;

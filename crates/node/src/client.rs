@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use seine_cluster::status::Status;
-use seine_cluster::{AlertReader, Operator, Reply, Request, SavedAlert, Survey};
+use seine_cluster::{AlertReader, Operator, Page, Reply, Request, SavedAlert, Search, Survey};
 use seine_detect::ScheduledRules;
 use seine_rules::RuleSet;
 
@@ -221,26 +221,41 @@ pub(crate) fn unexpected() -> Error {
     )
 }
 
-/// Saved alerts in log order, a page at a time.
+/// Saved alerts, a page at a time.
 pub struct Alerts {
     driver: Driver<AlertReader>,
     patience: Patience,
 }
 
 impl Alerts {
+    /// All of them from this offset on, in log order.
     pub fn open(
         access: &Access,
         from: u64,
         follow: bool,
         patience: Patience,
     ) -> Result<Self, Error> {
-        let reader = AlertReader::new(access.seeds.clone(), random(), from, follow);
+        Self::search(access, Search::all_from(from), follow, patience)
+    }
+
+    pub fn search(
+        access: &Access,
+        search: Search,
+        follow: bool,
+        patience: Patience,
+    ) -> Result<Self, Error> {
+        let reader = AlertReader::new(access.seeds.clone(), random(), search, follow);
         Ok(Self { driver: Driver::dialing(Box::new(reader), access)?, patience })
     }
 
     /// `None` at the end of the log, unless it follows; then it gives an empty page a few times
     /// a second.
     pub fn next_page(&mut self) -> Result<Option<Vec<SavedAlert>>, Error> {
+        Ok(self.next_step()?.map(|page| page.alerts))
+    }
+
+    /// The same, with how far the search has come.
+    pub fn next_step(&mut self) -> Result<Option<Page>, Error> {
         let began = Instant::now();
         self.driver.wake();
         while !self.driver.actor.is_done() {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
-use crate::message::alert_log::{Append, SavedAlert};
+use crate::message::alert_log::{Append, Page};
 use crate::message::map::{Address, GroupId};
+use crate::message::search::{Search, Want};
 use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
 
@@ -18,48 +19,61 @@ enum ReaderTag {
     Page,
 }
 
-/// Reads saved alerts in log order, through any failover, with no gap or repeat.
+/// Takes a search through the log a page at a time, through any failover, with no gap or repeat.
 pub struct AlertReader {
     calls: Calls<ReaderTag>,
     control: Subscription,
-    next: u64,
-    follow: bool,
-    /// The log's length when reading began.
-    end: Option<u64>,
-    pages: VecDeque<Result<Vec<SavedAlert>, String>>,
+    /// Its offsets are those that are left.
+    search: Search,
+    /// Whether it ends where the log does when reading begins, which is not known yet.
+    needs_length: bool,
+    pages: VecDeque<Result<Page, String>>,
+    /// Even a search of no offsets gets a page, which says what the log holds.
+    answered: bool,
 }
 
 impl AlertReader {
-    pub fn new(seeds: Vec<Address>, nonce: u64, from: u64, follow: bool) -> Self {
-        let calls = Calls::new(Port::Node, seeds, nonce);
+    /// To follow costs the log nothing, whereas to learn its exact end is a replicated write.
+    pub fn new(seeds: Vec<Address>, nonce: u64, search: Search, follow: bool) -> Self {
         Self {
-            calls,
+            calls: Calls::new(Port::Node, seeds, nonce),
             control: Subscription::default(),
-            next: from,
-            follow,
-            end: None,
+            needs_length: !follow,
+            search,
             pages: VecDeque::new(),
+            answered: false,
         }
     }
 
-    /// An empty page shows that the log is there and has nothing new.
-    pub fn poll(&mut self) -> Option<Result<Vec<SavedAlert>, String>> {
+    /// At the end of the log, an empty page shows that it is there and has nothing new.
+    pub fn poll(&mut self) -> Option<Result<Page, String>> {
         self.pages.pop_front()
     }
 
-    /// Whether it has given all that was saved when it began. Never, if it follows.
+    /// Whether it has searched all that was saved when it began. Never, if it follows forwards.
     pub fn is_done(&self) -> bool {
-        self.pages.is_empty() && self.end.is_some_and(|end| self.next >= end)
+        self.pages.is_empty() && self.has_asked_all()
+    }
+
+    fn has_asked_all(&self) -> bool {
+        self.answered && self.search.offsets.is_empty()
     }
 
     fn take_answers(&mut self) -> Result<(), String> {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             match tag {
                 ReaderTag::Watch => drop(self.control.hear(answer, &mut self.calls)?),
-                ReaderTag::Length => self.end = Some(answer.value()?),
+                ReaderTag::Length => {
+                    self.search.offsets.end = self.search.offsets.end.min(answer.value()?);
+                    self.needs_length = false;
+                }
                 ReaderTag::Page => {
-                    let page: Vec<SavedAlert> = answer.value()?;
-                    self.next = page.last().map_or(self.next, |last| last.offset + 1);
+                    let page: Page = answer.value()?;
+                    match self.search.want {
+                        Want::OldestFirst => self.search.offsets.start = page.rest.start,
+                        Want::NewestFirst | Want::Counts => self.search.offsets = page.rest.clone(),
+                    }
+                    self.answered = true;
                     self.pages.push_back(Ok(page));
                 }
             }
@@ -85,14 +99,14 @@ impl Actor for AlertReader {
             && self.pages.len() < 2
             && !self.calls.any(|tag| *tag != ReaderTag::Watch)
         {
-            if !self.follow && self.end.is_none() {
+            if self.needs_length {
                 self.calls.command(
                     GroupId::AlertLog,
                     vec![pack(&Append::default())],
                     ReaderTag::Length,
                 );
-            } else if self.end.is_none_or(|end| self.next < end) {
-                self.calls.query(GroupId::AlertLog, pack(&self.next), ReaderTag::Page);
+            } else if !self.has_asked_all() {
+                self.calls.query(GroupId::AlertLog, pack(&self.search), ReaderTag::Page);
             }
         }
         self.calls.drive(now, out)

@@ -12,6 +12,7 @@ pub(crate) mod map;
 pub(crate) mod memory;
 mod nh;
 pub(crate) mod problem;
+pub(crate) mod search;
 pub mod status;
 pub(crate) mod store;
 pub(crate) mod stored;

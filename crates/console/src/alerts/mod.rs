@@ -1,11 +1,13 @@
-//! Finding saved alerts: by reading the log from an offset, or by searching an index of it.
+//! Finding saved alerts. The alert log does the searching; this asks it, for the command line, the
+//! API and the page.
 
-mod filter;
-mod index;
+mod browse;
+mod parameters;
 mod read;
-mod searcher;
+mod results;
 
-pub use self::filter::{Filter, parse_time};
-pub(crate) use self::index::Search;
+pub(crate) use self::browse::Browse;
+pub use self::parameters::parse_time;
+pub(crate) use self::parameters::set_parameter;
 pub(crate) use self::read::Read;
-pub(crate) use self::searcher::Searcher;
+pub use self::results::{Results, SearchError};

@@ -2,17 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use seine_cluster::PAGE_ALERTS;
-use seine_node::{Access, Alerts, Error, Patience};
+use seine_cluster::{Filter, Search};
+use seine_node::{Access, Patience};
 use serde::Deserialize;
 
-use super::Filter;
+use super::{Results, SearchError};
 use crate::cluster::ANSWER_WITHIN;
 
 const MAX_LIMIT: usize = 10_000;
 const MAX_WAIT_S: u64 = 60;
-/// A filter that finds nothing gives its place in the log after this long.
-const SCAN_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 #[serde(default)]
@@ -29,32 +27,38 @@ impl Default for Read {
     }
 }
 
+#[derive(Default)]
+pub(crate) struct Lines {
+    pub eve: String,
+    /// The offset to go on from.
+    pub next: u64,
+    /// The oldest offset that retention has left.
+    pub oldest: u64,
+}
+
 impl Read {
     pub const NAMES: [&str; 3] = ["from", "limit", "wait"];
 
-    /// EVE lines, and the offset to go on from.
-    pub fn run(&self, access: &Access, filter: &Filter) -> Result<(String, u64), Error> {
+    /// Gives fewer lines than the limit only if it has searched to the end of the log.
+    pub fn run(&self, access: &Access, filter: Filter) -> Result<Lines, SearchError> {
         let (limit, wait) =
             (self.limit.clamp(1, MAX_LIMIT), Duration::from_secs(self.wait.min(MAX_WAIT_S)));
-        // To follow costs the log nothing, whereas to learn its exact end is a replicated write.
-        let mut log = Alerts::open(access, self.from, true, Patience::silent(ANSWER_WITHIN))?;
-        let (began, mut lines, mut found, mut next) = (Instant::now(), String::new(), 0, self.from);
-        while let Some(page) = log.next_page()? {
-            for saved in &page {
-                next = saved.offset + 1;
-                if filter.passes(&saved.alert) {
-                    lines += &saved.eve_line();
-                    found += 1;
-                    if found == limit {
-                        return Ok((lines, next));
-                    }
+        let search = Search { filter, ..Search::all_from(self.from) };
+        let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
+        let (began, mut lines, mut found) = (Instant::now(), Lines::default(), 0);
+        while let Some(page) = results.next_page()? {
+            (lines.next, lines.oldest) = (page.rest.start, page.kept.start);
+            for saved in &page.alerts {
+                lines.eve += &saved.eve_line();
+                found += 1;
+                if found == limit {
+                    return Ok(Lines { next: saved.offset + 1, ..lines });
                 }
             }
-            let patience = if page.is_empty() { wait } else { wait.max(SCAN_FOR) };
-            if began.elapsed() >= patience || found > 0 && page.len() < PAGE_ALERTS {
+            if page.rest.is_empty() && (found > 0 || began.elapsed() >= wait) {
                 break;
             }
         }
-        Ok((lines, next))
+        Ok(lines)
     }
 }

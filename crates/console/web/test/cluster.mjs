@@ -1,6 +1,6 @@
 // A local cluster for the browser tests, with one alert whose subject is markup.
 
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -12,12 +12,13 @@ const ROOT = fileURLToPath(new URL("../../../..", import.meta.url));
 const PROGRAM = resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug/seine");
 
 const RULES = `use builtin
+# Finds a name that is asked for from port 7.
 rule odd_name {
     title "A name with <b>markup</b>"
     id 7
     param window = 60s
     on dns_query {
-        if server_port == 53 and client_port == 7 { alert name with { name } }
+        if server_port == 53 and client_port == 7 { alert name saying "asked for {name}" with { name, spoofable: true } }
     }
 }`;
 
@@ -38,10 +39,16 @@ function query(label, unixSeconds) {
 export class Cluster {
   folder = mkdtempSync(join(tmpdir(), "seine-console-"));
 
+  options = { cwd: this.folder, env: { ...process.env, SEINE_DIR: "cluster" } };
+
   seine(line) {
-    const env = { ...process.env, SEINE_DIR: "cluster" };
-    const options = { cwd: this.folder, env, stdio: "pipe", encoding: "utf8", timeout: 120_000 };
+    const options = { ...this.options, stdio: "pipe", encoding: "utf8", timeout: 120_000 };
     return execFileSync(PROGRAM, line.split(" "), options);
+  }
+
+  /** The caller kills it. */
+  spawn(line) {
+    return spawn(PROGRAM, line.split(" "), { ...this.options, stdio: "ignore" });
   }
 
   start() {
@@ -49,6 +56,16 @@ export class Cluster {
     writeFileSync(join(this.folder, "odd.pcap"), query(MARKUP, 1_800_000_010));
     this.seine("up --workers 2 --worker-nodes 2 --shards 1024 --rules odd.seine");
     this.seine("ingest -r gen:rate=2k,seconds=5,start=1800000000,alerts=20 -r odd.pcap --wait");
+  }
+
+  /** The saved records that pass these flags, newest first. */
+  alerts(flags = "") {
+    const lines = this.seine(`alerts ${flags}`.trim()).split("\n").filter(Boolean);
+    return lines.map((line) => JSON.parse(line)).reverse();
+  }
+
+  url() {
+    return `http://${this.nodes()[0].http}/`;
   }
 
   nodes() {

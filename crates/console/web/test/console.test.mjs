@@ -1,59 +1,25 @@
-// The console in headless Chromium, against a real cluster. Build `seine` first.
+// The console against a real cluster whose input has ended.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
-import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { after, before } from "node:test";
 
+import { offsetOf, offsets, opacities, testsAt } from "./browser.mjs";
 import { Cluster, MARKUP } from "./cluster.mjs";
 
-const OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking"];
+const FIGURES = "#totals, #plots, #map, #keepers, #alert-rows, #alerts-note";
 
 const cluster = new Cluster();
-let browser;
+const inPage = testsAt(() => cluster.url());
 
-before(async () => {
-  cluster.start();
-  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
-  browser = await chromium.launch({ executablePath, args: OFFLINE });
-});
-
-after(async () => {
-  cluster.stop();
-  await browser?.close();
-});
-
-/** Each test also fails on any error or blocked resource in its page. */
-function inPage(name, body, prepare) {
-  test(name, async () => {
-    const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-    const errors = [];
-    page.on("pageerror", (error) => errors.push(error.message));
-    page.on("console", (line) => /Security Policy/.test(line.text()) && errors.push(line.text()));
-    await prepare?.(page);
-    await page.goto(`http://${cluster.nodes()[0].http}/`);
-    await body(page, (selector, hasText) => page.locator(selector, { hasText }).first().waitFor());
-    await page.close();
-    assert.deepEqual(errors, []);
-  });
-}
-
-const offsets = (page) =>
-  page.$$eval("#alert-rows tr", (rows) => rows.map((row) => Number(row.dataset.offset)));
+before(() => cluster.start());
+after(() => cluster.stop());
 
 inPage("it pages and filters as the command line does", async (page, shows) => {
-  const saved = (flags) =>
-    cluster
-      .seine(`alerts${flags}`)
-      .trim()
-      .split("\n")
-      .map((line) => Number(JSON.parse(line).alert.metadata.log_offset[0]))
-      .reverse();
-  const [all, scans] = [saved(""), saved(" --rule port_scan")];
+  const [all, scans] = ["", "--rule port_scan"].map((flags) => cluster.alerts(flags).map(offsetOf));
   await shows("#alerts-note", `${all.length} saved`);
   assert.deepEqual(await offsets(page), all.slice(0, 15));
   await page.click("#older");
-  await shows("#newer:enabled");
+  await shows("#newer[aria-disabled=false]");
   assert.deepEqual(await offsets(page), all.slice(15, 30));
   await page.getByRole("button", { name: /^port_scan\s*\d/ }).click();
   await shows("#alerts-note", `${scans.length} of ${all.length}`);
@@ -62,8 +28,96 @@ inPage("it pages and filters as the command line does", async (page, shows) => {
   await shows("#alert-rows", "No alert matches");
 });
 
+inPage(
+  "a search finds a victim in the evidence, and says what it cannot read",
+  async (page, shows) => {
+    const [scan] = cluster.alerts("--rule address_scan");
+    const victim = scan.alert.metadata.servers.find((server) => server !== scan.dest_ip);
+    await page.fill("[name=subject]", victim);
+    await shows("#alerts-note", /^\d+ of/);
+    assert.ok((await offsets(page)).includes(offsetOf(scan)));
+    await page.fill("[name=subject]", "192.0.2");
+    await shows("#alert-rows", "is not an address");
+    await page.goto(`${cluster.url()}?rule=prot_scan`);
+    await shows("#alert-rows", 'no rule "prot_scan"');
+  },
+);
+
+inPage("the time filter takes a date alone and seconds, in UTC", async (page, shows) => {
+  const all = cluster.alerts();
+  await page.getByLabel("From (UTC)").fill("2027-01-16");
+  await shows("#alerts-note", /^0 of/);
+  await page.getByLabel("From (UTC)").fill("2027-01-15 08:00:02");
+  await page.getByLabel("Before (UTC)").fill("2027-01-15 08:00:03");
+  const within = all.filter(({ timestamp }) => timestamp.startsWith("2027-01-15T08:00:02"));
+  await shows("#alerts-note", new RegExp(`^${within.length} of`));
+  assert.deepEqual(await offsets(page), within.slice(0, 15).map(offsetOf));
+});
+
+inPage("a view can be reloaded and shared, and Back closes the dialog", async (page, shows) => {
+  const scans = cluster.alerts("--rule port_scan --since 2027-01-15").map(offsetOf);
+  await page.fill("[name=since]", "2027-01-15");
+  await page.waitForURL(/since=/);
+  await page.locator("#rule-list button", { hasText: "odd_name" }).click();
+  await page.getByRole("button", { name: /^port_scan\s*\d/ }).click();
+  await shows("#alerts-note", `${scans.length} of`);
+  await page.click("#older");
+  await page.click(`[data-offset="${scans[15]}"]`);
+  const shared = page.url();
+  await page.reload();
+  await shows("#evidence[open] dd", new RegExp(`^${scans[15]}$`));
+  await page.goBack();
+  await page.locator("#evidence").waitFor({ state: "hidden" });
+  await shows(`[data-offset="${scans[15]}"]`);
+  assert.deepEqual(await offsets(page), scans.slice(15, 30));
+  assert.equal(await page.inputValue("[name=since]"), "2027-01-15");
+  await shows("#rule-source", "rule odd_name");
+  await page.goBack();
+  await shows(`[data-offset="${scans[0]}"]`);
+
+  await page.goto("about:blank");
+  await page.goto(shared);
+  await page.click("#evidence-close");
+  await page.waitForURL((url) => url.searchParams.has("rule") && !url.searchParams.has("alert"));
+  await page.goto(`${cluster.url()}?alert=999999`);
+  await shows("#evidence[open]", "no such alert");
+});
+
+inPage("Enter opens an alert, and Enter on Close leaves it closed", async (page, shows) => {
+  await page.locator("[data-offset]").nth(2).focus();
+  await page.keyboard.press("Enter");
+  await shows("#evidence[open] #evidence-close:focus");
+  await page.keyboard.press("Enter", { delay: 50 });
+  await page.waitForTimeout(500);
+  assert.equal(await page.isVisible("#evidence"), false);
+  assert.doesNotMatch(page.url(), /alert=/);
+  await shows("#alert-rows tr:nth-child(3):focus");
+});
+
+inPage("a phone shows each alert's rule and subject whole", async (page, shows) => {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await shows("[data-offset]");
+  const cut = (elements) =>
+    elements.filter((it) => it.scrollWidth > it.clientWidth || it.clientWidth < 250).length;
+  assert.equal(await page.$$eval("html, #alert-rows td:is(:nth-child(3), :nth-child(4))", cut), 0);
+  await page.click("[data-offset]");
+  assert.equal(await page.$$eval("#evidence, #evidence dd", cut), 0);
+});
+
+inPage("an alert and its rule explain themselves", async (page, shows) => {
+  const description = "Finds a name that is asked for from port 7.";
+  await page.goto(`${cluster.url()}?rule=odd_name&source=odd_name`);
+  await shows("#rule-description", description);
+  await shows("#alert-rows td", /^asked for .*\.test spoofable$/);
+  await page.click("[data-offset]");
+  await page.reload();
+  await shows("#evidence-summary", /^asked for/);
+  await shows("#evidence-source", "Could be spoofed");
+  await shows("#evidence-rule", description);
+});
+
 inPage("text from packets and rules stays text", async (page, shows) => {
-  await page.fill("[name=q]", "ONERROR");
+  await page.fill("[name=subject]", `${MARKUP.toUpperCase()}.test`);
   await shows("#alerts-note", /^1 of/);
   await shows("#alert-rows td", MARKUP);
   await page.click("#alert-rows tr");
@@ -116,12 +170,37 @@ inPage(
     }),
 );
 
+inPage(
+  "figures stop looking live as soon as their keeper is paused",
+  async (page, shows) => {
+    await shows("#verdict", /^Keeping up$/);
+    const [keeper] = cluster.nodes();
+    process.kill(keeper.pid, "SIGSTOP");
+    try {
+      // The page's own clock, so that a slow machine cannot decide this.
+      await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 1000);
+      await page.waitForTimeout(300);
+      await page.clock.runFor(3000);
+      assert.equal(await page.textContent("#verdict"), "No answer");
+      assert.match(await page.textContent("#problems"), /figures below are of .* UTC/);
+      assert.ok((await opacities(page, FIGURES)).every((opacity) => opacity < 0.5));
+    } finally {
+      process.kill(keeper.pid, "SIGCONT");
+    }
+    await page.clock.resume();
+    await shows("#verdict", /^Keeping up$/);
+    assert.ok((await opacities(page, FIGURES)).every((opacity) => opacity === 1));
+  },
+  (page) => page.clock.install(),
+);
+
 inPage("it shows a lost keeper, a late source, and then a lost quorum", async (page, shows) => {
   await shows("#verdict", /^Keeping up$/);
   const [, second, third] = cluster.nodes();
   process.kill(second.pid, "SIGKILL");
   await shows("#problems", "the keeper keeper-2 is down");
   await shows("#verdict", "Keeping up, but at risk");
+  await shows("#problems .advice", /^Start it\./);
   await shows("#keepers .replica.bad");
   assert.throws(() =>
     cluster.seine("ingest -r old=gen:rate=100,seconds=1,taps=1,start=1700000000"),
@@ -132,4 +211,5 @@ inPage("it shows a lost keeper, a late source, and then a lost quorum", async (p
   process.kill(third.pid, "SIGKILL");
   await shows("#verdict", "No answer");
   await shows("#problems", /does not answer.*keeper-3/s);
+  assert.ok((await opacities(page, FIGURES)).every((opacity) => opacity < 0.5));
 });

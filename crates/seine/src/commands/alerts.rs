@@ -2,21 +2,22 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::process::ExitCode;
 
-use seine_cluster::SavedAlert;
-use seine_console::{Filter, parse_time};
+use seine_cluster::{Filter, SavedAlert, Search, Subject};
+use seine_console::{Results, SearchError, parse_time};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
 use seine_model::Time;
-use seine_node::Alerts;
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
+use crate::exit::usage;
 use crate::succession::follow_upgrade_with;
 
 const EXAMPLES: &str = "\
 Examples:
   seine alerts --dir cluster --from 1200 --follow
   seine alerts --dir cluster --table --since 15m
-  seine alerts --dir cluster --rule address_scan,port_scan --subject 203.0.113.7
+  seine alerts --dir cluster --rule address_scan,port_scan --subject 203.0.113.0/24
+  seine alerts --dir cluster --subject 'CORP\\alice'
 
 A TIME is packet time: 2027-01-04T12:00:00Z, 2027-01-04 (UTC), Unix seconds, or 15m for so long ago.";
 
@@ -39,9 +40,9 @@ pub struct Args {
     #[arg(long = "rule", value_name = "RULE", value_delimiter = ',')]
     rules: Vec<String>,
 
-    /// Only those whose subject holds these whole words, such as an address or a user name
-    #[arg(long, value_name = "WORDS")]
-    subject: Option<String>,
+    /// Only those that name this address, prefix, user or domain, in any role or in their evidence
+    #[arg(long, value_name = "TEXT")]
+    subject: Option<Subject>,
 
     /// Only those at or after this time
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -62,35 +63,49 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { rules, subject, since, until, .. } = args;
-    let filter = Filter { rules, subject, since, until };
+    let filter =
+        Filter { rules, subject: subject.unwrap_or_default(), severity: None, since, until };
+    let search = Search { filter, ..Search::all_from(args.from) };
+    let failed = |error, next| match error {
+        SearchError::Cluster(error) => {
+            follow_upgrade_with(error, [format!("--from={next}")]).into()
+        }
+        wrong => usage(wrong),
+    };
     let patience = patience((!args.follow).then_some(ANSWER_WITHIN));
-    let mut alerts = Alerts::open(&args.cluster.access()?, args.from, args.follow, patience)?;
+    let mut results = Results::open(&args.cluster.access()?, search, args.follow, patience)
+        .map_err(|error| failed(error, args.from))?;
     let (line, mut lines): (fn(&SavedAlert) -> String, _) = match args.table {
-        true => (table_row, columns(["offset", "time (UTC)", "rule", "subject", "flow"])),
+        true => {
+            (table_row, columns(["offset", "time (UTC)", "rule", "subject", "flow", "summary"]))
+        }
         false => (SavedAlert::eve_line, String::new()),
     };
-    let (mut read, mut printed, mut next) = (0, 0, args.from);
-    let go_on_from = |next, error| follow_upgrade_with(error, [format!("--from={next}")]);
-    while let Some(page) = alerts.next_page().map_err(|error| go_on_from(next, error))? {
-        next = page.last().map_or(next, |saved| saved.offset + 1);
-        let stamp = if args.stamp { format!("{:.6} ", unix_now()) } else { String::new() };
-        for saved in page.iter().filter(|saved| filter.passes(&saved.alert)) {
-            lines.extend([&stamp, &line(saved)].map(String::as_str));
-            printed += 1;
+    let (mut searched, mut printed, mut next) = (0, 0, args.from);
+    while let Some(page) = results.next_page().map_err(|error| failed(error, next))? {
+        if next < page.kept.start {
+            eprintln!("Retention has dropped the alerts before offset {}.", page.kept.start);
         }
-        read += page.len();
+        searched += page.rest.start - next.max(page.kept.start);
+        printed += page.alerts.len();
+        next = page.rest.start;
+        let stamp = if args.stamp { format!("{:.6} ", unix_now()) } else { String::new() };
+        for saved in &page.alerts {
+            lines.extend([&stamp, &line(saved)].map(String::as_str));
+        }
         io::stdout().write_all(lines.as_bytes())?;
         lines.clear();
     }
-    if args.table || printed == 0 && read > 0 {
-        eprintln!("{printed} of {read} alerts.");
+    if args.table || printed == 0 && searched > 0 {
+        eprintln!("{printed} of {searched} alerts.");
     }
     Ok(ExitCode::SUCCESS)
 }
 
 /// Fixed widths, so that rows can be printed as they come.
-fn columns([offset, time, rule, subject, flow]: [&str; 5]) -> String {
-    format!("{offset:>8}  {time:<19}  {rule:<20}  {subject:<32}  {flow}\n")
+fn columns([offset, time, rule, subject, flow, summary]: [&str; 6]) -> String {
+    let row = format!("{offset:>8}  {time:<19}  {rule:<20}  {subject:<32}  {flow:<44}  {summary}");
+    format!("{}\n", row.trim_end())
 }
 
 fn table_row(SavedAlert { offset, alert, .. }: &SavedAlert) -> String {
@@ -100,5 +115,7 @@ fn table_row(SavedAlert { offset, alert, .. }: &SavedAlert) -> String {
         0 => format!("{client} > {server}"),
         port => format!("{client} > {server} port {port}"),
     };
-    columns([&offset.to_string(), &time, &alert.rule, &alert.subject, &flow])
+    let summary = alert.evidence.iter().find(|(name, _)| name == "summary");
+    let summary = summary.map(|(_, values)| values.join(" ")).unwrap_or_default();
+    columns([&offset.to_string(), &time, &alert.rule, &alert.subject, &flow, &summary])
 }

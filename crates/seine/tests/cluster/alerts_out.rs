@@ -7,7 +7,7 @@ use std::time::Duration;
 use seine_drill::Signal;
 use serde_json::Value;
 
-use crate::fixture::{Lab, finish, until};
+use crate::fixture::{Lab, finish};
 use crate::http::{get, url};
 use crate::offline::{Dir, metadata};
 
@@ -42,21 +42,29 @@ fn the_command_the_api_and_the_search_filter_alike() {
         }
         assert_eq!(read, expected.concat(), "{filter}");
 
-        let mut found = Value::Null;
-        until("a whole index", || {
-            let answer = get(&url(&lab, keeper, &format!("/api/search?{filter}")), &[]);
-            found = serde_json::from_str(&answer.body).unwrap();
-            found["to"] == records.len()
-        });
-        assert_eq!(found["matches"], expected.len(), "{filter}");
-        let newest = records.iter().rposition(wanted).unwrap();
-        assert_eq!(found["alerts"][0]["offset"], newest, "{filter}");
+        let answer = get(&url(&lab, keeper, &format!("/api/search?limit=9&{filter}")), &[]);
+        let found: Value = serde_json::from_str(&answer.body).unwrap();
+        let newest: Vec<_> = expected.iter().copied().rev().take(9).collect();
+        assert_eq!(found["alerts"], Value::from(newest), "{filter}");
+        let counts = found["by_rule"].as_object().unwrap().iter();
+        let chosen = counts.filter(|(rule, _)| !filter.contains("rule=") || filter.contains(*rule));
+        let counted: u64 = chosen.map(|(_, count)| count.as_u64().unwrap()).sum();
+        let expected = expected.len() as u64;
+        assert!(counted == expected || found["counted_all"] == false && counted < expected);
     };
     check("since=0", &|_| true);
-    check(&format!("rule={other},unknown"), &|record| metadata(record, "rule") == other);
-    check(&format!("subject={client}"), &|record| {
-        metadata(record, "subject").split(' ').any(|word| word == client)
-    });
+    check(&format!("rule={other}"), &|record| metadata(record, "rule") == other);
+    let server = records[5_000]["dest_ip"].as_str().unwrap();
+    let network = &server[..=server.rfind('.').unwrap()];
+    let names = |record: &Value, is_it: &dyn Fn(&str) -> bool| {
+        let mut record = record.clone();
+        record["alert"]["metadata"]["summary"].take();
+        record.to_string().split(['"', ' ']).any(is_it)
+    };
+    for address in [client, server] {
+        check(&format!("subject={address}"), &|record| names(record, &|word| word == address));
+    }
+    check(&format!("subject={network}0/24"), &|it| names(it, &|word| word.starts_with(network)));
     check("since=1800000002&until=2027-01-15T08:00:03Z", &|record| {
         record["timestamp"].as_str().unwrap().starts_with("2027-01-15T08:00:02.")
     });
@@ -64,9 +72,29 @@ fn the_command_the_api_and_the_search_filter_alike() {
     let table = lab.seine(&format!("alerts --table --subject {client}")).exits(0).stdout;
     assert!(table.lines().any(|row| row.trim().starts_with("5000  2027-01-15 08:00:0")), "{table}");
     lab.seine("alerts --since soon").exits(2).says("give a time");
-    assert_eq!(get(&url(&lab, keeper, "/api/alerts?rul=port_scan"), &[]).code, 400);
+    lab.seine("alerts --rule port_scan,prot_scan").exits(2).says("no rule \"prot_scan\"");
+    lab.seine("alerts --rule prot_scan --follow --from 99999").exits(2).says("port_scan");
+    lab.seine("alerts --subject 10.0.0").exits(2).says("not an address");
+    lab.seine("alerts --since 2027-01-02 --until 2027-01-01").exits(2).says("range is empty");
+    for wrong in ["rul=port_scan", "rule=prot_scan", "subject=10.0.0", "subject=a&subject=b"] {
+        for path in ["alerts", "search"] {
+            assert_eq!(get(&url(&lab, keeper, &format!("/api/{path}?{wrong}")), &[]).code, 400);
+        }
+    }
     let past_the_end = get(&url(&lab, keeper, "/api/alerts?from=99999"), &[]);
     assert_eq!((past_the_end.next_offset, &*past_the_end.body), (Some(99_999), ""));
+}
+
+#[test]
+fn a_rule_is_known_before_its_first_alert_and_after_it_is_removed() {
+    let rule = |name| format!("rule {name} {{ id 7 on attempt_failed {{ alert client }} }}");
+    let dir = Dir::new().with("old.seine", rule("old")).with("new.seine", rule("new"));
+    let lab = Lab::up(dir, "--workers 1 --rules old.seine");
+    assert_eq!(lab.seine("alerts --rule old").exits(0).stdout, "");
+    lab.seine("ingest -r gen:rate=100,seconds=2,flood=100 --wait").exits(0);
+    lab.seine("rules apply --rules new.seine").exits(0);
+    assert!(!lab.seine("alerts --rule old").exits(0).records().is_empty());
+    assert_eq!(lab.seine("alerts --rule new").exits(0).stdout, "");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seine_cluster::{Actor, AlertReader, Input, Now, Outbox, SavedAlert};
+use seine_cluster::{Actor, AlertReader, Input, Now, Outbox, SavedAlert, Search};
 
 use super::ClientEnv;
 use crate::check::Promise;
@@ -21,7 +21,7 @@ impl AlertPrinter {
     pub fn new(env: ClientEnv, follow: bool) -> Self {
         let saved_before = env.record.lock().saved();
         let next = if follow { saved_before.saturating_sub(5) } else { 0 };
-        let log = AlertReader::new(env.seeds(), env.nonce, next, follow);
+        let log = AlertReader::new(env.seeds(), env.nonce, Search::all_from(next), follow);
         Self { env, log, next, saved_before }
     }
 
@@ -47,7 +47,8 @@ impl Actor for AlertPrinter {
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let due = self.log.drive(now, out);
         while let Some(page) = self.log.poll() {
-            let seen = page.and_then(|page| page.into_iter().try_for_each(|a| self.see(now, a)));
+            let seen =
+                page.and_then(|page| page.alerts.into_iter().try_for_each(|a| self.see(now, a)));
             if let Err(detail) = seen {
                 self.env.complain(now, Promise::SavedOnce, detail);
             }

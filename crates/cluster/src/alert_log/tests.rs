@@ -1,0 +1,193 @@
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use fastrand::Rng;
+use seine_model::{Alert, Endpoints};
+
+use super::*;
+use crate::message::search::{Filter, Subject};
+
+fn alert(rule: &str, client: &str, subject: &str, evidence: &[(&str, &str)]) -> Alert {
+    let [client, server] = [client, "198.51.100.1"].map(|it| it.parse::<IpAddr>().unwrap().into());
+    Alert {
+        time: 0,
+        endpoints: Endpoints { client, server, client_port: 1, server_port: 2, proto: 6, zone: 0 },
+        rule: rule.into(),
+        subject: subject.into(),
+        window_start_s: 0,
+        signature_id: 1,
+        revision: 1,
+        signature: String::new(),
+        category: String::new(),
+        severity: 2,
+        technique: String::new(),
+        evidence: evidence.iter().map(|&(name, value)| (name.into(), vec![value.into()])).collect(),
+    }
+}
+
+struct Log {
+    machine: AlertLog,
+    entries: Vec<Bytes>,
+    alerts: Vec<Alert>,
+}
+
+impl Log {
+    fn new(retain: Option<u64>) -> Self {
+        let machine = AlertLog { retain, len: 0, runs: VecDeque::new(), index: Index::default() };
+        Self { machine, entries: Vec::new(), alerts: Vec::new() }
+    }
+
+    /// The entry begins with this many alerts that the log already has.
+    fn append(&mut self, repeated: usize, new: impl IntoIterator<Item = Alert>) {
+        let offset = self.alerts.len().saturating_sub(repeated);
+        self.alerts.extend(new);
+        let append =
+            Append { offset: offset as u64, saved_at: 0, alerts: self.alerts[offset..].to_vec() };
+        self.entries.push(pack(&append));
+        self.machine.apply(self.entries.len() as u64 - 1, append, Bytes::new()).unwrap();
+    }
+
+    /// The offsets and the counts that it finds, and how many entries it reads.
+    fn search(&self, mut search: Search) -> (Vec<u64>, BTreeMap<String, u64>, usize) {
+        let (mut offsets, mut counts, mut reads) = (Vec::new(), BTreeMap::new(), 0);
+        while !search.offsets.is_empty() {
+            let mut entry = |index| {
+                reads += 1;
+                Ok(stored::load(&self.entries[index as usize])?.0)
+            };
+            let page = self.machine.step(&search, &mut entry).unwrap();
+            offsets.extend(page.alerts.iter().map(|saved| saved.offset));
+            page.counts.into_iter().for_each(|(rule, n)| *counts.entry(rule).or_default() += n);
+            search.offsets = page.rest;
+        }
+        (offsets, counts, reads)
+    }
+}
+
+fn naming(subject: &str) -> Filter {
+    Filter { subject: subject.parse().unwrap(), ..Filter::default() }
+}
+
+fn all(filter: Filter) -> Search {
+    Search { filter, ..Search::all_from(0) }
+}
+
+#[test]
+fn an_alert_is_found_by_whatever_it_names_as_a_person_types_it() {
+    let evidence = [
+        ("pairs", "10.0.0.12 2001:db8:5::7"),
+        ("users", r"CORP\x5calice m\xc3\xbcller J\xf6rg HQ\x5cxaddy bob@mail.example 1001"),
+        ("names", "a.b.Tunnel.test"),
+        ("count", "25"),
+        ("summary", "tried 25 servers"),
+    ];
+    let mut log = Log::new(None);
+    log.append(0, vec![alert("sweep", "203.0.113.7", "100.64.8.0/22 23", &evidence); 600]);
+    let found = |subject: &str| log.search(all(naming(subject))).0.len();
+    let named = r"203.0.113.7 198.51.100.1 198.51.100.1:2 10.0.0.12 10.0.0.8/29 10.0.0.13/30
+        0.0.0.0/0 ::/0 100.64.0.0/10 100.64.8.0/22 100.64.9.0/24 100.64.11.255 23 sweep
+        2001:DB8:5:0::7 [2001:db8:5::7]:53 2001:db8::/32 ::ffff:10.0.0.12
+        CORP\alice corp\ALICE alice CORP\x5calice müller MÜLLER m\xc3\xbcller jörg HQ\xaddy
+        bob bob@mail.example @mail.example 1001
+        a.b.tunnel.test tunnel.test TUNNEL.test. *.tunnel.test .test";
+    for word in named.split_whitespace().chain(["203.0.113.7 23", " alice  10.0.0.0/8 "]) {
+        assert_eq!(found(word), 600, "{word}");
+    }
+    let others = r"10.0.0.1 10.0.0.120 10.0.0.0/29 100.64.12.0 100.64.7.0/24 2001:db8:5::70 12 2
+        2001:db8:4::/48 lice CORP OTHER\alice muller unnel.test a.b 25 servers";
+    for word in others.split_whitespace().chain(["203.0.113.7 24"]) {
+        assert_eq!(found(word), 0, "{word}");
+    }
+}
+
+#[test]
+fn a_search_that_could_only_find_nothing_is_refused() {
+    let wrong = "10.0.0 10.0.0. 10.0.0.* 10.0.0.256 10.0.0.0/33 10.0.0/24 10.0.0.1-10.0.0.9 \
+        10.0.0.1,10.0.0.2 010.0.0.1 2001:db8 2001:db8::/129 2001:db8:::1";
+    for subject in wrong.split(' ').chain(["", " ", "a b c d e f g h i"]) {
+        assert!(subject.parse::<Subject>().is_err(), "{subject}");
+    }
+}
+
+fn random_word(rng: &mut Rng) -> String {
+    let (a, b) = (rng.u8(..), rng.u8(..40));
+    match rng.u8(..200) {
+        0 => format!("10.{b}.{a}.0/{}", rng.u8(17..=26)),
+        1..80 => format!("10.{b}.{a}.{}", rng.u8(..2)),
+        80..120 => format!("2001:db8:{a:x}::{b:x}"),
+        120..160 => format!(r"R{b}\x5cuser{a}"),
+        _ => format!("h{b}.d{a}.test"),
+    }
+}
+
+#[test]
+fn the_index_changes_no_answer() {
+    let rng = &mut Rng::with_seed(1);
+    for retain in [None, Some(5_000)] {
+        let mut log = Log::new(retain);
+        while log.alerts.len() < 9_000 {
+            let (now, size) = (log.alerts.len() as u64, [1, 9, 200, 900][rng.usize(..4)]);
+            let repeated = rng.usize(..3);
+            let new = (0..size).map(|_| {
+                let [subject, evidence] = [random_word(rng), random_word(rng)];
+                let rule = ["a", "b", "c"][rng.usize(..3)];
+                let alert = alert(rule, "192.0.2.1", &subject, &[("seen", &evidence)]);
+                Alert { time: now + rng.u64(..900), severity: rng.u8(1..4), ..alert }
+            });
+            log.append(repeated, new);
+        }
+        let (kept, mut fruitful) = (log.machine.kept(), 0);
+        assert_eq!(kept.start > 0, retain.is_some());
+        for _ in 0..500 {
+            let mut place = || (rng.u8(..3) == 0).then(|| rng.u64(..10_000));
+            let (since, until) = (place(), place());
+            let offsets = place().unwrap_or(0)..place().unwrap_or(u64::MAX);
+            let filter = Filter {
+                rules: rng.bool().then(|| "b".into()).into_iter().collect(),
+                severity: rng.bool().then_some(2),
+                since,
+                until,
+                ..match rng.u8(..5) {
+                    0 => Filter::default(),
+                    1 => naming(&format!("10.{}.0.0/{}", rng.u8(..40), rng.u8(14..24))),
+                    _ => naming(&random_word(rng)),
+                }
+            };
+            let passes = |offset: &u64| filter.passes(&log.alerts[*offset as usize]);
+            let mut expected: Vec<_> = overlap(&offsets, &kept).filter(passes).collect();
+            let mut counts = BTreeMap::new();
+            for offset in &expected {
+                *counts.entry(log.alerts[*offset as usize].rule.clone()).or_default() += 1;
+            }
+            fruitful += usize::from(!expected.is_empty());
+            let run = |want| {
+                log.search(Search { filter: filter.clone(), offsets: offsets.clone(), want })
+            };
+            assert_eq!(run(Want::OldestFirst).0, expected, "{filter:?}");
+            expected.reverse();
+            assert_eq!(run(Want::NewestFirst).0, expected, "{filter:?}");
+            assert_eq!(run(Want::Counts).1, counts, "{filter:?}");
+        }
+        assert!(fruitful > 80, "{fruitful}");
+    }
+}
+
+#[test]
+fn a_search_reads_only_the_blocks_that_hold_what_it_wants() {
+    let mut log = Log::new(None);
+    for block in 0..40 {
+        let alerts = (0..600).map(|nth| match nth % 2 {
+            0 => alert("scan", &format!("10.{block}.{}.1", nth / 4), "victim", &[]),
+            _ => alert("guess", "192.0.2.1", &format!("user{block}"), &[]),
+        });
+        log.append(0, alerts.map(|alert| Alert { time: block, ..alert }));
+    }
+    let reads = |filter| log.search(all(filter)).2;
+    assert_eq!(
+        ["10.7.3.1", "user7", "10.8.0.0/15", "10.7.3.2"].map(naming).map(reads),
+        [1, 1, 2, 0]
+    );
+    assert_eq!(reads(Filter { since: Some(38), ..Filter::default() }), 2);
+    assert_eq!(reads(Filter { rules: vec!["guess".into()], ..naming("victim") }), 0);
+    assert_eq!(log.search(Search { want: Want::Counts, ..Search::all_from(0) }).2, 0);
+}

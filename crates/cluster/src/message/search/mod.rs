@@ -1,0 +1,66 @@
+//! Which alerts a reader wants. The command line, the API and the console all search with this.
+
+mod term;
+
+use std::ops::Range;
+
+use seine_model::{Alert, Time};
+use serde::{Deserialize, Serialize};
+
+pub use self::term::Subject;
+pub(crate) use self::term::{Term, Word, for_each_term};
+
+/// An alert must pass every part that is given.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Filter {
+    /// Any one of these.
+    pub rules: Vec<String>,
+    pub subject: Subject,
+    /// This or worse; 1 is the worst.
+    pub severity: Option<u8>,
+    pub since: Option<Time>,
+    /// Exclusive.
+    pub until: Option<Time>,
+}
+
+impl Filter {
+    pub fn passes(&self, alert: &Alert) -> bool {
+        self.passes_kind(&alert.rule, alert.severity)
+            && self.passes_time(alert.time)
+            && self.subject.is_in(alert)
+    }
+
+    pub(crate) fn passes_kind(&self, rule: &str, severity: u8) -> bool {
+        (self.rules.is_empty() || self.rules.iter().any(|wanted| wanted == rule))
+            && self.severity.is_none_or(|least| severity <= least)
+    }
+
+    pub(crate) fn passes_time(&self, time: Time) -> bool {
+        self.since.is_none_or(|since| since <= time) && self.until.is_none_or(|until| time < until)
+    }
+}
+
+/// What is wanted of the alerts that pass.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Want {
+    /// In log order. The log holds this search back while it has nothing at these offsets.
+    OldestFirst,
+    NewestFirst,
+    /// Only how many each rule has, from the newest back.
+    Counts,
+}
+
+/// A question to the alert log. Each answer settles some of its offsets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Search {
+    pub filter: Filter,
+    pub offsets: Range<u64>,
+    pub want: Want,
+}
+
+impl Search {
+    /// Every alert from this offset on.
+    pub fn all_from(offset: u64) -> Self {
+        Self { filter: Filter::default(), offsets: offset..u64::MAX, want: Want::OldestFirst }
+    }
+}

@@ -1,0 +1,172 @@
+//! What an alert can be found by, and what a person's words stand for.
+
+use std::borrow::Cow;
+use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
+
+use seine_model::{Addr, Alert};
+use serde::{Deserialize, Serialize};
+
+const MAX_WORDS: usize = 8;
+/// Evidence that names nobody. The summary only restates the rest, amid plain words.
+const UNSEARCHED: [&str; 3] = ["count", "spoofable", "summary"];
+
+/// Something that an alert names.
+#[derive(Clone, Copy)]
+pub(crate) enum Term<'a> {
+    /// A prefix's first address, and the bits that it leaves open. An address leaves none.
+    Addresses { first: u128, open: u128 },
+    /// In lower case.
+    Name(&'a str),
+}
+
+/// One word of a search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Word {
+    Addresses {
+        first: u128,
+        last: u128,
+    },
+    /// As it was typed, and as it reads if it was copied from a record, with `\xnn`.
+    Name([String; 2]),
+}
+
+/// Addresses, prefixes, users and domains that an alert must all name, in any role.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Subject([Option<Word>; MAX_WORDS]);
+
+impl Subject {
+    pub(crate) fn words(&self) -> impl Iterator<Item = &Word> {
+        self.0.iter().flatten()
+    }
+
+    pub(super) fn is_in(&self, alert: &Alert) -> bool {
+        self.words().all(|word| {
+            let mut found = false;
+            for_each_term(alert, |term| found |= word.finds(term));
+            found
+        })
+    }
+}
+
+impl FromStr for Subject {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut words = text.split_ascii_whitespace().map(Word::typed);
+        let mut subject = Self::default();
+        for place in &mut subject.0 {
+            *place = words.next().transpose()?;
+        }
+        match (&subject.0[0], words.next()) {
+            (None, _) => Err("give an address, a prefix, a user or a domain".into()),
+            (_, Some(_)) => Err(format!("give at most {MAX_WORDS} words")),
+            _ => Ok(subject),
+        }
+    }
+}
+
+impl Word {
+    fn typed(word: &str) -> Result<Self, String> {
+        if let Some((first, open)) = addresses(word) {
+            return Ok(Self::Addresses { first, last: first | open });
+        } else if is_broken_address(word) {
+            let advice = "give a whole address, or a prefix such as 192.0.2.0/24";
+            return Err(format!("{word:?} is not an address; {advice}"));
+        }
+        let name = word.strip_prefix("*.").or(word.strip_prefix(['.', '@'])).unwrap_or(word);
+        let name = if name.is_empty() { word } else { name };
+        let spellings = [name.to_lowercase().into(), readable(name)];
+        Ok(Self::Name(spellings.map(|name: Cow<str>| without_root(&name).into())))
+    }
+
+    fn finds(&self, term: Term) -> bool {
+        match (self, term) {
+            (&Self::Addresses { first: low, last: high }, Term::Addresses { first, open }) => {
+                first <= high && low <= first | open
+            }
+            (Self::Name(spellings), Term::Name(name)) => spellings.iter().any(|it| it == name),
+            _ => false,
+        }
+    }
+}
+
+/// The flow's addresses, the rule's name, and each word of the subject and the evidence.
+pub(crate) fn for_each_term(alert: &Alert, mut take: impl FnMut(Term)) {
+    for Addr(first) in [alert.endpoints.client, alert.endpoints.server] {
+        take(Term::Addresses { first, open: 0 });
+    }
+    let evidence = alert.evidence.iter().filter(|(name, _)| !UNSEARCHED.contains(&name.as_str()));
+    let evidence = evidence.flat_map(|(_, values)| values).filter(|value| !is_time(value));
+    for text in [&alert.rule, &alert.subject].into_iter().chain(evidence) {
+        for word in text.split_ascii_whitespace() {
+            match addresses(word) {
+                Some((first, open)) => take(Term::Addresses { first, open }),
+                None => for_each_name(without_root(&readable(word)), &mut take),
+            }
+        }
+    }
+}
+
+/// A name also goes by the domains above it, and an account by its user without the realm.
+fn for_each_name(name: &str, take: &mut impl FnMut(Term)) {
+    take(Term::Name(name));
+    for (at, byte) in name.bytes().enumerate() {
+        if matches!(byte, b'.' | b'@' | b'\\') {
+            take(Term::Name(&name[at + 1..]));
+        }
+        if byte == b'@' {
+            take(Term::Name(&name[..at]));
+        }
+    }
+}
+
+/// An address, with or without a port, or a prefix: its first address and its open bits.
+fn addresses(word: &str) -> Option<(u128, u128)> {
+    let alone = |address| (Addr::from(address).0, 0);
+    if let Ok(address) = word.parse::<IpAddr>() {
+        return Some(alone(address));
+    }
+    let Some((address, length)) = word.split_once('/') else {
+        return word.parse().ok().map(|socket: SocketAddr| alone(socket.ip()));
+    };
+    let address: IpAddr = address.parse().ok()?;
+    let bits: u32 = if address.is_ipv4() { 32 } else { 128 };
+    let open = u128::MAX.unbounded_shr(128 - bits.checked_sub(length.parse().ok()?)?);
+    Some((Addr::from(address).0 & !open, open))
+}
+
+/// Taken for a name, such a word would find nothing, and that would read as an all-clear.
+fn is_broken_address(word: &str) -> bool {
+    let is_made_of = |others: &str, radix| {
+        word.chars().all(|c| c.is_digit(radix) || others.contains(c))
+            && word.starts_with(|c: char| c.is_digit(radix))
+    };
+    is_made_of("./*:-,", 10) && word.contains('.')
+        || is_made_of(":/*", 16) && (word.find(':') == Some(4) || word.contains("::"))
+}
+
+fn is_time(value: &str) -> bool {
+    value.len() == "2027-01-04T12:00:31.000114+0000".len() && value.ends_with("+0000")
+}
+
+fn without_root(name: &str) -> &str {
+    name.strip_suffix('.').unwrap_or(name)
+}
+
+/// Undoes `\xnn`, reads the bytes as UTF-8 or else as Latin-1, and lowers the case.
+fn readable(word: &str) -> Cow<'_, str> {
+    if word.bytes().all(|byte| byte.is_ascii() && byte != b'\\' && !byte.is_ascii_uppercase()) {
+        return word.into();
+    }
+    let mut pieces = word.split("\\x");
+    let mut bytes = Vec::from(pieces.next().unwrap_or_default());
+    for piece in pieces {
+        match piece.get(..2).and_then(|hex| u8::from_str_radix(hex, 16).ok()) {
+            Some(byte) => bytes.extend([&[byte], &piece.as_bytes()[2..]].concat()),
+            None => bytes.extend([b"\\x", piece.as_bytes()].concat()),
+        }
+    }
+    let latin_1 = |_| bytes.iter().copied().map(char::from).collect::<String>().to_lowercase();
+    str::from_utf8(&bytes).map_or_else(latin_1, str::to_lowercase).into()
+}

@@ -1,0 +1,61 @@
+//! A search under way. It refuses one that could only find nothing, lest that read as an all-clear.
+
+use std::collections::BTreeSet;
+
+use seine_cluster::{Page, Search};
+use seine_node::{Access, Alerts, Client, Patience};
+use seine_rules::Program;
+
+use crate::cluster::ANSWER_WITHIN;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SearchError {
+    #[error("there is no rule {rule:?}; the cluster's rules are {known}")]
+    UnknownRule { rule: String, known: String },
+    #[error("the time range is empty: its end must be after its start")]
+    EmptyTimeRange,
+    #[error(transparent)]
+    Cluster(#[from] seine_node::Error),
+}
+
+pub struct Results {
+    log: Alerts,
+    /// Until the first page has shown whether the rules exist.
+    unchecked: Option<Access>,
+}
+
+impl Results {
+    pub fn open(
+        access: &Access,
+        search: Search,
+        follow: bool,
+        patience: Patience,
+    ) -> Result<Self, SearchError> {
+        if search.filter.since.zip(search.filter.until).is_some_and(|(since, until)| until <= since)
+        {
+            return Err(SearchError::EmptyTimeRange);
+        }
+        let log = Alerts::search(access, search, follow, patience)?;
+        Ok(Self { log, unchecked: Some(access.clone()) })
+    }
+
+    pub fn next_page(&mut self) -> Result<Option<Page>, SearchError> {
+        let page = self.log.next_step()?;
+        if let Some((page, access)) = page.as_ref().zip(self.unchecked.take())
+            && !page.unseen_rules.is_empty()
+        {
+            check_rules(&access, &page.unseen_rules)?;
+        }
+        Ok(page)
+    }
+}
+
+/// A rule with no alerts must be one that the cluster runs, or is about to.
+fn check_rules(access: &Access, wanted: &[String]) -> Result<(), SearchError> {
+    let (_, rules) = Client::connect(access, Patience::silent(ANSWER_WITHIN))?.newest_rules()?;
+    let program =
+        Program::compile(&rules).map_err(|errors| seine_node::Error::Other(errors.to_string()))?;
+    let known: BTreeSet<_> = program.rules().into_iter().map(|rule| rule.name).collect();
+    let Some(rule) = wanted.iter().find(|rule| !known.contains(*rule)) else { return Ok(()) };
+    Err(SearchError::UnknownRule { rule: rule.clone(), known: Vec::from_iter(known).join(", ") })
+}

@@ -1,0 +1,41 @@
+// The verdict, and each problem with what to do about it.
+
+/** @import { Problem } from "./types" */
+
+import { ask, byId, el, fill } from "./dom.js";
+
+/** By kind, in the manual's Markdown. @type {Record<string, string> | null} */
+let advice = null;
+
+/** Not a reason to fail: a problem is worth showing without its advice. */
+export async function fetchAdvice() {
+  advice ??= /** @type {Record<string, string> | null} */ (
+    await ask("api/advice").catch(() => null)
+  );
+}
+
+/** @param {string} markdown */
+function plain(markdown) {
+  const pages = markdown.replace(/\[([^\]]+)\]\(([^#)]*)[^)]*\)/g, (_, text, page) =>
+    page ? `${text} (docs/${page})` : `${text}`,
+  );
+  return pages.split("`").map((part, nth) => (nth % 2 ? el("code", "mono", part) : part));
+}
+
+/**
+ * @param {string} tone
+ * @param {string} verdict
+ * @param {Pick<Problem, "kind" | "text">[]} problems
+ */
+export function judge(tone, verdict, problems) {
+  byId("verdict").className = `badge ${tone}`;
+  fill("verdict", [new Text(verdict)]);
+  byId("problems").className = tone;
+  document.title = `Seine: ${verdict}`;
+  const items = problems.map(({ kind, text }, nth) => {
+    const isLastOfKind = problems.findLastIndex((other) => other.kind === kind) === nth;
+    const remedy = isLastOfKind && advice?.[kind];
+    return el("li", "", text, ...(remedy ? [el("p", "advice", ...plain(remedy))] : []));
+  });
+  fill("problems", items);
+}

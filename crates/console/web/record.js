@@ -1,0 +1,35 @@
+// What the list and the dialog make of an EVE record.
+
+/** @import { EveRecord } from "./types" */
+
+/**
+ * @param {string} address
+ * @param {number | undefined} port
+ */
+function endpoint(address, port) {
+  if (!port) return address;
+  return address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`;
+}
+
+/** @param {string} line */
+export function readAlert(line) {
+  /** @type {unknown} */
+  const parsed = JSON.parse(line);
+  const record = /** @type {EveRecord} */ (parsed);
+  const text = (/** @type {string} */ name) => record.alert.metadata[name]?.join(" ") ?? "";
+  return {
+    record,
+    offset: text("log_offset"),
+    time: record.timestamp.slice(0, 23).replace("T", " "),
+    rule: text("rule"),
+    title: record.alert.signature,
+    subject: text("subject"),
+    summary: text("summary"),
+    /** "true", "false", or empty if the rule does not say. */
+    spoofable: text("spoofable"),
+    client: endpoint(record.src_ip, record.src_port),
+    server: endpoint(record.dest_ip, record.dest_port),
+  };
+}
+
+/** @typedef {ReturnType<typeof readAlert>} Alert */
