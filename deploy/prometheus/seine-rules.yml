@@ -228,6 +228,13 @@ groups:
         annotations:
           summary: The keeper {{ $labels.subject }} cannot use its disk. `seine status` gives the error.
 
+      - alert: SeineRulesOutdated
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="rules_outdated"}) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster runs the built-in rules of an earlier release.
+
       - alert: SeineDisksTight
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="disks_tight"}) == 1
         for: 1m

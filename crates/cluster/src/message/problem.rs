@@ -68,6 +68,7 @@ kinds! {
     SpoolFailing = "spool_failing", AtRisk;
 
     BuildMismatch = "build_mismatch", Failing;
+    RulesOutdated = "rules_outdated", AtRisk;
 
     NoLeader = "no_leader", Failing;
     KeeperDown = "keeper_down", AtRisk;

@@ -27,6 +27,10 @@ pub(super) fn find(
              frames or is missing, so scans may go unnamed"
         )));
     }
+    if control.map.newest_rules().rules.has_earlier_builtin() {
+        let text = "the built-in rules are those of an earlier release: run `seine rules apply`";
+        problems.push(Kind::RulesOutdated.of_cluster(text));
+    }
     if !leader.sources.has_heard_saved {
         let text = "the store has not reported since an election: its totals read 0";
         problems.push(Kind::TotalsUnknown.of_cluster(text));

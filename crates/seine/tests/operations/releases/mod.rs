@@ -109,6 +109,7 @@ impl Sample {
             taps.map(|source| source[field].as_u64().unwrap()).sum()
         };
         assert_eq!((total("accepted"), total("refused")), frames);
+        assert!(status["named_problems"].to_string().contains("rules_outdated"), "{status}");
     }
 
     fn assert_no_node_logged_an_error(&self) {
