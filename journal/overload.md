@@ -43,3 +43,28 @@ The old rule refuses for ever, and accepts nothing, once reading alone is too sl
 ingress with a top rate of 1.2 Mpps was offered 2.4. Judging each 200 ms of skipping by the distance to the
 schedule, which moves in steps of 200 ms, accepted 0.3 to 0.9 Mpps. Judging by packet time read accepts 0.8 to 1.1.
 Alerts were over 5 s late either way. Nothing in ingress can fix that.
+
+## A starved node
+Two outside runs broke the table of verdicts in opposite ways.
+
+- With the only worker running 1 ms in 100, alerts came 18 s late and nothing was refused. Saves came seconds apart, and each
+  gap of 2 s counted as a new outage, which started the judgement afresh.
+- With one keeper of three starved, frames were refused beside an empty spool. Traffic had just begun, so it counted as a surge, and
+  the latency rose in three steps to 1.7 s. The verdict for a surge with nothing saturated fired, though refusing gains nothing there.
+
+Three verdicts and the separate test of a backlog are now one rule: leave out the longest stall, and refuse if the pace in the rest
+of the time would make a new frame's alerts too late. Lag divided by pace forecasts that, so a cluster at a tenth of the needed speed
+is judged after 3 s, and one that only has a high latency never is.
+
+| Starved worker, 30 s | Slowest alert before | After |
+|---|---|---|
+| 5 kpps | 13.7 s, 55,716 refused | 2.6 s, none refused |
+| 300 kpps | 17.5 s, 0.9M refused | 10.0 s, 4.9M refused |
+
+These are single runs on a busy machine, and the 5 kpps run before had a long stall that the one after did not.
+
+- **Rejected:** to leave out every stall of 2 s. That was the fault.
+- **Rejected:** to leave out only one stall, whatever its length. Two outages with 2 s between them would cost frames, so a
+  stall longer than any recovery is always left out.
+- **The price:** a surge that saturates only the store is refused after about 7 s instead of 3. Ingress cannot tell it from a surge
+  beside a starved keeper, and no frame may be lost to one fault.

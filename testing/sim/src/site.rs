@@ -154,11 +154,14 @@ impl Site {
     pub fn supervise(&mut self) {
         for (number, source) in self.scenario.sources.iter().enumerate() {
             let is_due = (WARM_UP..self.scenario.traffic_end()).contains(&self.world.now);
-            if is_due
-                && source.feed == Feed::Live
-                && self.running(|job| job == Job::Feeder(number)).is_empty()
-            {
-                self.record.lock().sources[number].tap.was_unwatched = true;
+            if is_due && source.feed == Feed::Live {
+                let (running, mut record) =
+                    (self.running(|job| job == Job::Feeder(number)), self.record.lock());
+                let tap = &mut record.sources[number].tap;
+                let is_leaving =
+                    |&id: &ProcessId| tap.leaving.contains(&self.world.processes[id].name);
+                tap.was_deserted |= running.iter().all(is_leaving);
+                tap.was_unwatched |= running.is_empty();
             }
         }
         for id in 0..self.jobs.len() {
@@ -207,6 +210,9 @@ impl Site {
             }
             Job::Feeder(source) if self.scenario.sources[source].feed == Feed::Live => {
                 let machine = self.tap_machine(id).expect("a tap's machines have spools");
+                let is_gap = self.world.now >= self.scenario.traffic_end()
+                    && self.running(|job| job == Job::Feeder(source)).is_empty();
+                self.record.lock().sources[source].tap.note_start(&env.name, is_gap);
                 let is_second = id == self.the(Job::Feeder(source)) + 1;
                 let standby = is_second && self.scenario.sources[source].has_standby;
                 Box::new(TapFeeder::new(env, source, standby, machine))

@@ -65,6 +65,17 @@ fn others_go_on_in_time_without_a_tap_that_stays_away_and_its_late_frames_are_co
 }
 
 #[test]
+fn no_frame_is_refused_for_one_starved_keeper() {
+    for (keeper, turn_ms) in [(0, 150), (1, 150), (2, 150), (0, 600), (2, 600)] {
+        for mut run in runs() {
+            let id = run.site.the(Job::Keeper(keeper));
+            run.site.world.processes[id].starved = (Duration::from_millis(turn_ms), Duration::MAX);
+            assert_eq!(outcome(run).0, None, "keeper {keeper}, {turn_ms} ms a turn");
+        }
+    }
+}
+
+#[test]
 fn taps_are_whole_through_an_outage_of_any_length() {
     let outages: [fn(Job) -> bool; 3] = [
         |job| matches!(job, Job::Feeder(_)),

@@ -2,6 +2,7 @@
 //! [`Ingress`] takes a file or a pipe, and [`TapIngress`] a live tap.
 
 mod admission;
+mod backlog;
 mod intake;
 mod live;
 mod outgoing;

@@ -1,11 +1,12 @@
-//! How many frames a source that cannot wait gives up. It refuses nothing until the [`Trend`] shows
-//! overload, and then keeps only as many frames unsaved as the cluster saves in half a second.
-//! An outage is no overload, and neither is its backlog for as long as that shrinks.
+//! How many frames a source that cannot wait gives up. It refuses only while the cluster is up and
+//! loses ground: at once in a surge that the [`Trend`] shows, and otherwise when the [`Backlog`] says
+//! so. It then keeps only as many frames unsaved as the cluster saves in half a second.
 
 use std::time::Duration;
 
 use seine_model::Time;
 
+use super::backlog::{Backlog, FAULT_FROM, Step};
 use super::ration::Budget;
 use super::trend::{PROVEN_OVER, Sample, Trend};
 use crate::message::map::{Pressure, ShardId};
@@ -32,10 +33,6 @@ const OFFERED_OVER: Duration = ms(400);
 /// A short queue that stays slower than `LATE` for this long is held up by a fault, not by load.
 const FUTILE_AFTER: Duration = ms(3_000);
 const LATE: Duration = ms(1_000);
-/// A stall this long is a fault, and leaves a backlog.
-const OUTAGE_AFTER: Duration = ms(2_000);
-/// A backlog must shrink over as long as the outage took, within these bounds.
-const BACKLOG_JUDGED_OVER: [Duration; 2] = [ms(6_000), ms(30_000)];
 /// How long the hot shards alone get to make room.
 const HOT_ONLY_FOR: Duration = ms(3_000);
 /// A reader that is this far behind its schedule is the bottleneck itself.
@@ -82,36 +79,13 @@ impl Allowance {
 pub(super) struct Shedder {
     trend: Trend,
     overload: Option<Overload>,
-    backlog: Option<Backlog>,
-}
-
-#[derive(Default)]
-struct Backlog {
-    longest_stall: Duration,
-    /// When it was last measured while the cluster worked, and the packet time that it spanned.
-    measured: Option<(Duration, Duration)>,
-}
-
-impl Backlog {
-    /// Whether it is gone, or has turned out to be overload.
-    fn is_over(&mut self, sample: &Sample, stall: Duration) -> bool {
-        if stall >= OUTAGE_AFTER {
-            *self = Self { longest_stall: self.longest_stall.max(stall), measured: None };
-            return false;
-        }
-        let span = Duration::from_nanos(sample.read.saturating_sub(sample.saved));
-        let (at, span_then) = *self.measured.get_or_insert((sample.at, span));
-        let [least, most] = BACKLOG_JUDGED_OVER;
-        if sample.at - at < self.longest_stall.clamp(least, most) {
-            return span < LATE;
-        }
-        self.measured = Some((sample.at, span));
-        span >= span_then
-    }
+    backlog: Backlog,
 }
 
 #[derive(Default)]
 struct Overload {
+    /// A stall of twice this is a fault, and ends it.
+    usual_stall: Duration,
     /// The count of refused frames, and when it last grew.
     refused: (u64, Duration),
     /// When the queue last had room.
@@ -126,33 +100,24 @@ struct Overload {
 
 impl Shedder {
     pub fn starting(with_backlog: bool) -> Self {
-        Self { backlog: with_backlog.then(Backlog::default), ..Self::default() }
+        let backlog = if with_backlog { Backlog::after_fault() } else { Backlog::default() };
+        Self { backlog, ..Self::default() }
     }
 
     pub fn allowance(&mut self, position: &Position) -> Allowance {
         let Position { sample, behind, pressure, .. } = *position;
         let (now, lag) = (sample.at, position.journal_wait.saturating_add(pressure.lag));
         let saturated = pressure.saturated || position.journal_is_full || behind > STALE_AFTER;
-        let moved = self.trend.add(Sample { recovering: pressure.recovering, saturated, ..sample });
-        let stall = self.trend.stalled_for(now);
-        if stall >= OUTAGE_AFTER {
-            self.backlog.get_or_insert_default();
+        let step = self.trend.add(Sample { recovering: pressure.recovering, saturated, ..sample });
+        let (moved, stall) = (step.is_some(), self.trend.stalled_for(now));
+        self.overload.take_if(|overload| overload.is_over(now, &self.trend));
+        if let Some(step) = step.filter(|_| self.overload.is_none()) {
+            self.overload = self.judge(step, position, behind.saturating_add(lag));
         }
-        self.backlog.take_if(|backlog| backlog.is_over(&sample, stall));
-        if self.backlog.is_some() {
-            self.overload = None;
-            return Allowance { has_backlog: true, ..Allowance::ALL };
-        } else if self.overload.as_ref().is_some_and(|overload| overload.is_over(now, &self.trend))
-        {
-            self.overload = None;
-        } else if moved
-            && self.overload.is_none()
-            && self.trend.shows_overload(behind.saturating_add(lag))
-        {
-            let refused = (position.refused_frames, now);
-            self.overload = Some(Overload { refused, roomy_at: now, ..Overload::default() });
-        }
-        let Some(overload) = &mut self.overload else { return Allowance::ALL };
+        let Some(overload) = &mut self.overload else {
+            let has_backlog = self.backlog.follows_fault() || stall >= FAULT_FROM;
+            return Allowance { has_backlog, ..Allowance::ALL };
+        };
 
         let rate = RATE_OVER.iter().find_map(|&span| self.trend.saved_frames_per_s(span));
         let queue_for = if lag < DRY { DRY_QUEUE_FOR } else { QUEUE_FOR };
@@ -180,12 +145,31 @@ impl Shedder {
         };
         Allowance { budget: Some(budget), skips_stale, has_backlog: false }
     }
+
+    fn judge(&mut self, step: Step, position: &Position, lag: Duration) -> Option<Overload> {
+        let Position { sample, pressure, refused_frames, .. } = *position;
+        let span = Duration::from_nanos(sample.read.saturating_sub(sample.saved));
+        if span.max(lag) < LATE {
+            self.backlog = Backlog::default();
+        } else {
+            self.backlog.add(step, pressure.recovering);
+        }
+        let is_overload = self.backlog.shows_overload(lag)
+            || !self.backlog.follows_fault() && self.trend.shows_surge(lag);
+        is_overload.then(|| Overload {
+            usual_stall: std::mem::take(&mut self.backlog).usual_stall(),
+            refused: (refused_frames, sample.at),
+            roomy_at: sample.at,
+            ..Overload::default()
+        })
+    }
 }
 
 impl Overload {
     fn is_over(&self, now: Duration, trend: &Trend) -> bool {
         let offered = trend.offered_frames_per_s(OFFERED_OVER);
         now - self.refused.1 > OVER_AFTER
+            || trend.stalled_for(now) >= FAULT_FROM.max(2 * self.usual_stall)
             || offered.is_some_and(|offered| offered < EASY * self.best_frames_per_s)
             || self.late_since.is_some_and(|since| now - since > FUTILE_AFTER)
     }

@@ -1,11 +1,12 @@
-//! Tells overload from a fault by how the saved time moves. A fault stops it, and then it races.
-//! Overload moves it steadily, but slower than the clock.
+//! The rates at which a source is read and saved, and whether a surge of traffic is more than the
+//! cluster can take.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
+use super::backlog::Step;
 use crate::message::tuning::ms;
 
 const KEPT_FOR: Duration = ms(10_000);
@@ -14,27 +15,11 @@ pub(super) const PROVEN_OVER: Duration = ms(2_000);
 /// Traffic this far above any proven rate is a surge.
 const SURGE: f64 = 1.25;
 
-/// How much else speaks for overload, besides lost ground.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Evidence {
-    /// The cluster is recovering or growing.
-    Against,
-    None,
-    Surge,
-    /// A surge, and a stage that works without a break.
-    SurgeAndSaturation,
-}
-
-/// The better the evidence, the sooner it is overload: for how long ground must be lost, how
-/// far behind the alerts must be, and the packet time saved in a second that counts as losing.
-const VERDICTS: [(Evidence, Duration, Duration, f64); 5] = [
-    (Evidence::SurgeAndSaturation, ms(600), ms(300), 0.65),
-    (Evidence::SurgeAndSaturation, ms(1_200), ms(450), 0.9),
-    (Evidence::Surge, ms(3_000), ms(1_500), 0.85),
-    (Evidence::None, ms(6_000), ms(4_000), 0.95),
-    (Evidence::Against, ms(6_000), ms(12_000), 1.0),
-];
-/// A wait for the next save that is longer than this, and than a third of the span, is a stall.
+/// For how long a surge must cost ground, how far behind the alerts must be, and the packet time
+/// saved in a second that counts as losing.
+const VERDICTS: [(Duration, Duration, f64); 2] =
+    [(ms(600), ms(300), 0.65), (ms(1_200), ms(450), 0.9)];
+/// A wait for the next save that is longer than this is a stall.
 const STALL: Duration = ms(450);
 
 /// A source's position when the saved time moved.
@@ -57,16 +42,21 @@ pub(super) struct Trend {
 }
 
 impl Trend {
-    /// Says whether the saved time has moved.
-    pub fn add(&mut self, sample: Sample) -> bool {
-        if self.samples.back().is_some_and(|last| last.saved >= sample.saved) {
-            return false;
-        }
+    /// `None` unless the saved time has moved.
+    pub fn add(&mut self, sample: Sample) -> Option<Step> {
+        let step = match self.samples.back() {
+            Some(last) if last.saved >= sample.saved => return None,
+            Some(last) => Step {
+                took: sample.at - last.at,
+                gained: Duration::from_nanos(sample.saved - last.saved),
+            },
+            None => Step::default(),
+        };
         self.samples.retain(|old| sample.at - old.at < KEPT_FOR);
         self.samples.push_back(sample);
         let rate = self.saved_frames_per_s(PROVEN_OVER).unwrap_or(0.0);
         self.proven_frames_per_s = self.proven_frames_per_s.max(rate);
-        true
+        Some(step)
     }
 
     pub fn stalled_for(&self, now: Duration) -> Duration {
@@ -89,24 +79,20 @@ impl Trend {
         Some(offered_between(&self.samples[self.start_of(span)?], self.samples.back()?))
     }
 
-    pub fn shows_overload(&self, lag: Duration) -> bool {
-        VERDICTS.iter().any(|&(needed, span, least_lag, pace)| {
+    /// Whether load is plainly the cause of the lag: the traffic is above any rate held so far, a
+    /// stage works without a break, and no shards move.
+    pub fn shows_surge(&self, lag: Duration) -> bool {
+        VERDICTS.iter().any(|&(span, least_lag, pace)| {
             let Some(start) = self.start_of(span).filter(|_| lag >= least_lag) else {
                 return false;
             };
             let samples: Vec<_> = self.samples.range(start..).collect();
-            loses_steadily(&samples, STALL.max(span / 3), pace) && self.evidence(&samples) >= needed
+            let (first, last) = (samples[0], samples[samples.len() - 1]);
+            last.saturated
+                && offered_between(first, last) > SURGE * self.proven_frames_per_s
+                && !samples.iter().any(|sample| sample.recovering)
+                && loses_steadily(&samples, pace)
         })
-    }
-
-    fn evidence(&self, samples: &[&Sample]) -> Evidence {
-        let (first, last) = (samples[0], samples[samples.len() - 1]);
-        match offered_between(first, last) > SURGE * self.proven_frames_per_s {
-            _ if samples.iter().any(|sample| sample.recovering) => Evidence::Against,
-            false => Evidence::None,
-            true if last.saturated => Evidence::SurgeAndSaturation,
-            true => Evidence::Surge,
-        }
     }
 }
 
@@ -116,7 +102,7 @@ fn offered_between(first: &Sample, last: &Sample) -> f64 {
 }
 
 /// Whether both halves lose ground, with no stall. One step up in latency loses only in one.
-fn loses_steadily(samples: &[&Sample], stall: Duration, pace: f64) -> bool {
+fn loses_steadily(samples: &[&Sample], pace: f64) -> bool {
     let (first, last) = (samples[0], samples[samples.len() - 1]);
     let half_time = (first.at + last.at) / 2;
     let inner = samples.get(1..samples.len() - 1).unwrap_or_default();
@@ -124,6 +110,6 @@ fn loses_steadily(samples: &[&Sample], stall: Duration, pace: f64) -> bool {
     let loses = |from: &Sample, to: &Sample| {
         ((to.saved - from.saved) as f64) < pace * (to.at - from.at).as_nanos() as f64
     };
-    samples.windows(2).all(|pair| pair[1].at - pair[0].at <= stall)
+    samples.windows(2).all(|pair| pair[1].at - pair[0].at <= STALL)
         && middle.is_some_and(|middle| loses(first, middle) && loses(middle, last))
 }

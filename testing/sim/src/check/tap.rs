@@ -47,14 +47,15 @@ pub(super) fn accepted_frames(
     Promise::RefusalsCounted.holds(adds_up, detail)?;
 
     if scenario.fault_level != FaultLevel::Storm {
-        let is_excused = |reason| match reason {
-            // One that was stopped may find that time has gone on without it.
-            Refusal::Late => tap.was_unwatched,
-            reason => reason == Refusal::Overload && record.node_was_starved,
-        };
+        // One that was stopped may find that time has gone on without it.
+        let is_excused = |reason| reason == Refusal::Late && tap.was_deserted;
+        let wire_end = scenario.trace.start_time() + scenario.trace.duration();
+        let are_true_gaps = blind_spans.len() <= tap.gaps_after_traffic
+            && blind_spans.iter().all(|span| span.until_ns > wire_end)
+            && *missed == 0;
         let is_whole = *kernel_drops == 0
             && receipt.refusals.iter().all(|range| is_excused(range.reason))
-            && (blind_spans.is_empty() || tap.was_unwatched);
+            && (blind_spans.is_empty() || are_true_gaps || tap.was_unwatched);
         Promise::Whole.holds(is_whole, detail)?;
         let tolerance = if record.clocks_were_set { CLOCK_ERROR } else { 0 };
         let mut in_order = accepted.iter().filter(|(frame, _)| frame.frame().time == frame.due());

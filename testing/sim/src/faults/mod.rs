@@ -143,7 +143,6 @@ impl Nemesis {
         let until = self.end(site, id);
         let turn = Duration::from_millis(pick(&mut site.world.rng, &[30, 150, 600]));
         site.world.processes[id].starved = (turn, until);
-        site.record.lock().node_was_starved |= is_node(site.jobs[id]);
         Some(format!("{} is starved, {turn:?} a turn, until {until:.3?}", site.name(id)))
     }
 

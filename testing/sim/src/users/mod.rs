@@ -34,8 +34,6 @@ pub struct Record {
     pub lost: Option<(Duration, String)>,
     pub wants_rules: bool,
     pub clocks_were_set: bool,
-    /// A node was up but slow, which is when live taps shed load.
-    pub node_was_starved: bool,
     pub rules: Option<Vec<ScheduledRules>>,
     /// Whether the sources that start together have their sessions.
     pub has_registered: bool,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seine_cluster::{
-    Actor, IngressError, Input, Now, Outbox, Phase, Shipment, SourceIngress, TapIngress, TapOptions,
+    Actor, Address, IngressError, Input, Now, Outbox, Phase, Shipment, SourceIngress, TapIngress,
+    TapOptions,
 };
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
@@ -34,8 +35,21 @@ pub struct TapRecord {
     pub ingresses: u32,
     /// Whether there was a moment in which no ingress ran.
     pub was_unwatched: bool,
+    /// Whether all that ran had been told to stop, so that one of them was right to end the source.
+    pub was_deserted: bool,
+    /// The ingresses that were told to stop before the traffic had ended, until they start again.
+    pub leaving: BTreeSet<Address>,
+    /// How often one began after the traffic, with no other running.
+    pub gaps_after_traffic: usize,
     /// The time that it had reached when it was first stopped on purpose.
     pub stopped_at: Option<Time>,
+}
+
+impl TapRecord {
+    pub fn note_start(&mut self, ingress: &Address, is_gap_after_traffic: bool) {
+        self.gaps_after_traffic += usize::from(is_gap_after_traffic);
+        self.leaving.remove(ingress);
+    }
 }
 
 /// The machine that an ingress runs on.
@@ -141,7 +155,10 @@ impl TapFeeder {
 
 impl Actor for TapFeeder {
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
-        self.was_interrupted |= matches!(input, Input::Stop);
+        if matches!(input, Input::Stop) {
+            self.was_interrupted = true;
+            self.env.record.lock().sources[self.source].tap.leaving.insert(self.env.name.clone());
+        }
         if let Some(ingress) = &mut self.ingress {
             ingress.handle(now, input, out);
         }

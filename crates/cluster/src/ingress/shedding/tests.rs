@@ -170,6 +170,37 @@ fn a_lasting_loss_of_capacity_is_overload_in_the_end() {
 }
 
 #[test]
+fn a_cluster_that_saves_rarely_and_too_little_is_overloaded_before_alerts_are_overdue() {
+    for (every_ms, recovering) in [(1_000, false), (2_500, false), (2_500, true), (4_000, true)] {
+        // It works for 100 ms at a time, and gets through half of the traffic.
+        let fates = run(70, |now| match now % every_ms {
+            _ if now < 10_000 => CALM,
+            ..100 => Weather { served_per_s: every_ms * TOP * 35 / 10_000, recovering, ..CALM },
+            _ => Weather { served_per_s: 0, latency_ms: 0, recovering, ..CALM },
+        });
+        let first = fates.iter().find(|fate| fate.refused > 0).map(|fate| fate.cut_ms);
+        assert!(first.is_some_and(|at| at < 27_000), "{every_ms} ms: {first:?}");
+        let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms > 45_000);
+        let slowest = accepted.map(|fate| fate.delay_ms).max().unwrap();
+        assert!(slowest <= 14_000, "{every_ms} ms: {slowest} ms");
+    }
+}
+
+#[test]
+fn faults_that_follow_each_other_are_no_overload() {
+    for (stall_ms, between_ms) in [(3_000, 8_000), (20_000, 1_000), (60_000, 2_000)] {
+        let fates = run(200, |now| match now.checked_sub(10_000) {
+            Some(since) if since < 2 * stall_ms + between_ms => {
+                let works = since % (stall_ms + between_ms) >= stall_ms;
+                Weather { served_per_s: TOP * u64::from(works), ..CALM }
+            }
+            _ => CALM,
+        });
+        assert_eq!(last_refusal_ms(&fates), None, "{stall_ms} ms, {between_ms} ms apart");
+    }
+}
+
+#[test]
 fn a_surge_is_absorbed_while_the_pool_grows() {
     let fates = run(40, |now| match now {
         ..10_000 => CALM,
