@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! body = [seq:u32 if TCP] varint len, varint (pieces << 1 | cut) [varint captured] [header] piece*
-//! header = ttl checksum ack:u32 [urgent:u16 if URG], if it may be TCP with data; not in version 1
+//! header = ttl checksum ack:u32 [sum:u16 if HAS_SUM] [urgent:u16 if URG], if it may be TCP with data; not in version 1
 //! piece = varint skipped, varint length, bytes
 //! ```
 //!
@@ -17,6 +17,9 @@ use crate::format::Fields;
 
 /// More than any capture format's largest frame. It bounds what a malformed slice can allocate.
 const MAX_CAPTURED_BYTES: usize = 1 << 24;
+
+/// In the checksum's byte. Version 2 never sets it.
+const HAS_SUM: u8 = 1 << 7;
 
 static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
@@ -33,8 +36,12 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, kept: &[Range<u32>]) {
         put_varint(out, captured);
     }
     if has_header(packet) {
-        out.extend_from_slice(&[packet.ttl, packet.checksum() as u8]);
+        let (checksum, sum) = packet.checksum_and_sum();
+        out.extend_from_slice(&[packet.ttl, checksum as u8 | if sum > 0 { HAS_SUM } else { 0 }]);
         out.extend_from_slice(&packet.ack().unwrap_or(0).to_le_bytes());
+        if sum > 0 {
+            out.extend_from_slice(&sum.to_le_bytes());
+        }
         if packet.flags & tcp::URG != 0 {
             out.extend_from_slice(&packet.urgent().to_le_bytes());
         }
@@ -75,13 +82,14 @@ pub(crate) fn read(fields: &mut Fields, version: u8, packet: &mut Packet) -> Opt
     let captured = if shape & 1 == 1 { fields.varint()? } else { packet.len };
     packet.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
     if has_header(packet) && version > 1 {
-        let [ttl, checksum] = fields.array()?;
-        let checksum =
-            *[Checksum::Wrong, Checksum::Unknown, Checksum::Right].get(usize::from(checksum))?;
+        let [ttl, bits] = fields.array()?;
+        let checksum = *[Checksum::Wrong, Checksum::Unknown, Checksum::Right]
+            .get(usize::from(bits & !HAS_SUM))?;
         let ack = u32::from_le_bytes(fields.array()?);
+        let sum = if bits & HAS_SUM != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
         let urgent =
             if packet.flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-        (packet.ttl, packet.tcp_header) = (ttl, TcpHeader::Decoded { ack, urgent, checksum });
+        (packet.ttl, packet.tcp_header) = (ttl, TcpHeader::Decoded { ack, urgent, checksum, sum });
     }
     let payload = StoredPayload { captured, pieces: shape >> 1, at: fields.at };
     let mut end = 0;

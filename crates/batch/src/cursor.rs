@@ -128,7 +128,7 @@ impl Cursor {
         record: &mut Record,
     ) -> Result<(u8, &[u8]), SliceError> {
         let Place { at, tuple_at, .. } = self.place;
-        if let Some(&version) = self.slice.first().filter(|version| **version != format::VERSION) {
+        if let Some(&version) = self.slice.first().filter(|version| **version < 2) {
             return Err(SliceError::Version(version));
         }
         self.read(record)?;

@@ -113,6 +113,11 @@ impl Drafter {
         Ok(())
     }
 
+    /// See [`Thinner::begin_source`].
+    pub fn begin_source(&mut self) {
+        self.thinner.begin_source();
+    }
+
     /// Takes the source's next packet.
     #[inline(always)]
     pub fn draft(&mut self, packet: &Packet, spill: &mut Vec<u8>) -> Draft {

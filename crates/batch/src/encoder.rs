@@ -62,6 +62,11 @@ impl Encoder {
         self.drafter.set_needs(needs)
     }
 
+    /// Says that its source has had no frames before, which lets it ship less.
+    pub fn begin_source(&mut self) {
+        self.drafter.begin_source();
+    }
+
     /// Adds an accepted frame. Stamps must ascend.
     #[inline(always)]
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {

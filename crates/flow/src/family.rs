@@ -6,7 +6,8 @@ use crate::flow::{Flow, Segment, bit, of, serial};
 use crate::history::History;
 use crate::key::{Key, Seed, Side};
 use crate::output::Output;
-use crate::sessions::Sessions;
+use crate::session::Wait;
+use crate::sessions::{self, Sessions};
 use crate::table::{Reaper, Slot, Spot, Table};
 use crate::timers::{Purpose, Timer, Timers};
 use crate::{Config, Counts, contact};
@@ -142,6 +143,9 @@ impl<K: Key> Family<K> {
         let is_first_reply = !flow.has(of(sender, bit::SENT));
         if is_first_reply {
             flow.state |= of(sender, bit::SENT);
+            if matches!(segment, Some(Segment::Syn | Segment::SynAck)) {
+                sessions::await_start(flow);
+            }
             common.counts.one_way_flows = common.counts.one_way_flows.saturating_sub(1);
             // A SYN-ACK that comes first, through a faster tap or by forgery, proves no more.
             if segment == Some(Segment::Syn) && sender == flow.client() && wants_contacts(config) {
@@ -194,7 +198,7 @@ impl<K: Key> Family<K> {
             read(flow, &mut self.timers, common, (packet, payload), sender, was_closed, output);
         }
         if packet.flags & (tcp::FIN | tcp::RST) != 0 {
-            common.sessions.end(flow, output);
+            common.sessions.end(flow, sender, &mut common.counts, output);
         }
         if contact::counts_packets(flow) { now } else { old_flow_ends.min(flow.deadline) }
     }
@@ -384,13 +388,13 @@ fn read<'a, K: Key>(
         common.sessions.datagram(flow, &Packet { payload: payload(), ..*packet }, sender, output);
     } else if packet.proto == proto::TCP
         && config.readers().may_read(packet)
-        && let Some(seq) = common.sessions.segment(flow, (packet, payload), sender, &mut common.counts, output)
+        && let Some(Wait { seq, delay }) = common.sessions.segment(flow, (packet, payload), sender, &mut common.counts, output)
         // If the flow ends at the same time, the timer that was set first wins.
-        && !(was_closed && flow.deadline <= packet.stamp.time.saturating_add(config.limits.hole))
+        && !(was_closed && flow.deadline <= packet.stamp.time.saturating_add(delay))
     {
         let (key, serial, cause) = (output.key, flow.serial, packet.stamp);
         let timer = Timer { key, sender, serial, purpose: Purpose::Hole(seq), cause };
-        set(timers, common, config.limits.hole, timer);
+        set(timers, common, delay, timer);
     }
 }
 

@@ -4,14 +4,15 @@
 //! wherever calls to `advance`, `save` and `load` fall. Each flow carries the exact time at which
 //! it is forgotten, and lookups honour that time; the sweep that frees memory changes no answer.
 
-mod branch;
 mod config;
 mod contact;
 mod counts;
 mod credit;
+mod duplex;
 mod family;
 mod flow;
 mod flows;
+mod held;
 mod history;
 mod huge_pages;
 mod key;
@@ -19,6 +20,7 @@ mod output;
 mod saved;
 mod session;
 mod session_v1;
+mod session_v2;
 mod sessions;
 mod stream;
 mod table;

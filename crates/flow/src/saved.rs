@@ -15,12 +15,11 @@ use crate::flow::{Flow, bit, serial};
 use crate::history::History;
 use crate::key::{Key, Seed, Side, number};
 use crate::session::Session;
-use crate::session_v1;
 use crate::table::{Slot, Table};
 use crate::timers::{Purpose, Timer};
-use crate::{Counts, Flows};
+use crate::{Counts, Flows, session_v1, session_v2};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
@@ -96,7 +95,7 @@ impl Flows {
         let mut input = Input { version, bytes };
         let Header { seed, now, counts } = match version {
             1 => input.value::<v1::Header>()?.into(),
-            VERSION => input.value()?,
+            2..=VERSION => input.value()?,
             other => return Err(LoadError::Version(other)),
         };
         let mut common = Common { counts, ..Common::new(seed) };
@@ -206,10 +205,10 @@ fn load_flow(common: &mut Common, now: Time, input: &mut Input) -> Result<Flow, 
         return Err(LoadError::Damaged);
     }
     if flow.has(bit::HAS_SESSION) {
-        let session = if input.version == 1 {
-            input.value::<session_v1::Session>()?.into()
-        } else {
-            input.value()?
+        let session = match input.version {
+            1 => input.value::<session_v1::Session>()?.into(),
+            2 => input.value::<session_v2::Session>()?.into(),
+            _ => input.value()?,
         };
         let session = Some(session).filter(Session::is_sound).ok_or(LoadError::Damaged)?;
         common.sessions.attach(&mut flow, session);

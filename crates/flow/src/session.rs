@@ -1,396 +1,381 @@
-//! A flow that is being read, in each way in which its ends may be reading it.
+//! A flow that is being read. Its segments are read once, in the order in which its ends took them.
 //!
-//! A tap cannot tell whether a segment with a short TTL or a wrong checksum will be accepted, nor
-//! whether a server skips urgent bytes. Choosing one answer would let a client hide behind the other.
-//! So the main [`Branch`] reads the first copy of every byte, and at such a segment an alternative
-//! splits off that does without it. Acknowledgements end the branches that prove wrong.
+//! Time stamps cannot order two taps, and a tap cannot tell whether a flawed segment will be accepted.
+//! Acknowledgements settle both. So a segment of a dialogue is [held](crate::held) while it
+//! acknowledges bytes that have not been seen, and a client's flawed one until the server speaks.
 
-use seine_model::{Digest, EventData, EventSet, Packet};
-use seine_protocols::{Context, Finding, Readers};
+use seine_model::{Checksum, EventData, Packet, Time, tcp};
+use seine_protocols::{Finding, Readers};
 use serde::{Deserialize, Serialize};
 
-use crate::branch::{Branch, Reading, first_seq};
+use crate::Config;
 use crate::credit::Credit;
-use crate::{Config, Counts};
+use crate::duplex::{Duplex, Reading, first_seq};
+use crate::held::{Header, Held, Reason, Segment};
+use crate::stream::distance;
 
-const MAX_ALTERNATIVES: usize = 4;
-/// An alternative that has had no better copy is given up once its stream is this far behind.
-const MAX_LAG_BYTES: i32 = 1 << 16;
+/// Receivers drop a segment whose acknowledgement is older than a window, which is at least this.
+const MAX_UNACKNOWLEDGED_BYTES: i64 = 1 << 14;
+/// An acknowledgement that is further ahead of the other direction says nothing of order.
+const MAX_UNSEEN_BYTES: i64 = 1 << 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Session {
-    pub main: Branch,
+    pub duplex: Duplex,
     /// Whether the first data has come, which opens the conversation.
     pub is_open: bool,
     /// Whether the flow began without a handshake, and its content shows the other end as client.
     pub is_reversed: bool,
-    /// The least with which the server's, and the client's, segments are known to arrive.
-    trusted: [Credit; 2],
-    alternatives: Vec<Alternative>,
-    before_gap: Option<Box<BeforeGap>>,
+    held: Held,
+    /// Whether the server, and the client, has been waited for in vain since it last sent data.
+    is_silent: [bool; 2],
+    /// Whether a FIN or a RST has overtaken segments that are held.
+    is_ending: bool,
+    /// The least with which the client's segments are known to arrive.
+    trusted: Credit,
+    /// The sequence number of the client's next urgent byte.
+    urgent_seq: Option<u32>,
+    latest: Option<Fingerprint>,
 }
 
-/// The main branch, had it not given up on a hole in the client's stream. The bytes beyond the hole
-/// may be junk, sent to make the real ones look old.
-#[derive(Serialize, Deserialize)]
-struct BeforeGap {
-    branch: Branch,
-    /// The sequence numbers of the hole's first byte, and of where the main branch went on.
-    start: u32,
-    end: u32,
+/// Enough of the client's latest segment to tell a copy that disagrees with it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Fingerprint {
+    #[serde(with = "postcard::fixint::le")]
+    seq: u32,
+    len: u32,
+    sum: u16,
+    is_flawed: bool,
+    /// Whether it shows that its sender hears the server, and so has not forged its address.
+    is_proven: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Alternative {
-    branch: Branch,
-    /// It takes a segment only if that exceeds each of these that is for its side.
-    distrusted: Vec<(bool, Credit)>,
-    /// Where the first segment that it did without started, until a better one has come.
-    dormant_since: Option<u32>,
-    /// What other branches found in the segments that it did without.
-    #[serde(with = "by_name")]
-    told: EventSet,
+/// When to call [`Session::give_up`], and with what.
+pub struct Wait {
+    pub seq: u32,
+    pub delay: Time,
 }
 
-/// Kinds are not numbered for good, so they are saved by name.
-mod by_name {
-    use seine_model::{EventKind, EventSet};
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    pub fn serialize<S: Serializer>(set: &EventSet, out: S) -> Result<S::Ok, S::Error> {
-        let kinds = EventKind::ALL.iter().filter(|&&kind| set.has(kind));
-        Vec::from_iter(kinds.map(|kind| kind.name())).serialize(out)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<EventSet, D::Error> {
-        let names = Vec::<String>::deserialize(input)?;
-        let is_named = |kind: &EventKind| names.iter().any(|name| name == kind.name());
-        Ok(EventKind::ALL.iter().copied().filter(is_named).collect())
-    }
-}
-
-impl Alternative {
-    fn takes(&self, from_client: bool, credit: Credit) -> bool {
-        self.distrusted.iter().all(|&(side, least)| side != from_client || credit.exceeds(least))
-    }
-
-    /// The side whose segment it split off at, if it distrusts any.
-    fn side(&self) -> Option<bool> {
-        self.distrusted.last().map(|&(from_client, _)| from_client)
-    }
-}
-
-impl From<Branch> for Session {
-    fn from(main: Branch) -> Self {
-        let (trusted, alternatives) = (Credit::AMPLE, Vec::new());
-        Self { main, is_open: false, is_reversed: false, trusted, alternatives, before_gap: None }
+impl From<Duplex> for Session {
+    fn from(duplex: Duplex) -> Self {
+        Self {
+            duplex,
+            is_open: false,
+            is_reversed: false,
+            held: Held::default(),
+            is_silent: [false; 2],
+            is_ending: false,
+            trusted: Credit::AMPLE,
+            urgent_seq: None,
+            latest: None,
+        }
     }
 }
 
 impl Session {
-    pub fn synchronise(&mut self, from_client: bool, seq: u32) -> bool {
-        self.alternatives
-            .iter_mut()
-            .for_each(|other| _ = other.branch.synchronise(from_client, seq));
-        self.main.synchronise(from_client, seq)
-    }
-
     /// Takes a segment with data, and without SYN, by its length alone, if its bytes cannot matter.
     #[inline]
     pub fn pass_over(&mut self, config: &Config, from_client: bool, packet: &Packet) -> bool {
-        self.alternatives.is_empty()
-            && self.before_gap.is_none()
-            && self.main.conversation.skips(from_client) >= packet.len.into()
+        self.duplex.conversation.skips(from_client) >= packet.len.into()
+            && self.held.is_empty()
+            && self.urgent_seq.is_none()
             && packet.urgent() == 0
-            && !self.trusted[usize::from(from_client)].exceeds(self.credit(
-                config.readers(),
-                from_client,
-                packet,
-            ))
-            && self.main.pass_over(config, from_client, packet)
+            && self.duplex.pass_over(config, from_client, packet)
     }
 
-    /// Reads a segment with data. Gives a place to [`Self::give_up`] at, if it leaves bytes waiting.
-    pub fn segment(&mut self, packet: &Packet, reading: &mut Reading) -> Option<u32> {
-        if self.before_gap.is_some() {
-            self.revisit_gap(packet, reading);
-        }
-        let stream = &self.main.directions[1].stream;
-        let may_overflow = reading.from_client
-            && stream.has_hole()
-            && stream.waiting_bytes() + u64::from(packet.len)
-                >= reading.config.limits.hole_bytes.into();
-        self.watching_for_gap(may_overflow, reading, |session, reading| {
-            session.read_segment(packet, reading)
-        })
-    }
-
-    /// Keeps the main branch as it was, if `read` may and does give up on a hole of the client's.
-    #[inline]
-    fn watching_for_gap<T>(
+    /// Takes a segment with data.
+    pub fn segment(
         &mut self,
-        may: bool,
-        reading: &mut Reading,
-        read: impl FnOnce(&mut Self, &mut Reading) -> T,
-    ) -> T {
-        let before = (may && self.before_gap.is_none()).then(|| self.main.without_waiting_bytes());
-        let holes = reading.counts.holes;
-        let outcome = read(self, reading);
-        if let Some(branch) = before.filter(|_| reading.counts.holes > holes) {
-            let [start, end] =
-                [&branch, &self.main].map(|each| each.directions[1].stream.next_seq());
-            self.before_gap = Some(Box::new(BeforeGap { branch, start, end }));
-        }
-        outcome
-    }
-
-    /// Goes back to before the gap if the server acknowledges bytes within it, and so has not got
-    /// past it. Until that is known, the earlier state reads on unheard.
-    #[cold]
-    fn revisit_gap(&mut self, packet: &Packet, reading: &Reading) {
-        let Reading { config, context, from_client, .. } = *reading;
-        let Some(mut before) = self.before_gap.take() else { return };
-        let (branch, hole_bytes) = (&mut before.branch, before.end.wrapping_sub(before.start));
-        let is_heard = branch.hears(config.readers(), from_client, packet);
-        let acknowledged = packet
-            .ack()
-            .filter(|_| is_heard && !from_client)
-            .map(|ack| ack.wrapping_sub(before.start) as i32);
-        match acknowledged.and_then(|bytes| u32::try_from(bytes).ok()) {
-            Some(bytes) if bytes >= hole_bytes => return,
-            Some(1..) if branch.next_seq(true) != Some(before.start) => {
-                (self.main, self.alternatives) = (before.branch, Vec::new());
-                return;
-            }
-            _ => {}
-        }
-        let ahead = branch.directions[1].stream.ahead(first_seq(packet));
-        if !from_client || ahead <= 0 {
-            let (counts, found) = (&mut Counts::default(), &mut |_: Finding| {});
-            branch.segment(packet, &mut Reading { config, context, counts, from_client, found });
-        }
-        self.before_gap = Some(before);
-    }
-
-    fn credit(&self, readers: &Readers, from_client: bool, packet: &Packet) -> Credit {
-        Credit::of(packet, self.main.sent_to(readers, from_client).filter(|_| from_client))
-    }
-
-    fn read_segment(&mut self, packet: &Packet, reading: &mut Reading) -> Option<u32> {
-        let (readers, from_client) = (reading.config.readers(), reading.from_client);
-        let matters = |branch: &Branch| {
-            branch.follows(readers, from_client, packet)
-                || branch.is_woken_by(readers, from_client, packet)
-        };
-        if !self.branches().any(matters) {
-            return None;
-        }
-        if let Some(ack) = packet.ack()
-            && !self.alternatives.is_empty()
-            && self.branches().any(|branch| branch.hears(readers, from_client, packet))
-        {
-            self.acknowledge(!from_client, ack);
-        }
-        let credit = self.credit(readers, from_client, packet);
-        if from_client && packet.urgent() > 0 {
-            self.split_at_urgent_byte();
-        }
-        let has_split = self.trusted[usize::from(from_client)].exceeds(credit)
-            && self.split_without(readers, from_client, packet, credit);
-        if self.alternatives.is_empty() {
-            return self.main.segment(packet, reading);
-        }
-        let waiting = self
-            .read_each(Some(credit), reading, |branch, reading| branch.segment(packet, reading));
-        // Only the other side's data could end it, which is not shipped unless it is read.
-        let is_heard = |branch: &Branch| branch.conversation.may_read(!from_client);
-        if has_split && !self.branches().any(is_heard) {
-            self.alternatives.pop();
-        }
-        let end = first_seq(packet).wrapping_add(packet.len);
-        let lags = |since: u32| {
-            (MAX_LAG_BYTES..2 * MAX_LAG_BYTES).contains(&(end.wrapping_sub(since) as i32))
-        };
-        self.end_dormant(from_client, lags);
-        waiting
-    }
-
-    fn branches(&self) -> impl Iterator<Item = &Branch> {
-        std::iter::once(&self.main).chain(self.alternatives.iter().map(|other| &other.branch))
-    }
-
-    fn all_branches(&self) -> impl Iterator<Item = &Branch> {
-        self.branches().chain(self.before_gap.iter().map(|before| &before.branch))
-    }
-
-    /// Ends the branches that lack bytes which their receiver has, as `ack` shows.
-    fn acknowledge(&mut self, from_client: bool, ack: u32) {
-        let is_past = |seq: u32| (1..=i32::MAX).contains(&(ack.wrapping_sub(seq) as i32));
-        let has_all =
-            |branch: &Branch| branch.next_seq(from_client).is_some_and(|seq| !is_past(seq));
-        if !self.branches().any(has_all) {
-            return;
-        }
-        self.end_dormant(from_client, is_past);
-        self.alternatives
-            .retain(|other| other.side() != Some(from_client) || has_all(&other.branch));
-    }
-
-    /// Ends the alternatives that waited in vain for a better copy, and trusts what they did not.
-    fn end_dormant(&mut self, from_client: bool, is_over: impl Fn(u32) -> bool) {
-        let trusted = &mut self.trusted[usize::from(from_client)];
-        self.alternatives.retain(|other| match (other.dormant_since, other.distrusted.last()) {
-            (Some(since), Some(&(side, credit))) if side == from_client && is_over(since) => {
-                *trusted = trusted.least(credit);
-                false
-            }
-            _ => true,
-        });
-        if self.alternatives.is_empty() {
-            self.alternatives = Vec::new();
-        }
-    }
-
-    /// Adds an alternative that does without this segment, if it brings new bytes and none does yet.
-    fn split_without(
-        &mut self,
-        readers: &Readers,
         from_client: bool,
         packet: &Packet,
-        credit: Credit,
-    ) -> bool {
-        let distrust = (from_client, credit);
-        let is_covered = |other: &Alternative| other.distrusted.last() == Some(&distrust);
-        if self.alternatives.len() >= MAX_ALTERNATIVES || self.alternatives.iter().any(is_covered) {
-            return false;
-        }
-        let is_parent = |other: &&Alternative| {
-            (other.dormant_since.is_none() || other.side() == Some(from_client))
-                && other.takes(from_client, credit)
-        };
-        let parent = self.alternatives.iter().rfind(is_parent);
-        let (branch, earlier) =
-            parent.map_or((&self.main, &[][..]), |p| (&p.branch, &p.distrusted));
-        let (seq, is_followed) = (first_seq(packet), branch.follows(readers, from_client, packet));
-        let next_seq = branch.next_seq(from_client).filter(|_| is_followed).unwrap_or(seq);
-        let old_bytes = next_seq.wrapping_sub(seq) as i32;
-        if i64::from(old_bytes) >= packet.len.into() {
-            return false;
-        }
-        let mut branch = branch.clone();
-        // Ingress has taken this segment for the start.
-        branch.conversation.stop_awaiting_start(from_client);
-        self.alternatives.push(Alternative {
-            branch,
-            distrusted: [earlier, &[distrust]].concat(),
-            dormant_since: Some(if old_bytes > 0 { next_seq } else { seq }),
-            told: EventSet::default(),
-        });
-        true
-    }
-
-    /// Most servers never see an urgent byte, but those of FTP and Telnet ask for it in line.
-    fn split_at_urgent_byte(&mut self) {
-        if self.alternatives.len() < MAX_ALTERNATIVES
-            && self.branches().all(|each| each.urgent.is_none())
-        {
-            let parent = self.alternatives.iter().rfind(|other| other.dormant_since.is_none());
-            let (branch, distrusted) =
-                parent.map_or((&self.main, &[][..]), |p| (&p.branch, &p.distrusted));
-            let branch = Branch { urgent: Some(Box::default()), ..branch.clone() };
-            let (distrusted, told) = (distrusted.to_vec(), EventSet::default());
-            self.alternatives.push(Alternative { branch, distrusted, dormant_since: None, told });
-        }
-    }
-
-    /// Lets each branch that takes a segment of this `credit` read, the latest first. Only the first
-    /// that finds anything is heard, so nothing counts twice.
-    fn read_each(
-        &mut self,
-        credit: Option<Credit>,
         reading: &mut Reading,
-        mut read: impl FnMut(&mut Branch, &mut Reading) -> Option<u32>,
-    ) -> Option<u32> {
-        let Reading { config, context, from_client, .. } = *reading;
-        let takes =
-            |other: &Alternative| credit.is_none_or(|credit| other.takes(from_client, credit));
-        let is_disputed = self.alternatives.iter().any(|other| other.dormant_since.is_none());
-        let (mut heard, mut waiting) = (EventSet::default(), None);
-        let mut run = |branch: &mut Branch, counts: &mut Counts, is_mute: bool, told: EventSet| {
-            let is_mute = is_mute || heard != EventSet::default();
-            let found = &mut |finding: Finding| {
-                if !is_mute && !told.has(finding.data.kind()) {
-                    heard.add(finding.data.kind());
-                    (reading.found)(if is_disputed { without_password(finding) } else { finding });
-                }
-            };
-            waiting = waiting
-                .or(read(branch, &mut Reading { config, context, counts, from_client, found }));
-        };
-        for other in self.alternatives.iter_mut().rev().filter(|other| takes(other)) {
-            let mut told = EventSet::default();
-            if credit.is_some() && other.side() == Some(from_client) {
-                (other.dormant_since, told) = (None, std::mem::take(&mut other.told));
-            }
-            run(&mut other.branch, &mut Counts::default(), other.dormant_since.is_some(), told);
+    ) -> Option<Wait> {
+        if !self.duplex.admit(from_client, packet, reading) {
+            return None;
         }
-        run(&mut self.main, reading.counts, false, EventSet::default());
-        self.alternatives
-            .iter_mut()
-            .filter(|other| !takes(other))
-            .for_each(|other| other.told.extend(heard));
+        self.is_silent[usize::from(from_client)] = false;
+        let limits = &reading.config.limits;
+        let header = self.appraise(from_client, packet, reading);
+        let wait = match self.reason_to_hold(&header, packet.payload, reading) {
+            Some(reason) => {
+                let is_next = self.is_early(reading.config.readers(), from_client, header.ack)
+                    && self.shown_to(from_client).is_some_and(|end| distance(end, header.seq) <= 0);
+                self.held.push(Segment { header, reason, captured: packet.payload.into() });
+                let delay = if is_next { limits.attempt.min(limits.hole) } else { limits.hole };
+                Some(Wait { seq: header.seq, delay })
+            }
+            None => {
+                let waiting = self.read(&header, packet.payload, reading);
+                waiting.map(|seq| Wait { seq, delay: limits.hole })
+            }
+        };
+        self.catch_up(reading);
+        wait
+    }
+
+    /// Weighs a segment, and drops the held copies of it that it outranks.
+    fn appraise(&mut self, from_client: bool, packet: &Packet, reading: &mut Reading) -> Header {
+        // A journal of version 1 gives 0 for every acknowledgement.
+        let ack = packet.ack().filter(|&ack| ack != 0);
+        let (seq, len, time) = (first_seq(packet), packet.len, packet.stamp.time);
+        let header =
+            Header { from_client, seq, len, ack, urgent: None, credit: Credit::AMPLE, time };
+        if !from_client {
+            return header;
+        }
+        let readers = reading.config.readers();
+        let behind = ack.zip(self.shown_to(false)).map(|(ack, end)| distance(ack, end));
+        let is_recent = behind.map(|bytes| (0..=MAX_UNACKNOWLEDGED_BYTES).contains(&bytes));
+        let has_sound_ack = match packet.ack() {
+            Some(_) => is_recent != Some(false) || !self.duplex.is_followed(readers, false),
+            None => packet.flags & tcp::SYN != 0,
+        };
+        let (checksum, sum) = packet.checksum_and_sum();
+        // A cut segment cannot be summed, and a pattern's match should not wait for a mere maybe.
+        let is_excused = checksum == Checksum::Unknown
+            && (packet.payload.len() < len as usize
+                || self.duplex.conversation.is_searched(readers));
+        let credit =
+            Credit::of(packet, if is_excused { Checksum::Right } else { checksum }, has_sound_ack);
+        let header = Header { credit, urgent: self.urgent_offset(packet, credit), ..header };
+
+        let is_proven = self.duplex.synchronised[0] && is_recent == Some(true);
+        let new = Fingerprint { seq, len, sum, is_flawed: credit.is_flawed(), is_proven };
+        if let Some(old) = self.latest.replace(new)
+            && header.overlaps(old.seq, old.len)
+            && (old.is_proven || new.is_proven)
+            && old.disagrees_with(new)
+        {
+            (reading.found)(Finding { data: EventData::OverlapConflict {}, from_client });
+        }
+        self.held.take_all(|Segment { header: old, .. }| {
+            old.from_client && old.overlaps(seq, len) && credit.outranks(old.credit)
+        });
+        header
+    }
+
+    /// An urgent pointer may lie beyond its segment, where only one that is beyond doubt is believed.
+    fn urgent_offset(&mut self, packet: &Packet, credit: Credit) -> Option<u32> {
+        let own = packet.urgent().checked_sub(1).map(|at| packet.seq.wrapping_add(at.into()));
+        let urgent_seq = own.or(self.urgent_seq)?;
+        let offset = distance(first_seq(packet), urgent_seq);
+        if !credit.is_flawed() || !credit.falls_short_of(self.trusted) {
+            self.urgent_seq = (offset >= packet.len.into()).then_some(urgent_seq);
+        }
+        u32::try_from(offset).ok().filter(|&offset| offset < packet.len)
+    }
+
+    fn reason_to_hold(
+        &mut self,
+        header: &Header,
+        bytes: &[u8],
+        reading: &mut Reading,
+    ) -> Option<Reason> {
+        let (readers, from_client) = (reading.config.readers(), header.from_client);
+        let ahead = self.duplex.stream(from_client).ahead(header.seq);
+        if header.urgent.is_some() && ahead == 0 {
+            self.duplex.conversation.expect(readers, from_client, bytes);
+        }
+        let is_early = self.is_early(readers, from_client, header.ack);
+        // What an early segment acknowledges is sound once the other direction has caught up.
+        let credit = if is_early { header.credit.with_sound_ack() } else { header.credit };
+        let reason = if ahead + i64::from(header.len) <= 0 {
+            self.duplex.gap.filter(|gap| from_client && gap.holds(header.seq))?;
+            Reason::InGap
+        } else if credit.falls_short_of(self.trusted) && self.is_awaited(readers, false) {
+            Reason::Doubtful
+        } else if is_early {
+            Reason::Early
+        } else {
+            return None;
+        };
+        let conversation = &mut self.duplex.conversation;
+        let is_dialogue = conversation.is_dialogue(from_client)
+            || ahead == 0 && conversation.expect(readers, from_client, bytes);
+        if is_dialogue && !self.held.has_room(header.len, reading.config.limits.hole_bytes) {
+            self.stop_waiting(from_client, |_| true, reading);
+            return None;
+        }
+        is_dialogue.then_some(reason)
+    }
+
+    /// Where the last bytes that a direction has shown end.
+    #[inline]
+    fn shown_to(&self, from_client: bool) -> Option<u32> {
+        let next_seq = self.duplex.next_seq(from_client)?;
+        let held = self.held.iter().filter(|each| each.header.from_client == from_client);
+        let ahead = held.map(|each| distance(next_seq, each.header.end()));
+        let ahead = ahead.fold(self.duplex.stream(from_client).waiting_to(), i64::max);
+        Some(next_seq.wrapping_add(ahead as u32))
+    }
+
+    /// Whether a direction's next segment is worth waiting for.
+    #[inline]
+    fn is_awaited(&self, readers: &Readers, from_client: bool) -> bool {
+        !self.is_silent[usize::from(from_client)] && self.duplex.is_followed(readers, from_client)
+    }
+
+    /// Whether the other direction has yet to show what this one acknowledges.
+    #[inline]
+    fn is_early(&self, readers: &Readers, from_client: bool, ack: Option<u32>) -> bool {
+        self.acknowledged_to(readers, !from_client).is_exceeded_by(ack)
+    }
+
+    /// How much of a direction a segment may acknowledge without being early.
+    #[inline]
+    fn acknowledged_to(&self, readers: &Readers, from_client: bool) -> Shown {
+        match self.shown_to(from_client) {
+            Some(end) if self.is_awaited(readers, from_client) => Shown::To(end),
+            // Half of a handshake promises the other half.
+            None if self.duplex.synchronised[usize::from(!from_client)]
+                && !self.is_silent[usize::from(from_client)] =>
+            {
+                Shown::Nothing
+            }
+            _ => Shown::All,
+        }
+    }
+
+    /// Reads a segment, after the held ones that come before it.
+    #[inline]
+    fn read(&mut self, header: &Header, bytes: &[u8], reading: &mut Reading) -> Option<u32> {
+        if !self.held.is_empty() || self.duplex.gap.is_some() {
+            self.acknowledge(header, reading);
+        }
+        let now = std::mem::replace(&mut reading.context.now, header.time);
+        let place = (header.from_client, header.seq);
+        let waiting = self.duplex.segment(place, header.payload(bytes), reading);
+        reading.context.now = now;
         waiting
     }
 
-    pub fn give_up(&mut self, seq: u32, reading: &mut Reading) {
-        let may_skip = reading.from_client && self.main.directions[1].stream.has_hole();
-        self.watching_for_gap(may_skip, reading, |session, reading| {
-            session.read_each(None, reading, |branch, reading| {
-                branch.give_up(seq, reading);
-                None
-            })
-        });
+    /// Reads the other direction's held segments that this one acknowledges or decides.
+    #[cold]
+    fn acknowledge(&mut self, &Header { from_client, ack, .. }: &Header, reading: &mut Reading) {
+        let is_acknowledged = |seq: u32| ack.is_some_and(|ack| distance(seq, ack) > 0);
+        if let Some(gap) = self.duplex.gap.filter(|gap| !from_client && is_acknowledged(gap.seq)) {
+            let refills = self.held.iter().filter(|each| each.reason == Reason::InGap);
+            let refills = refills.map(|each| each.header.seq);
+            if !ack.is_some_and(|ack| gap.holds(ack)) {
+                self.duplex.gap = None;
+            } else if let Some(first) = refills.min_by_key(|seq| seq.wrapping_sub(gap.seq)) {
+                self.duplex.go_back(first);
+            }
+        }
+        let comes_first = |Segment { header, reason, .. }: &Segment| {
+            header.from_client != from_client
+                && (is_acknowledged(header.seq) || *reason == Reason::Doubtful)
+        };
+        for segment in self.held.take_all(comes_first) {
+            let is_taken = is_acknowledged(segment.header.end().wrapping_sub(1));
+            if is_taken && self.duplex.stream(true).ahead(segment.header.end()) > 0 {
+                self.trusted = self.trusted.least(segment.header.credit.with_sound_ack());
+            }
+            self.release(segment, is_taken, reading);
+        }
     }
 
-    pub fn end(&mut self, config: &Config, context: Context, found: &mut dyn FnMut(Finding)) {
-        let reading = &mut Reading {
-            config,
-            context,
-            counts: &mut Counts::default(),
-            from_client: false,
-            found,
+    /// The rest of a client's copy that lost to another is junk, unless the server has taken it.
+    fn release(&mut self, segment: Segment, is_taken: bool, reading: &mut Reading) {
+        let Segment { header, captured, .. } = segment;
+        if is_taken || !header.from_client || self.duplex.stream(true).ahead(header.seq) >= 0 {
+            self.read(&header, &captured, reading);
+        }
+    }
+
+    /// Reads the segments that are early no more, and then ends the readers if that was put off.
+    #[inline]
+    pub fn catch_up(&mut self, reading: &mut Reading) {
+        let readers = reading.config.readers();
+        if !self.held.is_empty() {
+            let shown = [true, false].map(|other| self.acknowledged_to(readers, other));
+            let is_due = |Segment { header, reason, .. }: &Segment| {
+                *reason == Reason::Early
+                    && !shown[usize::from(header.from_client)].is_exceeded_by(header.ack)
+            };
+            // One at a time, since each may come after some that are still held.
+            while let Some(segment) = self.held.take_first(is_due) {
+                self.release(segment, false, reading);
+            }
+        }
+        if self.is_ending && self.held.iter().all(|each| each.reason == Reason::InGap) {
+            self.is_ending = false;
+            self.duplex.conversation.end(readers, reading.context, &mut reading.found);
+        }
+    }
+
+    /// Reads those of a direction's held segments that pass `test`, as of now.
+    fn stop_waiting(
+        &mut self,
+        from_client: bool,
+        test: impl Fn(u32) -> bool,
+        reading: &mut Reading,
+    ) {
+        let is_meant = |Segment { header, .. }: &Segment| {
+            header.from_client == from_client && test(header.seq)
         };
-        self.read_each(None, reading, |branch, reading| {
-            branch.conversation.end(config.readers(), context, &mut reading.found);
-            None
-        });
+        for segment in self.held.take_all(is_meant) {
+            self.is_silent[usize::from(!from_client)] |= segment.reason == Reason::Early;
+            self.release(segment, false, reading);
+        }
+    }
+
+    /// Stops waiting for whatever the bytes at `seq` wait for.
+    pub fn give_up(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {
+        self.stop_waiting(from_client, |held| held == seq, reading);
+        self.catch_up(reading);
+        self.duplex.give_up(from_client, seq, reading);
+    }
+
+    /// Takes a FIN or a RST, after which its sender is not waited for.
+    pub fn end(&mut self, from_client: bool, reading: &mut Reading) {
+        self.stop_waiting(!from_client, |_| true, reading);
+        (self.is_silent[usize::from(from_client)], self.is_ending) = (true, true);
+        self.catch_up(reading);
     }
 
     #[inline]
     pub fn is_done(&self) -> bool {
-        self.is_open && self.all_branches().all(Branch::is_done)
+        self.is_open && self.duplex.is_done()
     }
 
     /// The memory that it holds beyond its own size.
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        let branches: usize = self.all_branches().map(Branch::memory_bytes).sum();
-        branches
-            + self.alternatives.len() * size_of::<Alternative>()
-            + self.before_gap.iter().len() * size_of::<BeforeGap>()
+        self.duplex.memory_bytes() + self.held.memory_bytes()
     }
 
     pub fn is_sound(&self) -> bool {
-        self.alternatives.len() <= MAX_ALTERNATIVES && self.all_branches().all(Branch::is_sound)
+        self.duplex.is_sound() && self.held.is_sound()
     }
 }
 
-/// Where branches disagree, one password in the junk could make many guesses look like a stale one.
-fn without_password(mut finding: Finding) -> Finding {
-    if let EventData::LoginFailed { password, .. } | EventData::LoginSucceeded { password, .. } =
-        &mut finding.data
-    {
-        *password = Digest::UNKNOWN;
+/// How much of a direction need not be waited for.
+#[derive(Clone, Copy)]
+enum Shown {
+    Nothing,
+    To(u32),
+    All,
+}
+
+impl Shown {
+    #[inline]
+    fn is_exceeded_by(self, ack: Option<u32>) -> bool {
+        ack.is_some_and(|ack| match self {
+            Self::Nothing => true,
+            Self::To(end) => (1..=MAX_UNSEEN_BYTES).contains(&distance(end, ack)),
+            Self::All => false,
+        })
     }
-    finding
+}
+
+impl Fingerprint {
+    /// Of two segments that overlap. Honest senders cut a retransmission anew, so copies with other
+    /// bounds disagree only if one of them is flawed.
+    fn disagrees_with(self, other: Self) -> bool {
+        match (self.seq, self.len) == (other.seq, other.len) {
+            true => self.sum != other.sum && self.sum != 0 && other.sum != 0,
+            false => self.is_flawed != other.is_flawed,
+        }
+    }
 }

@@ -2,8 +2,10 @@
 
 use serde::Deserialize;
 
-use crate::branch::{Branch, Half, Start};
-use crate::stream::v1::Stream;
+use crate::duplex::{Duplex, Half, Start};
+use crate::stream::OldStream;
+
+type Stream = OldStream<(Box<[u8]>, u32)>;
 
 #[derive(Deserialize)]
 pub struct Session {
@@ -16,11 +18,14 @@ pub struct Session {
 impl From<Session> for crate::session::Session {
     fn from(Session { directions, synchronised, conversation, .. }: Session) -> Self {
         let is_open = conversation.is_some();
-        let mut session = Self::from(Branch {
-            directions: directions.map(|(start, stream)| Half { start, stream: stream.into() }),
+        let mut session = Self::from(Duplex {
+            directions: directions.map(|(start, stream)| Half {
+                start,
+                stream: stream.convert(|(captured, len)| (captured, len, true)),
+            }),
             synchronised,
             conversation: conversation.map(Into::into).unwrap_or_default(),
-            urgent: None,
+            gap: None,
         });
         session.is_open = is_open;
         session

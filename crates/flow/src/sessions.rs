@@ -1,18 +1,63 @@
 //! The sessions of all flows, which a TCP flow has only until its first bytes show no protocol.
 
-use seine_model::{Event, Packet, tcp};
-use seine_protocols::{Context, Finding, PasswordKey, Readers};
+use std::ops::{Deref, DerefMut};
+
+use seine_model::{Event, Packet, SECOND, tcp};
+use seine_protocols::{Context, Finding, PasswordKey, Readers, START_WAIT};
 
 use crate::Counts;
-use crate::branch::{Branch, Reading, is_copy};
-use crate::flow::{Flow, bit};
+use crate::duplex::{Duplex, Reading, is_copy};
+use crate::flow::{Flow, bit, serial};
 use crate::key::{Key, Side};
 use crate::output::Output;
-use crate::session::Session;
+use crate::session::{Session, Wait};
+
+/// Counting a session's memory takes time in proportion to it, so a large one is counted only
+/// once in as many packets as it has bytes over this.
+const BYTES_COUNTED_PER_PACKET: u32 = 2048;
+
+/// A session, and its memory as last counted.
+struct Metered {
+    session: Session,
+    bytes: u32,
+    packets_since: u32,
+}
+
+impl Metered {
+    fn new(session: Session) -> Self {
+        Self { bytes: session.memory_bytes() as u32, packets_since: 0, session }
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes as usize
+    }
+
+    #[inline]
+    fn count_if_due(&mut self) {
+        self.packets_since += 1;
+        if self.packets_since > self.bytes / BYTES_COUNTED_PER_PACKET {
+            (self.bytes, self.packets_since) = (self.session.memory_bytes() as u32, 0);
+        }
+    }
+}
+
+impl Deref for Metered {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.session
+    }
+}
+
+impl DerefMut for Metered {
+    fn deref_mut(&mut self) -> &mut Session {
+        &mut self.session
+    }
+}
 
 pub struct Sessions {
     key: PasswordKey,
-    slots: Vec<Option<Box<Session>>>,
+    slots: Vec<Option<Box<Metered>>>,
     free: Vec<u32>,
     /// What the sessions themselves hold.
     held_bytes: usize,
@@ -41,13 +86,12 @@ impl Sessions {
         if readers.datagram(packet, &mut |finding| found(flow, finding)) {
             let index = self.session_for(flow);
             self.slots[index].iter_mut().for_each(|session| session.is_open = true);
-            self.read(flow, false, |flow, session| {
+            self.change(flow, false, |flow, session| {
                 let (conversation, datagram) =
-                    (&mut session.main.conversation, (packet, sender == Side::Low));
+                    (&mut session.duplex.conversation, (packet, sender == Side::Low));
                 readers.related_datagram(conversation, datagram, context, &mut |finding| {
                     found(flow, finding)
                 });
-                None
             });
         }
     }
@@ -57,7 +101,7 @@ impl Sessions {
     }
 
     /// Reads a TCP segment without RST that has data or a SYN. Its payload may be a stand-in for the
-    /// real one. Gives a place to [`Self::give_up`] at, if it leaves bytes waiting.
+    /// real one. Says when to [`Self::give_up`], if it leaves bytes waiting.
     #[inline(always)]
     pub fn segment<'a, K: Key>(
         &mut self,
@@ -66,11 +110,12 @@ impl Sessions {
         sender: Side,
         counts: &mut Counts,
         output: &mut Output<K, impl FnMut(&Event)>,
-    ) -> Option<u32> {
+    ) -> Option<Wait> {
         let (readers, is_syn) = (output.config.readers(), packet.flags & tcp::SYN != 0);
         if let Some(session) = flow.session().and_then(|index| self.slots[index as usize].as_mut())
             && !is_syn
-            && session.pass_over(output.config, sender == client(flow, session), packet)
+            && let from_client = sender == client(flow, session)
+            && session.pass_over(output.config, from_client, packet)
         {
             return None;
         }
@@ -91,24 +136,28 @@ impl Sessions {
         sender: Side,
         counts: &mut Counts,
         output: &mut Output<K, impl FnMut(&Event)>,
-    ) -> Option<u32> {
-        let (config, context) = (output.config, self.context(output));
+    ) -> Option<Wait> {
         if packet.flags & tcp::SYN != 0 && !self.synchronise(flow, packet, sender) {
+            if self.get(flow).is_some_and(|session| session.is_open) {
+                self.read(flow, sender, counts, output, |session, _, reading| {
+                    session.catch_up(reading)
+                });
+            }
             return None;
         }
         if !self.get(flow).is_some_and(|session| session.is_open) {
             let ports = [flow.client(), !flow.client()]
                 .map(|client| output.key.endpoints(client).server_port);
-            self.open(flow, config.readers(), packet, sender, ports)?;
+            self.open(flow, output.config.readers(), packet, sender, ports)?;
         }
-        self.read(flow, has_port(flow, output), |flow, session| {
-            let client = client(flow, session);
-            let found = &mut |finding: Finding| output.event(flow, client, finding.data);
-            session.segment(
-                packet,
-                &mut Reading { config, context, counts, from_client: sender == client, found },
-            )
-        })
+        let is_late = serial(packet.stamp.time, None).wrapping_sub(flow.serial) as i32
+            >= (START_WAIT / (SECOND / 1000)) as i32;
+        self.read(flow, sender, counts, output, |session, from_client, reading| {
+            if is_late {
+                session.duplex.start_only_in_order(from_client, packet);
+            }
+            session.segment(from_client, packet, reading)
+        })?
     }
 
     /// Notes a SYN or a SYN-ACK, and says whether it has data to read.
@@ -127,7 +176,8 @@ impl Sessions {
         }
         let index = self.session_for(flow);
         let Some(session) = &mut self.slots[index] else { return false };
-        session.synchronise(sender == client(flow, session), packet.seq) && packet.len > 0
+        let from_client = sender == client(flow, session);
+        session.duplex.synchronise(from_client, packet.seq) && packet.len > 0
     }
 
     /// Opens a flow's conversation at this segment, if anything would read it. `ports` are those of
@@ -157,15 +207,14 @@ impl Sessions {
             (!is_repeated && (is_reversed || is_known())).then_some(())?;
         }
         let conversation = if is_late { readers.open(port).midway() } else { readers.open(port) };
-        self.held_bytes += conversation.memory_bytes();
         let index = self.session_for(flow);
         let session = self.slots[index].as_mut()?;
-        (session.main.conversation, session.is_open, session.is_reversed) =
+        (session.duplex.conversation, session.is_open, session.is_reversed) =
             (conversation, true, is_reversed);
         Some(())
     }
 
-    /// Stops waiting for the holes before `seq` in the sender's stream.
+    /// Stops waiting for whatever the sender's bytes at `seq` wait for.
     pub fn give_up<K: Key>(
         &mut self,
         flow: &mut Flow,
@@ -174,46 +223,58 @@ impl Sessions {
         counts: &mut Counts,
         output: &mut Output<K, impl FnMut(&Event)>,
     ) {
-        let (config, context) = (output.config, self.context(output));
-        self.read(flow, has_port(flow, output), |flow, session| {
-            let client = client(flow, session);
-            let found = &mut |finding: Finding| output.event(flow, client, finding.data);
-            session.give_up(
-                seq,
-                &mut Reading { config, context, counts, from_client: sender == client, found },
-            );
-            None
+        self.read(flow, sender, counts, output, |session, from_client, reading| {
+            session.give_up(from_client, seq, reading)
         });
     }
 
     /// Tells a flow's readers, if it has any, of a FIN or a RST.
     #[inline]
-    pub fn end<K: Key>(&mut self, flow: &mut Flow, output: &mut Output<K, impl FnMut(&Event)>) {
-        if !flow.has(bit::HAS_SESSION) {
-            return;
+    pub fn end<K: Key>(
+        &mut self,
+        flow: &mut Flow,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output<K, impl FnMut(&Event)>,
+    ) {
+        if flow.has(bit::HAS_SESSION) {
+            self.read(flow, sender, counts, output, Session::end);
         }
-        let (config, context) = (output.config, self.context(output));
-        self.read(flow, has_port(flow, output), |flow, session| {
-            let client = client(flow, session);
-            session.end(config, context, &mut |finding| output.event(flow, client, finding.data));
-            None
-        });
     }
 
-    /// Lets a session read, accounts for its memory, and drops it once it can find no more.
+    /// Lets a TCP flow's session read. It is told whether `sender` is its client.
     #[inline]
-    fn read(
+    fn read<K: Key, T>(
+        &mut self,
+        flow: &mut Flow,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output<K, impl FnMut(&Event)>,
+        read: impl FnOnce(&mut Session, bool, &mut Reading) -> T,
+    ) -> Option<T> {
+        let (config, context) = (output.config, self.context(output));
+        self.change(flow, has_port(flow, output), |flow, session| {
+            let client = client(flow, session);
+            let found = &mut |finding: Finding| output.event(flow, client, finding.data);
+            read(session, sender == client, &mut Reading { config, context, counts, found })
+        })
+    }
+
+    /// Changes a session, accounts for its memory, and drops it once it can find no more.
+    #[inline]
+    fn change<T>(
         &mut self,
         flow: &mut Flow,
         has_port: bool,
-        read: impl FnOnce(&mut Flow, &mut Session) -> Option<u32>,
-    ) -> Option<u32> {
+        change: impl FnOnce(&mut Flow, &mut Session) -> T,
+    ) -> Option<T> {
         let session = self.slots[flow.session()? as usize].as_mut()?;
-        self.held_bytes -= session.memory_bytes();
-        let waiting = read(flow, session);
-        self.held_bytes += session.memory_bytes();
+        let outcome = change(flow, session);
+        self.held_bytes -= session.bytes();
+        session.count_if_due();
+        self.held_bytes += session.bytes();
         if session.is_done() {
-            let server_seq = session.main.next_seq(false).unwrap_or(0);
+            let server_seq = session.duplex.next_seq(false).unwrap_or(0);
             self.release(flow);
             flow.state = flow.state & !bit::HAS_SESSION
                 | bit::READ_OUT
@@ -221,14 +282,14 @@ impl Sessions {
             flow.reading = server_seq;
             return None;
         }
-        waiting
+        Some(outcome)
     }
 
     fn session_for(&mut self, flow: &mut Flow) -> usize {
         if !flow.has(bit::HAS_SESSION) {
-            let mut session = Session::from(Branch::default());
+            let mut session = Session::from(Duplex::default());
             if flow.has(bit::HAS_SEQ) && !flow.has(bit::READ_OUT) {
-                session.synchronise(flow.has(bit::BEGAN_WITH_SYN), flow.reading);
+                session.duplex.synchronise(flow.has(bit::BEGAN_WITH_SYN), flow.reading);
             }
             self.attach(flow, session);
         }
@@ -237,11 +298,12 @@ impl Sessions {
 
     #[inline]
     pub fn get(&self, flow: &Flow) -> Option<&Session> {
-        self.slots[flow.session()? as usize].as_deref()
+        self.slots[flow.session()? as usize].as_deref().map(Deref::deref)
     }
 
     pub fn attach(&mut self, flow: &mut Flow, session: Session) {
-        self.held_bytes += size_of::<Session>() + session.memory_bytes();
+        let session = Metered::new(session);
+        self.held_bytes += session.bytes();
         let index = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() as u32 - 1
@@ -257,7 +319,7 @@ impl Sessions {
         if let Some(index) = flow.session()
             && let Some(session) = self.slots[index as usize].take()
         {
-            self.held_bytes -= size_of::<Session>() + session.memory_bytes();
+            self.held_bytes -= session.bytes();
             self.free.push(index);
         }
     }
@@ -271,7 +333,7 @@ impl Sessions {
     /// Moves a flow's session here from `old`.
     pub fn take_over(&mut self, old: &mut Self, flow: &mut Flow) {
         if let Some(session) = flow.session().and_then(|index| old.slots[index as usize].take()) {
-            self.attach(flow, *session);
+            self.attach(flow, session.session);
         }
     }
 
@@ -282,6 +344,15 @@ impl Sessions {
     pub fn memory_bytes(&self) -> usize {
         let indexes = self.slots.capacity() * size_of::<usize>() + self.free.capacity() * 4;
         self.held_bytes + indexes
+    }
+}
+
+/// Takes a SYN or a SYN-ACK that is its sender's first packet. The other side's data may have
+/// overtaken it, and shown no protocol.
+#[inline]
+pub fn await_start(flow: &mut Flow) {
+    if flow.has(bit::READ_OUT) {
+        flow.state &= !(bit::READ_OUT | bit::HAS_SEQ);
     }
 }
 

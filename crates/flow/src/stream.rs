@@ -2,23 +2,31 @@
 
 use std::collections::BTreeMap;
 
-use seine_model::Packet;
 use serde::{Deserialize, Serialize};
 
 /// What a waiting piece costs beyond its bytes.
 const PIECE_OVERHEAD_BYTES: usize = 80;
 
+/// How far the sequence number `to` lies after `from`.
+#[inline]
+pub fn distance(from: u32, to: u32) -> i64 {
+    i64::from(to.wrapping_sub(from) as i32)
+}
+
 /// The next part of a stream.
 pub enum Read<'a> {
     Data {
-        seq: u32,
         bytes: &'a [u8],
         starts_segment: bool,
     },
+    Urgent(u8),
     /// Bytes that a snap length cut off.
     Cut(u32),
     /// Bytes that never came.
-    Hole(u32),
+    Hole {
+        seq: u32,
+        len: u32,
+    },
 }
 
 /// A segment's payload: `len` bytes on the wire, of which the first were captured.
@@ -28,43 +36,52 @@ pub struct Payload<'a> {
     len: u32,
     /// Only such bytes are probed, since ingress knows nothing of overlaps.
     starts_segment: bool,
+    /// The offset of its urgent byte.
+    urgent: Option<u32>,
 }
 
 impl<'a> Payload<'a> {
     #[inline]
-    pub fn of_segment(&Packet { payload, len, .. }: &Packet<'a>) -> Self {
-        Self { captured: &payload[..payload.len().min(len as usize)], len, starts_segment: true }
+    pub fn new(captured: &'a [u8], len: u32, urgent: Option<u32>) -> Self {
+        let captured = &captured[..captured.len().min(len as usize)];
+        Self { captured, len, starts_segment: true, urgent }
     }
 
     fn slice(self, start: u32, end: u32) -> Self {
         let clamp = |at: u32| (at as usize).min(self.captured.len());
-        let starts_segment = self.starts_segment && start == 0;
         Self {
             captured: &self.captured[clamp(start)..clamp(end)],
             len: end - start,
-            starts_segment,
+            starts_segment: self.starts_segment && start == 0,
+            urgent: self.urgent.and_then(|at| at.checked_sub(start)),
         }
     }
 
-    fn read(self, seq: u32, reader: &mut impl FnMut(Read)) {
-        if !self.captured.is_empty() {
-            reader(Read::Data { seq, bytes: self.captured, starts_segment: self.starts_segment });
+    fn read(self, reader: &mut impl FnMut(Read)) {
+        let Self { captured, len, starts_segment, urgent } = self;
+        let split = urgent.and_then(|at| captured.split_at_checked(at as usize));
+        let (before, rest) = split.unwrap_or((captured, &[]));
+        reader(Read::Data { bytes: before, starts_segment });
+        if let Some((&byte, after)) = rest.split_first() {
+            reader(Read::Urgent(byte));
+            reader(Read::Data { bytes: after, starts_segment: false });
         }
-        if self.len as usize > self.captured.len() {
-            reader(Read::Cut(self.len - self.captured.len() as u32));
+        if len as usize > captured.len() {
+            reader(Read::Cut(len - captured.len() as u32));
         }
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Piece {
     captured: Box<[u8]>,
     len: u32,
     starts_segment: bool,
+    urgent: Option<u32>,
 }
 
 /// The bytes behind holes. Pieces never overlap, and keep the bounds of their segments.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Waiting {
     /// By distance from where the stream stood when the first of them came.
     pieces: BTreeMap<u64, Piece>,
@@ -79,24 +96,24 @@ impl Waiting {
         let end = start + u64::from(payload.len);
         let end_of = |(at, piece): (&u64, &Piece)| at + u64::from(piece.len);
         let mut at = self.pieces.range(..start).next_back().map_or(0, end_of).max(start);
-        let mut last_new = None;
-        while at < end {
-            let next = self.pieces.range(at..end).next();
-            let (stop, resume) = next.map_or((end, end), |next| (*next.0, end_of(next)));
-            if at < stop {
-                let Payload { captured, len, starts_segment } =
-                    payload.slice((at - start) as u32, (stop - start) as u32);
-                self.pieces.insert(at, Piece { captured: captured.into(), len, starts_segment });
-                self.bytes += u64::from(len);
-                last_new = Some(at);
-            }
+        let mut holes = Vec::new();
+        let later = self.pieces.range(at.min(end)..end).map(|next| (*next.0, end_of(next)));
+        for (stop, resume) in later.chain([(end, end)]) {
+            holes.extend((at < stop).then_some((at, stop)));
             at = resume;
         }
-        last_new
+        for &(at, stop) in &holes {
+            let Payload { captured, len, starts_segment, urgent } =
+                payload.slice((at - start) as u32, (stop - start) as u32);
+            self.pieces
+                .insert(at, Piece { captured: captured.into(), len, starts_segment, urgent });
+            self.bytes += u64::from(len);
+        }
+        holes.last().map(|hole| hole.0)
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Stream {
     /// The sequence number of the next byte to read.
     #[serde(with = "postcard::fixint::le")]
@@ -117,7 +134,7 @@ impl Stream {
     /// How far `seq` lies after the next byte to read.
     #[inline]
     pub fn ahead(&self, seq: u32) -> i64 {
-        i64::from(seq.wrapping_sub(self.next_seq) as i32)
+        distance(self.next_seq, seq)
     }
 
     #[inline]
@@ -125,9 +142,14 @@ impl Stream {
         self.waiting.is_some()
     }
 
-    /// How many bytes wait behind holes.
-    pub fn waiting_bytes(&self) -> u64 {
-        self.waiting.as_ref().map_or(0, |waiting| waiting.bytes)
+    /// How far after the next byte to read the last waiting one ends.
+    #[inline]
+    pub fn waiting_to(&self) -> i64 {
+        let end = |waiting: &Waiting| {
+            let (at, piece) = waiting.pieces.last_key_value()?;
+            Some((at + u64::from(piece.len) - waiting.passed) as i64)
+        };
+        self.waiting.as_deref().and_then(end).unwrap_or(0)
     }
 
     /// Moves past a segment that comes next, if its reader `passes_over` it.
@@ -158,7 +180,7 @@ impl Stream {
         if ahead > 0 || self.has_hole() {
             return self.wait(ahead.max(0) as u64, unread, hole_bytes, reader);
         }
-        unread.read(self.next_seq, reader);
+        unread.read(reader);
         self.next_seq = self.next_seq.wrapping_add(unread.len);
         None
     }
@@ -182,7 +204,8 @@ impl Stream {
     pub fn give_up(&mut self, seq: u32, reader: &mut impl FnMut(Read)) {
         let Some(waiting) = &self.waiting else { return };
         let at = waiting.passed + u64::from(seq.wrapping_sub(self.next_seq));
-        if waiting.pieces.contains_key(&at) {
+        let last = waiting.pieces.range(..=at).next_back();
+        if let Some((&at, _)) = last.filter(|(start, piece)| at < *start + u64::from(piece.len)) {
             self.read_while(|waiting| waiting.passed < at, reader);
         }
     }
@@ -196,11 +219,10 @@ impl Stream {
                 if !skips(waiting) {
                     return;
                 }
-                reader(Read::Hole(hole));
+                reader(Read::Hole { seq: self.next_seq, len: hole });
             }
-            let &Piece { ref captured, len, starts_segment } = piece;
-            Payload { captured, len, starts_segment }
-                .read(self.next_seq.wrapping_add(hole), reader);
+            let &Piece { ref captured, len, starts_segment, urgent } = piece;
+            Payload { captured, len, starts_segment, urgent }.read(reader);
             self.next_seq = self.next_seq.wrapping_add(hole).wrapping_add(piece.len);
             waiting.passed = at + u64::from(piece.len);
             waiting.bytes -= u64::from(piece.len);
@@ -229,26 +251,24 @@ impl Stream {
     }
 }
 
-/// A stream as version 1 of the saved flows holds it.
-pub mod v1 {
-    use super::{BTreeMap, Deserialize, Piece, Waiting};
+/// A stream as versions 1 and 2 of the saved flows hold it. They differ in their pieces.
+#[derive(Deserialize)]
+pub struct OldStream<P> {
+    #[serde(with = "postcard::fixint::le")]
+    next_seq: u32,
+    waiting: Option<(BTreeMap<u64, P>, u64, u64)>,
+}
 
-    type Pieces = BTreeMap<u64, (Box<[u8]>, u32)>;
-
-    #[derive(Deserialize)]
-    pub struct Stream {
-        #[serde(with = "postcard::fixint::le")]
-        next_seq: u32,
-        waiting: Option<(Pieces, u64, u64)>,
-    }
-
-    impl From<Stream> for super::Stream {
-        fn from(Stream { next_seq, waiting }: Stream) -> Self {
-            let piece = |(at, (captured, len))| (at, Piece { captured, len, starts_segment: true });
-            let waiting = waiting.map(|(pieces, passed, bytes)| {
-                Box::new(Waiting { pieces: pieces.into_iter().map(piece).collect(), passed, bytes })
-            });
-            Self { next_seq, waiting }
-        }
+impl<P> OldStream<P> {
+    /// `parts` gives a piece's captured bytes, its length, and whether it starts a segment.
+    pub fn convert(self, parts: impl Fn(P) -> (Box<[u8]>, u32, bool)) -> Stream {
+        let piece = |(at, old)| {
+            let (captured, len, starts_segment) = parts(old);
+            (at, Piece { captured, len, starts_segment, urgent: None })
+        };
+        let waiting = self.waiting.map(|(pieces, passed, bytes)| {
+            Box::new(Waiting { pieces: pieces.into_iter().map(piece).collect(), passed, bytes })
+        });
+        Stream { next_seq: self.next_seq, waiting }
     }
 }

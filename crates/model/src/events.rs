@@ -75,4 +75,5 @@ declare_events! {
     }
 
     ContactLost "contact_lost" "a service that the client has just reached stops answering it" {}
+    OverlapConflict "overlap_conflict" "a client sends two copies of some TCP bytes that disagree" {}
 }

@@ -11,7 +11,7 @@ pub enum TcpHeader<'a> {
     /// As far as it was captured. Empty for another protocol.
     Raw(&'a [u8]),
     /// As a journal holds it, where a thinned payload can no longer be summed.
-    Decoded { ack: u32, urgent: u16, checksum: Checksum },
+    Decoded { ack: u32, urgent: u16, checksum: Checksum, sum: u16 },
 }
 
 impl Default for TcpHeader<'_> {
@@ -63,16 +63,22 @@ impl Packet<'_> {
     /// Its TCP header in a form that borrows nothing.
     pub fn decoded_tcp_header(&self) -> TcpHeader<'static> {
         let (ack, urgent) = (self.ack().unwrap_or(0), self.urgent());
-        TcpHeader::Decoded { ack, urgent, checksum: self.checksum() }
+        let (checksum, sum) = self.checksum_and_sum();
+        TcpHeader::Decoded { ack, urgent, checksum, sum }
     }
 
     pub fn checksum(&self) -> Checksum {
+        self.checksum_and_sum().0
+    }
+
+    /// Also gives the payload's own sum, by which copies are compared, or 0 if that is not known.
+    pub fn checksum_and_sum(&self) -> (Checksum, u16) {
         let header = match self.tcp_header {
             TcpHeader::Raw(header) => header,
-            TcpHeader::Decoded { checksum, .. } => return checksum,
+            TcpHeader::Decoded { checksum, sum, .. } => return (checksum, sum),
         };
         if header.len() < 20 || self.payload.len() != self.len as usize {
-            return Checksum::Unknown;
+            return (Checksum::Unknown, 0);
         }
         let address = |addr: crate::Addr| sum(&addr.0.to_be_bytes());
         let addresses_and_proto = address(self.src) + address(self.dst) + u64::from(proto::TCP);
@@ -80,15 +86,16 @@ impl Packet<'_> {
         // A sender that leaves the sum to its card writes the pseudo-header's, with or without the
         // length, or nothing.
         let unfinished = [fold(pseudo_header), fold(addresses_and_proto), 0];
-        let bytes = with_wide_vectors(
+        let payload = with_wide_vectors(
             #[inline(always)]
-            || sum(header) + sum(self.payload),
+            || sum(self.payload),
         );
-        match fold(pseudo_header + bytes) {
+        let checksum = match fold(pseudo_header + sum(header) + payload) {
             u16::MAX => Checksum::Right,
             _ if unfinished.contains(&u16::from_be_bytes(field(header, 16))) => Checksum::Unknown,
             _ => Checksum::Wrong,
-        }
+        };
+        (checksum, payload as u16)
     }
 }
 

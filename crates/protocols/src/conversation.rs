@@ -226,11 +226,34 @@ impl Conversation {
         readers.knows(from_client, !self.started[usize::from(from_client)], bytes)
     }
 
-    /// Whether one of its readers has a use for this direction, if it is recognised.
-    pub fn may_read(&self, from_client: bool) -> bool {
-        let has_use =
-            |each: &Attached| !matches!(each.reader.service().reads(from_client), Reads::Nothing);
-        self.searches.is_some() || self.readers.iter().any(has_use)
+    /// Whether a direction has a reader that pairs it with the other, so that their order matters.
+    pub fn is_dialogue(&self, from_client: bool) -> bool {
+        let reads = |each: &&Attached| each.left[usize::from(from_client)] > 0;
+        self.readers.iter().filter(reads).any(|each| each.reader.service().is_dialogue())
+    }
+
+    /// Gives a direction to the dialogues that know its next segment, though that is not read yet.
+    /// Says whether there are any.
+    pub fn expect(&mut self, readers: &Readers, from_client: bool, bytes: &[u8]) -> bool {
+        let side = usize::from(from_client);
+        if self.undecided[side].is_some() || self.skips(from_client) > 0 {
+            return false;
+        }
+        let (is_midway, mut is_known) = (!self.awaits_start(from_client), false);
+        let segment = Segment { bytes, from_client, is_start: !self.started[side] };
+        for (service, answer) in readers.probe(self.server_port, segment) {
+            if let (Probe::Yes(depth), true) = (answer, service.is_dialogue()) {
+                self.hand_over(service, from_client, depth, is_midway);
+                is_known = true;
+            }
+        }
+        // Ingress has taken this segment for the start.
+        self.missed_start[side] |= is_known;
+        is_known
+    }
+
+    pub fn is_searched(&self, readers: &Readers) -> bool {
+        readers.has_patterns(self.server_port)
     }
 
     fn attach(&mut self, service: Service) -> &mut Attached {
@@ -288,10 +311,28 @@ impl Conversation {
         self.missed_start[usize::from(from_client)] = true;
     }
 
-    /// Counts a byte that the client's readers do not get against their depth, as ingress does.
-    pub fn count_urgent_byte(&mut self) {
+    /// Says that what a direction's readers have had lately was junk.
+    pub fn lose_place(&mut self, from_client: bool) {
+        let reads = |each: &&mut Attached| each.left[usize::from(from_client)] > 0;
+        for attached in self.readers.iter_mut().filter(reads) {
+            attached.reader.get_mut().gap(from_client, u32::MAX);
+        }
+        self.searches.iter_mut().for_each(|searches| searches.gap(from_client));
+    }
+
+    /// Takes a client's urgent byte, which most servers never see. It counts against every reader's
+    /// depth, as it does at ingress.
+    pub fn urgent_byte(
+        &mut self,
+        readers: &Readers,
+        byte: u8,
+        context: Context,
+        emit: &mut impl FnMut(Finding),
+    ) {
         for attached in &mut self.readers {
-            if attached.take(true, 1) > 0 {
+            if attached.reader.service().has_urgent_bytes_in_line() {
+                attached.data(true, &[byte], context, &mut readers.only_wanted(emit));
+            } else if attached.take(true, 1) > 0 {
                 attached.leave_if_deep(true);
             }
         }

@@ -39,6 +39,7 @@ mod telnet;
 mod thinning;
 mod tls;
 pub mod v1;
+pub mod v2;
 mod waiting;
 mod wrapped;
 
@@ -50,4 +51,4 @@ use probe::Probe;
 pub use protocol::{Context, Finding};
 pub use readers::Readers;
 pub use registry::Service;
-pub use thinning::{FILLER, Thinner};
+pub use thinning::{FILLER, START_WAIT, Thinner};

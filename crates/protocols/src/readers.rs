@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seine_model::{EventSet, Needs, Packet, Pattern, Time, proto, tcp};
+use seine_model::{EventSet, Limits, Needs, Packet, Pattern, proto, tcp};
 
 use crate::patterns::{Error, Patterns};
 use crate::protocol::{Datagram, Segment};
@@ -27,7 +27,7 @@ pub struct Readers {
     datagram_pattern_ports: PortSet,
     encrypted_ports: PortSet,
     patterns: Patterns,
-    tcp_idle: Time,
+    limits: Limits,
 }
 
 /// A bit for each port, so that it stays in the processor's nearest cache.
@@ -81,7 +81,7 @@ impl Readers {
             datagram_pattern_ports: PortSet::new(ports_of(proto::UDP).copied()),
             encrypted_ports: PortSet::new(all_tcp.flat_map(|tcp| tcp.encrypted_ports).copied()),
             patterns: Patterns::new(&needs.patterns)?,
-            tcp_idle: needs.limits.tcp_idle,
+            limits: needs.limits,
         })
     }
 
@@ -269,8 +269,8 @@ impl Readers {
         self.services
     }
 
-    pub(crate) fn tcp_idle(&self) -> Time {
-        self.tcp_idle
+    pub(crate) fn limits(&self) -> &Limits {
+        &self.limits
     }
 
     pub(crate) fn patterns(&self) -> &Patterns {

@@ -95,6 +95,16 @@ impl Service {
         }
     }
 
+    /// Whether what it finds in one direction depends on what came before in the other.
+    pub(crate) fn is_dialogue(self) -> bool {
+        !matches!(self, Self::Dns | Self::Tls)
+    }
+
+    /// Whether its servers read an urgent byte as part of the stream.
+    pub(crate) fn has_urgent_bytes_in_line(self) -> bool {
+        matches!(self, Self::Ftp | Self::Telnet)
+    }
+
     pub fn of(id: ServiceId) -> Option<Self> {
         Self::ALL.iter().copied().find(|&service| service as u8 == id.0)
     }

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// A notable command beyond this many waits as a plain one.
 const MAX_NOTABLE: usize = 4096;
 
+/// Each reply may search this many.
+const MAX_SKIPPED: usize = 16;
+
 /// Plain commands are only counted, so a flow without logins holds no memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Waiting<T> {
@@ -55,9 +58,14 @@ impl<T> Waiting<T> {
             .map(|(_, command)| command)
     }
 
-    /// Drops all before the oldest command that passes `test`, if there is one.
+    /// The newest notable command that `pick` gives anything for.
+    pub fn into_last<U>(self, pick: impl Fn(T) -> Option<U>) -> Option<U> {
+        self.notable.into_iter().rev().find_map(|(_, command)| pick(command))
+    }
+
+    /// Drops all before the oldest command that passes `test`, if there is one near the front.
     pub fn skip_to(&mut self, test: impl Fn(&T) -> bool) -> bool {
-        let index = self.notable.iter().position(|(_, command)| test(command));
+        let index = self.notable.iter().take(MAX_SKIPPED).position(|(_, command)| test(command));
         if let Some(index) = index {
             self.notable.drain(..index);
             self.notable[0].0 = 0;

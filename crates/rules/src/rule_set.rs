@@ -10,12 +10,13 @@ use crate::syntax;
 
 pub const FILE_EXTENSION: &str = "seine";
 
-const BUILTIN: [(&str, &str); 5] = [
+const BUILTIN: [(&str, &str); 6] = [
     ("builtin/scans.seine", include_str!("../builtin/scans.seine")),
     ("builtin/probes.seine", include_str!("../builtin/probes.seine")),
     ("builtin/rotation.seine", include_str!("../builtin/rotation.seine")),
     ("builtin/logins.seine", include_str!("../builtin/logins.seine")),
     ("builtin/dns.seine", include_str!("../builtin/dns.seine")),
+    ("builtin/streams.seine", include_str!("../builtin/streams.seine")),
 ];
 
 /// The names of the built-in files in each earlier release.

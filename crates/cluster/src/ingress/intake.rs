@@ -68,6 +68,11 @@ impl Intake {
         })
     }
 
+    /// Says that no frame of this source has been accepted before, which lets it ship less.
+    pub fn begin_source(&mut self) {
+        self.encoder.begin_source();
+    }
+
     /// Ships what any rules need that can still apply to a frame of this source.
     pub fn follow_rules(&mut self, map: &Map) -> Result<(), IngressError> {
         let from = in_force(&map.rules, self.promised).map_or(0, |(from, _)| from);

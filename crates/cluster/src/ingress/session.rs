@@ -39,7 +39,10 @@ impl Ingress {
         if ledger.progress.session != self.session.number {
             return Err(IngressError::Fenced);
         }
-        let intake = Intake::new(&view.map.shape, &ledger)?;
+        let mut intake = Intake::new(&view.map.shape, &ledger)?;
+        if ledger.progress.last.is_none() {
+            intake.begin_source();
+        }
         self.writing = Some((intake, Outgoing::new(self.session, ledger)));
         Ok(())
     }

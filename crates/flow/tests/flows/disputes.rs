@@ -3,7 +3,7 @@
 use seine_flow::{Config, Flows};
 use seine_model::EventKind::*;
 use seine_model::tcp::URG;
-use seine_model::{Checksum, Direction, Needs, Pattern, TcpHeader, proto};
+use seine_model::{Checksum, Direction, Needs, Pattern, proto};
 
 use crate::harness::*;
 
@@ -25,10 +25,10 @@ fn connected(port: u16) -> Talk {
 
 /// Sends copies of the next bytes. The last is the real one.
 fn copies(talk: &mut Talk, up: bool, copies: &[(&str, Quality)]) {
-    let (seq, ack) = (talk.seq[usize::from(up)], talk.seq[usize::from(!up)]);
+    let seq = talk.seq[usize::from(up)];
     for &(text, (ttl, checksum)) in copies {
-        let header = &mut talk.send(up, ACK, seq, text.as_bytes()).last().header;
-        (header.ttl, header.tcp_header) = (ttl, TcpHeader::Decoded { ack, urgent: 0, checksum });
+        talk.send(up, ACK, seq, text.as_bytes()).last().header.ttl = ttl;
+        *talk.last().tcp_fields().2 = checksum;
     }
     talk.skip(up, copies[copies.len() - 1].0.len());
 }
@@ -63,14 +63,48 @@ fn junk_that_cannot_be_accepted_hides_no_guess_on_any_port() {
 }
 
 #[test]
-fn nor_does_better_looking_junk_after_the_real_bytes() {
-    assert_eq!(guesses(80, &[(GUESS, SHORT_LIVED), (DECOY, SOUND)], &[(REFUSAL, SOUND)]), ALL);
+fn junk_that_wins_is_named() {
+    let longer = &format!("{DECOY}more")[..];
+    for port in [80, 8081] {
+        for request in [
+            [(DECOY, SOUND), (GUESS, SOUND)],
+            [(GUESS, SHORT_LIVED), (DECOY, SOUND)],
+            [(GUESS, SHORT_LIVED), (longer, SOUND)],
+        ] {
+            assert_eq!(conflicts(connected(port), &request), 1, "{port} {request:?}");
+        }
+    }
+}
+
+fn conflicts(mut talk: Talk, request: &[(&str, Quality)]) -> usize {
+    copies(&mut talk, UP, request);
+    copies(&mut talk, DOWN, &[(REFUSAL, SOUND)]);
+    talk.run(&config(&[LoginFailed, OverlapConflict]))
+        .0
+        .iter()
+        .filter(|seen| seen.kind == OverlapConflict)
+        .count()
 }
 
 #[test]
-fn nor_does_a_corrupt_copy_of_the_reply() {
-    let junk = &REFUSAL.replace("401", "404")[..];
-    assert_eq!(guesses(80, &[(GUESS, SOUND)], &[(junk, CORRUPT), (REFUSAL, SOUND)]), ALL);
+fn retransmissions_and_mirrored_copies_are_no_conflict() {
+    for request in [
+        [(GUESS, SOUND), (GUESS, SOUND)],
+        [(GUESS, SHORT_LIVED), (GUESS, SOUND)],
+        [(&GUESS[..20], SOUND), (GUESS, SOUND)],
+        [(&GUESS[..20], SOUND), (GUESS, OFFLOADED)],
+    ] {
+        assert_eq!(conflicts(connected(80), &request), 0, "{request:?}");
+    }
+}
+
+#[test]
+fn a_sender_that_cannot_hear_the_server_accuses_nobody() {
+    let request = [(DECOY, SOUND), (GUESS, SOUND)];
+    assert_eq!(conflicts(Talk::tcp(80), &request), 0);
+    let mut blind = connected(80);
+    blind.seq[0] += 1 << 20;
+    assert_eq!(conflicts(blind, &request), 0);
 }
 
 #[test]
@@ -104,7 +138,7 @@ fn of_two_sound_copies_the_first_still_wins() {
 }
 
 #[test]
-fn an_acknowledgement_ends_the_second_reading() {
+fn an_acknowledgement_ends_the_doubt() {
     let memory_after = |quality| {
         let (mut talk, config, mut flows) = (connected(80), config(&[LoginFailed]), Flows::new(1));
         copies(&mut talk, UP, &[(GUESS, quality)]);
@@ -115,14 +149,13 @@ fn an_acknowledgement_ends_the_second_reading() {
         }
         flows.memory_bytes()
     };
-    assert_eq!(memory_after(OFFLOADED), memory_after(SOUND));
+    // The first segment's timer is all that is left of it.
+    assert!(memory_after(OFFLOADED) < memory_after(SOUND) + GUESS.len() + 48);
 }
 
 fn say_urgently(talk: &mut Talk, text: &str, pointer: usize) {
-    let header = &mut talk.say(UP, text).last().header;
-    header.flags |= URG;
-    header.tcp_header =
-        TcpHeader::Decoded { ack: 0, urgent: pointer as u16, checksum: Checksum::Right };
+    talk.say(UP, text).last().header.flags |= URG;
+    *talk.last().tcp_fields().1 = pointer as u16;
 }
 
 #[test]
@@ -155,10 +188,8 @@ fn junk_that_acknowledges_what_was_never_sent_hides_no_guess() {
     for (flags, error) in [(ACK, 1000), (ACK, 1 << 31), (0, 0)] {
         let mut talk = connected(80);
         copies(&mut talk, UP, &[(DECOY, SOUND), (GUESS, SOUND)]);
-        let junk = &mut talk.trace[2].header;
-        let ack = 7_000u32.wrapping_add(error);
-        (junk.flags, junk.tcp_header) =
-            (flags, TcpHeader::Decoded { ack, urgent: 0, checksum: Checksum::Right });
+        talk.trace[2].header.flags = flags;
+        *talk.trace[2].tcp_fields().0 = 7_000u32.wrapping_add(error);
         copies(&mut talk, DOWN, &[(REFUSAL, SOUND)]);
         assert_eq!(talk.guesses(), ["ann@0"], "{flags} {error}");
     }

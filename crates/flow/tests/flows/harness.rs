@@ -7,7 +7,8 @@ use seine_flow::{Config, Counts, Flows};
 use seine_model::EventKind::{self, *};
 pub use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{
-    Addr, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp, Time, Value, proto,
+    Addr, Checksum, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp, TcpHeader, Time,
+    Value, proto,
 };
 use seine_protocols::{FILLER, Thinner};
 
@@ -70,6 +71,14 @@ impl Sent {
         Packet { payload: &self.payload, ..self.header }
     }
 
+    /// Its acknowledgement number, urgent pointer and checksum.
+    pub fn tcp_fields(&mut self) -> (&mut u32, &mut u16, &mut Checksum) {
+        match &mut self.header.tcp_header {
+            TcpHeader::Decoded { ack, urgent, checksum, .. } => (ack, urgent, checksum),
+            TcpHeader::Raw(_) => unreachable!("a talk's headers are decoded"),
+        }
+    }
+
     /// As a worker gets it from the source that `thinner` belongs to, if rules read lengths.
     pub fn shipped(&self, thinner: &mut Thinner) -> Self {
         let packet = self.packet();
@@ -109,6 +118,7 @@ pub fn sharded(config: &Config, trace: &[Sent], end: Time, rarity: u32) -> (Vec<
     let mut events = Vec::new();
     let mut emit = |event: &Event| events.push(Seen::of(event));
     let mut thinner = Thinner::new(config.needs(), 0).unwrap();
+    thinner.begin_source();
     for sent in trace.iter().map(|sent| sent.shipped(&mut thinner)) {
         let packet = sent.packet();
         let index = ((packet.src.0 ^ packet.dst.0) % 3) as usize;
@@ -189,7 +199,10 @@ impl Talk {
         let stamp = Stamp { time: self.now, source: 0, tie: self.trace.len() as u32 };
         let header =
             Packet { stamp, src, dst, zone, proto, src_port, dst_port, ..Packet::default() };
-        let header = Packet { flags, seq, len: payload.len() as u32, ..header };
+        let sum = payload.iter().fold(1u16, |sum, &byte| sum.rotate_left(5) ^ u16::from(byte));
+        let (ack, checksum) = (self.seq[usize::from(!up)], Checksum::Right);
+        let tcp_header = TcpHeader::Decoded { ack, urgent: 0, checksum, sum };
+        let header = Packet { flags, seq, len: payload.len() as u32, tcp_header, ..header };
         self.trace.push(Sent { header, payload: payload.into() });
         self
     }
@@ -226,9 +239,13 @@ impl Talk {
         let Sent { header, payload } = self.trace.pop().unwrap();
         let ports = [header.src_port.to_be_bytes(), header.dst_port.to_be_bytes()].concat();
         let rest = match header.proto {
-            proto::TCP => {
-                [&header.seq.to_be_bytes()[..], &[0; 4], &[0x50, header.flags], &[0; 6]].concat()
-            }
+            proto::TCP => [
+                &header.seq.to_be_bytes()[..],
+                &header.ack().unwrap_or(0).to_be_bytes(),
+                &[0x50, header.flags],
+                &[0; 6],
+            ]
+            .concat(),
             _ => [(8 + payload.len() as u16).to_be_bytes(), [0; 2]].concat(),
         };
         let bytes = [ports, rest, payload].concat();

@@ -7,6 +7,7 @@ mod faults;
 mod harness;
 mod memory;
 mod model;
+mod order;
 mod random;
 mod readers;
 mod saved;

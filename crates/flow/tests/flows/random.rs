@@ -5,9 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use seine_flow::Config;
 use seine_model::EventKind::{self, *};
-use seine_model::{
-    Addr, Checksum, Direction, Limits, Needs, Pattern, SECOND, Stamp, TcpHeader, Time, proto,
-};
+use seine_model::{Addr, Direction, Limits, Needs, Pattern, SECOND, Stamp, Time, proto};
 
 use crate::harness::*;
 use crate::model::Model;
@@ -56,10 +54,8 @@ fn send_data(rng: &mut Rng, talk: &mut Talk, up: bool, flags: u8) {
     let bytes = if talk.ends.server_port == 21 { bytes } else { vec![0xee; len] };
     let flags = if flags & SYN == 0 { flags | ACK } else { flags };
     talk.send(up, flags, seq.wrapping_sub((flags & SYN != 0).into()), &bytes);
-    // Nor does it weigh acknowledgements, so these neither discredit a segment nor fall in a hole.
-    let ack = if up { 6_000 } else { 1 << 30 };
-    talk.last().header.tcp_header =
-        TcpHeader::Decoded { ack, urgent: 0, checksum: Checksum::Right };
+    // Nor does it weigh acknowledgements, and this one says nothing.
+    *talk.last().tcp_fields().0 = 0;
     if rng.u8(..30) == 0 {
         talk.last().payload.truncate(rng.usize(..len));
     }

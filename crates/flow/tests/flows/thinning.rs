@@ -10,7 +10,7 @@ use seine_protocols::Thinner;
 
 use crate::harness::*;
 
-const KINDS: [EventKind; 4] = [LoginFailed, LoginSucceeded, TlsHello, Nxdomain];
+const KINDS: [EventKind; 5] = [LoginFailed, LoginSucceeded, TlsHello, Nxdomain, OverlapConflict];
 
 /// Each turn of a connection: whether it is the client's, and its bytes.
 type Script = Vec<(bool, Vec<u8>)>;
@@ -147,11 +147,7 @@ impl Mischief {
     fn send(&self, rng: &mut Rng, talk: &mut Talk, up: bool, bytes: &[u8]) {
         let (start, mut at) = (talk.seq[usize::from(up)], 0);
         let send = |talk: &mut Talk, at: usize, bytes: &[u8]| {
-            let ack = talk.seq[usize::from(!up)];
-            let header =
-                &mut talk.send(up, ACK, start.wrapping_add(at as u32), bytes).last().header;
-            (header.ttl, header.tcp_header) =
-                (57, TcpHeader::Decoded { ack, urgent: 0, checksum: Checksum::Right });
+            talk.send(up, ACK, start.wrapping_add(at as u32), bytes).last().header.ttl = 57;
         };
         while at < bytes.len() {
             // Cutting a long body finely only takes time.
@@ -161,10 +157,9 @@ impl Mischief {
                 let decoys: [&[u8]; 4] =
                     [b"NOOP\r\n", b"GET / HTTP/1.1\r\n", b"SSH-1\r\n", &noise(rng, end - at)];
                 send(talk, at + [0, 0, 0, 30_000, 1 << 24][rng.usize(..5)], decoys[rng.usize(..4)]);
-                let header = &mut talk.last().header;
-                match (rng.u8(..3), &mut header.tcp_header) {
-                    (0, TcpHeader::Decoded { checksum, .. }) => *checksum = Checksum::Wrong,
-                    (1, _) => header.ttl = 2,
+                match rng.u8(..3) {
+                    0 => *talk.last().tcp_fields().2 = Checksum::Wrong,
+                    1 => talk.last().header.ttl = 2,
                     _ => {}
                 }
             }
@@ -221,11 +216,14 @@ fn case(rng: &mut Rng) -> Case {
     let (mischief, first_seq) = (Mischief::new(rng), talk.seq[1]);
     script(rng).iter().for_each(|(up, bytes)| mischief.send(rng, &mut talk, *up, bytes));
     talk.flags(UP, FIN | ACK);
+    let skews = [[0, 0], [0, 0], [0, 3 * MS], [20 * MS, 0], [0, 2 * SECOND]][rng.usize(..5)];
     let mut time = 1000 * SECOND;
     for (tie, sent) in (0..).zip(&mut talk.trace) {
         time += if one_in(rng, 60) { 6 * SECOND } else { MS };
-        sent.header.stamp = Stamp { time, source: 0, tie };
+        sent.header.stamp =
+            Stamp { time: time + skews[usize::from(sent.header.src == CLIENT)], source: 0, tie };
     }
+    talk.trace.sort_by_key(|sent| sent.header.stamp);
     let is_sound_start = |sent: &&Sent| {
         let header = &sent.header;
         header.seq == first_seq
@@ -243,7 +241,7 @@ fn case(rng: &mut Rng) -> Case {
         trace: talk.trace,
         needs_start: has_two_starts
             || has_two_syns
-            || has_tls_port && talk.ends.server_port != usual_port
+            || has_tls_port && (talk.ends.server_port != usual_port || mischief.junk > 0)
             || talk.ends.client_port == 443,
     }
 }
@@ -252,7 +250,9 @@ fn case(rng: &mut Rng) -> Case {
 enum Routing {
     OneTap,
     TapEachWay,
-    /// Each packet takes either of two taps.
+    /// The same, and now and then a source is restarted.
+    Restarting,
+    /// Each packet takes either of two taps, which have both just been restarted.
     Sprayed,
     /// Now and then a direction moves to the other tap, or a source is restarted.
     Moving,
@@ -264,13 +264,18 @@ fn shipped(rng: &mut Rng, config: &Config, trace: &[Sent], routing: Routing) -> 
     let limit = if matches!(routing, Routing::Forgetful) { 1 } else { 1000 };
     let source = || Thinner::new(config.needs(), 7).unwrap().with_limit(limit);
     let (mut sources, mut taps) = ([source(), source()], [0, 1]);
+    if matches!(routing, Routing::OneTap | Routing::TapEachWay | Routing::Restarting) {
+        sources.iter_mut().for_each(Thinner::begin_source);
+    }
     let ship = |sent: &Sent| {
         let side = usize::from(sent.header.src == CLIENT);
         match routing {
             Routing::OneTap | Routing::Forgetful => taps = [0; 2],
             Routing::Sprayed => taps[side] = rng.usize(..2),
             Routing::Moving if one_in(rng, 20) => taps[side] ^= 1,
-            Routing::Moving if one_in(rng, 20) => sources[taps[side]] = source(),
+            Routing::Moving | Routing::Restarting if one_in(rng, 20) => {
+                sources[taps[side]] = source()
+            }
             _ => {}
         }
         sent.shipped(&mut sources[taps[side]])
@@ -300,8 +305,8 @@ fn workers_find_what_the_reference_finds() {
         let Case { trace, needs_start } = case(rng);
         let expected = events(&config, &trace);
         found += expected.len() as u64;
-        for &routing in
-            &[OneTap, TapEachWay, Sprayed, Moving, Forgetful][..if needs_start { 2 } else { 5 }]
+        for &routing in &[OneTap, TapEachWay, Restarting, Sprayed, Moving, Forgetful]
+            [..if needs_start { 2 } else { 6 }]
         {
             if events(&config, &shipped(rng, &config, &trace, routing)) != expected {
                 wrong.push((seed, routing));
@@ -349,6 +354,8 @@ fn of_ciphertext_only_a_hello_is_shipped_and_after_a_restart_little_more() {
     assert_eq!(kept(tls(rng).split_off(1), 443, false), 0);
     let socks = vec![(DOWN, b"\x05\0".into()), (DOWN, b"<p>Text</p>\n".repeat(9000))];
     assert_eq!(kept(socks, 1080, true), 0);
-    let long = vec![(UP, noise(rng, 1_000_000))];
-    assert!((16_000..50_000).contains(&kept(long, 6881, false)));
+    let long = plain_transfer(vec![(UP, noise(rng, 1_000_000))], 6881, false);
+    let mut restarted = Thinner::new(config.needs(), 7).unwrap();
+    let shipped = Vec::from_iter(long.iter().map(|sent| sent.shipped(&mut restarted)));
+    assert!((16_000..50_000).contains(&kept_bytes(&shipped)));
 }

@@ -2,12 +2,13 @@
 
 pub(crate) mod v1;
 
+use seine_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
-use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
 use crate::replies::{self, Replies};
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::waiting::Waiting;
@@ -49,6 +50,7 @@ pub(crate) struct Control {
     commands: Commands,
     /// After a gap, only a known verb starts a command.
     lost: bool,
+    /// The name in the last USER that waits no more.
     user: Box<[u8]>,
     waiting: Waiting<Sent>,
     replies: Replies,
@@ -56,11 +58,14 @@ pub(crate) struct Control {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Sent {
-    Pass(Credentials),
-    User,
+    /// As version 2 of the saved flows holds PASS and USER.
+    PassV2(Credentials),
+    UserV2,
     Auth,
     /// Some servers answer an empty line with 500, and others not at all.
     Empty,
+    User(Box<[u8]>),
+    Pass(Digest),
 }
 
 impl Control {
@@ -70,14 +75,8 @@ impl Control {
             return;
         }
         self.waiting.push(match (verb, argument) {
-            ("USER", user) => {
-                self.user = user.text().into();
-                Some(Sent::User)
-            }
-            (_, Argument::Password(password)) => Some(Sent::Pass(Credentials {
-                user: self.user.clone(),
-                password: password.digest(),
-            })),
+            ("USER", user) => Some(Sent::User(user.text().into())),
+            (_, Argument::Password(password)) => Some(Sent::Pass(password.digest())),
             ("AUTH", _) => Some(Sent::Auth),
             _ => (shape == Shape::Empty).then_some(Sent::Empty),
         });
@@ -90,13 +89,17 @@ impl Control {
         // Only USER gets 331, so that reply puts the order right where a server has answered a line
         // twice, or not at all.
         if code == 331
-            && !self.waiting.skip_to(|sent| matches!(sent, Sent::User))
-            && matches!(self.waiting.front(), Some(Sent::Pass(_)))
+            && !self.waiting.skip_to(|sent| matches!(sent, Sent::User(_) | Sent::UserV2))
+            && matches!(self.waiting.front(), Some(Sent::Pass(_) | Sent::PassV2(_)))
         {
             return Next::Cleartext;
         }
         match (self.waiting.pop(), code) {
-            (Some(Sent::Pass(credentials)), 230 | 530) => {
+            (Some(Sent::User(user)), _) => self.user = user,
+            (Some(Sent::Pass(password)), 230 | 530) => {
+                emit(Finding::login(Service::Ftp, code == 230, &self.user, password))
+            }
+            (Some(Sent::PassV2(credentials)), 230 | 530) => {
                 emit(credentials.judged(Service::Ftp, code == 230))
             }
             (Some(Sent::Auth), 234) => return Next::Tls,
@@ -124,7 +127,10 @@ impl Cleartext for Control {
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {
-        self.waiting = Waiting::default();
+        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
+        if let Some(user) = std::mem::take(&mut self.waiting).into_last(name) {
+            self.user = user;
+        }
         if from_client {
             (self.commands, self.lost) = (Commands::default(), true);
         } else {
@@ -133,8 +139,9 @@ impl Cleartext for Control {
     }
 
     fn heap_bytes(&self) -> usize {
-        let user = |sent: &Sent| {
-            if let Sent::Pass(credentials) = sent { credentials.user.len() } else { 0 }
+        let user = |sent: &Sent| match sent {
+            Sent::User(user) | Sent::PassV2(Credentials { user, .. }) => user.len(),
+            _ => 0,
         };
         let lines = self.commands.heap_bytes() + self.replies.heap_bytes();
         lines + self.user.len() + self.waiting.heap_bytes(user)

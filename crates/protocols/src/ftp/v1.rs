@@ -21,7 +21,7 @@ pub(crate) struct Ftp {
 impl From<Ftp> for super::Ftp {
     fn from(Ftp { commands, lost, user, waiting, replies }: Ftp) -> Self {
         let commands = Commands::resume(commands.unfinished(), GRAMMAR);
-        let waiting = waiting.map(|user| Sent::Pass(Credentials::of_user(user)));
+        let waiting = waiting.map(|user| Sent::PassV2(Credentials::of_user(user)));
         Self::Cleartext(Control { commands, lost, user, waiting, replies })
     }
 }

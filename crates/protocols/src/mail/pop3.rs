@@ -1,5 +1,6 @@
 //! POP3 logins.
 
+use seine_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::{USEFUL_TEXT_BYTES, blames_credentials};
@@ -7,7 +8,7 @@ use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, is_one_of, split_word};
-use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::waiting::Waiting;
@@ -47,6 +48,7 @@ pub(crate) struct Session {
     pub(super) commands: Commands,
     /// After a gap, only a known verb starts a command.
     pub(super) lost: bool,
+    /// The name in the last USER that waits no more.
     pub(super) user: Box<[u8]>,
     pub(super) sasl: Option<Box<Sasl>>,
     /// Every line of a SASL exchange has its own reply, and waits here like a command.
@@ -64,6 +66,8 @@ pub(super) enum Sent {
     StartTls,
     /// After extra blanks, a server may take AUTH for the request to list its mechanisms.
     SpacedAuth(Credentials),
+    User(Box<[u8]>),
+    Pass(Digest),
 }
 
 impl Session {
@@ -73,15 +77,9 @@ impl Session {
         }
         let sent = match (verb, argument) {
             _ if self.lost => return,
-            ("USER", user) => {
-                self.user = user.text().into();
-                None
-            }
+            ("USER", user) => Some(Sent::User(user.text().into())),
             ("APOP", user) => Some(Sent::Login(Credentials::of_user(user.text()))),
-            (_, Argument::Password(password)) => Some(Sent::Login(Credentials {
-                user: self.user.clone(),
-                password: password.digest(),
-            })),
+            (_, Argument::Password(password)) => Some(Sent::Pass(password.digest())),
             (_, Argument::Sasl(sasl)) => {
                 self.sasl = Some(sasl);
                 self.end_sasl_line(if shape == Shape::Spaced {
@@ -117,6 +115,10 @@ impl Session {
             return Next::Cleartext;
         }
         match self.waiting.pop() {
+            Some(Sent::User(user)) => self.user = user,
+            Some(Sent::Pass(password)) if is_ok || is_error && blames_credentials(text) => {
+                emit(Finding::login(Service::Pop3, is_ok, &self.user, password));
+            }
             Some(Sent::Login(credentials)) if is_ok => {
                 emit(credentials.judged(Service::Pop3, true))
             }
@@ -155,7 +157,10 @@ impl Cleartext for Session {
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {
-        self.waiting = Waiting::default();
+        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
+        if let Some(user) = std::mem::take(&mut self.waiting).into_last(name) {
+            self.user = user;
+        }
         if from_client {
             (self.commands, self.sasl, self.lost) = (Commands::default(), None, true);
         } else {
@@ -172,6 +177,7 @@ impl Cleartext for Session {
     fn heap_bytes(&self) -> usize {
         let user = |sent: &Sent| match sent {
             Sent::Login(credentials) | Sent::SpacedAuth(credentials) => credentials.user.len(),
+            Sent::User(user) => user.len(),
             _ => 0,
         };
         let users = self.user.len() + self.sasl.as_deref().map_or(0, Sasl::boxed_bytes);

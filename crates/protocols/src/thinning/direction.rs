@@ -65,6 +65,13 @@ pub(super) struct Seen {
     pub is_suspect: bool,
 }
 
+impl Seen {
+    /// Whether neither its ports nor its bytes could bring a reader.
+    pub fn shows_nothing(&self) -> bool {
+        (self.on_ports | self.signature.known | self.signature.wants_more).is_empty()
+    }
+}
+
 /// How a segment starts.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Look {
@@ -115,7 +122,11 @@ impl Direction {
         self.start == Start::Awaited
     }
 
-    pub fn become_irregular(&mut self) {
+    pub fn is_in_doubt(&self) -> bool {
+        self.start == Start::Missed
+    }
+
+    fn become_irregular(&mut self) {
         self.extent = Extent::Irregular;
     }
 

@@ -7,13 +7,14 @@ mod thinner;
 
 use std::ops::Range;
 
+pub use table::START_WAIT;
 pub use thinner::Thinner;
 
 /// What a reader sees in place of a payload byte that was not kept.
 pub const FILLER: u8 = 0xff;
 
 /// Starting a new range costs about as much as shipping this many bytes.
-const BRIDGED_BYTES: u32 = 2;
+const RANGE_BYTES: usize = 2;
 
 /// Collects the ranges of one payload, in any order.
 pub(crate) struct Kept<'a> {
@@ -53,7 +54,7 @@ impl<'a> Kept<'a> {
     pub fn finish(&mut self) {
         self.ranges.sort_unstable_by_key(|range| range.start);
         self.ranges.dedup_by(|next, last| {
-            let joins = next.start <= last.end + BRIDGED_BYTES;
+            let joins = next.start <= last.end + RANGE_BYTES as u32;
             if joins {
                 last.end = last.end.max(next.end);
             }

@@ -1,7 +1,7 @@
-//! The directions that one source remembers. Forgetting one only makes it ship more.
+//! The directions that one source remembers.
 
 use hashbrown::HashTable;
-use seine_model::{Packet, Time, folded_multiply, split_mix};
+use seine_model::{Packet, SECOND, Time, folded_multiply, split_mix};
 
 use super::direction::Direction;
 
@@ -17,6 +17,10 @@ const CLOSED_TICKS: u32 = 4;
 const AWAITED_TICKS: u32 = 30;
 const IDLE_TICKS: u32 = 300;
 
+/// For this long after a flow begins, a source is sure to remember that a direction's first bytes
+/// are still to come.
+pub const START_WAIT: Time = (AWAITED_TICKS as Time - 1) * SECOND;
+
 /// Few enough to stay in the cache, and far more than are watched at once.
 const WATCH_COUNTS: usize = 1 << 15;
 
@@ -27,6 +31,14 @@ pub(super) struct Entry {
     pub is_closed: bool,
     is_watched: bool,
     pub direction: Direction,
+}
+
+/// What was forgotten for want of room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Loss {
+    Harmless,
+    /// A direction that is in use, and that a reader may have.
+    OfReader,
 }
 
 pub(super) struct Table {
@@ -84,23 +96,25 @@ impl Table {
     }
 
     /// For a key that it lacks.
-    pub fn insert(&mut self, key: u64, direction: Direction, now: Time) {
+    pub fn insert(&mut self, key: u64, direction: Direction, now: Time) -> Loss {
         let now = (now >> TICK_BITS) as u32;
-        if self.entries.len() >= self.capacity || now.wrapping_sub(self.swept_at) >= SWEEP_TICKS {
-            self.sweep(now);
-        }
+        let is_due =
+            self.entries.len() >= self.capacity || now.wrapping_sub(self.swept_at) >= SWEEP_TICKS;
+        let loss = if is_due { self.sweep(now) } else { Loss::Harmless };
         let entry = Entry { key, used_at: now, is_closed: false, is_watched: false, direction };
         self.entries.insert_unique(key, entry, |entry| entry.key);
+        loss
     }
 
     #[cold]
-    fn sweep(&mut self, now: u32) {
+    fn sweep(&mut self, now: u32) -> Loss {
+        let mut loss = Loss::Harmless;
         self.swept_at = now;
         let time_left = |entry: &Entry| {
             let kept_for = match entry.direction {
                 direction if direction.is_known() => u32::MAX,
                 direction if direction.is_awaited() => AWAITED_TICKS,
-                _ if entry.is_closed => CLOSED_TICKS,
+                direction if entry.is_closed && !direction.is_in_doubt() => CLOSED_TICKS,
                 _ => IDLE_TICKS,
             };
             kept_for.saturating_sub(now.wrapping_sub(entry.used_at))
@@ -111,7 +125,13 @@ impl Table {
                 Vec::from_iter(self.entries.iter().map(|each| (time_left(each), each.key)));
             let middle = times.len() / 2;
             let (time, key) = *times.select_nth_unstable(middle).1;
-            self.entries.retain(|entry| (time_left(entry), entry.key) > (time, key));
+            for entry in
+                self.entries.extract_if(|entry| (time_left(entry), entry.key) <= (time, key))
+            {
+                if entry.direction.is_known() && now.wrapping_sub(entry.used_at) < IDLE_TICKS {
+                    loss = Loss::OfReader;
+                }
+            }
         }
         self.entries.retain(|entry| time_left(entry) > 0);
         self.watched.fill(0);
@@ -122,5 +142,6 @@ impl Table {
         if self.entries.len() < self.entries.capacity() / 8 {
             self.entries.shrink_to(2 * self.entries.len(), |entry| entry.key);
         }
+        loss
     }
 }

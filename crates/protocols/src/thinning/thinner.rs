@@ -2,33 +2,59 @@
 
 use std::ops::Range;
 
+use seine_decode::Defragmenter;
 use seine_model::{Checksum, Needs, Packet, Time, proto, tcp};
 
 use super::direction::{Direction, Look, Seen, Shipped};
-use super::table::Table;
-use super::{FILLER, Kept, is_control, run};
+use super::table::{Loss, Table};
+use super::{FILLER, Kept, RANGE_BYTES, is_control, run};
 use crate::probe::PROBE_BYTES;
 use crate::protocol::Reads;
+use crate::registry::Sides;
 use crate::signature::Signature;
 use crate::{Error, Readers};
 
 /// A segment that starts with this much text is not ciphertext.
 const TEXT_BYTES: usize = 16;
+/// The most that is shipped of a stranger's segment, which is enough for a command or a record's header.
+const STRANGER_BYTES: usize = 48;
+/// Beyond this, the oldest datagrams are given up, as if they had gone by another tap.
+const MAX_FRAGMENT_BYTES: usize = 8 << 20;
+/// All that is read of an ICMP message.
+const ICMP_HEADER_BYTES: usize = 8;
 
-/// The thinning of one source. It needs no saving: a new one ships more until it has seen more.
+/// The thinning of one source.
+///
+/// A *stranger* is a direction that has shown this source neither a SYN nor a segment that a probe
+/// may know. Little is shipped of it, and nothing is remembered. The thinner is never saved, so for a
+/// while after it starts it has no strangers, and is in doubt about every direction that it meets.
 pub struct Thinner {
     readers: Readers,
     table: Table,
-    /// Until when segments may come from addresses that have sent fragments.
-    fragments_until: Time,
+    fragments: Defragmenter,
+    memory: Memory,
     kept: Vec<Range<u32>>,
+}
+
+/// Whether the source may have lost sight of a direction that is read.
+#[derive(Clone, Copy)]
+enum Memory {
+    JustLost,
+    /// By this time, such a direction has shown itself or its flow has been idle for too long.
+    WholeFrom(Time),
 }
 
 impl Thinner {
     /// `secret` keeps others from choosing flows that are taken for each other.
     pub fn new(needs: &Needs, secret: u64) -> Result<Self, Error> {
         let (readers, table) = (Readers::new(needs)?, Table::new(secret));
-        Ok(Self { readers, table, fragments_until: 0, kept: Vec::new() })
+        let (fragments, memory) = (Defragmenter::default(), Memory::JustLost);
+        Ok(Self { readers, table, fragments, memory, kept: Vec::new() })
+    }
+
+    /// Says that its source has had no packets before, so that nothing has been forgotten.
+    pub fn begin_source(&mut self) {
+        self.memory = Memory::WholeFrom(0);
     }
 
     /// Remembers at most this many directions, which is fewer than it otherwise would.
@@ -57,7 +83,6 @@ impl Thinner {
         let is_plain = (control == 0)
             & !self.readers.has_port(packet.src_port)
             & !self.readers.has_port(packet.dst_port)
-            & (packet.stamp.time >= self.fragments_until)
             & self.readers.prefilter().candidates(packet.payload).is_empty();
         is_plain && {
             let key = self.table.key(packet, ports(packet));
@@ -81,32 +106,50 @@ impl Thinner {
     /// Takes the source's next packet. Gives `None` if no reader can need it, and otherwise the
     /// ranges of its payload to ship, ascending and apart.
     pub fn thin(&mut self, packet: &Packet) -> Option<&[Range<u32>]> {
-        let shipped = match packet.proto {
-            _ if packet.fragment.is_some() => self.fragment(packet),
-            proto::TCP if self.readers.reads_tcp() => return self.segment(packet),
-            proto::UDP if self.readers.reads_datagram(packet) => Shipped::Nothing,
-            _ => return None,
-        };
+        if packet.proto == proto::TCP && packet.fragment.is_none() {
+            return if self.readers.reads_tcp() { self.segment(packet) } else { None };
+        } else if packet.fragment.is_some() {
+            self.reassemble(packet);
+        } else if !self.readers.reads_datagram(packet) {
+            return None;
+        }
         let mut kept = Kept::new(&mut self.kept, packet.payload.len());
-        match shipped {
-            Shipped::All => kept.all(),
-            _ => self.readers.keep_of_datagram(packet, &mut kept),
+        match packet.fragment {
+            None => self.readers.keep_of_datagram(packet, &mut kept),
+            Some(fragment) if packet.proto == proto::ICMP && packet.src.is_v4() => {
+                kept.add(0..ICMP_HEADER_BYTES.saturating_sub(fragment.offset_bytes.into()));
+            }
+            Some(_) => kept.all(),
         }
         kept.finish();
         Some(&self.kept)
     }
 
-    /// A fragment hides its ports and how its segment starts, so nothing is known any more of any
-    /// flow between its addresses.
-    fn fragment(&mut self, packet: &Packet) -> Shipped {
-        let (key, now) = (self.table.key(packet, 0), packet.stamp.time);
-        if packet.proto != proto::UDP && self.readers.reads_tcp() {
-            self.fragments_until = now.saturating_add(self.readers.tcp_idle());
-            if self.table.get(key, now).is_none() {
-                self.table.insert(key, Direction::missed(0), now);
-            }
+    /// Takes note of a segment that comes in fragments, as if it had come whole.
+    #[cold]
+    fn reassemble(&mut self, packet: &Packet) {
+        // The fragments of an IPv6 datagram need not agree on its protocol.
+        if !self.readers.reads_tcp() || packet.src.is_v4() && packet.proto == proto::UDP {
+            return;
         }
-        Shipped::All
+        let datagram = self.fragments.push_keeping(packet, self.readers.limits().fragments);
+        if let Some(Ok(whole @ Packet { proto: proto::TCP, .. })) =
+            datagram.as_ref().map(|datagram| datagram.packet())
+        {
+            self.segment(&whole);
+        }
+        while self.fragments.memory_bytes() > MAX_FRAGMENT_BYTES {
+            self.fragments.remove_oldest();
+        }
+    }
+
+    fn has_whole_memory(&mut self, now: Time) -> bool {
+        let from = match self.memory {
+            Memory::WholeFrom(from) => from,
+            Memory::JustLost => now.saturating_add(self.readers.limits().tcp_idle),
+        };
+        self.memory = Memory::WholeFrom(from);
+        now >= from
     }
 
     fn segment(&mut self, packet: &Packet) -> Option<&[Range<u32>]> {
@@ -114,9 +157,9 @@ impl Thinner {
         let is_syn = packet.flags & (tcp::SYN | tcp::RST) == tcp::SYN;
         let has_data = packet.len > 0 && packet.flags & tcp::RST == 0;
         let seq = packet.seq.wrapping_add(is_syn.into());
-        let had_fragments = has_data
-            && now < self.fragments_until
-            && self.table.get(self.table.key(packet, 0), now).is_some();
+        let has_patterns =
+            [packet.src_port, packet.dst_port].iter().any(|&port| self.readers.has_patterns(port));
+        let has_whole_memory = self.has_whole_memory(now);
         let seen = has_data.then(|| Seen {
             seq,
             len: packet.len,
@@ -131,9 +174,6 @@ impl Thinner {
         let take = |direction: &mut Direction| {
             if is_syn {
                 direction.synchronise(seq);
-            }
-            if had_fragments {
-                direction.become_irregular();
             }
             let Some(seen) = seen else { return Shipped::Nothing };
             let is_suspect = direction.is_awaited()
@@ -151,13 +191,20 @@ impl Thinner {
             entry.is_closed =
                 packet.flags & (tcp::FIN | tcp::RST) != 0 || entry.is_closed && !is_syn;
             take(&mut entry.direction)
+        } else if let Some(seen) =
+            seen.filter(|seen| seen.shows_nothing() && !is_syn && !has_patterns)
+            && has_whole_memory
+        {
+            return self.keep_of_stranger(packet.payload, &seen);
         } else {
             let mut direction = Direction::missed(seq);
             let shipped = take(&mut direction);
             // Downloads that began before this source did need no entry.
             let is_upload = seen.is_some_and(|seen| seen.encrypted_ports[1]);
-            if is_syn || is_upload || shipped != Shipped::Nothing {
-                self.table.insert(key, direction, now);
+            if (is_syn || is_upload || shipped != Shipped::Nothing)
+                && self.table.insert(key, direction, now) == Loss::OfReader
+            {
+                self.memory = Memory::JustLost;
             }
             shipped
         };
@@ -165,13 +212,23 @@ impl Thinner {
             self.table.update_watch(key);
         }
         let Some(seen) = seen else { return is_syn.then_some(&[]) };
-        let has_patterns =
-            [packet.src_port, packet.dst_port].map(|port| self.readers.has_patterns(port));
-        self.keep(
-            packet.payload,
-            if has_patterns != [false; 2] { Shipped::All } else { shipped },
-            seen.signature,
-        )
+        self.keep(packet.payload, if has_patterns { Shipped::All } else { shipped }, seen.signature)
+    }
+
+    /// Only another tap can have seen what gave a stranger a reader.
+    fn keep_of_stranger(&mut self, payload: &[u8], seen: &Seen) -> Option<&[Range<u32>]> {
+        let shipped = match seen.encrypted_ports {
+            [false, false] if payload.len() <= STRANGER_BYTES => Shipped::All,
+            [false, false] => Shipped::For(Sides::PICKED),
+            _ => return None,
+        };
+        let kept = self.keep(payload, shipped, seen.signature)?;
+        if kept.iter().map(|range| range.len() + RANGE_BYTES).sum::<usize>()
+            > STRANGER_BYTES + RANGE_BYTES
+        {
+            self.kept.clear();
+        }
+        Some(&self.kept)
     }
 
     fn keep(

@@ -1,0 +1,109 @@
+//! Segments that are held back from their stream, until the other direction has had its turn.
+
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::credit::Credit;
+use crate::stream::{Payload, distance};
+
+/// Every segment of a flow may have to look at each of these.
+const MAX_SEGMENTS: usize = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// It acknowledges bytes that the other direction has not shown yet.
+    Early,
+    /// The server may never take it.
+    Doubtful,
+    /// It lies in a gap, which the server may not have passed.
+    InGap,
+}
+
+/// What is known of a segment with data, beside its bytes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Header {
+    pub from_client: bool,
+    pub seq: u32,
+    pub len: u32,
+    pub ack: Option<u32>,
+    /// The offset of its urgent byte.
+    pub urgent: Option<u32>,
+    pub credit: Credit,
+    pub time: Time,
+}
+
+impl Header {
+    #[inline]
+    pub fn end(&self) -> u32 {
+        self.seq.wrapping_add(self.len)
+    }
+
+    pub fn overlaps(&self, seq: u32, len: u32) -> bool {
+        (1 - i64::from(len)..self.len.into()).contains(&distance(self.seq, seq))
+    }
+
+    #[inline]
+    pub fn payload<'a>(&self, captured: &'a [u8]) -> Payload<'a> {
+        Payload::new(captured, self.len, self.urgent)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Segment {
+    pub header: Header,
+    pub reason: Reason,
+    pub captured: Box<[u8]>,
+}
+
+/// Those of both directions, in the order of their arrival.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Held(Vec<Segment>);
+
+impl Held {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_room(&self, len: u32, max_bytes: u32) -> bool {
+        let bytes: u64 = self.0.iter().map(|each| u64::from(each.header.len)).sum();
+        self.0.len() < MAX_SEGMENTS && bytes + u64::from(len) < max_bytes.into()
+    }
+
+    pub fn push(&mut self, segment: Segment) {
+        self.0.push(segment);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Segment> {
+        self.0.iter()
+    }
+
+    pub fn take_first(&mut self, test: impl Fn(&Segment) -> bool) -> Option<Segment> {
+        let segment = self.0.remove(self.0.iter().position(test)?);
+        self.trim();
+        Some(segment)
+    }
+
+    #[inline]
+    pub fn take_all(&mut self, test: impl Fn(&Segment) -> bool) -> Vec<Segment> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let taken = self.0.extract_if(.., |each| test(each)).collect();
+        self.trim();
+        taken
+    }
+
+    fn trim(&mut self) {
+        self.0.shrink_to(2 * self.0.len());
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(|each| size_of::<Segment>() + each.captured.len()).sum()
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.0.len() <= MAX_SEGMENTS
+    }
+}
