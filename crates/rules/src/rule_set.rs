@@ -20,8 +20,16 @@ const BUILTIN: [(&str, &str); 6] = [
 ];
 
 /// The names of the built-in files in each earlier release.
-const EARLIER_BUILTIN: [&[&str]; 1] =
-    [&["builtin/scans.seine", "builtin/probes.seine", "builtin/logins.seine", "builtin/dns.seine"]];
+const EARLIER_BUILTIN: [&[&str]; 2] = [
+    &["builtin/scans.seine", "builtin/probes.seine", "builtin/logins.seine", "builtin/dns.seine"],
+    &[
+        "builtin/scans.seine",
+        "builtin/probes.seine",
+        "builtin/rotation.seine",
+        "builtin/logins.seine",
+        "builtin/dns.seine",
+    ],
+];
 
 /// Everything that decides what is detected. It holds the built-in rules' text too, so that
 /// every node runs the same rules whatever its build.
