@@ -18,6 +18,8 @@ pub enum Bug {
     ForgetBlindSpots,
     /// An ingress does not say in which times it has refused frames.
     HideBlindSpots,
+    /// Each batch counts as blind from end to end, though nothing was lost.
+    AlwaysBlind,
 }
 
 thread_local! {

@@ -111,6 +111,11 @@ fn a_blind_spot_that_a_shard_forgets_is_caught() {
 }
 
 #[test]
+fn a_blind_spot_with_no_loss_is_caught() {
+    assert_caught(Bug::AlwaysBlind, &[Promise::Vigilant]);
+}
+
+#[test]
 fn a_refused_answer_that_is_taken_for_silence_is_caught() {
     assert_caught(Bug::HideBlindSpots, &[Promise::Innocent]);
 }

@@ -38,6 +38,10 @@ pub(super) fn of(batch: &Batch, before: &Progress) -> Vec<BlindSpot> {
         let is_own = cause == Blindness::NoCapture && !is_one_way;
         spots.push(spot.reaching(if is_own { Reach::Own } else { reach }));
     }
+    #[cfg(feature = "planted-bugs")]
+    if crate::planted::Bug::AlwaysBlind.is_planted() {
+        spots.push(BlindSpot::of_all(before.promised..batch.promised));
+    }
     for spot in &mut spots {
         spot.from_ns = spot.from_ns.min(MAX_TIME).max(before.promised);
         spot.until_ns = spot.until_ns.min(MAX_TIME).max(spot.from_ns.saturating_add(1));

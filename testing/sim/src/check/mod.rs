@@ -35,6 +35,8 @@ pub enum Promise {
     Whole,
     /// No attempt fails because its answer was refused or lost.
     Innocent,
+    /// No silence is excused unless a frame that could explain it was really lost.
+    Vigilant,
     /// A reader can change nothing.
     Roles,
     /// Once the faults end, all input is taken, all alerts are saved and all copies are repaired.
@@ -70,8 +72,12 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let sources = accounts.iter().map(|account| account.receipt.clone()).collect();
     let receipt = Receipt { sources, absences: status.absences.clone(), ..Receipt::default() };
     let inputs = accounts.iter().map(Account::input).collect();
-    alerts_equal_the_references(record, reference(inputs, receipt.clone(), schedule))?;
-    silence::no_loss_is_taken_for_silence(scenario, record, &accounts, &receipt)?;
+    let (alerts, withheld) = reference(inputs, receipt.clone(), schedule);
+    alerts_equal_the_references(record, alerts)?;
+    Promise::AppliedOnce.holds(status.withheld_events == withheld, || {
+        format!("{withheld} events are withheld, and {} counted", status.withheld_events)
+    })?;
+    silence::blind_spots_fit_the_losses(scenario, record, &accounts, &receipt)?;
     each_packet_is_applied_once(&accounts, status)?;
     alerts_are_on_time(scenario, record)
 }
@@ -127,7 +133,12 @@ fn each_alert_is_saved_once(
     Promise::SavedOnce.holds(repeat.is_none(), || format!("repeated: {repeat:?}"))
 }
 
-fn reference(inputs: Vec<Input>, receipt: Receipt, schedule: &[ScheduledRules]) -> Vec<Alert> {
+/// The alerts, and how many events were withheld.
+fn reference(
+    inputs: Vec<Input>,
+    receipt: Receipt,
+    schedule: &[ScheduledRules],
+) -> (Vec<Alert>, u64) {
     let compile = |scheduled: &ScheduledRules| {
         let detector = Detector::compile(&scheduled.rules).expect("the cluster took these rules");
         (scheduled.from_ns, Arc::new(detector))
@@ -140,8 +151,8 @@ fn reference(inputs: Vec<Input>, receipt: Receipt, schedule: &[ScheduledRules]) 
     };
     let inputs = inputs.into_iter().map(|(name, all)| (name, Box::new(File::whole(all)) as _));
     let mut alerts = Vec::new();
-    Reference::run(inputs.collect(), options, |alert| alerts.push(alert));
-    alerts
+    let summary = Reference::run(inputs.collect(), options, |alert| alerts.push(alert));
+    (alerts, summary.withheld)
 }
 
 fn alerts_equal_the_references(record: &Record, expected: Vec<Alert>) -> Result<(), Violation> {
