@@ -35,7 +35,8 @@ impl Receipt {
             .sources
             .iter()
             .flat_map(|source| source.blind_spots.iter().map(|&spot| (source.name.as_str(), spot)));
-        own.chain(self.absences.iter().map(|gone| (gone.source.as_str(), gone.blind_spot())))
+        let absences = self.absences.iter().filter(|gone| gone.from_ns < gone.until_ns);
+        own.chain(absences.map(|gone| (gone.source.as_str(), gone.blind_spot())))
     }
 }
 

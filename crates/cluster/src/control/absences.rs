@@ -53,20 +53,24 @@ impl Control {
         }
     }
 
-    /// The tap has returned.
+    /// The tap has returned, and itself tells what it has missed. If that is before its absence
+    /// was to begin, none is left.
     pub(super) fn end_absence(&mut self, source: &str) {
-        self.cut_absences(|absence| absence.source == source);
+        self.cut_absences(0, |absence| absence.source == source);
     }
 
-    /// An operator has sealed the tap.
+    /// An operator has sealed the tap. Its own last tries stay in doubt.
     pub(super) fn give_up_on(&mut self, source: &str) {
-        self.cut_absences(|absence| absence.source == source && absence.reach != Reach::Handshakes);
+        self.cut_absences(1, |absence| {
+            absence.source == source && absence.reach != Reach::Handshakes
+        });
     }
 
-    fn cut_absences(&mut self, is_meant: impl Fn(&Absence) -> bool) {
+    fn cut_absences(&mut self, least: Time, is_meant: impl Fn(&Absence) -> bool) {
         let horizon = self.horizon;
         for absence in self.edit_map().absences.iter_mut().filter(|absence| is_meant(absence)) {
-            absence.until_ns = absence.until_ns.min(horizon.max(absence.from_ns.saturating_add(1)));
+            absence.until_ns =
+                absence.until_ns.min(horizon.max(absence.from_ns.saturating_add(least)));
         }
     }
 }

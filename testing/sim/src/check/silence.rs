@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use seine_capture::Zones;
-use seine_detect::{Blindness, Grouper, Receipt, ScheduledRules};
+use seine_detect::{Absence, Blindness, Grouper, Reach, Receipt, ScheduledRules};
 use seine_model::{Alert, SECOND, Time};
 use seine_rules::RuleSet;
 
@@ -36,12 +36,12 @@ const FAKED_BY_A_DROP: usize = 8;
 /// What became of one source's frames, by the frames alone.
 struct Wire {
     accepted: BTreeSet<Time>,
-    /// From the last accepted frame before each loss to the first after it.
+    /// From the last accepted frame before each loss to the first after it, and each time away.
     losses: Vec<Range<Time>>,
 }
 
 impl Wire {
-    fn of(source: &Source, account: &Account) -> Self {
+    fn of(source: &Source, account: &Account, absences: &[Absence]) -> Self {
         let fates = match source.feed {
             Feed::Live => fates_on_tap(&source.files[0], &account.frames),
             _ => fates_in_file(account),
@@ -58,6 +58,16 @@ impl Wire {
             before += usize::from(fate.is_some());
         }
         losses.dedup();
+        // A tap that was away cannot know that nothing passed. Any frame of that time belies it.
+        let uncounted = account.counted.blind_spans.iter().filter(|span| span.frames.is_none());
+        let absent =
+            absences.iter().filter(|a| a.source == source.name && a.reach != Reach::Handshakes);
+        let away = uncounted.map(|span| span.from_ns..span.until_ns);
+        let away = away.chain(absent.map(|absence| absence.from_ns..absence.until_ns));
+        losses.extend(away.filter(|span| {
+            let inside = span.start + SLACK..span.end.saturating_sub(SLACK);
+            !span.is_empty() && !accepted.iter().any(|time| inside.contains(time))
+        }));
         Self { accepted: accepted.into_iter().collect(), losses }
     }
 
@@ -97,8 +107,12 @@ pub(super) fn blind_spots_fit_the_losses(
     accounts: &[Account],
     receipt: &Receipt,
 ) -> Result<(), Violation> {
-    let wires: Vec<_> =
-        scenario.sources.iter().zip(accounts).map(|(s, a)| Wire::of(s, a)).collect();
+    let wires: Vec<_> = scenario
+        .sources
+        .iter()
+        .zip(accounts)
+        .map(|(s, a)| Wire::of(s, a, &receipt.absences))
+        .collect();
     if wires.iter().all(|wire| wire.losses.is_empty()) && receipt.blind_spots().next().is_none() {
         return Ok(());
     }
