@@ -83,7 +83,11 @@ impl Counter {
     }
 
     pub fn if_recent(&self, now: Duration) -> Option<u64> {
-        self.grew_at.filter(|at| now - *at < SHOWS_FOR).map(|_| self.total)
+        self.if_grown_within(SHOWS_FOR, now)
+    }
+
+    pub fn if_grown_within(&self, span: Duration, now: Duration) -> Option<u64> {
+        self.grew_at.filter(|at| now - *at < span).map(|_| self.total)
     }
 }
 

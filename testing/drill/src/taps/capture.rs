@@ -79,18 +79,27 @@ impl Capture {
     }
 
     /// Once the cables are removed, tcpdump writes what it holds and ends. Returns how many frames
-    /// each captured, and the reference's alerts, less the frames that a receipt lists as refused.
-    pub fn finish(mut self, receipt: Option<&Path>) -> Result<(Vec<u64>, String), Error> {
+    /// each captured.
+    pub fn finish(&mut self) -> Result<Vec<u64>, Error> {
         let count = |tcpdump: &mut Process| {
             let said = tcpdump.finish()?.stderr;
             let line = said.lines().find(|line| line.ends_with(" captured"));
             line.and_then(|line| line.split(' ').next()?.parse().ok()).ok_or(Error::Other(said))
         };
-        let counts = self.tcpdumps.iter_mut().map(count).collect::<Result<_, _>>()?;
+        self.tcpdumps.iter_mut().map(count).collect()
+    }
+
+    /// The reference's alerts. A capture that was piped can be read only once, with no receipt.
+    pub fn reference(&mut self, receipt: Option<&Path>) -> Result<String, Error> {
+        let mut detect = Command::new(self.detect.get_program());
+        detect.args(self.detect.get_args());
         if let Some(receipt) = receipt {
-            self.detect.arg("--receipt").arg(receipt);
+            if self.reading.is_some() {
+                return Err(Error::Other("the capture is too large to judge by a receipt".into()));
+            }
+            detect.arg("--receipt").arg(receipt);
         }
-        let mut reference = self.reading.map_or_else(|| Process::start(&mut self.detect), Ok)?;
-        Ok((counts, reference.finish()?.expect(&[0, 3])?))
+        let mut reference = self.reading.take().map_or_else(|| Process::start(&mut detect), Ok)?;
+        reference.finish()?.expect(&[0, 3])
     }
 }

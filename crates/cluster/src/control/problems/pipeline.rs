@@ -11,6 +11,9 @@ use crate::control::{Control, Leader};
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Memory, Skipped, Status};
 
+/// It bridges the pauses between tries, and ends within the time promised for a recovery.
+const WITHHELD_SHOWS_FOR: Duration = Duration::from_secs(10);
+
 pub(super) fn find(
     status: &Status,
     control: &Control,
@@ -21,7 +24,9 @@ pub(super) fn find(
     problems.extend(skips(status.skipped, control.acknowledged));
     problems.extend(refusals(status));
     problems.extend(lateness(status));
-    if let Some(events) = leader.activity.withheld.as_ref().and_then(|count| count.if_recent(now)) {
+    let withheld = leader.activity.withheld.as_ref();
+    if let Some(events) = withheld.and_then(|count| count.if_grown_within(WITHHELD_SHOWS_FOR, now))
+    {
         problems.push(Kind::EventsWithheld.of_cluster(format!(
             "unanswered tries are kept from the rules ({events} so far), because a source loses \
              frames or is missing, so scans may go unnamed"

@@ -10,7 +10,7 @@ use crate::error::At;
 use crate::taps::judge::Expected;
 use crate::taps::network;
 use crate::taps::rig::{EAST, Rig, WEST};
-use crate::{Process, Signal};
+use crate::{Process, Signal, unix_now};
 
 pub const CASES: &[Case] = &[
     Case {
@@ -76,12 +76,14 @@ fn source_late(rig: &mut Rig) -> Outcome {
 
 fn interface_down(rig: &mut Rig) -> Outcome {
     rig.begin()?;
+    let down_at = unix_now();
     rig.expect_alerted_problem("interface_down", "west", |rig| {
         network::run(&format!("ip link set dev {} down", rig.cables[WEST].far_end))
     })?;
     network::run(&format!("ip link set dev {} up", rig.cables[WEST].far_end))?;
+    let link_down = Some(down_at..unix_now());
     rig.sleep(2.0)?;
-    rig.expect_no_problem().map(|()| Expected::LinkDown)
+    rig.expect_no_problem().map(|()| Expected::Interrupted { link_down })
 }
 
 fn tap_silent(rig: &mut Rig) -> Outcome {
@@ -92,7 +94,7 @@ fn tap_silent(rig: &mut Rig) -> Outcome {
     })?;
     rig.set_silent(WEST, false);
     rig.sleep(2.0)?;
-    rig.expect_no_problem().map(|()| Expected::Whole)
+    rig.expect_no_problem().map(|()| Expected::Interrupted { link_down: None })
 }
 
 /// The wire is silent while no ingress captures it, so nothing may be lost.

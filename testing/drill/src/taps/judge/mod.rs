@@ -28,9 +28,9 @@ const MOST_BEHIND: f64 = 0.02;
 pub enum Expected {
     /// No frame is refused or lost, and the alerts are the reference's, field for field.
     Whole,
-    /// No frame is refused or lost, but a link is down for a while. The alerts are those of the
-    /// reference with the receipt.
-    LinkDown,
+    /// No frame is refused or lost, but one tap is shown none for a while. The alerts are those of
+    /// the reference with the receipt. Only in `link_down` may a scanner go unnamed.
+    Interrupted { link_down: Option<Range<f64>> },
     /// Whole, but ingress and tcpdump have other stamps, so only the subjects must agree.
     SameSubjects,
     /// Some frames are refused, all for this reason, and none of each tap's first `spared`. The
@@ -65,6 +65,7 @@ pub struct Tap {
     pub accounts: [Account; 3],
     /// By the receipt, counted from 1.
     pub first_refused: Option<u64>,
+    pub last_refused: Option<u64>,
 }
 
 const ACCOUNTS: [&str; 3] = ["the status", "the receipt", "the metrics"];
@@ -84,6 +85,8 @@ pub struct Evidence {
     pub applied: u64,
     pub refused_by_reason: BTreeMap<String, u64>,
     pub reference: Vec<Seen>,
+    /// Where the reference had a receipt, what it finds without that one's blind spots.
+    pub unexcused: Option<Vec<Seen>>,
     /// As `alerts --follow --stamp` printed them.
     pub alerts: Vec<Seen>,
     pub faults: Vec<Fault>,
@@ -95,7 +98,35 @@ pub fn judge(evidence: &Evidence, expected: &Expected, limits: Limits) -> Vec<Fi
         vec![wire(evidence), frames(evidence, expected), alerts, delay(evidence, &timed, limits)];
     let is_whole = matches!(expected, Expected::Whole | Expected::SameSubjects);
     findings.extend((!is_whole).then(|| innocence(evidence)));
+    findings.extend(evidence.unexcused.as_ref().map(|all| vigilance(evidence, expected, all)));
     findings
+}
+
+/// The reference trusts the receipt's blind spots, so this holds them against the real losses.
+fn vigilance(evidence: &Evidence, expected: &Expected, unexcused: &[Seen]) -> Finding {
+    let Sent { began_s, ended_s, .. } = evidence.sent;
+    let refused = evidence.taps.iter().filter_map(|tap| {
+        let sent_at = |frame: u64| began_s + (ended_s - began_s) * frame as f64 / tap.seen as f64;
+        Some(sent_at(tap.first_refused?)..sent_at(tap.last_refused?))
+    });
+    let mut losses: Vec<_> = refused.collect();
+    if let Expected::Interrupted { link_down } = expected {
+        losses.extend(link_down.clone());
+    }
+    let is_excused = |time_s| {
+        let reach = |loss: &Range<f64>| loss.start - SAME_MOMENT_S..loss.end + LOSS_LINGERS_S;
+        losses.iter().any(|loss| reach(loss).contains(&time_s))
+    };
+    let (named, mut due) = (first_by_subject(&evidence.alerts), first_by_subject(unexcused));
+    due.retain(|subject, alert| {
+        !is_monitor(subject) && alert.time_s <= ended_s && !is_excused(alert.time_s)
+    });
+    // It counts the scanners of a whole minute, so any loss delays it.
+    due.retain(|subject, _| losses.is_empty() || !subject.contains("scan_outbreak"));
+    let hidden = due.values().filter(|alert| !named.contains_key(&*alert.subject));
+    let hidden: Vec<_> = hidden.map(|a| format!("{} at {:.2}", a.subject, a.time_s)).collect();
+    let told = format!("{} subjects away from any loss", due.len());
+    Finding::new("vigilant", told, sample("hidden", &hidden))
 }
 
 /// Whatever was lost, and whatever the reference makes of that, each monitor was answered.
@@ -191,7 +222,7 @@ fn alerts(evidence: &Evidence, expected: &Expected) -> (Finding, Vec<Seen>) {
     let in_traffic = |alert: &Seen| alert.time_s <= evidence.sent.ended_s;
     let all = compare(&evidence.reference, &evidence.alerts);
     let spoiled = match expected {
-        Expected::Whole | Expected::LinkDown | Expected::Refused { .. } => {
+        Expected::Whole | Expected::Interrupted { .. } | Expected::Refused { .. } => {
             let [reference, alerts] = [&evidence.reference, &evidence.alerts]
                 .map(|alerts| alerts.iter().filter(|a| in_traffic(a)).cloned().collect::<Vec<_>>());
             let comparison = compare(&reference, &alerts);

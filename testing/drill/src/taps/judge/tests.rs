@@ -17,7 +17,14 @@ fn sound() -> Evidence {
     let counts = Counts { accepted: 100, ..Counts::default() };
     let account = Account { counts, shows_blind_span: true, shows_card_drops: true };
     let accounts = [(); 3].map(|()| account.clone());
-    let tap = Tap { name: "tap".into(), seen: 100, captured: 100, accounts, first_refused: None };
+    let tap = Tap {
+        name: "tap".into(),
+        seen: 100,
+        captured: 100,
+        accounts,
+        first_refused: None,
+        last_refused: None,
+    };
     let alerts = vec![alert("a", 5.0, 0.3), alert("b", 22.0, 9.0), alert("c", 50.0, 0.4)];
     let fault =
         Fault { name: "kill".into(), from: 20.0, until: Some(25.0), outage: false, silent: None };
@@ -27,6 +34,7 @@ fn sound() -> Evidence {
         applied: 200,
         refused_by_reason: BTreeMap::new(),
         reference: alerts.clone(),
+        unexcused: None,
         alerts,
         faults: vec![fault],
     }
@@ -53,6 +61,7 @@ fn refuse(evidence: &mut Evidence, reason: &str, first: u64) {
     recount(evidence, |counts| &mut counts.refused);
     evidence.refused_by_reason.insert(reason.into(), 10);
     evidence.taps[0].first_refused = Some(first);
+    evidence.taps[0].last_refused = Some(first + 9);
 }
 
 #[test]
@@ -73,8 +82,26 @@ fn no_loss_excuses_an_alert_on_a_monitor() {
         let accused = alert(r#""address_scan" "127.0.3.10 22""#, 22.0, 0.3);
         [&mut e.reference, &mut e.alerts].into_iter().for_each(|all| all.push(accused.clone()));
     };
-    assert_eq!(objecting(&Expected::LinkDown, |_| {}), NONE);
-    assert_eq!(objecting(&Expected::LinkDown, accuse), ["innocent"]);
+    let interrupted = &Expected::Interrupted { link_down: Some(20.0..25.0) };
+    assert_eq!(objecting(interrupted, |_| {}), NONE);
+    assert_eq!(objecting(interrupted, accuse), ["innocent"]);
+}
+
+#[test]
+fn a_blind_spot_hides_a_scanner_only_near_a_loss() {
+    let hide = |time_s| move |e: &mut Evidence| e.unexcused = Some(vec![alert("d", time_s, 0.3)]);
+    let down = &Expected::Interrupted { link_down: Some(20.0..25.0) };
+    assert_eq!(objecting(down, hide(22.0)), NONE);
+    assert_eq!(objecting(down, hide(30.0)), ["vigilant"]);
+    assert_eq!(objecting(&Expected::Interrupted { link_down: None }, hide(22.0)), ["vigilant"]);
+    let refused = &Expected::Refused { reason: "late", spared: vec![0, 0] };
+    for (time_s, objections) in [(33.0, &[][..]), (40.0, &["vigilant"])] {
+        let damage = |e: &mut Evidence| {
+            refuse(e, "late", 51);
+            hide(time_s)(e);
+        };
+        assert_eq!(objecting(refused, damage), objections);
+    }
 }
 
 #[test]

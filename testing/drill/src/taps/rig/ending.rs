@@ -44,6 +44,15 @@ fn metrics_account(metrics: &Metrics, source: &str) -> Account {
     }
 }
 
+fn without_blind_spots(receipt: &Value) -> Value {
+    let mut receipt = receipt.clone();
+    receipt["absences"] = Value::Array(Vec::new());
+    for source in receipt["sources"].as_array_mut().into_iter().flatten() {
+        source["blind_spots"] = Value::Array(Vec::new());
+    }
+    receipt
+}
+
 impl Rig<'_> {
     /// Waits while the cluster works off a backlog under traffic, for at most so long.
     pub fn catch_up(&mut self, limit_s: f64) -> Result<(), Error> {
@@ -89,17 +98,29 @@ impl Rig<'_> {
         let receipt_path = self.keep("merged-receipt.json", &receipt.to_string())?;
 
         self.cables.iter().try_for_each(|cable| cable.remove())?;
-        let needs_receipt = matches!(expected, Expected::Refused { .. } | Expected::LinkDown);
-        let refusals = needs_receipt.then_some(&*receipt_path);
-        let (captured, reference) = self.capture.take().ok_or_else(unsent)?.finish(refusals)?;
+        let needs_receipt =
+            matches!(expected, Expected::Refused { .. } | Expected::Interrupted { .. });
+        let mut capture = self.capture.take().ok_or_else(unsent)?;
+        let captured = capture.finish()?;
+        let reference = capture.reference(needs_receipt.then_some(&*receipt_path))?;
+        let unexcused = needs_receipt.then(|| {
+            let path =
+                self.keep("refusals-only.json", &without_blind_spots(&receipt).to_string())?;
+            Seen::all(&capture.reference(Some(&path))?)
+        });
         self.keep(record::REFERENCE, &reference)?;
         let taps = self.taps().iter().zip(seen).zip(captured).map(|((cable, seen), captured)| {
             let name = cable.name.clone();
             let [by_status, by_receipt] =
                 [&status, &receipt].map(|all| account(source(all, &name)));
             let accounts = [by_status, by_receipt, metrics_account(&metrics, &name)];
-            let first_refused = source(&receipt, &name)["refusals"][0]["first"].as_u64();
-            Tap { name, seen, captured, accounts, first_refused }
+            let refusals = source(&receipt, &name)["refusals"].as_array();
+            let runs = || refusals.into_iter().flatten();
+            let end =
+                |run: &Value, end, of_share| run[end].as_u64().or(run["among"][of_share].as_u64());
+            let first_refused = runs().next().and_then(|run| end(run, "first", 0));
+            let last_refused = runs().next_back().and_then(|run| end(run, "last", 1));
+            Tap { name, seen, captured, accounts, first_refused, last_refused }
         });
         let packets = &status["packets"];
         let evidence = Evidence {
@@ -109,6 +130,7 @@ impl Rig<'_> {
             refused_by_reason: Deserialize::deserialize(&packets["refused_by_reason"])
                 .unwrap_or_default(),
             reference: Seen::all(&reference)?,
+            unexcused: unexcused.transpose()?,
             alerts: Seen::all(&alerts)?,
             faults: self.faults.clone(),
         };
