@@ -92,7 +92,11 @@ impl Calendar {
         // About a thousand packets of each tap, but between 1 ms and 134 ms.
         let slice_ns = SECOND * 1024 * u64::from(spec.taps) / spec.rate.max(1);
         Self {
-            encap: spec.encap,
+            encap: if spec.carrier && spec.encap == Encap::None {
+                Encap::Mixed
+            } else {
+                spec.encap
+            },
             sight,
             end: spec.duration(),
             slice_bits: slice_ns.max(1).ilog2().clamp(2 * DIGIT_BITS, TIME_BITS),

@@ -1,6 +1,6 @@
 mod common;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use common::mix::Mix;
@@ -28,6 +28,23 @@ fn the_mix_has_the_published_figures() {
     within(mix.read_share, 0.04..0.06);
     within(mix.ipv6_share, 0.12..0.28);
     within(mix.fragment_share, 1e-5..1e-3);
+}
+
+#[test]
+fn a_carriers_mix_has_few_packets_for_each_flow_in_a_batch() {
+    let carrier = spec("attacks=none,rate=100k,seconds=10,carrier");
+    let (mut packets, mut in_batches) = (0.0, HashSet::new());
+    for_each_packet(&carrier, |packet, _| {
+        let mut ends = [(packet.src, packet.src_port), (packet.dst, packet.dst_port)];
+        ends.sort();
+        in_batches.insert((ends, packet.stamp.time / (SECOND / 5)));
+        packets += 1.0;
+    });
+    within(packets, 0.9e6..1.1e6);
+    within(packets / in_batches.len() as f64, 2.0..3.0);
+    let frames = common::frames(&mut carrier.merged());
+    let wrapped = frames.iter().filter(|(_, frame, _)| frame[12] == 0x88);
+    within(wrapped.count() as f64 / packets, 0.45..0.55);
 }
 
 #[test]

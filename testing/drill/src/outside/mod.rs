@@ -1,6 +1,7 @@
 //! A local cluster as a user has it: the `seine` commands, and the processes in `nodes.json`.
 
 mod build;
+mod cpu;
 mod process;
 
 use std::fs::{self, File};
@@ -14,6 +15,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 pub use self::build::another_build;
+pub use self::cpu::{machine_cpu, process_cpu};
 pub use self::process::{Ended, LOOK_EVERY, Process, signal, sleep, wait_for, within};
 use crate::error::{At, Error};
 use crate::record::read_json;

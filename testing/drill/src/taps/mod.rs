@@ -9,6 +9,7 @@
 
 mod capture;
 mod cases;
+pub mod cost;
 mod judge;
 mod metrics;
 mod network;

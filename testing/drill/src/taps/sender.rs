@@ -46,6 +46,11 @@ impl Sender {
 
     pub fn stop(&mut self) -> Result<Sent, Error> {
         self.stop.store(true, Ordering::Relaxed);
+        self.finish()
+    }
+
+    /// Waits until it has been stopped, or has sent all that its schedules hold.
+    pub fn finish(&mut self) -> Result<Sent, Error> {
         let mut behind = Duration::ZERO;
         for thread in self.threads.drain(..) {
             let ended = thread.join().unwrap_or_else(|_| Err(io::Error::other("it panicked")));
@@ -85,6 +90,9 @@ fn send(
             socket.send(&batch[..taken], cables)?;
         }
         if let Err(next_ns) = next {
+            if next_ns == u64::MAX {
+                break;
+            }
             thread::sleep(Duration::from_nanos((next_ns - now_ns).clamp(SLEEP_NS[0], SLEEP_NS[1])));
         }
     }

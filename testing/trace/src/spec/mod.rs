@@ -61,6 +61,9 @@ pub struct Spec {
     /// Leaves encrypted payloads out of the capture, as a snap length would.
     pub cut: bool,
     pub encap: Encap,
+    /// A carrier's mix: five times the new flows, and long flows that only trickle. Unless `encap`
+    /// is set, it is [`Encap::Mixed`].
+    pub carrier: bool,
 }
 
 /// How the rate changes over the trace.
@@ -97,6 +100,8 @@ pub enum Encap {
     Vxlan,
     Geneve,
     Gtpu,
+    /// QinQ for a quarter of the address pairs, MPLS for a quarter, and nothing for the rest.
+    Mixed,
 }
 
 impl Default for Spec {
@@ -128,6 +133,7 @@ impl Default for Spec {
             tiny: false,
             cut: false,
             encap: Encap::None,
+            carrier: false,
         }
     }
 }

@@ -116,7 +116,7 @@ macro_rules! words {
 
 words!(Load: Steady Day Step Burst);
 words!(Attacks: None Light Full);
-words!(Encap: None Vlan Qinq Mpls Pppoe Ipip Gre Erspan Vxlan Geneve Gtpu);
+words!(Encap: None Vlan Qinq Mpls Pppoe Ipip Gre Erspan Vxlan Geneve Gtpu Mixed);
 
 macro_rules! keys {
     ($($key:ident)*) => {
@@ -142,7 +142,7 @@ macro_rules! keys {
 }
 
 keys!(seed rate seconds taps tap start flows lookalikes read ipv6 asymmetric uneven load surge
-    attacks waves alerts scan hammer flood elephant pair tiny cut encap);
+    attacks waves alerts scan hammer flood elephant pair tiny cut encap carrier);
 
 /// The first keys are shown even where they have their defaults.
 const ALWAYS_SHOWN: usize = 4;

@@ -7,7 +7,8 @@
 use std::hint::black_box;
 
 use fastrand::Rng;
-use seine_model::{SECOND, Time};
+use seine_model::tcp::ACK;
+use seine_model::{SECOND, Time, proto};
 
 use super::{LAST_CALL, Lane, passing};
 use crate::Spec;
@@ -20,8 +21,11 @@ use crate::scene::{Actor, MILLISECOND, Scene, Slice};
 use crate::talk::http::Download;
 use crate::talk::tls;
 
+/// What the short flows leave to these, at their usual number.
 const SHARE_OF_PACKETS: f64 = 0.875;
 const MEAN_PACKETS_PER_SECOND: f64 = 800.0;
+/// The same in a carrier's mix, where a transfer sends one packet at a time.
+const TRICKLE_PACKETS_PER_SECOND: f64 = 4.0;
 /// A transfer has from this many bytes to 64 times as many.
 const LEAST_BYTES: u64 = 900_000;
 /// Of this many TLS bursts, one is sent segment by segment and has the mishaps of all. The rest
@@ -35,6 +39,8 @@ enum Kind {
     Quic,
     /// A call or a game: datagrams of one size, both ways.
     Call(usize),
+    /// TLS or QUIC that began before the trace, and sends one packet at a time.
+    Trickle,
 }
 
 struct Transfer {
@@ -64,11 +70,14 @@ pub struct Transfers {
 impl Transfers {
     pub fn mix(spec: &Spec, lane: Lane) -> Self {
         let mut rng = lane.rng(spec, "bulk");
-        let cleartext = (spec.read - passing::read_share(spec)).clamp(0.0, SHARE_OF_PACKETS);
+        let all = 1.0 - (1.0 - SHARE_OF_PACKETS) * passing::abundance(spec);
+        let cleartext = (spec.read - passing::read_share(spec)).clamp(0.0, all);
         let mut slots = Vec::new();
-        for (share, cleartext) in [(cleartext, true), (SHARE_OF_PACKETS - cleartext, false)] {
+        for (share, cleartext) in [(cleartext, true), (all - cleartext, false)] {
             let rate = spec.rate as f64 * share * lane.share;
-            let count = (rate / MEAN_PACKETS_PER_SECOND).ceil() as usize;
+            let trickles = spec.carrier && !cleartext;
+            let pace = if trickles { TRICKLE_PACKETS_PER_SECOND } else { MEAN_PACKETS_PER_SECOND };
+            let count = (rate / pace).ceil() as usize;
             let paces: Vec<_> = (0..count).map(|_| rng.heavy(100, 5) as f64).collect();
             let total: f64 = paces.iter().sum();
             slots.extend(paces.iter().map(|pace| {
@@ -76,7 +85,9 @@ impl Transfers {
                 Slot { packet_ns, cleartext, transfer: None, first: true }
             }));
         }
-        let due = slots.iter().map(|slot| (rng.f64() * 12.0 * slot.packet_ns) as Time).collect();
+        let step_packets = |slot: &Slot| if spec.carrier && !slot.cleartext { 1.0 } else { 12.0 };
+        let due = slots.iter().map(|slot| rng.f64() * step_packets(slot) * slot.packet_ns);
+        let due = due.map(|ns| ns as Time).collect();
         Self { lane, rng, due, slots, ready: Vec::new(), elephant: false }
     }
 
@@ -151,6 +162,11 @@ impl Slot {
             let download = Download::begin(&mut flow, scene.out, left_bytes + 1_000, 1_000);
             return Transfer { flow, kind: Kind::Http(download), left_bytes };
         }
+        if scene.spec.carrier {
+            let flow =
+                if scene.rng.chance(0.3) { scene.udp(pair, 443) } else { scene.tcp(pair, 443) };
+            return Transfer { flow, kind: Kind::Trickle, left_bytes: usize::MAX };
+        }
         let call = Kind::Call(scene.rng.usize(160..1_100));
         let kinds = [(56, Kind::Tls(Server)), (8, Kind::Tls(Client)), (26, Kind::Quic), (10, call)];
         let kind = scene.rng.weighted(&kinds);
@@ -198,6 +214,9 @@ impl Transfer {
             Kind::Tls(side) => {
                 tls::send(flow, out, side, bytes.saturating_sub(tls::RECORD_HEADER_BYTES));
             }
+            Kind::Trickle if segments > 4 => flow.packet(out, Server, &[], flow.segment_bytes),
+            Kind::Trickle if flow.ends.proto == proto::TCP => flow.signal(out, Client, ACK),
+            Kind::Trickle => flow.packet(out, Client, &[], tls::QUIC_ACK_BYTES),
             Kind::Http(download) => download.more(flow, out, bytes),
             Kind::Quic => flow.train(
                 out,
@@ -215,7 +234,7 @@ impl Transfer {
                 flow.close(out, Server);
             }
             Kind::Tls(side) => _ = flow.close(out, side),
-            Kind::Quic | Kind::Call(_) => {}
+            Kind::Quic | Kind::Call(_) | Kind::Trickle => {}
         }
     }
 }

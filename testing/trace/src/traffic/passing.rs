@@ -54,18 +54,23 @@ pub(super) fn arrivals(spec: &Spec, lane: Lane) -> Arrivals {
 }
 
 pub fn flows_per_second(spec: &Spec) -> f64 {
-    spec.rate as f64 / PACKETS_PER_FLOW
+    spec.rate as f64 / PACKETS_PER_FLOW * abundance(spec)
+}
+
+/// How many times the usual number of short flows there are.
+pub fn abundance(spec: &Spec) -> f64 {
+    if spec.carrier { 5.0 } else { 1.0 }
 }
 
 /// The share of web flows that are HTTP. Cleartext flows are shorter than most, so they are more
 /// of the flows than of the packets.
 fn cleartext_share(spec: &Spec) -> f64 {
-    (3.7 * (spec.read - ALWAYS_READ_SHARE)).clamp(0.0, 1.0)
+    (3.7 * (spec.read / abundance(spec) - ALWAYS_READ_SHARE)).clamp(0.0, 1.0)
 }
 
 /// The share of all packets that short flows put on read ports.
 pub fn read_share(spec: &Spec) -> f64 {
-    ALWAYS_READ_SHARE + WEB_SHARE * cleartext_share(spec)
+    (ALWAYS_READ_SHARE + WEB_SHARE * cleartext_share(spec)) * abundance(spec)
 }
 
 /// Whether a look-up or a web flow is left out, so that the lookalikes' flows do not change the mix.

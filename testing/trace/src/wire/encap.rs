@@ -5,6 +5,8 @@ use seine_model::proto;
 use super::Shot;
 use super::headers::{Draft, IPV4, halves};
 use crate::Encap;
+use crate::chance::hash;
+use crate::hosts::fingerprint;
 
 const VLAN: u16 = 0x8100;
 const GRE: u8 = 47;
@@ -35,6 +37,11 @@ impl Draft<'_> {
         let (id, v4) = (u32::from(ID), inner == IPV4);
         let outer_proto = match encap {
             Encap::None => return inner,
+            Encap::Mixed => {
+                let pair = hash(fingerprint(shot.src) ^ fingerprint(shot.dst), 0);
+                let choices = [Encap::None, Encap::None, Encap::Qinq, Encap::Mpls];
+                return self.wrap(choices[pair as usize % choices.len()], inner, shot);
+            }
             Encap::Vlan => return self.tag([halves(ID, inner)], VLAN),
             Encap::Qinq => return self.tag([halves(ID, VLAN), halves(ID, inner)], 0x88a8),
             Encap::Mpls => return self.tag([id << 12 | 0x040, id << 12 | 0x140], 0x8847),

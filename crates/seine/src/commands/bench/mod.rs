@@ -1,19 +1,18 @@
-mod cpu;
+mod live;
 mod suricata;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{self, ExitCode};
 use std::time::Duration;
 
 use anyhow::ensure;
 use indicatif::HumanCount;
 use seine_cluster::PoolSize;
-use seine_drill::{Delays, Limits};
+use seine_drill::{Delays, Limits, process_cpu};
 use seine_node::{IngestOptions, Schedule, random};
 
-use self::cpu::process_cpu;
 use super::ingest::Pace;
 use super::up;
 use crate::args::{Input, InputArgs};
@@ -35,8 +34,11 @@ const WORKERS_HELP: &str =
 /// By default, 20 workers on 4 worker nodes and 3 keepers take 2 Mpps from 4 generated sources
 /// for 60 s. It fails if a frame is refused, an alert differs, or a paced alert takes over 1 s.
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES, mut_arg("workers", |arg| arg.help(WORKERS_HELP)))]
+#[command(after_help = EXAMPLES, args_conflicts_with_subcommands = true, mut_arg("workers", |arg| arg.help(WORKERS_HELP)))]
 pub struct Args {
+    #[command(subcommand)]
+    kind: Option<Kind>,
+
     /// A source, as for `seine ingest` [default: gen:rate=2M,seconds=60,taps=4 with a fresh seed]
     #[arg(short = 'r', long = "read", value_name = "[NAME=]FILE")]
     read: Vec<PathBuf>,
@@ -57,7 +59,15 @@ pub struct Args {
     pool: up::Pool,
 }
 
+#[derive(clap::Subcommand)]
+enum Kind {
+    Live(live::Args),
+}
+
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(Kind::Live(args)) = args.kind {
+        return live::run(&args);
+    }
     let out = &mut io::stdout().lock();
     if args.read.is_empty() {
         args.read.push(format!("gen:seed={},rate=2M,seconds=60,taps=4", random() >> 32).into());
@@ -89,9 +99,9 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     print_figures(&outcome, &cpu, out)?;
 
     let packets = outcome.status.packets.accepted;
-    let before = process_cpu("self")?.own;
+    let before = process_cpu(process::id())?.own;
     let reference = outcome.reference(&inputs, args.pool.rules.compile()?.1)?;
-    let detect_cpu = process_cpu("self")?.own - before;
+    let detect_cpu = process_cpu(process::id())?.own - before;
     writeln!(out, "reference         {}", per_cpu_second(packets, detect_cpu))?;
     if let Some(config) = &args.suricata {
         let (suricata_cpu, wall) = suricata::time(config, &inputs, None)?;
@@ -180,10 +190,10 @@ fn per_cpu_second(packets: u64, cpu: Duration) -> String {
 
 /// Ingress and the alert reader run in this process, with any generator.
 fn cpu_by_role(rehearsal: &Rehearsal) -> anyhow::Result<BTreeMap<String, Duration>> {
-    let mut cpu = BTreeMap::from([("ingress".to_owned(), process_cpu("self")?.own)]);
+    let mut cpu = BTreeMap::from([("ingress".to_owned(), process_cpu(process::id())?.own)]);
     for node in rehearsal.local.roster.nodes()? {
         let role = format!("{:?}s", node.role).to_lowercase();
-        *cpu.entry(role).or_default() += process_cpu(&node.pid.to_string())?.own;
+        *cpu.entry(role).or_default() += process_cpu(node.pid)?.own;
     }
     Ok(cpu)
 }

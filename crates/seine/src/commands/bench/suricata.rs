@@ -1,12 +1,13 @@
 //! Times Suricata on the same file.
 
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{self, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use seine_drill::process_cpu;
+use seine_drill::taps::cost::suricata;
 
-use super::cpu::process_cpu;
 use crate::args::Input;
 use crate::exit::usage;
 
@@ -23,17 +24,11 @@ pub fn time(
     let file = file.ok_or_else(|| {
         usage("Suricata reads one merged file; write it with `seine gen --merged`")
     })?;
-    let (logs, before) = (tempfile::tempdir()?, process_cpu("self")?.finished_children);
-    let mut command = Command::new("suricata");
-    command.args(["-k", "none", "--runmode", "single", "--set", "vlan.use-for-tracking=false"]);
-    command
-        .arg("-c")
-        .arg(config.join("suricata.yaml"))
-        .arg("-S")
-        .arg(config.join("suricata.rules"));
-    command.arg("-l").arg(logs.path()).arg("-r").arg(file).args(filter);
+    let (logs, before) = (tempfile::tempdir()?, process_cpu(process::id())?.finished_children);
+    let mut command = suricata(config, logs.path());
+    command.args(["--runmode", "single", "-r"]).arg(file).args(filter);
     let began = Instant::now();
     let exit = command.stdout(Stdio::null()).status();
     ensure!(exit.context("cannot run suricata from PATH")?.success(), "suricata failed");
-    Ok((process_cpu("self")?.finished_children - before, began.elapsed()))
+    Ok((process_cpu(process::id())?.finished_children - before, began.elapsed()))
 }

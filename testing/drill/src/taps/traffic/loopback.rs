@@ -4,15 +4,25 @@ use super::packet::set_checksum;
 
 const ETHERNET_BYTES: usize = 14;
 const IPV4: [u8; 2] = [0x08, 0];
+const VLANS: [[u8; 2]; 2] = [[0x81, 0], [0x88, 0xa8]];
+const MPLS: [u8; 2] = [0x88, 0x47];
 const ICMP: u8 = 1;
 /// The ICMP types that quote another packet's header.
 const ICMP_ERRORS: [u8; 5] = [3, 4, 5, 11, 12];
 const DNS_PORT: [u8; 2] = [0, 53];
 
-/// `None` if the frame is not IPv4, and so must not be sent.
-pub fn confine(frame: &mut [u8]) -> Option<()> {
-    let (ethernet, packet) = frame.split_at_mut_checked(ETHERNET_BYTES)?;
-    ethernet.ends_with(&IPV4).then(|| confine_packet(packet))?
+/// Returns where its IPv4 header is. A frame without one must not be sent.
+pub fn confine(frame: &mut [u8]) -> Option<usize> {
+    let mut at = ETHERNET_BYTES;
+    while VLANS.contains(frame.get(..at)?.last_chunk()?) {
+        at += 4;
+    }
+    if frame[..at].ends_with(&MPLS) {
+        at += 4 + 4 * frame[at..].as_chunks::<4>().0.iter().position(|label| label[2] & 1 == 1)?;
+    } else if !frame[..at].ends_with(&IPV4) {
+        return None;
+    }
+    confine_packet(&mut frame[at..]).map(|()| at)
 }
 
 fn confine_packet(packet: &mut [u8]) -> Option<()> {
@@ -58,7 +68,7 @@ mod tests {
 
     fn confined(ether_type: [u8; 2], packet: &[u8]) -> Option<Vec<u8>> {
         let mut frame = [&[2; 12][..], &ether_type, packet].concat();
-        confine(&mut frame).map(|()| frame.split_off(ETHERNET_BYTES))
+        confine(&mut frame).map(|at| frame.split_off(at))
     }
 
     #[test]
@@ -69,6 +79,16 @@ mod tests {
             let packet = confined(IPV4, &packet).unwrap();
             assert!(!packet.windows(3).any(|bytes| bytes == [192, 0, 2]), "{packet:?}");
             assert_eq!((&packet[12..15], packet[15], packet[19]), (&packet[16..19], 1, 9));
+        }
+    }
+
+    #[test]
+    fn tags_and_labels_hide_no_address() {
+        let (tags, labels) = ([0, 1, 0x81, 0, 0, 2, 8, 0], [0, 1, 0, 9, 0, 2, 1, 9]);
+        for (ether_type, between) in [(VLANS[1], tags), (MPLS, labels)] {
+            let packet =
+                confined(ether_type, &[&between[..], &packet(6, &[0; 20])].concat()).unwrap();
+            assert_eq!((packet[12], packet[16]), (127, 127));
         }
     }
 

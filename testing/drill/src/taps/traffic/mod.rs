@@ -2,12 +2,15 @@
 
 mod loopback;
 mod packet;
+mod recording;
 mod rounds;
 mod trains;
 
 use seine_capture::{Frames, Next};
 use seine_trace::{Attacks, Spec};
 
+use self::recording::Lane;
+pub use self::recording::Recording;
 use self::rounds::Rounds;
 pub use self::rounds::is_monitor;
 use self::trains::Trains;
@@ -122,6 +125,7 @@ enum Stream {
         tap: Option<usize>,
     },
     Trains(Trains),
+    Recorded(Lane),
     Generated {
         frames: Box<dyn Frames>,
         tap: usize,
@@ -140,6 +144,7 @@ impl Stream {
                 }
             },
             Self::Trains(trains) => trains.fill(due),
+            Self::Recorded(lane) => lane.fill(due),
             Self::Generated { frames, tap, start } => loop {
                 let Ok(Next::Frame(frame)) = frames.next() else { return due.at_ns = u64::MAX };
                 (due.at_ns, due.tap) = (frame.time - *start, *tap);
