@@ -1,21 +1,24 @@
-//! Says which blocks of the log a search can skip unread. It only ever rules out: the filter
-//! itself judges each alert that is read.
+//! Says which parts of the log a search can skip unread. It only ever rules out: the filter itself
+//! judges each alert that is read.
 //!
 //! It is never stored. Each replica builds it as it applies the log.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use postcard::experimental::serialized_size;
 use seine_model::{Alert, Time};
 
-use super::key_set::KeySet;
+use super::postings::{Postings, Slots};
 use crate::message::search::{Filter, Term, Word, for_each_term};
 
-/// A block ends with the entry that brings it to this size.
-const BLOCK_ALERTS: u64 = 512;
+/// The index tells slots apart, and a search reads whole slots.
+const SLOT_ALERTS: u64 = 32;
+const BLOCK_SLOTS: usize = Slots::BITS as usize;
+const BLOCK_ALERTS: u64 = SLOT_ALERTS * BLOCK_SLOTS as u64;
 /// A name is kept as a hash of this size, among the addresses `::0.x.x.x` that nobody has. So a
-/// block with 2,000 names is read in vain by one search in 2,000.
-const NAME_BITS: u32 = 22;
+/// search reads one slot in vain for each million names.
+const NAME_BITS: u32 = 20;
 
 /// The alerts that one rule has raised with one severity.
 struct Kind {
@@ -27,66 +30,96 @@ struct Kind {
 
 /// A block's alerts of one kind. Kinds are kept apart, so that a search for a rule and an address
 /// skips the blocks in which only another rule names that address.
-struct Part {
+struct Part<P = Postings> {
     kind: u32,
     alerts: u32,
-    keys: KeySet,
+    slots: Slots,
+    postings: P,
 }
 
 pub(super) struct Block {
     pub offsets: Range<u64>,
     earliest: Time,
     latest: Time,
+    /// How far before the end of its entry each slot's first alert begins, in bytes.
+    tails: [u32; BLOCK_SLOTS],
     /// Empty until the block is full.
     parts: Box<[Part]>,
+}
+
+/// Alerts that are worth reading.
+pub(super) struct Slot {
+    pub offsets: Range<u64>,
+    /// Of the first.
+    pub tail_bytes: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Index {
     kinds: Vec<Kind>,
     blocks: VecDeque<Block>,
-    /// For each kind, the last block's count of alerts and its keys, until it is full.
-    filling: BTreeMap<u32, (u32, Vec<u128>)>,
+    /// The last block's parts, until it is full.
+    filling: BTreeMap<u32, Part<Vec<(u128, u8)>>>,
 }
 
 impl Index {
-    /// Takes the new alerts of one entry.
-    pub fn extend(&mut self, offset: u64, alerts: &[Alert]) {
-        let mut block = self.blocks.pop_back_if(|last| last.parts.is_empty()).unwrap_or(Block {
-            offsets: offset..offset,
-            earliest: Time::MAX,
-            latest: 0,
-            parts: Box::default(),
-        });
-        for alert in alerts {
-            block.offsets.end += 1;
-            block.earliest = block.earliest.min(alert.time);
-            block.latest = block.latest.max(alert.time);
-            let kind = self.kind_of(alert);
-            let (count, keys) = self.filling.entry(kind as u32).or_default();
-            *count += 1;
-            for_each_term(alert, |term| match term {
-                Term::Name(name) => keys.push(name_key(name)),
-                Term::Addresses { first, open } => {
-                    keys.push(first);
-                    self.kinds[kind].prefix_sizes.extend((open != 0).then_some(open));
-                }
-            });
+    /// Takes the new alerts of one entry, which are its last.
+    pub fn extend(&mut self, first: u64, alerts: &[Alert]) {
+        let size = |alert| serialized_size(alert).expect("an alert can be packed") as u32;
+        let sizes: Vec<_> = alerts.iter().map(size).collect();
+        let mut tail = sizes.iter().sum();
+        for ((offset, alert), size) in (first..).zip(alerts).zip(sizes) {
+            self.push(offset, alert, tail);
+            tail -= size;
         }
-        if block.offsets.end - block.offsets.start >= BLOCK_ALERTS {
-            let part = |(kind, (alerts, keys))| Part { kind, alerts, keys: KeySet::new(keys) };
-            block.parts = std::mem::take(&mut self.filling).into_iter().map(part).collect();
-        }
-        self.blocks.push_back(block);
     }
 
-    fn kind_of(&mut self, Alert { rule, severity, .. }: &Alert) -> usize {
+    fn push(&mut self, offset: u64, alert: &Alert, tail: u32) {
+        if self.blocks.back().is_none_or(|last| !last.parts.is_empty()) {
+            let (earliest, latest, tails) = (Time::MAX, 0, [0; BLOCK_SLOTS]);
+            let offsets = offset..offset;
+            self.blocks.push_back(Block { offsets, earliest, latest, tails, parts: [].into() });
+        }
+        let kind = self.kind_of(alert);
+        let block = self.blocks.back_mut().expect("one is being filled");
+        let nth = offset - block.offsets.start;
+        let slot = (nth / SLOT_ALERTS) as u8;
+        if nth.is_multiple_of(SLOT_ALERTS) {
+            block.tails[slot as usize] = tail;
+        }
+        block.offsets.end += 1;
+        block.earliest = block.earliest.min(alert.time);
+        block.latest = block.latest.max(alert.time);
+
+        let empty = Part { kind, alerts: 0, slots: 0, postings: Vec::new() };
+        let part = self.filling.entry(kind).or_insert(empty);
+        part.alerts += 1;
+        part.slots |= 1 << slot;
+        for_each_term(alert, |term| match term {
+            Term::Name(name) => part.postings.push((name_key(name), slot)),
+            Term::Addresses { first, open } => {
+                part.postings.push((first, slot));
+                self.kinds[kind as usize].prefix_sizes.extend((open != 0).then_some(open));
+            }
+        });
+        if nth + 1 == BLOCK_ALERTS {
+            let sort = |Part { kind, alerts, slots, postings }| Part {
+                kind,
+                alerts,
+                slots,
+                postings: Postings::new(postings),
+            };
+            block.parts = std::mem::take(&mut self.filling).into_values().map(sort).collect();
+        }
+    }
+
+    fn kind_of(&mut self, Alert { rule, severity, .. }: &Alert) -> u32 {
         let is_it = |kind: &Kind| kind.rule == *rule && kind.severity == *severity;
         self.kinds.iter().position(is_it).unwrap_or_else(|| {
             let (rule, severity) = (rule.clone(), *severity);
             self.kinds.push(Kind { rule, severity, prefix_sizes: BTreeSet::new() });
             self.kinds.len() - 1
-        })
+        }) as u32
     }
 
     pub fn forget_before(&mut self, offset: u64) {
@@ -101,25 +134,26 @@ impl Index {
         self.blocks.get(self.blocks.partition_point(|block| block.offsets.end <= offset))
     }
 
-    /// Adds the number of sets that it searched to `work`.
-    pub fn may_match(&self, block: &Block, filter: &Filter, work: &mut usize) -> bool {
+    /// The block's slots that may hold a match. Adds the number of its look-ups to `work`.
+    pub fn candidates(&self, block: &Block, filter: &Filter, work: &mut usize) -> Vec<Slot> {
         let in_time = filter.since.is_none_or(|since| since <= block.latest)
             && filter.until.is_none_or(|until| block.earliest < until);
-        let mut has = |kind: &Kind, keys: &KeySet, word: &Word| {
-            *work += 1;
-            let has_key = |key| keys.has_any(key, key);
-            match *word {
-                Word::Name(ref spellings) => spellings.iter().map(|it| name_key(it)).any(has_key),
-                Word::Addresses { first, last } => {
-                    keys.has_any(first, last)
-                        || kind.prefix_sizes.iter().map(|open| first & !open).any(has_key)
-                }
-            }
+        let in_part = |(kind, part): (&Kind, &Part)| {
+            filter.subject.words().fold(part.slots, |slots, word| {
+                *work += 1;
+                if slots == 0 { 0 } else { slots & kind.slots_with(word, &part.postings) }
+            })
         };
-        let may_hold = |(kind, part): (&Kind, &Part)| {
-            filter.subject.words().all(|word| has(kind, &part.keys, word))
+        let slots = match (in_time, block.parts.is_empty()) {
+            (false, _) => 0,
+            (true, true) => Slots::MAX,
+            (true, false) => self.parts(block, filter).map(in_part).fold(0, |all, it| all | it),
         };
-        in_time && (block.parts.is_empty() || self.parts(block, filter).any(may_hold))
+        let slot = |nth: usize| {
+            let first = block.offsets.start + nth as u64 * SLOT_ALERTS;
+            Slot { offsets: first..first + SLOT_ALERTS, tail_bytes: block.tails[nth] as usize }
+        };
+        (0..BLOCK_SLOTS).filter(|nth| slots >> nth & 1 == 1).map(slot).collect()
     }
 
     /// How many of the block's alerts pass, by rule, if that is known without reading them.
@@ -143,6 +177,21 @@ impl Index {
     ) -> impl Iterator<Item = (&Kind, &'block Part)> {
         let parts = block.parts.iter().map(|part| (&self.kinds[part.kind as usize], part));
         parts.filter(|(kind, _)| filter.passes_kind(&kind.rule, kind.severity))
+    }
+}
+
+impl Kind {
+    fn slots_with(&self, word: &Word, postings: &Postings) -> Slots {
+        let or_with_key = |slots, key| slots | postings.slots(key, key);
+        match *word {
+            Word::Name(ref spellings) => {
+                spellings.iter().map(|it| name_key(it)).fold(0, or_with_key)
+            }
+            Word::Addresses { first, last } => {
+                let prefixes_around = self.prefix_sizes.iter().map(|open| first & !open);
+                prefixes_around.fold(postings.slots(first, last), or_with_key)
+            }
+        }
     }
 }
 

@@ -1,8 +1,9 @@
 //! The saved alerts. The central partition numbers them, the same on every replica, so the log
 //! takes each offset once and a repeat cannot get in.
 
+mod entry;
 mod index;
-mod key_set;
+mod postings;
 #[cfg(test)]
 mod tests;
 
@@ -13,7 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use seine_model::Role;
 
-use self::index::Index;
+use self::entry::Entry;
+use self::index::{Index, Slot};
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Page, SavedAlert};
 use crate::message::map::Shape;
@@ -22,9 +24,11 @@ use crate::message::stored;
 use crate::message::watch::POLL_FOR;
 use crate::message::wire::pack;
 
-/// One step of a search reads about this many alerts, blocks and sets of the index. That takes a
+/// One step of a search reads about this many alerts, blocks and keys of the index. That takes a
 /// few milliseconds, for which new alerts wait.
 const STEP_WORK: usize = 4_096;
+/// To fetch this much of an entry costs about as much as to decode an alert.
+const BYTES_PER_WORK: usize = 1_024;
 
 /// Where an entry's new alerts start.
 struct Run {
@@ -64,7 +68,7 @@ impl AlertLog {
     fn step(
         &self,
         search: &Search,
-        entry: &mut dyn FnMut(u64) -> Result<Append, Rejection>,
+        entry: &mut dyn FnMut(u64) -> Result<Bytes, Rejection>,
     ) -> Result<Page, Rejection> {
         let (Search { filter, want, .. }, mut page, mut work) =
             (search, self.blank_page(search), 0);
@@ -76,9 +80,6 @@ impl AlertLog {
             page.rest =
                 if forwards { span.end..page.rest.end } else { page.rest.start..span.start };
             work += 1;
-            if !self.index.may_match(block, filter, &mut work) {
-                continue;
-            }
             let mut count = |(rule, alerts): (&str, u64)| match page.counts.get_mut(rule) {
                 Some(count) => *count += alerts,
                 None => drop(page.counts.insert(rule.into(), alerts)),
@@ -90,8 +91,8 @@ impl AlertLog {
                 counts.for_each(count);
                 continue;
             }
-            let read = self.read(span, entry)?;
-            work += read.len();
+            let slots = self.index.candidates(block, filter, &mut work);
+            let read = self.read(&slots, &span, entry, &mut work)?;
             let found = read.into_iter().filter(|saved| filter.passes(&saved.alert));
             match want {
                 Want::OldestFirst => page.alerts.extend(found),
@@ -102,19 +103,35 @@ impl AlertLog {
         Ok(page)
     }
 
+    /// The alerts of these slots that are `within` those offsets.
     fn read(
         &self,
-        offsets: Range<u64>,
-        entry: &mut dyn FnMut(u64) -> Result<Append, Rejection>,
+        slots: &[Slot],
+        within: &Range<u64>,
+        fetch: &mut dyn FnMut(u64) -> Result<Bytes, Rejection>,
+        work: &mut usize,
     ) -> Result<Vec<SavedAlert>, Rejection> {
-        let mut read = Vec::new();
-        let first = self.runs.partition_point(|run| run.offset <= offsets.start).saturating_sub(1);
-        for run in self.runs.range(first..).take_while(|run| run.offset < offsets.end) {
-            let Append { offset, saved_at, alerts } = entry(run.index)?;
-            let wanted = offsets.start.max(run.offset)..offsets.end;
-            let new = (offset..).zip(alerts).filter(|(offset, _)| wanted.contains(offset));
-            read.extend(new.map(|(offset, alert)| SavedAlert { offset, saved_at, alert }));
+        let (mut read, mut open) = (Vec::new(), None);
+        for slot in slots {
+            let mut wanted = overlap(&slot.offsets, within);
+            while !wanted.is_empty() {
+                let nth = self.runs.partition_point(|run| run.offset <= wanted.start) - 1;
+                let (run, next) = (&self.runs[nth], self.runs.get(nth + 1));
+                let entry = match &mut open {
+                    Some((index, entry)) if *index == run.index => entry,
+                    _ => {
+                        let bytes = fetch(run.index)?;
+                        *work += bytes.len() / BYTES_PER_WORK;
+                        &mut open.insert((run.index, Entry::open(&bytes)?)).1
+                    }
+                };
+                let end = wanted.end.min(next.map_or(self.len, |next| next.offset));
+                let begins_here = run.offset <= slot.offsets.start;
+                entry.read(wanted.start..end, begins_here.then_some(slot), &mut read)?;
+                wanted.start = end;
+            }
         }
+        *work += read.len();
         Ok(read)
     }
 }
@@ -175,7 +192,7 @@ impl StateMachine for AlertLog {
             !waits || search.offsets.start < self.len || *until <= now
         };
         for (caller, search, _) in readers.0.extract_if(.., is_due) {
-            let page = self.step(&search, &mut |index| Ok(context.read(index)?.0));
+            let page = self.step(&search, &mut |index| Ok(context.replica.read(index)?));
             let page = page.unwrap_or_else(|Rejection(error)| {
                 tracing::error!(error, "saved alerts are unreadable here until they are repaired");
                 self.blank_page(&search)

@@ -37,13 +37,18 @@ impl Log {
         Self { machine, entries: Vec::new(), alerts: Vec::new() }
     }
 
-    /// The entry begins with this many alerts that the log already has.
+    /// The entry begins with this many alerts that the log already has. Some are stored
+    /// as an earlier release would have.
     fn append(&mut self, repeated: usize, new: impl IntoIterator<Item = Alert>) {
         let offset = self.alerts.len().saturating_sub(repeated);
         self.alerts.extend(new);
         let append =
             Append { offset: offset as u64, saved_at: 0, alerts: self.alerts[offset..].to_vec() };
-        self.entries.push(pack(&append));
+        let mut entry = pack(&append).to_vec();
+        if self.entries.len() % 5 == 4 {
+            entry[0] = 2;
+        }
+        self.entries.push(entry.into());
         self.machine.apply(self.entries.len() as u64 - 1, append, Bytes::new()).unwrap();
     }
 
@@ -53,7 +58,7 @@ impl Log {
         while !search.offsets.is_empty() {
             let mut entry = |index| {
                 reads += 1;
-                Ok(stored::load(&self.entries[index as usize])?.0)
+                Ok(self.entries[index as usize].clone())
             };
             let page = self.machine.step(&search, &mut entry).unwrap();
             offsets.extend(page.alerts.iter().map(|saved| saved.offset));
@@ -82,7 +87,7 @@ fn an_alert_is_found_by_whatever_it_names_as_a_person_types_it() {
         ("summary", "tried 25 servers"),
     ];
     let mut log = Log::new(None);
-    log.append(0, vec![alert("sweep", "203.0.113.7", "100.64.8.0/22 23", &evidence); 600]);
+    log.append(0, vec![alert("sweep", "203.0.113.7", "100.64.8.0/22 23", &evidence); 2_048]);
     let found = |subject: &str| log.search(all(naming(subject))).0.len();
     let named = r"203.0.113.7 198.51.100.1 198.51.100.1:2 10.0.0.12 10.0.0.8/29 10.0.0.13/30
         0.0.0.0/0 ::/0 100.64.0.0/10 100.64.8.0/22 100.64.9.0/24 100.64.11.255 23 sweep
@@ -91,7 +96,7 @@ fn an_alert_is_found_by_whatever_it_names_as_a_person_types_it() {
         bob bob@mail.example @mail.example 1001
         a.b.tunnel.test tunnel.test TUNNEL.test. *.tunnel.test .test";
     for word in named.split_whitespace().chain(["203.0.113.7 23", " alice  10.0.0.0/8 "]) {
-        assert_eq!(found(word), 600, "{word}");
+        assert_eq!(found(word), 2_048, "{word}");
     }
     let others = r"10.0.0.1 10.0.0.120 10.0.0.0/29 100.64.12.0 100.64.7.0/24 2001:db8:5::70 12 2
         2001:db8:4::/48 lice CORP OTHER\alice muller unnel.test a.b 25 servers";
@@ -126,7 +131,7 @@ fn the_index_changes_no_answer() {
     for retain in [None, Some(5_000)] {
         let mut log = Log::new(retain);
         while log.alerts.len() < 9_000 {
-            let (now, size) = (log.alerts.len() as u64, [1, 9, 200, 900][rng.usize(..4)]);
+            let (now, size) = (log.alerts.len() as u64, [1, 9, 200, 900, 2_048][rng.usize(..5)]);
             let repeated = rng.usize(..3);
             let new = (0..size).map(|_| {
                 let [subject, evidence] = [random_word(rng), random_word(rng)];
@@ -173,21 +178,21 @@ fn the_index_changes_no_answer() {
 }
 
 #[test]
-fn a_search_reads_only_the_blocks_that_hold_what_it_wants() {
+fn a_search_reads_only_the_entries_that_hold_what_it_wants() {
     let mut log = Log::new(None);
-    for block in 0..40 {
-        let alerts = (0..600).map(|nth| match nth % 2 {
-            0 => alert("scan", &format!("10.{block}.{}.1", nth / 4), "victim", &[]),
-            _ => alert("guess", "192.0.2.1", &format!("user{block}"), &[]),
+    for entry in 0..40 {
+        let alerts = (0..512).map(|nth| match nth % 2 {
+            0 => alert("scan", &format!("10.{entry}.{}.1", nth / 4), "victim", &[]),
+            _ => alert("guess", "192.0.2.1", &format!("user{entry}"), &[]),
         });
-        log.append(0, alerts.map(|alert| Alert { time: block, ..alert }));
+        log.append(0, alerts.map(|alert| Alert { time: entry, ..alert }));
     }
     let reads = |filter| log.search(all(filter)).2;
     assert_eq!(
         ["10.7.3.1", "user7", "10.8.0.0/15", "10.7.3.2"].map(naming).map(reads),
         [1, 1, 2, 0]
     );
-    assert_eq!(reads(Filter { since: Some(38), ..Filter::default() }), 2);
+    assert_eq!(reads(Filter { since: Some(36), ..Filter::default() }), 4);
     assert_eq!(reads(Filter { rules: vec!["guess".into()], ..naming("victim") }), 0);
     assert_eq!(log.search(Search { want: Want::Counts, ..Search::all_from(0) }).2, 0);
 }
