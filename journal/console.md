@@ -10,6 +10,8 @@ The figure that counts is packets per CPU-second, and a local cluster may have h
 A worker node's `http` thread was scheduled 0 times in 10 s without a scrape (`schedstat`). Prometheus 2.42 scraped nine nodes every 2 s through two rescales and a killed keeper, and `SeineKeeperDown` fired. Worker nodes do not serve the cluster's figures: each scrape would be a question to control's leader, and a status lists every node, so the load would grow with the square of the pool.
 
 ## Searching alerts
+This design has since been replaced: see [alert-search.md](alert-search.md).
+
 On 975,840 alerts, with the development build on a loaded machine:
 
 | Design | A search | Cost when nobody looks |

@@ -1,8 +1,11 @@
-//! Reads the alert log, and holds each alert against what any reader saw before.
+//! Reads the alert log, and holds each alert against what any reader saw before. One that has read
+//! it all then searches it, and holds the results against what it read.
 
 use std::time::Duration;
 
-use seine_cluster::{Actor, AlertReader, Input, Now, Outbox, SavedAlert, Search};
+use seine_cluster::{
+    Actor, AlertReader, Filter, Input, Now, Outbox, Page, SavedAlert, Search, Want,
+};
 
 use super::ClientEnv;
 use crate::check::Promise;
@@ -14,6 +17,8 @@ pub struct AlertPrinter {
     next: u64,
     /// How many alerts were known to be saved when it began.
     saved_before: u64,
+    /// What it searches for, once it has read all. The offsets are those that are left.
+    search: Option<Search>,
 }
 
 impl AlertPrinter {
@@ -22,7 +27,7 @@ impl AlertPrinter {
         let saved_before = env.record.lock().saved();
         let next = if follow { saved_before.saturating_sub(5) } else { 0 };
         let log = AlertReader::new(env.seeds(), env.nonce, Search::all_from(next), follow);
-        Self { env, log, next, saved_before }
+        Self { env, log, next, saved_before, search: None }
     }
 
     fn see(&mut self, now: Now, saved: SavedAlert) -> Result<(), String> {
@@ -37,6 +42,35 @@ impl AlertPrinter {
         let (first, _) = record.alerts.entry(saved.offset).or_insert((saved.clone(), read_at));
         if *first == saved { Ok(()) } else { Err(format!("{first:?} became {saved:?}")) }
     }
+
+    /// Looks for the alerts that name the client of one of them.
+    fn begin_search(&mut self) {
+        let record = self.env.record.lock();
+        let nth = self.env.nonce as usize % record.alerts.len().max(1);
+        let client = record.alerts.values().nth(nth).map(|(saved, _)| saved.alert.endpoints.client);
+        let subject = client.unwrap_or_default().to_string().parse().expect("it is an address");
+        let filter = Filter { subject, ..Filter::default() };
+        let search = Search { filter, offsets: 0..self.next, want: Want::NewestFirst };
+        self.log = AlertReader::new(self.env.seeds(), !self.env.nonce, search.clone(), false);
+        self.search = Some(search);
+    }
+
+    fn take(&mut self, now: Now, page: Page) -> Result<(), String> {
+        let Some(Search { filter, offsets, .. }) = &mut self.search else {
+            return page.alerts.into_iter().try_for_each(|saved| self.see(now, saved));
+        };
+        let settled = page.rest.end.max(page.kept.start)..offsets.end;
+        offsets.end = page.rest.end;
+        let record = self.env.record.lock();
+        let read = record.alerts.values().rev().map(|(saved, _)| saved);
+        let wanted = read.filter(|it| settled.contains(&it.offset) && filter.passes(&it.alert));
+        // Retention may have dropped some before any reader saw them, on another replica.
+        let found = page.alerts.iter().filter(|saved| record.alerts.contains_key(&saved.offset));
+        match wanted.eq(found) {
+            true => Ok(()),
+            false => Err(format!("a search of {settled:?} for {filter:?} found {:?}", page.alerts)),
+        }
+    }
 }
 
 impl Actor for AlertPrinter {
@@ -47,13 +81,14 @@ impl Actor for AlertPrinter {
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let due = self.log.drive(now, out);
         while let Some(page) = self.log.poll() {
-            let seen =
-                page.and_then(|page| page.alerts.into_iter().try_for_each(|a| self.see(now, a)));
-            if let Err(detail) = seen {
+            if let Err(detail) = page.and_then(|page| self.take(now, page)) {
                 self.env.complain(now, Promise::SavedOnce, detail);
             }
         }
-        if self.log.is_done() {
+        if self.log.is_done() && self.search.is_none() {
+            self.begin_search();
+            return self.log.drive(now, out);
+        } else if self.log.is_done() {
             if self.next < self.saved_before {
                 let detail = format!("the log of {} shrank to {}", self.saved_before, self.next);
                 self.env.complain(now, Promise::SavedOnce, detail);
