@@ -2,9 +2,15 @@
 
 use seine_model::{Event, EventData, Moment};
 
-use crate::Config;
-use crate::flow::Flow;
+use crate::flow::{Flow, bit, of};
 use crate::key::{Key, Side};
+use crate::{Config, contact};
+
+fn has_shaken_hands(flow: &Flow) -> bool {
+    flow.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK)
+        && [Side::Low, Side::High].into_iter().all(|side| flow.has(of(side, bit::SENT)))
+        && !contact::is_awaited(flow)
+}
 
 /// Where the events of one flow at one moment go.
 pub struct Output<'a, K, E> {
@@ -17,7 +23,14 @@ pub struct Output<'a, K, E> {
 impl<K: Key, E: FnMut(&Event)> Output<'_, K, E> {
     /// `client` may differ from the flow's.
     #[inline(always)]
-    pub fn event(&mut self, flow: &mut Flow, client: Side, data: EventData) {
+    pub fn event(&mut self, flow: &mut Flow, client: Side, mut data: EventData) {
+        if let Some(spoofable) = data.spoofable() {
+            // A verdict needs its request, or a handshake that proves the client's address.
+            let is_unasked = std::mem::replace(spoofable, !has_shaken_hands(flow));
+            if is_unasked && *spoofable {
+                return;
+            }
+        }
         if self.config.wants(data.kind()) {
             let (moment, endpoints) = (self.moment, self.key.endpoints(client));
             (self.emit)(&Event { moment, endpoints, flow_serial: flow.serial, data });

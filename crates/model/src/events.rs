@@ -35,18 +35,22 @@ declare_events! {
         user: &'a [u8] = "or `\"\"`",
         password: Digest,
         repeated: bool = "if the client lately sent this server the same user and password",
+        spoofable: bool = "unless a whole handshake has proved the client's address",
     }
     LoginSucceeded "login_succeeded" "the server accepts credentials" {
         service: ServiceId,
         user: &'a [u8] = "or `\"\"`",
         password: Digest,
         repeated: bool,
+        spoofable: bool,
     }
     KeyRefused "key_refused" "an SSH connection in which keys were refused closes with no login" {
         service: ServiceId,
+        spoofable: bool,
     }
-    ShortSession "short_session" "an encrypted session closes, and did no more than a refused login does" {
+    ShortSession "short_session" "an encrypted session closes as a refused login does" {
         service: ServiceId,
+        spoofable: bool,
     }
     LongSession "long_session" "an encrypted session goes further than a refused login does" {
         service: ServiceId,
@@ -76,4 +80,18 @@ declare_events! {
 
     ContactLost "contact_lost" "a service that the client has just reached stops answering it" {}
     OverlapConflict "overlap_conflict" "a client sends two copies of some TCP bytes that disagree" {}
+}
+
+impl EventData<'_> {
+    /// That field of a verdict on a login.
+    #[inline(always)]
+    pub fn spoofable(&mut self) -> Option<&mut bool> {
+        match self {
+            Self::LoginFailed { spoofable, .. }
+            | Self::LoginSucceeded { spoofable, .. }
+            | Self::KeyRefused { spoofable, .. }
+            | Self::ShortSession { spoofable, .. } => Some(spoofable),
+            _ => None,
+        }
+    }
 }

@@ -22,6 +22,11 @@ impl Credentials {
         Self { user: user.into(), password: Digest::UNKNOWN }
     }
 
+    /// A refusal that leaves no doubt, though its request was not seen.
+    pub fn unseen(service: Service) -> Finding<'static> {
+        Finding::login(service, false, &[], Digest::UNKNOWN).unasked_if(true)
+    }
+
     pub fn judged(&self, service: Service, succeeded: bool) -> Finding<'_> {
         Finding::login(service, succeeded, &self.user, self.password)
     }

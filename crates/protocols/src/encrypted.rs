@@ -160,7 +160,7 @@ impl Encrypted {
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
-            self.tell(EventData::ShortSession { service: service.into() }, emit);
+            self.tell(EventData::ShortSession { service: service.into(), spoofable: false }, emit);
         }
     }
 

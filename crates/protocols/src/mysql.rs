@@ -123,7 +123,7 @@ impl Handshake {
         match packet[HEADER_BYTES - 1..] {
             [2..=255, OK, ..] if has_user => emit(credentials.judged(Service::Mysql, true)),
             [2..=255, ERROR, ..] if REFUSALS.contains(&error) => {
-                emit(credentials.judged(Service::Mysql, false));
+                emit(credentials.judged(Service::Mysql, false).unasked_if(!has_user));
             }
             [2..=255, MORE_DATA, FULL_AUTHENTICATION] if has_user => {
                 self.stage = Stage::ScrambleRefused;

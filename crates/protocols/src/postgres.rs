@@ -164,7 +164,8 @@ impl Startup {
                 self.password.filter(|_| self.is_clear).unwrap_or_else(Password::unknown).digest();
             emit(
                 Credentials { user: self.parameters.user[..].into(), password }
-                    .judged(Service::Postgres, succeeded),
+                    .judged(Service::Postgres, succeeded)
+                    .unasked_if(self.password.is_none()),
             );
         }
         Next::Nothing

@@ -158,11 +158,21 @@ impl<'a> Finding<'a> {
         password: Digest,
     ) -> Self {
         let (service, user) = (service.into(), cut_user(user));
+        let (repeated, spoofable) = (false, false);
         let data = match succeeded {
-            true => EventData::LoginSucceeded { service, user, password, repeated: false },
-            false => EventData::LoginFailed { service, user, password, repeated: false },
+            true => EventData::LoginSucceeded { service, user, password, repeated, spoofable },
+            false => EventData::LoginFailed { service, user, password, repeated, spoofable },
         };
         Self { data, from_client: false }
+    }
+
+    /// Marks a verdict whose request was not seen. Anyone could forge it, so the flow passes it on
+    /// only after a whole handshake.
+    pub(crate) fn unasked_if(mut self, is_unasked: bool) -> Self {
+        if let Some(spoofable) = self.data.spoofable() {
+            *spoofable = is_unasked;
+        }
+        self
     }
 }
 

@@ -105,7 +105,10 @@ impl Session {
             Some(Command::StartTls) if is("OK") => return Next::Tls,
             // However the client hid its command, this code leaves no doubt.
             _ if is("NO") && tag != b"*" && self.has_commands && !self.had_gap => {
-                after(text, "[AUTHENTICATIONFAILED").map(|_| Credentials::default())
+                if after(text, "[AUTHENTICATIONFAILED").is_some() && blames_credentials(text) {
+                    emit(Credentials::unseen(Service::Imap));
+                }
+                None
             }
             _ => None,
         };

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use self::requests::{Request, Requests};
+use crate::credentials::Credentials;
 use crate::lines::{Lines, number, split_word};
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp, take};
 use crate::sasl::is_mechanism;
@@ -44,7 +45,10 @@ impl Redis {
     fn reply(&mut self, line: &[u8], emit: Emit) {
         if line.starts_with(b"-WRONGPASS") || line.starts_with(b"-ERR invalid password") {
             let login = std::iter::from_fn(|| self.waiting.pop_front()).find(Request::is_login);
-            return emit(login.unwrap_or_default().0.judged(Service::Redis, false));
+            return match login {
+                Some(Request(credentials)) => emit(credentials.judged(Service::Redis, false)),
+                None => emit(Credentials::unseen(Service::Redis)),
+            };
         }
         if let [b'$', digits @ ..] = line {
             self.left = number(digits, 10).map_or(0, |len| len.saturating_add(2));

@@ -119,7 +119,7 @@ fn report(verdict: Verdict, emit: Emit) {
         Verdict::WrongPassword => login(false),
         Verdict::LoggedIn => login(true),
         Verdict::KeyRefused => {
-            let data = EventData::KeyRefused { service: Service::Ssh.into() };
+            let data = EventData::KeyRefused { service: Service::Ssh.into(), spoofable: false };
             Finding { data, from_client: false }
         }
     });

@@ -150,7 +150,8 @@ impl Telnet {
     fn verdict(&mut self, succeeded: bool, emit: Emit) {
         let password = std::mem::take(&mut self.password);
         let password = if self.hears_client { password } else { Password::unknown() };
-        emit(Finding::login(Service::Telnet, succeeded, &self.user, password.digest()));
+        let login = Finding::login(Service::Telnet, succeeded, &self.user, password.digest());
+        emit(login.unasked_if(!self.hears_client));
         self.phase = if succeeded { Phase::LoggedIn } else { Phase::Idle };
     }
 }

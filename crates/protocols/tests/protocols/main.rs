@@ -2,6 +2,7 @@ mod captures;
 mod databases;
 mod dns;
 mod encrypted;
+mod forged;
 mod ftp;
 mod fuzz;
 mod harness;

@@ -1,0 +1,56 @@
+//! A verdict on a login needs its request, or a handshake that proves the client's address.
+
+use seine_flow::{Config, Flows};
+use seine_model::tcp::{ACK, SYN};
+use seine_model::{Addr, Event, EventKind, Packet};
+
+use crate::harness::*;
+
+type Sent<'a> = (bool, u8, &'a [u8]);
+
+const HANDSHAKE: [Sent; 3] = [(true, SYN, b""), (false, SYN | ACK, b""), (true, ACK, b"")];
+
+/// Whether each failed login is `spoofable`.
+fn failures(port: u16, segments: &[Sent]) -> Vec<bool> {
+    let (config, mut flows) = (Config::new(&needs(&[])).unwrap(), Flows::default());
+    let (mut next, mut found) = ([0; 2], Vec::new());
+    for &(from_client, flags, payload) in segments {
+        let [own, other] = [from_client, !from_client].map(usize::from);
+        let [src, dst] = [own, other].map(|side| Addr::v4(0xc000_0201 + side as u32));
+        let packet =
+            Packet { src, dst, flags, seq: next[own], ..segment(port, from_client, payload) };
+        next[own] += packet.len + u32::from(flags & SYN != 0);
+        flows.packet(&config, &packet, flows.prefetch(&packet), &mut |event: &Event| {
+            if event.kind() == EventKind::LoginFailed {
+                found.push(event.data.field("spoofable").unwrap().number() != 0);
+            }
+        });
+    }
+    found
+}
+
+#[test]
+fn a_refusal_by_itself_counts_only_after_a_whole_handshake() {
+    let smb = [&b"\0\0\0\x48\xfeSMB@\0\0\0\x6d\0\0\xc0\x01"[..], &[0; 59]].concat();
+    for (port, refusal) in [
+        (6379, &b"-WRONGPASS\r\n"[..]),
+        (3306, b"\x09\0\0\x02\xff\x15\x04#28000"),
+        (5432, b"R\0\0\0\x08\0\0\0\x03E\0\0\0\x0cC28P01\0\0"),
+        (23, b"login: Password: Login incorrect\r\n"),
+        (445, &smb),
+    ] {
+        let after = |before: &[Sent]| failures(port, &[before, &[(false, ACK, refusal)]].concat());
+        assert_eq!(after(&HANDSHAKE), [false], "port {port}");
+        for before in [&[], &HANDSHAKE[..1], &HANDSHAKE[..2], &HANDSHAKE[1..2], &HANDSHAKE[2..]] {
+            assert_eq!(after(before), [], "port {port}, after {before:?}");
+        }
+    }
+}
+
+#[test]
+fn without_one_each_request_gets_one_verdict_that_is_marked() {
+    let tries: [Sent; 2] =
+        [(true, ACK, b"AUTH secret\r\n"), (false, ACK, b"-WRONGPASS\r\n-WRONGPASS\r\n")];
+    assert_eq!(failures(6379, &tries), [true]);
+    assert_eq!(failures(6379, &[&HANDSHAKE[..], &tries].concat()), [false, false]);
+}
