@@ -7,6 +7,7 @@ use crate::{Undecoded, Zones};
 const PACKET_HEADER: u16 = 1;
 const PAYLOAD: u16 = 9;
 const VLAN: u16 = 20;
+const VLAN_TAG: u16 = 2;
 /// The top bits of an attribute's type are flags.
 const TYPE_MASK: u16 = 0x3fff;
 const IP_FAMILIES: [u8; 2] = [2, 10];
@@ -25,9 +26,15 @@ pub fn payload(mut rest: Rest, zones: Zones) -> Result<(u16, Rest), Undecoded> {
             PACKET_HEADER if !IP_FAMILIES.contains(&family) => {
                 kind = Some(u16::from_be_bytes(*rest.peek()?)).filter(|&kind| kind != 0);
             }
-            // It holds two attributes of eight bytes: the tag's EtherType, and the tag.
-            VLAN if len == 16 => {
-                rest.zone = zones.within_vlan(rest.zone, super::be16(rest.peek::<14>()?, 12))
+            // It holds attributes of eight bytes, in any order: the tag, and its EtherType.
+            VLAN => {
+                let (inner, _) =
+                    rest.captured.get(..len.into()).unwrap_or_default().as_chunks::<8>();
+                if let Some(tag) =
+                    inner.iter().find(|it| number([it[2], it[3]]) & TYPE_MASK == VLAN_TAG)
+                {
+                    rest.zone = zones.within_vlan(rest.zone, super::be16(tag, 4));
+                }
             }
             PAYLOAD => {
                 rest.set_len(len.into());

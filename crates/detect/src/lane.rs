@@ -194,7 +194,6 @@ impl LaneReader {
             frames += record.sum();
             if record.has_packet {
                 *hint = flows.prefetch(&record.packet);
-                flows.prefetch_history(&record.packet);
                 if let Some(repeats) = &mut repeats {
                     let latest = &mut latest_run[usize::from(hint.byte())];
                     let before = earlier.get(usize::from(*latest)).filter(|run| run.hint == *hint);

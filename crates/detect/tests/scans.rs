@@ -32,7 +32,9 @@ const ANSWERED: Script = (proto::UDP, &[(0, UP, 0), (30, DOWN, 0)]);
 const REPLY: Script = (proto::UDP, &[(0, DOWN, 0)]);
 const CALL: Script = (proto::UDP, &[(0, UP, 0), (400, UP, 0), (800, UP, 0), (1200, UP, 0)]);
 
-const SCANS: [Script; 12] = [
+const SCANS: [Script; 14] = [
+    (proto::TCP, &[(0, UP, 0x3f)]),
+    (proto::TCP, &[(0, UP, SYN), (30, DOWN, RST | ACK), (31, UP, SYN | ACK)]),
     SILENT,
     REFUSED,
     (proto::TCP, &[(0, UP, SYN), (30, DOWN, SYN | ACK), (32, UP, RST)]),
@@ -263,8 +265,10 @@ fn so_is_a_peer_whose_usual_port_is_dead_but_not_a_sweep_beside_it() {
     for mut trace in Trace::several() {
         for (good, dead) in [(GOOD, LOST), (ANSWERED, DATAGRAM)] {
             trace.play((150, 0..50), 0, |trace, nth| {
+                let other = trace.rng.u16(10_000..);
                 let (port, script) =
-                    if nth % 3 == 0 { (trace.rng.u16(10_000..), good) } else { (6346, dead) };
+                    [(other, good), (other, dead), (6346, dead), (6346, dead), (other, good)]
+                        [nth as usize % 5];
                 ((trace.client(0), trace.server(nth), port), script)
             });
         }
@@ -324,7 +328,7 @@ fn an_outage_after_a_pause_is_quiet_but_a_scan_of_a_subnet_that_begins_well_is_n
         };
         let mut outage = trace.clone();
         outage.play((90, 0..60), 0, to(GOOD, 0, 30));
-        outage.play((3000, 200..1000), 0, to(LOST, 0, 60)).is_quiet();
+        outage.play((3000, 90..890), 0, to(LOST, 0, 60)).is_quiet();
         let mut scan = trace.clone();
         scan.play((20, 0..10), 0, to(GOOD, 0, 20));
         scan.play((230, 10..125), 0, to(REFUSED, 20, 230)).names(trace.client(0), "");
@@ -342,7 +346,7 @@ fn a_slow_link_may_wait_for_many_answers_but_hides_no_scan() {
         let client = trace.client(0);
         trace.play((1, 0..1), 0, to(SLOW, 0));
         trace.clone().play((50, 10..11), 0, to(SLOW, 1)).is_quiet();
-        trace.play((50, 10..30), 0, to(SILENT, 1)).names(client, "");
+        trace.play((75, 10..30), 0, to(SILENT, 1)).names(client, "");
     }
 }
 
@@ -394,5 +398,61 @@ fn one_direction_of_ordinary_traffic_is_quiet() {
         let wake_up =
             |trace: &mut Trace, nth| ((trace.client(0), trace.server(nth), 443), LONE_ACK);
         trace.clone().play((60, 0..1), 0, wake_up).is_quiet();
+    }
+}
+
+#[test]
+fn a_burst_is_quiet_however_its_dead_servers_fail() {
+    for (trace, dead) in Trace::several().zip([LOST, REFUSED, SILENT, REFUSED]) {
+        for (count, port, dead_percent) in [(5000, 443, 10), (600, 993, 5), (90, 8333, 60)] {
+            let mut trace = trace.clone();
+            trace.play((count, 0..0), 0, |trace, nth| {
+                let script = if trace.rng.u8(..100) < dead_percent { dead } else { GOOD };
+                ((trace.client(0), trace.server(nth * 997), port), script)
+            });
+            trace.is_quiet();
+        }
+    }
+}
+
+#[test]
+fn a_nat_address_may_reach_the_same_few_servers_and_miss_new_ones() {
+    for (mut trace, lost_percent) in Trace::several().zip([2, 4, 5, 6]) {
+        trace.play((6000, 0..200), 0, |trace, nth| {
+            let is_lost = trace.rng.u8(..100) < lost_percent;
+            let server = if is_lost { 1000 + nth * 97 } else { trace.rng.u32(..300) };
+            ((trace.client(0), trace.server(server), 443), if is_lost { LOST } else { GOOD })
+        });
+        trace.is_quiet();
+    }
+}
+
+#[test]
+fn health_checks_and_traceroutes_are_quiet() {
+    let check = (proto::TCP, &[(0, UP, SYN), (2, DOWN, SYN | ACK), (3, UP, RST | ACK)][..]);
+    for (trace, (backends, first_port)) in
+        Trace::several().zip([(26, 33_000), (40, 33_434), (200, 44_444), (900, 60_000)])
+    {
+        let checks =
+            |trace: &mut Trace, nth| ((trace.client(0), trace.server(nth % backends), 80), check);
+        trace.clone().play((5000, 0..200), 0, checks).is_quiet();
+        let hops = |trace: &mut Trace, nth| {
+            ((trace.client(0), trace.server(0), first_port + nth as u16), DATAGRAM)
+        };
+        trace.clone().play((2000, 0..100), 0, hops).is_quiet();
+    }
+}
+
+#[test]
+fn answers_before_a_scan_excuse_none_of_it() {
+    for (trace, port) in Trace::several().zip([22, 443, 4444, 37_215]) {
+        let to = |script, first| {
+            move |trace: &mut Trace, nth| {
+                ((trace.client(0), trace.server(first + 997 * nth), port), script)
+            }
+        };
+        let mut trace = trace.clone();
+        trace.play((5000, 0..5), 0, to(GOOD, 0)).play((25, 5..6), 0, to(REFUSED, 1));
+        trace.names(trace.client(0), port);
     }
 }

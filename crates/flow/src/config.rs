@@ -1,10 +1,10 @@
 use seine_model::{EventKind, EventSet, Limits, Needs};
 use seine_protocols::{Error, Readers};
 
-/// The history needs both events of a pair to judge either.
-const PAIRED: [[EventKind; 2]; 2] = [
-    [EventKind::ContactMade, EventKind::ContactMissed],
-    [EventKind::LoginFailed, EventKind::LoginSucceeded],
+/// The history needs all events of a group to judge any of them.
+const GROUPS: [&[EventKind]; 2] = [
+    &[EventKind::ContactMade, EventKind::ContactMissed, EventKind::ContactLost],
+    &[EventKind::LoginFailed, EventKind::LoginSucceeded],
 ];
 
 /// What one rule set asks of flows.
@@ -16,6 +16,8 @@ pub struct Config {
     needs: Needs,
     readers: Readers,
     pub(crate) lengths: bool,
+    /// Whether an answer or a refusal waits for its timer.
+    pub(crate) delays_contacts: bool,
     pub(crate) limits: Limits,
 }
 
@@ -23,14 +25,15 @@ impl Config {
     pub fn new(needs: &Needs) -> Result<Self, Error> {
         let (handled, mut needs) =
             (needs.events.iter().copied().collect::<EventSet>(), needs.clone());
-        let paired = PAIRED.into_iter().filter(|pair| pair.iter().any(|&kind| handled.has(kind)));
-        needs.events.extend(paired.flatten());
+        let groups = GROUPS.into_iter().filter(|group| group.iter().any(|&kind| handled.has(kind)));
+        needs.events.extend(groups.flatten());
         Ok(Self {
             handled,
             events: needs.events.iter().copied().collect(),
             needs: needs.clone(),
             readers: Readers::new(&needs)?,
             lengths: needs.lengths,
+            delays_contacts: needs.scores,
             limits: needs.limits,
         })
     }

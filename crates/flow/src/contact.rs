@@ -2,8 +2,11 @@
 //!
 //! An attempt is decided by the first sign of an answer, which a scanner can forge or ignore. A
 //! contact takes a whole handshake, a reply, or a conversation that goes on, and may come late.
+//!
+//! For rules that keep scores, the timer that finds a silence also reports an answer or a refusal.
+//! They see contacts in the order of their tries, so the misses of a burst do not follow its answers.
 
-use seine_model::{Event, EventData, Packet, proto};
+use seine_model::{Event, EventData, Packet, proto, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
 use crate::key::{Key, Side};
@@ -20,7 +23,7 @@ const _: () = assert!(bit::UNANSWERED / ONE_PACKET + 1 == CONVERSATION_PACKETS a
 /// Starts to wait for a contact.
 #[inline]
 pub fn await_it(flow: &mut Flow) {
-    flow.state |= ONE_PACKET;
+    flow.state |= ONE_PACKET | bit::DUE;
 }
 
 #[inline]
@@ -34,11 +37,11 @@ pub fn counts_packets(flow: &Flow) -> bool {
     is_awaited(flow) && !flow.has(HANDSHAKE)
 }
 
-/// Lets a flow make good the miss of a failed attempt that it replaces.
+/// Lets a flow go on with the try of a failed attempt that it replaces, and make good its miss.
 #[inline]
 pub fn inherit(flow: &mut Flow, replaced: &Flow) {
-    if replaced.has_failed() && replaced.has(bit::MISSED) && replaced.client() == opener(flow) {
-        flow.state |= bit::MISSED | ONE_PACKET;
+    if replaced.has_failed() && replaced.client() == opener(flow) {
+        flow.state = flow.state & !bit::DUE | ONE_PACKET;
     }
 }
 
@@ -60,11 +63,15 @@ pub fn packet<K: Key>(
     let (from_opener, has_handshake) = (sender == opener, flow.has(HANDSHAKE));
     let answered = !from_opener || flow.has(of(!opener, bit::SENT));
     let is_made = match segment {
-        Some(Segment::Reset) if answered => {
-            flow.state &= !bit::UNANSWERED;
-            return miss(flow, opener, output);
+        Some(Segment::Reset) if answered && !has_handshake => {
+            // Once both sides have sent, nothing says which of them began.
+            report(flow, opener, true, output);
+            return flow.state &= !bit::UNANSWERED;
         }
-        Some(Segment::Reset) => false,
+        _ if has_handshake && flow.has(bit::CLOSED) => false,
+        // A health check aborts a connection that it has made, which acknowledges the answer. The
+        // RST of a half-open scan comes from a host that knows of no connection, and has no ACK.
+        Some(Segment::Reset) => from_opener && answered && packet.flags & tcp::ACK != 0,
         // Two taps may show the last two steps of a handshake in either order.
         _ if !from_opener => !has_handshake || flow.has(bit::CLIENT_ACKED),
         Some(Segment::Ack) if answered || packet.len > 0 => true,
@@ -73,27 +80,60 @@ pub fn packet<K: Key>(
         _ if flow.state & bit::UNANSWERED == bit::UNANSWERED => true,
         _ => return flow.state += ONE_PACKET,
     };
-    if is_made {
-        let late = flow.has(bit::MISSED);
-        flow.state &= !(bit::UNANSWERED | bit::MISSED);
+    if !is_made {
+        return;
+    }
+    flow.state &= !bit::UNANSWERED;
+    if !flow.has(bit::DUE) {
+        output.event(flow, opener, made(answered));
+    } else if is_stray(flow, output) {
         // A connection that is met in mid-stream says nothing of how its client fares.
-        if late || !is_stray(flow, output) {
-            output.event(flow, opener, EventData::ContactMade { answered, late, stray: false });
-        }
+        flow.state &= !bit::DUE;
+    } else if !output.config.delays_contacts {
+        flow.state &= !bit::DUE;
+        output.event(flow, opener, made(answered));
     }
 }
 
+/// Says what has come of a try so far, unless that has been said.
 #[inline]
-pub fn miss<K: Key>(flow: &mut Flow, opener: Side, output: &mut Output<K, impl FnMut(&Event)>) {
-    flow.state |= bit::MISSED;
-    // A RST ends the wait, and a timer does not.
-    let (stray, refused) = (is_stray(flow, output), !is_awaited(flow));
-    let followed_up = flow.has(bit::CLIENT_ACKED) && !flow.has(of(!opener, bit::SENT));
-    let missed = EventData::ContactMissed { stray, refused, followed_up, repeated: false };
-    output.event(flow, opener, missed);
+pub fn report<K: Key>(
+    flow: &mut Flow,
+    opener: Side,
+    refused: bool,
+    output: &mut Output<K, impl FnMut(&Event)>,
+) {
+    if !flow.has(bit::DUE) {
+        return;
+    }
+    flow.state &= !bit::DUE;
+    let answered = flow.has(of(!opener, bit::SENT));
+    let verdict = match is_awaited(flow) || flow.has_failed() {
+        false => made(answered),
+        true => EventData::ContactMissed {
+            stray: is_stray(flow, output),
+            refused,
+            followed_up: flow.has(bit::CLIENT_ACKED) && !answered,
+            repeated: false,
+        },
+    };
+    output.event(flow, opener, verdict);
+}
+
+/// Reports a handshake that has ended, without waiting for its timer.
+#[inline]
+pub fn report_early<K: Key>(flow: &mut Flow, output: &mut Output<K, impl FnMut(&Event)>) {
+    if !is_stray(flow, output) {
+        report(flow, flow.client(), flow.has(bit::CLOSED), output);
+    }
+}
+
+/// The history fills in the rest.
+fn made(answered: bool) -> EventData<'static> {
+    EventData::ContactMade { answered, late: false, stray: false }
 }
 
 #[inline]
 fn is_stray<K: Key, E>(flow: &Flow, output: &Output<K, E>) -> bool {
-    !flow.has(HANDSHAKE) && output.key.ends().proto == proto::TCP
+    !flow.has(HANDSHAKE) && !flow.has_failed() && output.key.ends().proto == proto::TCP
 }

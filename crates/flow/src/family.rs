@@ -126,8 +126,14 @@ impl<K: Key> Family<K> {
                 }
                 flow
             }
-            _ if segment == Some(Segment::Reset) => return Time::MAX,
-            old => {
+            // No host sends a RST with a SYN or a FIN for a connection that it does not know.
+            _ if segment == Some(Segment::Reset) && packet.flags & (tcp::SYN | tcp::FIN) == 0 => {
+                return Time::MAX;
+            }
+            mut old => {
+                if let Some(old) = old.as_mut().filter(|old| old.deadline > now) {
+                    contact::report_early(old, output);
+                }
                 let replaced = old.as_deref().filter(|old| old.deadline > now);
                 let flow = start(&mut self.timers, common, packet, segment, replaced, output);
                 match old {
@@ -173,7 +179,7 @@ impl<K: Key> Family<K> {
                         common.sessions.release(flow);
                         let ends = if flow.has(bit::CLIENT_ACKED) { now } else { Time::MAX };
                         flow.fail(now.saturating_add(config.limits.linger));
-                        self.timers.cancel_recent(config.limits.attempt, key, flow.serial);
+                        settle(&mut self.timers, flow, true, output);
                         return ends;
                     }
                     (false, _) => {
@@ -190,9 +196,7 @@ impl<K: Key> Family<K> {
                 flow.deadline = now.saturating_add(config.limits.linger);
             }
         }
-        if had_timer && !needs_timer(flow) {
-            self.timers.cancel_recent(config.limits.attempt, key, flow.serial);
-        }
+        settle(&mut self.timers, flow, had_timer, output);
         // What a RST carries is a diagnostic, and no part of the stream.
         if segment != Some(Segment::Reset) {
             read(flow, &mut self.timers, common, (packet, payload), sender, was_closed, output);
@@ -212,12 +216,18 @@ impl<K: Key> Family<K> {
         }
     }
 
+    /// Starts loading what a timer a little after the first will look up.
+    #[inline]
+    pub fn prefetch_later(&self, common: &Common, history: &History) {
+        if let Some(Timer { key, sender, .. }) = self.timers.later(TIMER_LOOKAHEAD) {
+            self.table.prefetch(key.hash(&common.seed));
+            history.prefetch(&key.endpoints(*sender));
+        }
+    }
+
     /// Fires the first timer.
     pub fn fire(&mut self, common: &mut Common, config: &Config, emit: &mut impl FnMut(&Event)) {
-        let Some((moment, timer, later)) = self.timers.pop(TIMER_LOOKAHEAD) else { return };
-        if let Some(later) = later {
-            self.table.prefetch(later.hash(&common.seed));
-        }
+        let Some((moment, timer)) = self.timers.pop() else { return };
         let Timer { key, sender, serial, purpose, .. } = timer;
         let spot = self.table.find(&key, key.hash(&common.seed));
         // A flow that is forgotten at this very time is so by a timer set no earlier than this.
@@ -236,9 +246,7 @@ impl<K: Key> Family<K> {
         if was_pending {
             decide(flow, verdict, sender, output);
         }
-        if contact::is_awaited(flow) {
-            contact::miss(flow, sender, output);
-        }
+        contact::report(flow, sender, flow.has(bit::CLOSED), output);
         if was_pending && verdict.kind() == EventKind::AttemptFailed {
             common.sessions.release(flow);
             flow.fail(moment.time.saturating_add(config.limits.linger));
@@ -266,7 +274,24 @@ fn may_change(flow: &Flow, packet: &Packet, sender: Side) -> bool {
 
 #[inline]
 fn needs_timer(flow: &Flow) -> bool {
-    flow.has(bit::PENDING) || contact::is_awaited(flow)
+    flow.has(bit::PENDING | bit::DUE)
+}
+
+/// Does without a flow's timer if that has nothing left to do, or may outlast the flow.
+#[inline]
+fn settle<K: Key>(
+    timers: &mut Timers<K>,
+    flow: &mut Flow,
+    had_timer: bool,
+    output: &mut Output<K, impl FnMut(&Event)>,
+) {
+    let limits = &output.config.limits;
+    if flow.has(bit::CLOSED) && (!output.config.delays_contacts || limits.linger < limits.attempt) {
+        contact::report_early(flow, output);
+    }
+    if had_timer && !needs_timer(flow) {
+        timers.cancel_recent(limits.attempt, output.key, flow.serial);
+    }
 }
 
 #[inline]
@@ -336,11 +361,11 @@ fn start<K: Key>(
     if wants_contacts(config) && segment.map_or(is_try, |first| first != Segment::SynAck) {
         contact::await_it(&mut flow);
     }
+    if let Some(replaced) = replaced.filter(|_| wants_contacts(config)) {
+        contact::inherit(&mut flow, replaced);
+    }
     if needs_timer(&flow) {
         wait_for_answer(timers, common, &flow, packet, config);
-    }
-    if let Some(replaced) = replaced {
-        contact::inherit(&mut flow, replaced);
     }
     flow
 }

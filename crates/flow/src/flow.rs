@@ -27,8 +27,8 @@ pub mod bit {
     pub const READ_OUT: u16 = 1 << 12;
     /// While a contact is awaited: a count of the opener's packets, which starts at one.
     pub const UNANSWERED: u16 = 0b11 << 13;
-    /// Its contact has been reported as missed.
-    pub const MISSED: u16 = 1 << 15;
+    /// Its timer has yet to report its contact.
+    pub const DUE: u16 = 1 << 15;
 }
 
 /// A flow in 18 bytes. The default, with no state, is that of an empty slot.
@@ -64,7 +64,7 @@ impl Flow {
     /// Ends an attempt that has failed. Its session must have been released.
     #[inline]
     pub fn fail(&mut self, until: Time) {
-        self.state = self.state & (bit::CLIENT_IS_HIGH | bit::MISSED) | bit::CLOSED;
+        self.state = self.state & (bit::CLIENT_IS_HIGH | bit::DUE) | bit::CLOSED;
         self.deadline = until;
     }
 

@@ -1,5 +1,5 @@
 use seine_decode::Defragmenter;
-use seine_model::{Endpoints, Event, Moment, Packet, SECOND, Time, proto, tcp};
+use seine_model::{Event, Moment, Packet, SECOND, Time};
 
 use crate::family::{Common, Family};
 use crate::history::History;
@@ -52,23 +52,6 @@ impl Flows {
             true => self.narrow.prefetch(&self.common, packet),
             false => self.wide.prefetch(&self.common, packet),
         })
-    }
-
-    /// Starts loading the history of a packet's client, if the packet looks like a first answer.
-    #[inline(always)]
-    pub fn prefetch_history(&self, packet: &Packet) {
-        let &Packet { src: server, dst: client, src_port, dst_port, proto, zone, .. } = packet;
-        if packet.flags == tcp::SYN | tcp::ACK || (proto == proto::UDP) & (src_port < dst_port) {
-            let (client_port, server_port) = (dst_port, src_port);
-            self.history.prefetch(&Endpoints {
-                client,
-                server,
-                client_port,
-                server_port,
-                proto,
-                zone,
-            });
-        }
     }
 
     /// Starts loading the flows of the first timers that are due before `end`. It pays when these
@@ -175,15 +158,18 @@ impl Flows {
     #[inline(never)]
     fn upkeep(&mut self, config: &Config, last: Time, emit: &mut impl FnMut(&Event)) {
         let time_of = |moment: Option<Moment>| moment.map_or(Time::MAX, |moment| moment.time);
-        let emit = &mut |event: &Event| self.history.pass(config, event, emit);
         let next_timer = loop {
             match (self.narrow.timers.first(), self.wide.timers.first()) {
                 (Some(narrow), wide)
                     if narrow.time <= last && wide.is_none_or(|wide| narrow <= wide) =>
                 {
+                    self.narrow.prefetch_later(&self.common, &self.history);
+                    let emit = &mut |event: &Event| self.history.pass(config, event, emit);
                     self.narrow.fire(&mut self.common, config, emit);
                 }
                 (_, Some(wide)) if wide.time <= last => {
+                    self.wide.prefetch_later(&self.common, &self.history);
+                    let emit = &mut |event: &Event| self.history.pass(config, event, emit);
                     self.wide.fire(&mut self.common, config, emit)
                 }
                 (narrow, wide) => break time_of(narrow).min(time_of(wide)),

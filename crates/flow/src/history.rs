@@ -1,5 +1,5 @@
 //! What an address pair has lately done, beyond the life of its flows: which services the client
-//! has reached, and which credentials it has sent.
+//! has reached or missed, and which credentials it has sent.
 //!
 //! Every event passes through here on its way to the rules. Doing this once spares each rule a
 //! table of its own, and the store an update for each connection.
@@ -9,12 +9,20 @@ use seine_model::{
 };
 
 use crate::Config;
-use crate::flow::{Flow, bit, serial};
+use crate::flow::{Flow, serial};
 use crate::key::{Key, Narrow, Seed, Wide};
 use crate::table::{Reaper, Slot, Table};
 
 /// In the place of a protocol, in the key of some credentials. No event has it.
 const CREDENTIALS: u8 = u8::MAX;
+
+/// What a client last found at a service. Every entry of credentials has the first.
+const REACHED: u16 = 1;
+/// Reached, and then tried in vain: the service has an outage.
+const LOST: u16 = 2;
+const MISSED: u16 = 4;
+/// Missed, though only by stray segments.
+const STRAY: u16 = 8;
 
 /// Each entry is kept as a flow would be, with the time of its last report as its serial.
 #[derive(Default)]
@@ -52,22 +60,37 @@ impl History {
     fn admits(&mut self, config: &Config, event: &mut Event) -> bool {
         let (ends, now, limits) = (&event.endpoints, event.moment.time, &config.limits);
         match &mut event.data {
-            EventData::ContactMade { late, .. } => {
+            EventData::ContactMade { late, stray, .. } => {
                 let (service, clock) = (service(ends), serial(now, None));
                 let Some(known) = self.renew(&service, now, limits.contact) else {
-                    self.add(&service, now, limits.contact);
+                    self.add(&service, REACHED, now, limits.contact);
                     return true;
                 };
+                (*late, *stray) = (known.has(MISSED | STRAY), known.state == STRAY);
                 let since_report = Time::from(clock.wrapping_sub(known.serial)) * (SECOND / 1000);
                 let is_due = *late || since_report >= limits.contact;
+                known.state = REACHED;
                 if is_due {
                     known.serial = clock;
                 }
                 is_due
             }
-            // A service that was working and is now tried in vain has an outage.
-            EventData::ContactMissed { .. } => {
-                self.renew(&service(ends), now, limits.contact).is_none()
+            EventData::ContactMissed { stray, repeated, .. } => {
+                let (service, missed) = (service(ends), if *stray { STRAY } else { MISSED });
+                let Some(known) = self.renew(&service, now, limits.contact) else {
+                    self.add(&service, missed, now, limits.contact);
+                    return true;
+                };
+                match known.state {
+                    // Rules may pass over a stray miss, so it does not stand for a real try.
+                    STRAY if !*stray => known.state = MISSED,
+                    STRAY | MISSED => *repeated = true,
+                    REACHED if !*stray => {
+                        (known.state, event.data) = (LOST, EventData::ContactLost {})
+                    }
+                    _ => return false,
+                }
+                true
             }
             EventData::LoginFailed { user, password, repeated, .. }
             | EventData::LoginSucceeded { user, password, repeated, .. }
@@ -76,7 +99,7 @@ impl History {
                 let credentials = credentials(ends, user, *password);
                 *repeated = self.renew(&credentials, now, limits.credentials).is_some();
                 if !*repeated {
-                    self.add(&credentials, now, limits.credentials);
+                    self.add(&credentials, REACHED, now, limits.credentials);
                 }
                 true
             }
@@ -99,9 +122,9 @@ impl History {
         Some(entry)
     }
 
-    fn add(&mut self, key: &Packet, now: Time, life: Time) {
+    fn add(&mut self, key: &Packet, state: u16, now: Time, life: Time) {
         let (deadline, serial) = (now.saturating_add(life), serial(now, None));
-        let flow = Flow { state: bit::SENT, deadline, serial, reading: 0 };
+        let flow = Flow { state, deadline, serial, reading: 0 };
         let reaper = &mut Reaper { seed: &self.seed, now, release: |_: &Flow| {} };
         match Narrow::fits(key) {
             true => self.narrow.add(Slot { key: Narrow::of(key).0, flow }, reaper),

@@ -201,6 +201,11 @@ fn load_flow(common: &mut Common, now: Time, input: &mut Input) -> Result<Flow, 
     if input.version == 1 {
         flow.state &= !v1::NAMED;
     }
+    if input.version == 2 {
+        // This bit said that a miss had been reported, and an answer was reported at once.
+        let is_due = flow.has(bit::UNANSWERED) && !flow.has(bit::DUE);
+        flow.state = flow.state & !bit::DUE | if is_due { bit::DUE } else { 0 };
+    }
     if flow.state == 0 {
         return Err(LoadError::Damaged);
     }

@@ -86,15 +86,19 @@ impl<K: Copy + Eq> Timers<K> {
         self.first.map(|(moment, _)| moment)
     }
 
-    /// Takes the next timer, and shows the one that is this many places `later` in its queue.
+    /// The timer that is this many places behind the next one in its queue.
     #[inline]
-    pub fn pop(&mut self, later: usize) -> Option<(Moment, Timer<K>, Option<K>)> {
+    pub fn later(&self, places: usize) -> Option<&Timer<K>> {
+        self.queues[self.first?.1].timers.get(places)
+    }
+
+    /// Takes the next timer.
+    #[inline]
+    pub fn pop(&mut self) -> Option<(Moment, Timer<K>)> {
         let (moment, queue) = self.first?;
-        let timers = &mut self.queues[queue].timers;
-        let later = timers.get(later).map(|timer| timer.key);
-        let timer = timers.pop_front()?;
+        let timer = self.queues[queue].timers.pop_front()?;
         self.find_first();
-        Some((moment, timer, later))
+        Some((moment, timer))
     }
 
     #[inline]

@@ -8,6 +8,8 @@ pub struct Needs {
     pub events: BTreeSet<EventKind>,
     /// Whether some rule reads the length of a packet.
     pub lengths: bool,
+    /// Whether some rule keeps a score, and so needs contacts in the order of their tries.
+    pub scores: bool,
     pub patterns: Vec<Pattern>,
     pub limits: Limits,
 }

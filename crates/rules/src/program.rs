@@ -10,7 +10,7 @@ use crate::code::Compiled;
 use crate::diagnostics::{Checked, Diagnostics, Sources};
 use crate::slice::{Context, slice};
 use crate::stored_layout::{describe_handler, describe_table};
-use crate::table::{Spec, stable_hash};
+use crate::table::{Kind, Spec, stable_hash};
 use crate::{Explanation, Line, RuleInfo, RuleSet};
 
 /// Immutable, and shared by all that run it.
@@ -141,6 +141,7 @@ impl Program {
             window_ns: rule.tables[at].kind.lifetime_ns(rule.tables[at].window_ns),
             keep: keep.unwrap_or(u64::MAX),
         }));
+        self.needs.scores |= rule.tables.iter().any(|table| table.kind == Kind::Score);
         self.table_owners.resize(self.tables.len(), self.rules.len() - 1);
         let context = Context {
             rule: self.rules.len() - 1,

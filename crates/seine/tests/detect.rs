@@ -41,11 +41,15 @@ fn the_end_of_input_fires_the_last_seconds_timers() {
 fn sources_of_equal_time_merge_by_name() {
     // Only a reset that follows its SYN fails the attempt at once.
     let dir = Dir::new()
-        .with("syn.pcap", Capture::scan(24).syn(2 * SECOND_US, 25).0)
+        .with("failed.seine", "rule failed { on attempt_failed { alert client } }")
+        .with("syn.pcap", Capture::new().syn(2 * SECOND_US, 25).0)
         .with("reset.pcap", Capture::new().reset(2 * SECOND_US, 25).0);
-    let time = |arguments| dir.seine(arguments).exits(0).records()[0]["timestamp"].clone();
-    assert_eq!(time("detect -r syn.pcap -r reset.pcap"), "2027-01-15T08:00:03.000000+0000");
-    assert_eq!(time("detect -r z=reset.pcap -r syn.pcap"), "2027-01-15T08:00:02.000000+0000");
+    let time = |sources: &str| {
+        let run = dir.seine(&format!("detect --rules failed.seine {sources}"));
+        run.exits(0).records()[0]["timestamp"].clone()
+    };
+    assert_eq!(time("-r syn.pcap -r reset.pcap"), "2027-01-15T08:00:03.000000+0000");
+    assert_eq!(time("-r z=reset.pcap -r syn.pcap"), "2027-01-15T08:00:02.000000+0000");
 }
 
 #[test]

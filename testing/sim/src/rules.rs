@@ -5,10 +5,10 @@ use seine_rules::{RuleSet, random_rule};
 
 /// Each built-in file, with those of its rules that get low thresholds and short windows.
 const LOWERED: [(&str, &[&str]); 4] = [
-    ("scans", &["address_scan", "port_scan", "slow_scan", "scan_outbreak"]),
+    ("scans", &["address_scan", "port_scan", "slow_scan", "scan_outbreak", "udp_sweep"]),
     ("logins", &["flow_guessing", "password_guessing", "account_guessing", "guess_succeeded"]),
     ("dns", &["nxdomain_burst"]),
-    ("probes", &["udp_sweep", "stealth_scan"]),
+    ("probes", &["stealth_scan"]),
 ];
 
 /// Between them they hold state that depends on order, keys from branches, and a central table.

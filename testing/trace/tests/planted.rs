@@ -72,12 +72,12 @@ fn lookalikes_raise_nothing_and_hide_no_attack() {
 #[test]
 fn lookalikes_pass_the_thresholds() {
     let spec = spec("rate=1k,lookalikes=3k,seconds=100,attacks=none");
-    let unforgiving = detector(&[
-        "all.answers_per_miss=100000",
-        "all.misses_per_peer=0",
-        "all.logins_per_failure=100000",
-        "all.max_typos=0",
-    ]);
+    let settings = ["all.logins_per_failure=100000", "all.max_typos=0"].map(String::from);
+    let mut rules = RuleSet::load(None, &settings).unwrap();
+    for (_, text) in &mut rules.files {
+        *text = text.replace(".lower(worth(", ".lower(0 * worth(");
+    }
+    let unforgiving = Arc::new(Detector::compile(&rules).unwrap());
     let rules: BTreeSet<_> = alerts(&spec, &unforgiving).into_iter().map(|it| it.rule).collect();
     for rule in "address_scan slow_scan subnet_scan password_guessing subnet_guessing".split(' ') {
         assert!(rules.contains(rule), "{rule} is not among {rules:?}");

@@ -291,6 +291,28 @@ fn zones_hold_the_chosen_ids() {
 }
 
 #[test]
+fn a_logged_vlan_tag_is_found_before_or_after_its_ether_type() {
+    let (tag, kind) = ([6, 0, 2, 0, 0, 10, 0, 0], [6, 0, 1, 0, 0x81, 0, 0, 0]);
+    for vlan in [join![tag, kind], join![kind, tag]] {
+        let data = join![[2, 0, 0, 1, 20, 0, 20, 0x80], vlan, [49, 0, 9, 0], inner(), [0; 3]];
+        let mut source = Source::new(Zones::Vlan);
+        assert_eq!(source.accept(&frame(link::NFLOG, &data), 1).1.unwrap().zone, 10);
+    }
+}
+
+#[test]
+fn a_ds_lite_home_is_known_by_its_end_of_the_tunnel() {
+    let ends = |address_at: usize, last: u8| {
+        let mut ip = inner();
+        ip[address_at..][..4].copy_from_slice(&[192, 0, 0, last]);
+        let (tunnel, mut source) = (ipv6(4, &ip), Source::new(Zones::None));
+        accept(&mut source, 1, &tunnel).map(|packet| (packet.src, packet.dst)).unwrap()
+    };
+    assert_eq!([ends(12, 2), ends(16, 6)], [(CLIENT_V6, SERVER), (CLIENT, SERVER_V6)]);
+    assert_eq!(ends(12, 8), (Addr::v4(0xc000_0008), SERVER));
+}
+
+#[test]
 fn all_of_a_gre_key_is_a_zone_unless_it_can_be_nvgres() {
     let zone = |key: u32| {
         let ip = outer_ipv4(

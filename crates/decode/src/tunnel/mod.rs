@@ -6,7 +6,7 @@ mod gre;
 mod l2tp;
 mod udp;
 
-use seine_model::{Packet, proto};
+use seine_model::{Addr, Packet, proto};
 
 use super::link_layer::{self, ether};
 use super::{Rest, guess, ip, transport};
@@ -99,10 +99,25 @@ fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<Packet<'a>, Undec
     let mut rest = Rest::of(outer);
     let kind = skip_header(outer, &mut rest, zones).ok()?;
     match link_layer::skip_links(kind, &mut rest, zones).ok()? {
-        ether::IPV4 | ether::IPV6 => ip::parse(rest).ok().map(Ok),
+        ether::IPV4 | ether::IPV6 => ip::parse(rest).ok().map(|inner| Ok(name_home(inner, outer))),
         ether::ARP | ether::LLDP => Some(Err(NotIp)),
         _ => None,
     }
+}
+
+/// Every DS-Lite home sends from 192.0.0.0/29 (RFC 7335), so only its end of the tunnel
+/// tells it from the others.
+#[inline(always)]
+fn name_home<'a>(mut inner: Packet<'a>, outer: &Packet) -> Packet<'a> {
+    let is_shared = |address: Addr| address.0 & !7 == Addr::v4(0xc000_0000).0;
+    if outer.proto == IPV4_IN_IP && !outer.src.is_v4() {
+        for (address, end) in [(&mut inner.src, outer.src), (&mut inner.dst, outer.dst)] {
+            if is_shared(*address) {
+                *address = end;
+            }
+        }
+    }
+    inner
 }
 
 /// Returns the EtherType of what follows the tunnel's own header.

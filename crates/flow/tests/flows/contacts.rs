@@ -10,11 +10,16 @@ use crate::random;
 
 /// Each event with the names of its marks, as `made answered@30`.
 fn contacts(talk: &Talk) -> Vec<String> {
+    contacts_for(true, talk)
+}
+
+fn contacts_for(scores: bool, talk: &Talk) -> Vec<String> {
     let describe = |seen: &Seen| {
-        let kind = if seen.kind == ContactMade { "made" } else { "missed" };
+        let kind = seen.kind.name().trim_start_matches("contact_");
         format!("{}@{}", [&[kind], &seen.marks[..]].concat().join(" "), seen.moment.time / MS)
     };
-    talk.run(&config(&[ContactMade, ContactMissed])).0.iter().map(describe).collect()
+    let needs = Needs { scores, ..needs(&[ContactMade, ContactMissed, ContactLost]) };
+    talk.run(&Config::new(&needs).unwrap()).0.iter().map(describe).collect()
 }
 
 fn tcp(script: impl Fn(&mut Talk) -> &mut Talk) -> Vec<String> {
@@ -37,19 +42,22 @@ fn a_handshake_is_a_contact_in_whichever_order_taps_show_it() {
     let [syn, answer, ack] = [(UP, SYN), (DOWN, SYN | ACK), (UP, ACK)];
     for steps in [[syn, answer, ack], [answer, syn, ack], [syn, ack, answer]] {
         let found = tcp(|talk| steps.iter().fold(talk, |talk, step| talk.flags(step.0, step.1)));
-        assert_eq!(found, ["made answered@0"], "{steps:?}");
+        assert_eq!(found, ["made answered@1000"], "{steps:?}");
     }
 }
 
 #[test]
 fn half_a_handshake_is_a_miss() {
     assert_eq!(tcp(|t| t.flags(UP, SYN)), ["missed@1000"]);
-    assert_eq!(tcp(|t| t.flags(UP, SYN).at(5).flags(DOWN, RST | ACK)), ["missed@5"]);
-    assert_eq!(tcp(|t| t.flags(UP, SYN).flags(DOWN, SYN | ACK).at(5).flags(UP, RST)), ["missed@5"]);
+    assert_eq!(tcp(|t| t.flags(UP, SYN).at(5).flags(DOWN, RST | ACK)), ["missed refused@1000"]);
+    assert_eq!(
+        tcp(|t| t.flags(UP, SYN).flags(DOWN, SYN | ACK).at(5).flags(UP, RST)),
+        ["missed refused@1000"]
+    );
     assert_eq!(tcp(|t| t.flags(UP, SYN).flags(DOWN, SYN | ACK)), ["missed@1000"]);
     assert_eq!(tcp(|t| t.flags(DOWN, SYN | ACK).at(5).flags(UP, SYN)), ["missed@1005"]);
     let acks = tcp(|t| (0..9).fold(t.flags(UP, SYN), |t, _| t.flags(UP, ACK)).flags(UP, RST));
-    assert_eq!(acks, ["missed@1000"]);
+    assert_eq!(acks, ["missed followed_up@1000"]);
     assert!(tcp(|t| t.flags(DOWN, SYN | ACK).flags(UP, RST)).is_empty(), "backscatter");
 }
 
@@ -70,9 +78,9 @@ fn a_late_answer_takes_the_miss_back() {
 
 #[test]
 fn a_conversation_that_goes_on_is_a_contact_with_no_answer_seen() {
-    assert_eq!(tcp(|t| t.flags(UP, SYN).flags(UP, ACK).at(40).say(UP, "hello")), ["made@40"]);
+    assert_eq!(tcp(|t| t.flags(UP, SYN).flags(UP, ACK).at(40).say(UP, "hello")), ["made@1000"]);
     assert_eq!(udp(&[0, 20, 40].map(|ms| (ms, UP))), ["missed@1000"]);
-    assert_eq!(udp(&[0, 20, 40, 60].map(|ms| (ms, UP))), ["made@60"]);
+    assert_eq!(udp(&[0, 20, 40, 60].map(|ms| (ms, UP))), ["made@1000"]);
     let mut pings = Talk::new(proto::ICMP, 0);
     (0..9).for_each(|_| _ = pings.flags(UP, 8));
     assert_eq!(contacts(&pings), ["missed@1000"]);
@@ -81,7 +89,7 @@ fn a_conversation_that_goes_on_is_a_contact_with_no_answer_seen() {
 #[test]
 fn a_lone_segment_is_a_stray_miss_and_a_connection_in_mid_stream_is_nothing() {
     assert_eq!(tcp(|t| t.flags(UP, ACK)), ["missed stray@1000"]);
-    assert_eq!(tcp(|t| t.flags(UP, FIN | ACK).at(5).flags(DOWN, RST)), ["missed stray@5"]);
+    assert_eq!(tcp(|t| t.flags(UP, FIN | ACK).at(5).flags(DOWN, RST)), ["missed stray refused@5"]);
     assert!(tcp(|t| t.flags(UP, ACK).flags(DOWN, ACK)).is_empty());
     assert!(tcp(|t| (0..4).fold(t, |t, _| t.flags(UP, ACK))).is_empty());
 }
@@ -89,14 +97,65 @@ fn a_lone_segment_is_a_stray_miss_and_a_connection_in_mid_stream_is_nothing() {
 #[test]
 fn a_service_is_reported_once_a_minute_and_its_outage_is_no_miss() {
     let again = tcp(|t| [0, 30_000, 59_999, 60_000, 90_000].into_iter().fold(t, connect));
-    assert_eq!(again, ["made answered@0", "made answered@60000"]);
+    assert_eq!(again, ["made answered@1000", "made answered@61000"]);
     let outage = tcp(|talk| {
         [50_000, 100_000, 160_000].into_iter().fold(connect(talk, 0), |talk, ms| {
             talk.ends.client_port += 1;
             talk.at(ms).flags(UP, SYN)
         })
     });
-    assert_eq!(outage, ["made answered@0", "missed@161000"]);
+    assert_eq!(outage, ["made answered@1000", "lost@51000", "missed@161000"]);
+}
+
+#[test]
+fn only_scores_wait_for_answers_and_refusals() {
+    let at_once =
+        |script: fn(&mut Talk) -> &mut Talk| contacts_for(false, script(&mut Talk::tcp(7000)));
+    assert_eq!(at_once(|t| connect(t, 5)), ["made answered@5"]);
+    assert_eq!(at_once(|t| t.flags(UP, SYN).at(5).flags(DOWN, RST)), ["missed refused@5"]);
+    let half_open = at_once(|t| t.flags(UP, SYN).flags(DOWN, SYN | ACK).at(5).flags(UP, RST));
+    assert_eq!(half_open, ["missed refused@5"]);
+}
+
+#[test]
+fn an_abort_that_acknowledges_the_answer_is_a_contact() {
+    let found = tcp(|t| t.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, RST | ACK));
+    assert_eq!(found, ["made answered@1000"]);
+    let too_late = tcp(|t| t.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, RST).flags(UP, ACK));
+    assert_eq!(too_late, ["missed refused@1000"]);
+}
+
+#[test]
+fn a_reset_that_no_host_would_send_is_a_stray_try() {
+    for flags in [SYN | RST, FIN | RST | ACK, 0x3f] {
+        assert_eq!(tcp(|t| t.flags(UP, flags)).len(), 1, "{flags}");
+    }
+    assert!(tcp(|t| t.flags(UP, RST | ACK)).is_empty());
+}
+
+#[test]
+fn a_flow_that_ends_before_its_timer_is_still_reported() {
+    let replaced = tcp(|t| t.flags(UP, SYN).flags(DOWN, RST).at(9).flags(UP, SYN | ACK));
+    assert_eq!(replaced, ["missed refused@9"]);
+    let reused = tcp(|t| connect(t, 0).flags(UP, RST).at(9).flags(UP, SYN));
+    assert_eq!(reused, ["made answered@9", "lost@1009"]);
+    let limits = Limits { linger: SECOND / 2, ..Limits::default() };
+    let config = Config::new(&Needs { limits, scores: true, ..needs(&[ContactMissed]) }).unwrap();
+    assert_eq!(Talk::tcp(7000).flags(UP, SYN).flags(DOWN, RST).run(&config).0.len(), 1);
+}
+
+#[test]
+fn a_service_is_missed_once_and_that_is_taken_back_once() {
+    let found = tcp(|talk| {
+        for (ms, flags) in [(0, ACK), (2000, SYN), (50_000, SYN), (100_000, SYN)] {
+            talk.ends.client_port += 1;
+            talk.at(ms).flags(UP, flags);
+        }
+        connect(connect(talk, 110_000), 120_000)
+    });
+    let repeats = ["missed repeated@51000", "missed repeated@101000"];
+    let expected = [["missed stray@1000", "missed@3000"], repeats].concat();
+    assert_eq!(found, [&expected[..], &["made answered late@111000"]].concat());
 }
 
 #[test]
@@ -105,14 +164,22 @@ fn nothing_depends_on_shards_or_saves() {
     for seed in 0..300 {
         let trace = random::trace(&mut Rng::with_seed(seed), 400);
         let limits = Limits { contact: (1 + seed % 9) * SECOND, ..Limits::default() };
-        let config =
-            Config::new(&Needs { limits, ..needs(&[ContactMade, ContactMissed, LoginFailed]) });
+        let config = Config::new(&Needs {
+            limits,
+            scores: seed % 4 > 0,
+            ..needs(&[ContactMade, ContactMissed, ContactLost, LoginFailed])
+        });
         let (config, end) = (config.unwrap(), trace[399].header.stamp.time + 9 * SECOND);
         let found = whole(&config, &trace, end);
         assert!(found == sharded(&config, &trace, end, 3), "seed {seed}");
         marks.extend(found.0.into_iter().flat_map(|seen| seen.marks));
     }
-    assert!(["answered", "late", "stray"].iter().all(|mark| marks.contains(mark)), "{marks:?}");
+    assert!(
+        ["answered", "late", "stray", "refused", "repeated"]
+            .iter()
+            .all(|mark| marks.contains(mark)),
+        "{marks:?}"
+    );
 }
 
 #[test]

@@ -152,7 +152,7 @@ impl<'a> Model<'a> {
         let found = self.flows.iter().position(|flow| [sent, reversed(sent)].contains(&flow.ends));
         let index = found.unwrap_or(self.flows.len());
         if found.is_none() {
-            if reset {
+            if reset && flags & (SYN | FIN) == 0 {
                 return;
             }
             let forward = syn || (!syn_ack && server_port <= client_port);

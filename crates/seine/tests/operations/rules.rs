@@ -81,7 +81,8 @@ fn alerts_follow_the_schedule_through_changes_under_load_and_killed_workers() {
 #[test]
 fn counts_outlive_a_change_unless_the_window_changes() {
     let probes = |hosts: std::ops::RangeInclusive<u8>| {
-        let at = |host| u64::from(host) * 1000;
+        // Each is reported before the next, so 19 come before the change and 21 after it.
+        let at = |host| u64::from(host) * 1_100_000;
         hosts.fold(Capture::new(), |all, host| all.syn(at(host), host).reset(at(host) + 1, host)).0
     };
     for (change, alerts) in [("address_scan.threshold=30", 1), ("address_scan.window=61s", 0)] {

@@ -19,10 +19,9 @@ const FIRST_GOOD_SERVER: usize = 1 << 16;
 type Probe = fn(&mut Flow, &mut Calendar) -> Time;
 
 fn half_open(flow: &mut Flow, out: &mut Calendar) -> Time {
-    flow.signal(out, Client, SYN);
-    flow.signal(out, Server, SYN | ACK);
+    let missed = forged_answer(flow, out);
     flow.signal(out, Client, RST);
-    flow.now
+    missed
 }
 
 fn syn_and_bare_ack(flow: &mut Flow, out: &mut Calendar) -> Time {
@@ -116,5 +115,7 @@ pub fn from_nat(campaign: &mut Campaign, short: usize) {
 pub fn padded(campaign: &mut Campaign, short: usize) {
     let port = campaign.rng.pick(&[443, 3_389, 8_443]);
     connect_well(campaign, 3, port);
+    // By then it has reached each of them, and reaching one again excuses nothing.
+    campaign.span.start += (campaign.span.end - campaign.span.start) / 10;
     sweep_port(campaign, ADDRESS_SCAN_SERVERS - short, port);
 }

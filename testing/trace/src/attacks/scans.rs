@@ -1,11 +1,12 @@
 //! TCP scans. Each is shaped to stay under the thresholds of the rules that it is not for.
 
-use seine_model::tcp::{ACK, SYN};
+use seine_model::tcp::{ACK, RST, SYN};
 use seine_model::{Addr, SECOND, Time};
 
 use super::Campaign;
-use crate::calendar::NO_TAP;
+use crate::calendar::{Calendar, NO_TAP};
 use crate::chance::Chance;
+use crate::flow::Flow;
 use crate::flow::Side::{Client, Server};
 
 pub const ADDRESS_SCAN_SERVERS: usize = 25;
@@ -19,9 +20,19 @@ const ROTATING_PORTS: usize = 50;
 const OUTBREAK_CLIENTS: usize = 50;
 const WIDE_SCAN_SERVERS: usize = 30_000;
 
-/// An attempt without an answer is decided this long after its SYN.
+/// A contact is reported this long after its first packet.
 pub const PATIENCE: Time = SECOND;
 pub const PORTS: &[u16] = &[22, 23, 80, 443, 445, 1_433, 3_306, 3_389, 5_900, 8_080];
+
+/// Sends a SYN, and says when its miss is reported.
+fn knock(flow: &mut Flow, out: &mut Calendar, is_refused: bool) -> Time {
+    flow.signal(out, Client, SYN);
+    let missed = flow.now + PATIENCE;
+    if is_refused {
+        flow.signal(out, Server, RST | ACK);
+    }
+    missed
+}
 
 /// Makes attempts that are refused or ignored, and says when each fails.
 fn fail(
@@ -32,13 +43,8 @@ fn fail(
     let attempt = |nth| {
         let ((client, server, port), now) = (probe(campaign, nth), campaign.moment(nth, count));
         let mut flow = campaign.flow(now, |scene| scene.tcp((client, server), port));
-        if flow.rng.chance(0.3) {
-            flow.be_refused(campaign.out);
-            flow.now
-        } else {
-            flow.signal(campaign.out, Client, SYN);
-            flow.now + PATIENCE
-        }
+        let is_refused = flow.rng.chance(0.3);
+        knock(&mut flow, campaign.out, is_refused)
     };
     (0..count).map(attempt).collect()
 }
@@ -143,10 +149,11 @@ pub fn unconfirmed_scan(campaign: &mut Campaign, short: usize) {
         let (server, now) = (campaign.target(nth), campaign.moment(nth, count));
         let mut flow = campaign.flow(now, |scene| scene.tcp((client, server), port));
         flow.route[Server as usize] = NO_TAP;
-        flow.signal(campaign.out, Client, SYN);
+        let reported = knock(&mut flow, campaign.out, false);
         flow.now += flow.delay_ns;
         flow.signal(campaign.out, Client, ACK);
-        flow.say(campaign.out, Client, "\r\n")
+        flow.say(campaign.out, Client, "\r\n");
+        reported
     };
     let times: Vec<_> = (0..count).map(attempt).collect();
     campaign.expect("unconfirmed_scan", format!("{client} {port}"), UNCONFIRMED_SERVERS, &times);
@@ -164,8 +171,7 @@ pub fn outbreak(campaign: &mut Campaign, _: usize) {
             let now = campaign.moment(step, OUTBREAK_CLIENTS * ADDRESS_SCAN_SERVERS);
             let server = campaign.target(nth);
             let mut flow = campaign.flow(now, |scene| scene.tcp((client, server), port));
-            flow.be_refused(campaign.out);
-            flow.now
+            knock(&mut flow, campaign.out, true)
         };
         let times: Vec<_> = (0..ADDRESS_SCAN_SERVERS).map(attempt).collect();
         campaign.expect("address_scan", format!("{client} {port}"), ADDRESS_SCAN_SERVERS, &times);
