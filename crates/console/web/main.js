@@ -19,6 +19,7 @@ const RATE_OVER_MS = 3500;
 
 /** @type {Status[]} */
 let recent = [];
+let hasArrived = false;
 
 /** @param {Status} status */
 function show(status) {
@@ -48,7 +49,13 @@ function show(status) {
   showShards(status);
   showHealth(status, rate);
   void refreshAlerts(status.alerts);
-  void refreshRules(status.rules);
+  void refreshRules(status.rules).then(arrive);
+}
+
+/** The browser's own jump to a section comes before the page has its height. */
+function arrive() {
+  if (!hasArrived) document.getElementById(location.hash.slice(1))?.scrollIntoView();
+  hasArrived = true;
 }
 
 /** @param {string} why */

@@ -59,7 +59,8 @@ function show() {
   const rule = known.rules.find(({ name }) => name === chosen) ?? known.rules[0];
   const buttons = known.rules.map((listed) => {
     const choose = () => changeView("rules", { source: [listed.name] });
-    const scopes = stateOf(listed).map(({ scope }) => el("span", `key ${scope}`));
+    const used = new Set(stateOf(listed).map(({ scope }) => scope));
+    const scopes = [...used].map((scope) => el("span", `key ${scope}`));
     const name = el("span", listed.enabled ? "" : "off", listed.name);
     const button = toggle(listed === rule, choose, name, ...scopes);
     return keyed(titled(button, listed.title), listed.name);

@@ -96,7 +96,11 @@ inPage("Enter opens an alert, and Enter on Close leaves it closed", async (page,
 
 inPage("a phone shows each alert's rule and subject whole", async (page, shows) => {
   await page.setViewportSize({ width: 390, height: 800 });
+  await page.goto(`${cluster.url()}?severity=2#alerts`);
   await shows("[data-offset]");
+  await page.waitForFunction(
+    () => Math.abs(document.querySelector("#alerts").offsetTop - window.scrollY) < 2,
+  );
   const cut = (elements) =>
     elements.filter((it) => it.scrollWidth > it.clientWidth || it.clientWidth < 250).length;
   assert.equal(await page.$$eval("html, #alert-rows td:is(:nth-child(3), :nth-child(4))", cut), 0);
