@@ -68,9 +68,10 @@ fn a_reply_waits_one_second_for_a_command_that_the_tap_has_lost() {
 }
 
 #[test]
-fn a_tap_that_sees_only_replies_waits_only_once() {
+fn a_tap_that_sees_only_replies_after_the_handshake_waits_only_once() {
     let mut talk = Talk::tcp(2424);
-    talk.flags(DOWN, SYN | ACK).say(DOWN, b"\xff\xfd\x18\xff\xfd\x20\xff\xfd\x23");
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
+    talk.say(DOWN, b"\xff\xfd\x18\xff\xfd\x20\xff\xfd\x23");
     for ms in [0, 2000] {
         talk.skip(UP, 20);
         talk.at(ms).say(DOWN, "Password: ").say(DOWN, "\r\nLogin incorrect\r\n");
