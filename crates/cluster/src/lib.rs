@@ -40,7 +40,7 @@ pub use group::DiskOpener;
 #[cfg(feature = "fuzzing")]
 pub use ingress::count_spooled_chunks;
 pub use ingress::{
-    Cut, Ingress, IngressError, IngressOptions, Opener, Pace, Phase, Reading, Shipment,
+    Cut, Ingress, IngressError, IngressOptions, Machine, Opener, Pace, Phase, Reading, Shipment,
     SourceIngress, SpoolDisk, Tap, TapIngress, TapOptions, frame_hash,
 };
 pub use keeper::{Keeper, KeeperHost};

@@ -12,6 +12,8 @@ pub enum Bug {
     VoteFromOldDisk,
     /// A tap's new writer sends its capture from the start of a chunk.
     SpliceWithoutOverlap,
+    /// An ingress dates frames by its own clock, however wrong.
+    TrustOwnClock,
     /// An ingress lets go of frames that the journal has not taken.
     ForgetUnsentChunks,
     /// A shard heeds a blind spot only in the round in which that begins.

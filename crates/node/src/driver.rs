@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::status::RefusedPeer;
-use seine_cluster::{Actor, Address, Input, Message, Now, Outbox, Peer};
+use seine_cluster::{Actor, Address, Input, Machine, Message, Now, Outbox, Peer};
 use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, OtherBuild};
 
 use crate::inbox::{Inbox, Inputs};
@@ -28,6 +28,27 @@ pub fn random() -> u64 {
 pub(crate) fn uptime() -> Duration {
     static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
     STARTED.elapsed()
+}
+
+pub(crate) fn machine() -> Machine {
+    // A time namespace has an uptime of its own.
+    let names = ["/proc/sys/kernel/random/boot_id", "/proc/self/timens_offsets"];
+    let boot_id = match names.map(std::fs::read) {
+        [Ok(boot), offsets] => {
+            let sum = |bytes: &[u8]| u64::from(crc32fast::hash(bytes));
+            sum(&boot) << 32 | sum(&offsets.unwrap_or_default())
+        }
+        _ => random(),
+    };
+    // A delay between the two readings only makes this less.
+    let uptime_before = |_| {
+        let machine = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+        Duration::try_from(machine).unwrap_or_default().saturating_sub(uptime())
+    };
+    Machine {
+        boot_id,
+        uptime_before: (0..MOST_CLOCK_READS).map(uptime_before).max().unwrap_or_default(),
+    }
 }
 
 /// Reads again if the thread was preempted between the clocks, which would look like their jump.

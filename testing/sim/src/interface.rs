@@ -24,6 +24,7 @@ pub struct Interface {
     /// Each frame's place on the wire, and its stamp.
     ring: VecDeque<(usize, Time)>,
     ring_frames: usize,
+    delay: Time,
     counters: Counters,
     /// The clock's error as of the last look at the wire.
     wall_error_ns: i64,
@@ -34,17 +35,18 @@ impl Interface {
     /// The frames that have passed by now are never seen. `series` names the machine.
     pub fn open(
         wire: &Arc<[Captured]>,
-        (series, ring_frames): (u64, usize),
+        (series, ring_frames, delay): (u64, usize, Time),
         surroundings: Arc<Mutex<Surroundings>>,
     ) -> Self {
         let Surroundings { true_wall, wall_error_ns, .. } = *surroundings.lock();
-        let seen = wire.partition_point(|frame| frame.due() < true_wall) as u64;
+        let seen = wire.partition_point(|frame| frame.due() + delay < true_wall) as u64;
         let counters =
             Counters { series, seen_before: seen as i64, seen, is_up: true, ..Counters::default() };
         Self {
             wire: wire.clone(),
             ring: VecDeque::new(),
             ring_frames,
+            delay,
             counters,
             wall_error_ns,
             surroundings,
@@ -59,10 +61,10 @@ impl Interface {
         let Surroundings { true_wall, wall_error_ns, .. } = *self.surroundings.lock();
         let error_ns = std::mem::replace(&mut self.wall_error_ns, wall_error_ns);
         while let Some(next) = self.wire.get(self.counters.seen as usize)
-            && next.due() <= true_wall
+            && next.due() + self.delay <= true_wall
         {
             if self.ring.len() < self.ring_frames {
-                let stamp = next.frame().time.saturating_add_signed(error_ns);
+                let stamp = (next.frame().time + self.delay).saturating_add_signed(error_ns);
                 self.ring.push_back((self.counters.seen as usize, stamp));
             } else {
                 self.counters.kernel_drops += 1;

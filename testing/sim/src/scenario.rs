@@ -10,7 +10,7 @@ use seine_model::Time;
 use seine_trace::{Attacks, Encap, Spec};
 
 use crate::rules;
-use crate::traffic::{Captured, capture};
+use crate::traffic::{Captured, Repeats, add_repeats, capture};
 use crate::world::up_to;
 
 /// The cluster has this long to form before the first frame is due.
@@ -47,11 +47,19 @@ pub struct Source {
     pub rotates: bool,
     /// Whether a live source's second machine stands by from the start.
     pub has_standby: bool,
+    /// Whether some frames come again and again on its wire.
+    pub has_repeats: bool,
+    /// How late each of its two machines gets the wire.
+    pub mirror_delays: [Time; 2],
     pub ring_frames: usize,
     pub spool_bytes: u64,
 }
 
 impl Source {
+    pub fn longest_delay(&self) -> Time {
+        self.mirror_delays[0].max(self.mirror_delays[1])
+    }
+
     /// A live tap's ingress registers by itself.
     pub fn registers_with_others(&self) -> bool {
         self.joins_at.is_none() && self.feed != Feed::Live
@@ -168,6 +176,11 @@ impl Scenario {
         self.memory.is_some_and(|limit| limit.bytes < MemoryLimit::LEAST_BYTES)
     }
 
+    /// When a source's last frame has reached all its machines.
+    pub fn end_of(&self, source: usize) -> Duration {
+        self.traffic_end() + Duration::from_nanos(self.sources[source].longest_delay())
+    }
+
     /// When the last frame is due.
     pub fn traffic_end(&self) -> Duration {
         WARM_UP + Duration::from_nanos(self.trace.duration())
@@ -228,6 +241,17 @@ fn sources(trace: &Spec, fault_level: FaultLevel, is_tight: bool, rng: &mut Rng)
             1 if is_live => drop(frames.drain(frames.len() / 8 + 1..frames.len() * 7 / 8)),
             _ => {}
         }
+        let (mirror, mut mirror_delays) = (&mut Rng::with_seed(trace.seed + tap as u64), [0; 2]);
+        let has_repeats = is_live && trace.seed.is_multiple_of(5);
+        if has_repeats {
+            add_repeats(&mut frames, start..start + trace.duration(), Repeats::draw(mirror));
+        }
+        if is_live && trace.seed.is_multiple_of(7) {
+            // Alerts wait for a later copy of the wire when it takes over.
+            let delays: &[Time] =
+                if fault_level == FaultLevel::Calm { &[30] } else { &[30, 300, 1_100, 2_000] };
+            mirror_delays[mirror.usize(..2)] = pick(mirror, delays) * 1_000_000;
+        }
         let is_late = tap > 0 && fault_level == FaultLevel::Storm && rng.u8(..4) == 0;
         let joins_at = is_late.then(|| up_to(3 * WARM_UP, rng));
         let files = if feed == Feed::Live { 1 } else { pick(rng, &[1, 1, 2, 3]) };
@@ -240,6 +264,8 @@ fn sources(trace: &Spec, fault_level: FaultLevel, is_tight: bool, rng: &mut Rng)
             files,
             rotates: !is_live && trace.seed >> tap & 1 == 1,
             has_standby: is_live && rng.bool(),
+            has_repeats,
+            mirror_delays,
             ring_frames: if is_storm && rng.u8(..4) == 0 { 100 } else { usize::MAX },
             spool_bytes: if is_storm && rng.u8(..4) == 0 {
                 rng.u64(4_000..40_000)
@@ -262,12 +288,26 @@ impl fmt::Display for Scenario {
             self.trace
         )?;
         writeln!(f, "{founders} keepers and {spare_keepers} spare; worker nodes {worker_nodes:?}")?;
-        for Source { name, feed, joins_at, files, rotates, has_standby, spool_bytes, .. } in
-            &self.sources
+        for Source {
+            name,
+            feed,
+            joins_at,
+            files,
+            rotates,
+            has_standby,
+            spool_bytes,
+            has_repeats,
+            mirror_delays,
+            ..
+        } in &self.sources
         {
             let frames: Vec<_> = files.iter().map(|file| file.len()).collect();
             write!(f, "{name}: {feed:?}, frames {frames:?}, joins at {joins_at:.3?}, ")?;
-            writeln!(f, "rotates {rotates}, standby {has_standby}, spool of {spool_bytes} bytes")?;
+            write!(
+                f,
+                "rotates {rotates}, standby {has_standby}, mirrors {mirror_delays:?} ns late, "
+            )?;
+            writeln!(f, "repeats {has_repeats}, spool of {spool_bytes} bytes")?;
         }
         write!(f, "{:?}; {:?}", self.memory, charter.shape)
     }

@@ -134,7 +134,15 @@ impl Site {
     pub fn tap_machine(&self, id: ProcessId) -> Option<TapMachine> {
         let process = &self.world.processes[id];
         let series = (self.world.on_machine_of(id)[0] as u64) << 32 | process.boots;
-        Some(TapMachine { series, spool: process.spool.clone()? })
+        let source = self.source_of(id)?;
+        let is_second = id == self.the(Job::Feeder(source)) + 1;
+        let delay = self.scenario.sources[source].mirror_delays[usize::from(is_second)];
+        Some(TapMachine {
+            series,
+            delay,
+            booted_at: process.booted_at,
+            spool: process.spool.clone()?,
+        })
     }
 
     pub fn tell(&self, news: String) {
@@ -153,7 +161,7 @@ impl Site {
 
     pub fn supervise(&mut self) {
         for (number, source) in self.scenario.sources.iter().enumerate() {
-            let is_due = (WARM_UP..self.scenario.traffic_end()).contains(&self.world.now);
+            let is_due = (WARM_UP..self.scenario.end_of(number)).contains(&self.world.now);
             if is_due && source.feed == Feed::Live {
                 let (running, mut record) =
                     (self.running(|job| job == Job::Feeder(number)), self.record.lock());
@@ -185,7 +193,7 @@ impl Site {
         };
         // While a tap has traffic, each of its machines keeps an ingress running.
         let is_on_air = self.scenario.sources[source].feed == Feed::Live
-            && self.world.now < self.scenario.traffic_end();
+            && self.world.now < self.scenario.end_of(source);
         is_on_air
             || record.has_registered
                 && record.sources[source].finished_at.is_none_or(is_open_again)
@@ -210,7 +218,7 @@ impl Site {
             }
             Job::Feeder(source) if self.scenario.sources[source].feed == Feed::Live => {
                 let machine = self.tap_machine(id).expect("a tap's machines have spools");
-                let is_gap = self.world.now >= self.scenario.traffic_end()
+                let is_gap = self.world.now >= self.scenario.end_of(source)
                     && self.running(|job| job == Job::Feeder(source)).is_empty();
                 self.record.lock().sources[source].tap.note_start(&env.name, is_gap);
                 let is_second = id == self.the(Job::Feeder(source)) + 1;

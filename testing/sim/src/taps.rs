@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use seine_cluster::Bug;
+use seine_detect::{BlindSpan, Blindness, SourceReceipt};
+use seine_model::{SECOND, Time};
 
 use crate::check;
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, Source, WARM_UP};
 use crate::site::{Job, Site};
+use crate::traffic::{Repeats, add_repeats};
+use crate::users::TapRecord;
 use crate::world::{LinkFault, Side};
 
 const FAULT_AT: Duration = WARM_UP.saturating_add(Duration::from_secs(2));
@@ -15,7 +19,12 @@ const FAULT_AT: Duration = WARM_UP.saturating_add(Duration::from_secs(2));
 /// The first few runs with 20 s of traffic on two live taps that have no standby, at the fault's start.
 fn runs() -> impl Iterator<Item = Run> {
     let suits = |scenario: &Scenario| {
-        let is_lone_tap = |source: &Source| source.feed == Feed::Live && !source.has_standby;
+        let is_lone_tap = |source: &Source| {
+            source.feed == Feed::Live
+                && !source.has_standby
+                && !source.has_repeats
+                && source.longest_delay() == 0
+        };
         scenario.sources.len() == 2 && scenario.sources.iter().all(is_lone_tap)
     };
     Scenario::all_long_and_calm(suits).take(3).map(|(mut scenario, rng)| {
@@ -127,4 +136,97 @@ fn frames_that_a_full_disk_did_not_take_are_not_said_to_wait_in_the_spool() {
         .map(|full_until| runs().find_map(|run| stop_in_outage(run, full_until)).unwrap());
     let is_empty = last_words.each_ref().map(|words| words.ends_with(" 0 spooled"));
     assert_eq!(is_empty, [false, true], "{last_words:?}");
+}
+
+/// The first tap's receipt, and whether it has taken each frame of the wire.
+fn receipt(run: Run) -> (SourceReceipt, bool) {
+    let (record, frames) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].len());
+    assert_eq!(outcome(run).0, None);
+    let receipt = record.lock().sources[0].tap.receipt.clone().unwrap();
+    let is_whole = receipt.accepted == frames as u64 && receipt.blind_spans.is_empty();
+    (receipt, is_whole)
+}
+
+/// The writer crashes beside a standby, and later takes the source back. The wire repeats one
+/// frame all the time, and keeps each `kept`th of the others.
+fn takeovers(mirror_delays: [Time; 2], kept: usize) -> Run {
+    let suits =
+        |it: &Scenario| it.sources[0].feed == Feed::Live && it.sources[0].files[0].len() > 2_000;
+    let (mut scenario, rng) = Scenario::long_and_calm(|it| suits(it) && !it.sources[0].has_repeats);
+    let (start, source) = (scenario.trace.start_time(), &mut scenario.sources[0]);
+    let mut wire = source.files[0].to_vec();
+    add_repeats(
+        &mut wire,
+        start..start + 20 * SECOND,
+        Repeats { round: 1, apart: SECOND / 250, kept },
+    );
+    (source.files, source.has_standby, source.mirror_delays) =
+        (vec![wire.into()], true, mirror_delays);
+    source.has_repeats = true;
+    scenario.fault_level = FaultLevel::OneFault;
+    let mut run = Run::new(Site::new(scenario, rng));
+    run.wait_until(FAULT_AT * 2, |_| None).unwrap();
+    let writer = run.site.the(Job::Feeder(0));
+    run.site.world.kill(writer);
+    run.site.down_until[writer] = FAULT_AT * 3;
+    run
+}
+
+#[test]
+fn takeovers_are_whole_if_a_frame_is_unique_and_list_a_short_gap_if_none_is() {
+    for delays in [[0, 0], [0, SECOND / 3], [0, 2 * SECOND], [2 * SECOND, 0]] {
+        assert!(receipt(takeovers(delays, 100)).1, "{delays:?}");
+        let (receipt, _) = receipt(takeovers(delays, 0));
+        let gaps: Vec<_> = receipt.blind_spans.iter().map(|gap| gap.frames).collect();
+        assert_eq!(gaps, [None, None], "{delays:?}");
+    }
+}
+
+#[test]
+fn a_loss_beside_a_listed_gap_and_a_needless_gap_are_noticed() {
+    let broken_by = |kept, tamper: fn(&mut TapRecord)| {
+        let mut run = takeovers([0, 0], kept);
+        run.converge().and_then(|()| run.audit()).unwrap();
+        let record = &mut run.site.record.lock();
+        tamper(&mut record.sources[0].tap);
+        let violation = check::check(&run.site.scenario, record).unwrap_err();
+        assert!(violation.detail.contains("frames were sent"), "{violation:?}");
+        violation.promise
+    };
+    let forget_one = |tap: &mut TapRecord| tap.receipt.as_mut().unwrap().blind_spans.truncate(1);
+    assert_eq!(broken_by(0, forget_one), check::Promise::RefusalsCounted);
+    let add_one = |tap: &mut TapRecord| {
+        let (from_ns, cause) = (tap.starts[0] + 5 * SECOND, Blindness::NoCapture);
+        let gap = BlindSpan { from_ns, until_ns: from_ns + SECOND, frames: None, cause };
+        tap.receipt.as_mut().unwrap().blind_spans.push(gap);
+    };
+    assert_eq!(broken_by(1, add_one), check::Promise::Whole);
+}
+
+#[test]
+fn a_spool_is_dated_rightly_whatever_the_clocks_of_its_ingresses_said() {
+    for errors in [[3_600, 0], [0, -31_536_000], [-3_600, 5]] {
+        let mut run = runs().next().unwrap();
+        let tap = run.site.the(Job::Feeder(0));
+        run.site.spool_by_clocks(tap, errors.map(|error| error * SECOND as i64), false);
+        run.site.record.lock().sources[0].tap.was_unwatched = true;
+        let (receipt, _) = receipt(run);
+        let is_short = |gap: &BlindSpan| gap.length() < SECOND * 3 / 2 && gap.frames.is_some();
+        assert!(receipt.blind_spans.iter().all(is_short), "{errors:?}: {receipt:?}");
+    }
+}
+
+#[test]
+fn no_batch_passes_the_keepers_clocks_even_from_an_ingress_that_trusts_its_own() {
+    let mut run = runs().next().unwrap();
+    Bug::TrustOwnClock.during(|| {
+        for id in run.site.running(|job| matches!(job, Job::Feeder(_))) {
+            run.site.world.kill(id);
+            run.site.world.processes[id].wall_error_ns = 10 * SECOND as i64;
+        }
+        run.wait_until(FAULT_AT + Duration::from_secs(8), |_| None).unwrap();
+    });
+    let (status, wall) = (run.status(), run.site.world.wall());
+    let furthest = status.sources.iter().map(|source| source.end_ns).max().unwrap();
+    assert!(furthest < wall + 2 * SECOND, "{} ns ahead", furthest - wall);
 }

@@ -1,10 +1,13 @@
 //! The frames of a run, as they are in files and on wires.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
 use seine_capture::{Frame, Frames, Next, ReadError};
 use seine_model::{SECOND, Time};
+
+use crate::scenario::pick;
 
 #[derive(Clone)]
 pub struct Captured {
@@ -47,6 +50,30 @@ pub fn capture(
         frames.push(Captured { head, data: frame.data.into() });
     }
     frames
+}
+
+/// The wire's first few frames come round again and again, as a keepalive or a test loop does.
+pub struct Repeats {
+    pub round: usize,
+    pub apart: Time,
+    /// One in this many of the other frames stays. With 0 none does.
+    pub kept: usize,
+}
+
+impl Repeats {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let (round, apart) = (pick(rng, &[1, 1, 3, 40]), pick(rng, &[4, 4, 300]) * SECOND / 1_000);
+        Self { round, apart, kept: pick(rng, &[1, 1, 300, 0]) }
+    }
+}
+
+pub fn add_repeats(frames: &mut Vec<Captured>, span: Range<Time>, repeats: Repeats) {
+    let Repeats { round, apart, kept } = repeats;
+    let round: Vec<_> = frames.iter().take(round).cloned().collect();
+    let others = frames.drain(..).skip(round.len()).step_by(kept.max(1)).filter(|_| kept > 0);
+    let times = span.step_by(apart as usize);
+    *frames = times.zip(round.iter().cycle()).map(|(time, it)| it.at(time)).chain(others).collect();
+    frames.sort_by_key(Captured::due);
 }
 
 /// How many frames a capture program writes to each of its rotated files.

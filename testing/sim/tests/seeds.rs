@@ -39,6 +39,7 @@ fn every_promise_is_kept_through_every_fault() {
         "as a standby",
         "is to succeed",
         "takes no writes",
+        "spooled by clocks",
         "has taken over",
         "the clock",
         "scale to",

@@ -9,7 +9,7 @@ use std::time::Duration;
 use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::{Progress, Standing};
-use crate::message::tap::{CaptureId, Successor, TapHealth, TapNews, TapReport};
+use crate::message::tap::{CaptureId, OVERLAP, Successor, TapHealth, TapNews, TapReport};
 use crate::message::tuning::ms;
 
 /// An ingress that is unheard for this long is passed over.
@@ -160,6 +160,7 @@ impl Candidates {
         TapNews {
             settled_until: source.map(|source| source.observed()),
             holds_time: source.is_some_and(|source| !source.standing.is_sealed()),
+            has_ended: source.is_some_and(|source| source.standing == Standing::Ended),
             chosen: self.choose(source, opened_at, now) == Some(capture),
             relieved_by: relief.map(|writer| match writer.standby {
                 true => Successor::Standby,
@@ -183,10 +184,19 @@ impl Candidates {
             Some(source) => source.standing != Standing::Ended || !is_writer(candidate),
             None => !candidate.report.standby,
         };
+        let is_its =
+            |other: &&Candidate| source.is_some_and(|it| other.report.session == Some(it.session));
+        let last_writer = self.by_capture.values().find(is_its);
+        // Another copy of the mirror may be earlier or later, and no frame tells which until then.
+        let overlaps = |candidate: &Candidate| {
+            last_writer.is_none_or(|it| {
+                it.report.series == candidate.report.series || it.report.health.link_down
+            }) || candidate.is_capturing_at(settled.saturating_sub(OVERLAP))
+        };
         let rank = |candidate: &Candidate| {
             let TapReport { standby, leaving, health, .. } = &candidate.report;
             let resumes_at = candidate.resumes_at(settled)?;
-            let is_fit = !(*leaving || health.link_down);
+            let is_fit = !(*leaving || health.link_down) && overlaps(candidate);
             let is_ready = is_fit && candidate.is_capturing_at(settled);
             let newest = candidate.report.capturing_since.filter(|_| is_ready && !standby);
             Some((std::cmp::Reverse(resumes_at), newest, is_fit, is_writer(candidate), !standby))
@@ -198,8 +208,6 @@ impl Candidates {
             return Some(best.report.capture);
         };
         let has_gap = resumes_at.0 > settled && settled > 0;
-        let is_its = |other: &&Candidate| other.report.session == Some(source.session);
-        let last_writer = self.by_capture.values().find(is_its);
         let has_left = last_writer.is_some_and(|it| it.report.leaving && it.connection.is_none());
         let writer_is_silent =
             writer.is_none() && !has_left && self.dead_session != Some(source.session);

@@ -22,7 +22,7 @@ use self::admission::{Admission, Applicant, Manner, Spooled};
 use self::intake::Intake;
 #[cfg(feature = "fuzzing")]
 pub use self::live::count_spooled_chunks;
-pub use self::live::{Shipment, SpoolDisk, TapIngress, TapOptions, frame_hash};
+pub use self::live::{Machine, Shipment, SpoolDisk, TapIngress, TapOptions, frame_hash};
 use self::outgoing::Outgoing;
 use self::reading::Recognition;
 pub use self::reading::{Cut, Opener, Reading, Tap};

@@ -47,6 +47,10 @@ pub enum IngressError {
     OtherFile { frames: u64 },
     #[error("this file was ingested before, and the source has since gone on to another")]
     Repeated,
+    #[error("the keepers' clocks were set back; start this ingress again to date its frames anew")]
+    Ahead,
+    #[error("stopped before any frame was offered")]
+    NeverStarted,
     #[error("{0}")]
     Other(String),
 }

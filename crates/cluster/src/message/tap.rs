@@ -13,6 +13,11 @@ pub(crate) const LONGEST_ABSENCE: Time = 600 * SECOND;
 /// A journal takes no batch of a live source that ends further after the keepers' time.
 pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
 
+/// Two copies of a mirror are at most 2 s apart, and two corrected clocks add a little.
+pub(crate) const FAR: Time = 2 * SECOND + SECOND / 4;
+/// A capture that has run for this long holds every frame that another copy may have just had.
+pub(crate) const OVERLAP: Time = 2 * FAR;
+
 /// Names what one process read from one socket. It is drawn at each start.
 pub(crate) type CaptureId = u64;
 
@@ -25,14 +30,27 @@ pub(crate) struct InterfaceCount {
 }
 
 impl InterfaceCount {
-    pub fn follows(self, other: Self) -> bool {
-        self.series == other.series && self.frames >= other.frames
-    }
-
     pub fn since(self, earlier: Self) -> Option<u64> {
         let frames = self.frames.saturating_sub(earlier.frames).max(0) as u64;
         (self.series == earlier.series).then_some(frames)
     }
+}
+
+/// One run of a machine. Its uptime is the same for all its processes, whatever its clock says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Boot {
+    pub id: u64,
+    /// When it began, by a capture's clock.
+    pub at: i64,
+}
+
+/// A frame that its capture saw only once within [`OVERLAP`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Landmark {
+    pub hash: u32,
+    pub time: Time,
+    /// The frames between it and the mark.
+    pub frames_after: u64,
 }
 
 /// Where a live source stands, in terms that let any capture of the same wire go on from there.
@@ -42,12 +60,39 @@ pub(crate) struct TapMark {
     pub next_chunk: u64,
     /// The capture's frames before this time are settled.
     pub until: Time,
-    /// Hashes of its last accepted frames, oldest first, and the time of the newest.
+    /// Hashes of its last frames, oldest first, and the time of the newest.
     pub tail: Vec<u32>,
     pub tail_time: Time,
-    pub refused_after_tail: u64,
     pub count: InterfaceCount,
-    pub has_kernel_drops: bool,
+    /// When the capture began.
+    #[serde(default)]
+    pub since: Time,
+    /// Newest first. Format 2 has neither these nor a boot.
+    #[serde(default)]
+    pub landmarks: Option<Vec<Landmark>>,
+    #[serde(default)]
+    pub boot: Option<Boot>,
+    /// When it last found that the kernel had dropped frames.
+    #[serde(default)]
+    pub last_drop: Option<Time>,
+}
+
+impl TapMark {
+    pub fn landmarks(&self) -> Vec<Landmark> {
+        let last =
+            self.tail.last().map(|&hash| Landmark { hash, time: self.tail_time, frames_after: 0 });
+        self.landmarks.clone().unwrap_or_else(|| Vec::from_iter(last))
+    }
+
+    /// Dates it later by `shift`.
+    pub fn shift(&mut self, shift: i64) {
+        let landmarks = self.landmarks.iter_mut().flatten().map(|landmark| &mut landmark.time);
+        let times = [&mut self.since, &mut self.until, &mut self.tail_time].into_iter();
+        for time in times.chain(landmarks).chain(&mut self.last_drop) {
+            *time = time.saturating_add_signed(shift);
+        }
+        self.boot.iter_mut().for_each(|boot| boot.at = boot.at.saturating_add(shift));
+    }
 }
 
 /// What a batch of a live source has beyond a file's.
@@ -76,6 +121,8 @@ pub(crate) struct TapReport {
     pub dead_session: Option<u64>,
     /// Since when it has captured. `None` until it knows the cluster's time, and once it has stopped.
     pub capturing_since: Option<Time>,
+    /// That of its interface's count, which only captures of one interface share.
+    pub series: Option<u64>,
     /// The other spans of time whose frames it holds.
     pub spans: Vec<Range<Time>>,
     pub knows_time: bool,
@@ -101,6 +148,8 @@ pub(crate) struct TapNews {
     pub settled_until: Option<Time>,
     /// Whether the other sources wait for it.
     pub holds_time: bool,
+    /// Whether its writer has ended it.
+    pub has_ended: bool,
     /// This ingress is the one to go on from there.
     pub chosen: bool,
     /// Another ingress is the writer, and has captured all that is not settled.

@@ -23,7 +23,7 @@ use self::builds::CapturingBuilds;
 use self::spool::SpoolFolder;
 use self::spool_place::{MovedSpool, default_root, former_root};
 use self::threads::Threads;
-use crate::driver::{now, random};
+use crate::driver::{machine, now, random};
 use crate::{Access, Client, Error};
 
 const STANDING_BY: &str = "standing by until the sources' present ingress goes quiet";
@@ -114,7 +114,15 @@ pub fn ingest(
     for (Interface { source, open }, folders) in interfaces.into_iter().zip(prepared) {
         let TapFolders { spool, spool_bytes, keys, builds } = folders;
         let (seeds, standby, patient) = (access.seeds.clone(), options.standby, options.wait);
-        let options = TapOptions { source, seeds, nonce: random(), standby, patient, spool_bytes };
+        let options = TapOptions {
+            source,
+            seeds,
+            nonce: random(),
+            standby,
+            patient,
+            spool_bytes,
+            machine: machine(),
+        };
         let tap = TapIngress::new(options, (spool, keys), || Ok((open()?, now())));
         threads.spawn(Box::new(tap.map_err(Error::Other)?), Some(builds), access)?;
     }

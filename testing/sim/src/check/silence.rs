@@ -107,6 +107,10 @@ pub(super) fn blind_spots_fit_the_losses(
     accounts: &[Account],
     receipt: &Receipt,
 ) -> Result<(), Violation> {
+    // Which of several equal frames was lost, the frames alone cannot tell.
+    if scenario.sources.iter().any(|source| source.has_repeats) {
+        return Ok(());
+    }
     let wires: Vec<_> = scenario
         .sources
         .iter()
@@ -121,8 +125,8 @@ pub(super) fn blind_spots_fit_the_losses(
     let mut unexcused = Receipt { absences: Vec::new(), ..receipt.clone() };
     unexcused.sources.iter_mut().for_each(|source| source.blind_spots.clear());
     only_a_loss_excuses(&wires, &silences(accepted(), unexcused), &seen)?;
-    // Wrong clocks move a try away from its answer.
-    if record.clocks_were_set {
+    // Wrong clocks and late mirrors move a try away from its answer.
+    if record.clocks_were_set || scenario.sources.iter().any(|it| it.longest_delay() > 0) {
         return Ok(());
     }
     no_loss_accuses(scenario, record, (accounts, &wires), &seen)

@@ -1,17 +1,38 @@
 //! Holds what the journal took of a live tap against what its wire carried.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use seine_capture::Refusal;
 use seine_cluster::frame_hash;
-use seine_detect::SourceReceipt;
+use seine_detect::{BlindSpan, SourceReceipt};
 use seine_model::{SECOND, Time};
 
 use super::{Promise, Violation};
 use crate::scenario::{FaultLevel, Scenario, Source};
 use crate::traffic::Captured;
-use crate::users::{Ingested, Record};
+use crate::users::{Ingested, Record, TapRecord};
 
 /// How far a frame's time may be from the truth where some clock is wrong.
 const CLOCK_ERROR: Time = SECOND * 3 / 10;
+
+/// How far apart two copies of a mirror may be, with room for their clocks.
+const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
+
+/// Whether a gap is that of a takeover between two machines that shared no unique frame.
+fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
+    let mut sightings = BTreeMap::<_, Vec<Time>>::new();
+    for frame in source.files[0].iter() {
+        sightings.entry(frame_hash(&frame.frame())).or_default().push(frame.due());
+    }
+    let both_ran = tap.starts.iter().copied().filter(|&start| start <= gap.from_ns).max();
+    let shared = both_ran.unwrap_or(0)..gap.from_ns.saturating_sub(source.longest_delay());
+    let is_landmark = |times: &Vec<Time>| times.len() == 1 && shared.contains(&times[0]);
+    tap.series.len() > 1
+        && gap.frames.is_none()
+        && gap.length() <= LONGEST_SEAM
+        && !sightings.values().any(is_landmark)
+}
 
 /// Returns the accepted frames, each with the time that ingress gave it, and the receipt.
 pub(super) fn accepted_frames(
@@ -39,32 +60,50 @@ pub(super) fn accepted_frames(
     let (read, seen) = (receipt.accepted + refused + missed, wire.len() as u64);
     // No counter spans two machines, so there a takeover amid losses can miscount them.
     let is_one_interface = tap.series.len() == 1;
-    let is_all_counted = blind_spans.iter().all(|span| span.frames.is_some())
-        && (is_one_interface || source.ring_frames == usize::MAX);
-    let is_counted_once = read <= seen || source.spool_bytes < 1 << 20 && tap.ingresses > 1;
-    let adds_up =
-        is_counted_once && (read + kernel_drops >= seen - tap.seen_before || !is_all_counted);
-    Promise::RefusalsCounted.holds(adds_up, detail)?;
+    let delay = source.longest_delay();
+    let due_in =
+        |span: Range<Time>| wire.iter().filter(|it| span.contains(&it.due())).count() as u64;
+    // A gap without a count excuses the frames that were on the wire then, and no others.
+    let gaps: Vec<_> = blind_spans.iter().filter(|span| span.frames.is_none()).collect();
+    let in_gaps = gaps.iter().map(|gap| match record.clocks_were_set {
+        true => seen,
+        false => {
+            due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..gap.until_ns + CLOCK_ERROR)
+        }
+    });
+    let is_all_counted = read + kernel_drops + in_gaps.sum::<u64>() >= seen - tap.seen_before
+        || !is_one_interface && source.ring_frames < usize::MAX;
+    let is_counted_once = read <= seen || source.spool_bytes < 1 << 20 && tap.starts.len() > 1;
+    Promise::RefusalsCounted.holds(is_counted_once && is_all_counted, detail)?;
 
     if scenario.fault_level != FaultLevel::Storm {
-        // One that was stopped may find that time has gone on without it.
-        let is_excused = |reason| reason == Refusal::Late && tap.was_deserted;
+        // While the source was ended on purpose, time went on without it, for at least a second.
+        let passed = tap.pauses.iter().map(|&(from, until)| {
+            due_in(from.saturating_sub(delay)..until.unwrap_or(0).max(from + SECOND + 1))
+        });
+        let is_only_late = receipt.refusals.iter().all(|range| range.reason == Refusal::Late);
+        let is_excused = tap.was_deserted && is_only_late && *refused <= passed.sum();
         let wire_end = scenario.trace.start_time() + scenario.trace.duration();
-        let are_true_gaps = blind_spans.len() <= tap.gaps_after_traffic
-            && blind_spans.iter().all(|span| span.until_ns > wire_end)
+        let others: Vec<_> =
+            blind_spans.iter().filter(|span| !is_unprovable(span, source, tap)).collect();
+        let are_true_gaps = others.len() <= tap.gaps_after_traffic
+            && others.iter().all(|span| span.until_ns > wire_end)
             && *missed == 0;
         let is_whole = *kernel_drops == 0
-            && receipt.refusals.iter().all(|range| is_excused(range.reason))
-            && (blind_spans.is_empty() || are_true_gaps || tap.was_unwatched);
+            && (*refused == 0 || is_excused)
+            && (are_true_gaps || tap.was_unwatched);
         Promise::Whole.holds(is_whole, detail)?;
         let tolerance = if record.clocks_were_set { CLOCK_ERROR } else { 0 };
         let mut in_order = accepted.iter().filter(|(frame, _)| frame.frame().time == frame.due());
-        // Frames of one time that two chunks share are set apart by a nanosecond.
-        let is_at = |frame: &Captured, time: Time| time.abs_diff(frame.due()) <= tolerance + 10;
+        // Frames of one time that two chunks share are set apart by a nanosecond. An earlier copy
+        // of the wire that takes over goes on from the end of a later one's chunk.
+        let latest = if delay > 0 { delay + CLOCK_ERROR } else { 0 } + tolerance + 10;
+        let is_at = |frame: &Captured, time: Time| {
+            (frame.due() - tolerance - 10..=frame.due() + latest).contains(&time)
+        };
         // The match above may have been a twin of the frame that fell in a blind span.
         let has_twin_at = |frame: &Captured, time| {
-            let is_twin = |other: &&Captured| other.frame().data == frame.frame().data;
-            wire.iter().filter(is_twin).any(|twin| is_at(twin, time))
+            wire.iter().any(|twin| is_at(twin, time) && twin.frame().data == frame.frame().data)
         };
         let wrong = in_order
             .find(|(frame, time)| !is_at(frame, *time) && !has_twin_at(frame, *time))

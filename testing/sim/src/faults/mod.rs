@@ -41,6 +41,7 @@ pub const FAULTS: &[Action] = &[
     Nemesis::ambush,
     Nemesis::seal,
     Nemesis::damage_spool,
+    Nemesis::spool_by_wrong_clock,
 ];
 
 pub use operations::OPERATIONS;
@@ -238,6 +239,7 @@ impl Nemesis {
             site.world.processes[on_it].wall_error_ns = error_ns;
         }
         site.record.lock().clocks_were_set = true;
+        site.record.lock().keeper_clocks_were_set |= is_keeper(site.jobs[id]);
         Some(format!("the clock of {} is now {} ms off", site.name(id), error_ns / 1_000_000))
     }
 }

@@ -2,12 +2,36 @@
 
 use std::time::Duration;
 
+use seine_model::SECOND;
+
 use super::Nemesis;
-use crate::scenario::Feed;
+use crate::scenario::{Feed, pick};
 use crate::site::{Job, Site};
-use crate::world::ProcessId;
+use crate::world::{LinkFault, ProcessId, Side};
+
+const WRONG_CLOCK_OUTAGE: Duration = Duration::from_secs(3);
 
 impl Site {
+    /// In an outage, one ingress spools by one clock, and the next on its machine has another.
+    pub fn spool_by_clocks(&mut self, first: ProcessId, errors_ns: [i64; 2], reboots: bool) {
+        let (side, until) =
+            (Side::from_iter(self.world.on_machine_of(first)), self.world.now + WRONG_CLOCK_OUTAGE);
+        self.world.links.add_fault(side, side.others(), LinkFault::Cut, until);
+        self.world.links.add_fault(side.others(), side, LinkFault::Cut, until);
+        self.record.lock().clocks_were_set = true;
+        for (step, error_ns) in errors_ns.into_iter().enumerate() {
+            for id in self.world.on_machine_of(first) {
+                self.world.kill(id);
+                self.world.processes[id].wall_error_ns = error_ns;
+            }
+            if reboots && step == 1 {
+                self.world.cut_power(first);
+            }
+            self.start(first);
+            self.world.run_until(self.world.now + WRONG_CLOCK_OUTAGE * 2 / 3 * (1 - step as u32));
+        }
+    }
+
     /// The first of a live source's three processes.
     fn any_tap(&mut self) -> Option<ProcessId> {
         let sources = self.scenario.sources.iter().enumerate();
@@ -33,6 +57,16 @@ impl Nemesis {
         }
         site.down_until[old] = self.soon(site).max(site.world.now + Duration::from_secs(1));
         Some(format!("{} is to succeed {}", site.name(new), site.name(old)))
+    }
+
+    pub(super) fn spool_by_wrong_clock(&mut self, site: &mut Site) -> Option<String> {
+        let has_time = site.is_storm() && site.world.now + WRONG_CLOCK_OUTAGE <= self.heals_at;
+        let id = site.any_tap().filter(|&id| has_time && site.world.is_up(id))?;
+        let rng = &mut site.world.rng;
+        let errors = [0; 2].map(|_| pick(rng, &[0, 0, 5, -5, 3_600, -31_536_000]));
+        let reboots = rng.bool();
+        site.spool_by_clocks(id, errors.map(|error| error * SECOND as i64), reboots);
+        Some(format!("{} has spooled by clocks {errors:?} s off; reboot: {reboots}", site.name(id)))
     }
 
     pub(super) fn damage_spool(&mut self, site: &mut Site) -> Option<String> {

@@ -34,6 +34,7 @@ pub struct Record {
     pub lost: Option<(Duration, String)>,
     pub wants_rules: bool,
     pub clocks_were_set: bool,
+    pub keeper_clocks_were_set: bool,
     pub rules: Option<Vec<ScheduledRules>>,
     /// Whether the sources that start together have their sessions.
     pub has_registered: bool,

@@ -6,20 +6,23 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seine_cluster::{
-    Actor, Address, IngressError, Input, Now, Outbox, Phase, Shipment, SourceIngress, TapIngress,
-    TapOptions,
+    Actor, Address, IngressError, Input, Machine, Now, Outbox, Phase, Shipment, SourceIngress,
+    TapIngress, TapOptions,
 };
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
-use seine_model::Time;
+use seine_model::{SECOND, Time};
 
 use super::ClientEnv;
 use crate::check::Promise;
 use crate::interface::{Interface, Surroundings};
+use crate::scenario::Feed;
 use crate::world::{Program, SpoolFolder, SpoolState};
 
 /// How long a read of a quiet interface blocks.
 const IDLE_READ: Duration = Duration::from_millis(20);
+/// A session begins at the horizon, which goes on for a second when the last source ends.
+const MOST_AHEAD: Time = SECOND + SECOND / 2;
 
 /// What is known of a live source, across all its ingresses.
 #[derive(Default)]
@@ -32,7 +35,10 @@ pub struct TapRecord {
     pub seen_before: u64,
     /// Those of the interfaces whose frames were sent.
     pub series: BTreeSet<u64>,
-    pub ingresses: u32,
+    /// When each ingress began.
+    pub starts: Vec<Time>,
+    /// From each time at which an ingress ended the source, to when the next sent a batch.
+    pub pauses: Vec<(Time, Option<Time>)>,
     /// Whether there was a moment in which no ingress ran.
     pub was_unwatched: bool,
     /// Whether all that ran had been told to stop, so that one of them was right to end the source.
@@ -57,6 +63,9 @@ impl TapRecord {
 pub struct TapMachine {
     /// Names its interface's counter, which starts afresh at a boot.
     pub series: u64,
+    pub booted_at: Duration,
+    /// How late its copy of the wire is.
+    pub delay: Time,
     pub spool: Arc<Mutex<SpoolState>>,
 }
 
@@ -99,17 +108,25 @@ impl TapFeeder {
             standby: self.standby,
             patient: env.nonce.is_multiple_of(4),
             spool_bytes: source.spool_bytes,
+            machine: Machine {
+                boot_id: machine.series,
+                uptime_before: env.started - machine.booted_at,
+            },
         };
-        let device = (machine.series, source.ring_frames);
+        let device = (machine.series, source.ring_frames, machine.delay);
         let interface = Interface::open(&source.files[0], device, self.surroundings.clone());
-        env.record.lock().sources[number].tap.ingresses += 1;
+        env.record.lock().sources[number].tap.starts.push(env.true_wall(now));
         let (seen_before, record) = (interface.seen_before(), env.record.clone());
+        let surroundings = self.surroundings.clone();
         let observe = move |shipment: Shipment| {
             let ingested = &mut record.lock().sources[number];
             let tap = &mut ingested.tap;
             if tap.batches.values().next_back().is_none_or(|last| last.session <= shipment.session)
             {
                 tap.series.insert(device.0);
+                if let Some((_, until @ None)) = tap.pauses.last_mut() {
+                    *until = Some(surroundings.lock().true_wall);
+                }
                 if shipment.batch == 0 {
                     tap.seen_before = seen_before;
                 }
@@ -127,7 +144,21 @@ impl TapFeeder {
     }
 
     fn is_over(&self, now: Now) -> bool {
-        self.env.time(now) > self.env.scenario.traffic_end()
+        self.env.time(now) > self.env.scenario.end_of(self.source)
+    }
+
+    fn check_last_words(&self, ingress: &TapIngress, promised: Time, now: Now) {
+        let Self { env, .. } = self;
+        let may_lead = env.record.lock().keeper_clocks_were_set
+            || env.scenario.sources.iter().any(|source| source.feed == Feed::File);
+        let lead = promised.saturating_sub(env.true_wall(now));
+        if lead > MOST_AHEAD && !may_lead {
+            env.complain(now, Promise::OnTime, format!("packet time is {lead} ns ahead"));
+        }
+        let unsent = ingress.unsent_frames();
+        if unsent > 0 && ingress.last_session().is_some() {
+            env.complain(now, Promise::Whole, format!("it ends the source with {unsent} unsent"));
+        }
     }
 
     fn finish(&self, ingress: &TapIngress, now: Now) {
@@ -137,6 +168,7 @@ impl TapFeeder {
             receipt.accepted, receipt.offered
         );
         self.env.tell(now, news);
+        self.check_last_words(ingress, receipt.promised_ns, now);
         let ingested = &mut self.env.record.lock().sources[self.source];
         let newest = ingested.tap.batches.values().next_back().map_or(0, |last| last.session);
         if let Some(session) = ingress.last_session().filter(|session| session.number >= newest) {
@@ -146,6 +178,7 @@ impl TapFeeder {
             let last = Shipment { session: session.number, batch: batches - 1, frames: Vec::new() };
             ingested.tap.batches.insert(last.batch, last);
             ingested.promised = ingested.promised.max(receipt.promised_ns);
+            ingested.tap.pauses.push((receipt.promised_ns, None));
             ingested.tap.stopped_at.get_or_insert(receipt.promised_ns);
             ingested.tap.receipt = Some(receipt);
             ingested.finished_at = (!self.was_interrupted).then(|| self.env.time(now));
@@ -185,8 +218,13 @@ impl Actor for TapFeeder {
             Phase::Failed(error @ (IngressError::Fenced | IngressError::Sealed)) => {
                 self.env.tell(now, error.to_string());
             }
-            Phase::Failed(_)
-                if self.standby && ingress.is_stopping() && ingress.receipt().offered == 0 => {}
+            Phase::Failed(error @ IngressError::Ahead)
+                if self.env.record.lock().keeper_clocks_were_set =>
+            {
+                self.env.tell(now, error.to_string());
+            }
+            Phase::Failed(IngressError::NeverStarted)
+                if self.standby && ingress.is_stopping() && self.confirmed_before == 0 => {}
             Phase::Failed(error) => self.env.complain(now, Promise::Converges, error.to_string()),
             _ => {}
         }

@@ -46,6 +46,7 @@ pub struct Process {
     /// The disk on which it spools a live tap.
     pub spool: Option<Arc<Mutex<SpoolState>>>,
     pub boots: u64,
+    pub booted_at: Duration,
     pub paused_until: Duration,
     /// What each turn takes on a starved machine, and until when.
     pub starved: (Duration, Duration),
@@ -111,6 +112,7 @@ impl World {
             hardware: (role == Role::Keeper).then(Hardware::default),
             spool: None,
             boots: 0,
+            booted_at: Duration::ZERO,
             paused_until: Duration::ZERO,
             starved: Default::default(),
             wall_error_ns: 0,
@@ -164,6 +166,7 @@ impl World {
             self.end(on_it);
             self.processes[on_it].powered = false;
             self.processes[on_it].boots += 1;
+            self.processes[on_it].booted_at = self.now;
         }
         if let Some(spool) = &self.processes[id].spool {
             spool.lock().lose_power(self.now, &mut self.rng);

@@ -1,6 +1,7 @@
 //! A stretch of one capture, encoded as a batch but not yet placed in its source.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use seine_batch::{Sharder, SliceError, Unsharded};
@@ -11,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, RefusedRun};
 use crate::message::map::Shape;
-use crate::message::tap::{InterfaceCount, TapBatch};
+use crate::message::tap::{Boot, InterfaceCount, TapBatch};
 
-/// Reaches to the TCP checksum of IPv6 in a tunnel over IPv6.
+/// Reaches to the TCP checksum of IPv6 in a tunnel over IPv6. No capture may cut a frame shorter.
 const HASHED_BYTES: usize = 152;
 
 /// Tells a frame from its neighbours in any capture of one wire. Headers hold checksums and
@@ -38,6 +39,8 @@ pub(super) struct Outline {
     pub accepted: u64,
     /// If not, its times are by the machine's own clock.
     pub is_calibrated: bool,
+    #[serde(default)]
+    pub boot: Option<Boot>,
 }
 
 /// The settings that a chunk was encoded with.
@@ -89,8 +92,16 @@ impl Chunk {
         (self.slices.len() + self.hashes.len() + size_of::<Self>()) as u64
     }
 
-    pub fn hashes(&self) -> impl Iterator<Item = u32> {
+    pub fn hashes(&self) -> impl ExactSizeIterator<Item = u32> {
         self.hashes.as_chunks().0.iter().copied().map(u32::from_le_bytes)
+    }
+
+    pub fn reaches_into(&self, span: Range<Time>) -> bool {
+        self.outline.from.max(span.start) < self.outline.until.min(span.end)
+    }
+
+    pub fn has_lost_frames(&self) -> bool {
+        self.offered > self.outline.accepted || self.batch.kernel_drops > 0
     }
 
     /// The interface's count before its first frame.
@@ -164,7 +175,8 @@ impl Chunk {
         let mut chunk = Self::rewrite(&chunks, frames, &fates);
         let Self { outline, batch, tap: TapBatch { mark, blind_spans, .. }, .. } = &mut chunk;
         let spans = blind_spans.iter_mut().flat_map(|span| [&mut span.from_ns, &mut span.until_ns]);
-        let times = [&mut outline.from, &mut outline.until, &mut mark.until, &mut mark.tail_time];
+        mark.shift(shift);
+        let times = [&mut outline.from, &mut outline.until];
         let spots = batch.blind_spots.iter_mut().flat_map(|s| [&mut s.from_ns, &mut s.until_ns]);
         times.into_iter().chain(spans).chain(spots).for_each(|time| *time = later(*time));
         Ok(chunk)

@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
+use super::dating::Calibration;
 use crate::actor::Now;
-use crate::message::tap::TimeReading;
+use crate::message::tap::{Boot, TimeReading};
 use crate::message::tuning::ms;
 
 const MILLISECOND: i64 = 1_000_000;
 /// A wall clock this near the cluster's is left alone.
 const TOLERANCE: i64 = 2 * MILLISECOND;
 /// A correction under this is dropped.
-const NEGLIGIBLE: i64 = MILLISECOND;
+pub(super) const NEGLIGIBLE: i64 = MILLISECOND;
 /// A correction is renewed when it is off by more than this.
 const PRECISION: u64 = 5_000;
 /// The wall clock and the uptime are not read at one instant, so only more than this is a jump.
@@ -40,6 +41,15 @@ const LONGEST_STANDSTILL: i64 = 100 * MILLISECOND;
 const SLEW: u32 = 20;
 const SLEW_AFTER: Duration = ms(5_000);
 
+/// The machine that a process runs on.
+#[derive(Clone, Copy, Default)]
+pub struct Machine {
+    /// New at each boot.
+    pub boot_id: u64,
+    /// The machine's uptime when the process's was zero.
+    pub uptime_before: Duration,
+}
+
 pub(super) struct TapClock {
     /// The cluster's time less the uptime.
     offset: i64,
@@ -53,7 +63,9 @@ pub(super) struct TapClock {
     outdated_since: Option<Duration>,
     /// The offsets that each of the latest exchanges allows, newest first.
     readings: VecDeque<RangeInclusive<i64>>,
-    is_calibrated: bool,
+    /// What the first good reading added to all times before it.
+    first_step: Option<i64>,
+    machine: Machine,
     /// The offset comes from the readings, which are less exact than a clock that was right.
     is_estimated: bool,
     /// Since when readings have shown it to be wrong, and when the last of them came.
@@ -76,7 +88,7 @@ fn corrected(stamp: Time, correction: i64, possible: &RangeInclusive<Time>) -> O
 }
 
 impl TapClock {
-    pub fn new(now: Now) -> Self {
+    pub fn new(now: Now, machine: Machine) -> Self {
         let offset = offset_of(now.wall, now.uptime);
         Self {
             offset,
@@ -85,14 +97,24 @@ impl TapClock {
             guess: None,
             outdated_since: None,
             readings: VecDeque::new(),
-            is_calibrated: false,
+            first_step: None,
+            machine,
             is_estimated: false,
             wrong: None,
         }
     }
 
     pub fn is_calibrated(&self) -> bool {
-        self.is_calibrated
+        self.first_step.is_some()
+    }
+
+    pub fn calibration(&self, now: Duration) -> Option<Calibration> {
+        Some(Calibration { shift: self.first_step?, boot: self.boot(), present: self.time_at(now) })
+    }
+
+    pub fn boot(&self) -> Boot {
+        let at = self.offset.saturating_sub(nanos(self.machine.uptime_before));
+        Boot { id: self.machine.boot_id, at }
     }
 
     pub fn time_at(&self, uptime: Duration) -> Time {
@@ -135,9 +157,12 @@ impl TapClock {
     /// The time of a frame that was stamped after a jump, and before the last [`Self::read_wall`].
     #[cold]
     pub fn time_after_jump(&mut self, stamp: Time, possible: &RangeInclusive<Time>) -> Time {
-        if let Some(time) = corrected(stamp, -self.error(), possible) {
-            self.correction = -self.error();
-            return time;
+        // The clock may have been right for a while since the last reading.
+        for correction in [-self.error(), 0] {
+            if let Some(time) = corrected(stamp, correction, possible) {
+                self.correction = correction;
+                return time;
+            }
         }
         // The frame is put right after the one before.
         self.guess = Some(possible.start().wrapping_sub(stamp) as i64);
@@ -153,15 +178,18 @@ impl TapClock {
         self.readings.push_front(least..=most);
         let is_right = (!self.is_estimated || self.error() == 0)
             && self.offset.clamp(least, most).abs_diff(self.offset) <= TOLERANCE as u64;
+        #[cfg(feature = "planted-bugs")]
+        let is_right = is_right || crate::planted::Bug::TrustOwnClock.is_planted();
         let step = if is_right { 0 } else { self.likeliest_offset().saturating_sub(self.offset) };
-        if self.is_calibrated {
+        if self.is_calibrated() {
             let step = self.damp(step, now);
             self.step(step);
             return None;
         }
-        self.is_calibrated = most.saturating_sub(least) <= NARROW_READING
+        let is_enough = most.saturating_sub(least) <= NARROW_READING
             || self.readings.len() >= MOST_FIRST_READINGS;
-        self.is_calibrated.then(|| self.step(step))
+        self.first_step = is_enough.then(|| self.step(step));
+        self.first_step
     }
 
     /// The middle of what the readings allow, back to the first that disagrees with later ones.

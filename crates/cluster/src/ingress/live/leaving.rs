@@ -9,10 +9,13 @@ use super::{Capture, TapIngress};
 use crate::actor::Now;
 use crate::ingress::Cut;
 use crate::ingress::IngressError;
-use crate::message::tap::Successor;
+use crate::message::tap::{OVERLAP, Successor};
 use crate::message::tuning::ms;
 
-/// How long an ingress that is told to stop waits for a successor, or for a silent cluster.
+/// How long an ingress that is told to stop waits for a successor. One on another machine must
+/// first overlap it.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_nanos(OVERLAP + 2 * SECOND);
+/// The same for a silent cluster.
 const STOP_PATIENCE: Duration = ms(4_000);
 
 /// Why an ingress means to leave.
@@ -28,6 +31,19 @@ pub(super) enum Leaving {
 }
 
 impl TapIngress {
+    /// Whether it was stopped together with a writer that has ended the source.
+    pub(super) fn has_nothing_to_add(&self) -> bool {
+        let Capture::Running(recorder) = &self.capture else { return false };
+        matches!(self.leaving, Some(Leaving::Stopped { .. }))
+            && self.news.has_ended
+            && self.news.chosen
+            && recorder.since() < self.settled.0
+            && recorder.passed() >= self.settled.0
+            && recorder.intake().frames() + recorder.refused() == 0
+            && self.spool.after(self.settled.0).all(|chunk| chunk.accepted == 0)
+            && !self.spool.is_full()
+    }
+
     pub(super) fn consider_relief(&mut self, now: Now) {
         self.outcome = match (self.news.relieved_by, self.leaving) {
             (Some(Successor::Newer), _) if !self.options.standby => Some(Ok(())),
@@ -42,7 +58,7 @@ impl TapIngress {
             (None, Some(_)) if self.options.standby && self.news.settled_until.is_none() => {
                 self.spool.discard(|_, _| true);
                 self.capture = Capture::Ended;
-                Some(Err("stopped before any frame was offered".to_owned().into()))
+                Some(Err(IngressError::NeverStarted))
             }
             _ => None,
         };
@@ -61,7 +77,7 @@ impl TapIngress {
             Leaving::Displaced => false,
             Leaving::HandingOver => gives_up && self.spool.has_sibling,
             Leaving::Stopped { at } => {
-                gives_up || is_level && (!has_successor || now.uptime - at >= STOP_PATIENCE)
+                gives_up || is_level && (!has_successor || now.uptime - at >= SUCCESSOR_PATIENCE)
             }
         };
         if ends {
@@ -95,7 +111,7 @@ impl TapIngress {
             chunks.into_iter().for_each(|chunk| self.spool.push(chunk));
         }
         let settled = if self.clock.is_calibrated() { self.settled.0 } else { 0 };
-        self.spool.discard(|_, chunk| is_relieved || chunk.until <= settled);
+        self.spool.discard(|_, chunk| is_relieved || chunk.is_calibrated && chunk.until <= settled);
         self.spool.write_after(0);
         let [_, lost] = self.spool.frames_on_disk_and_in_memory();
         if lost > 0 {

@@ -10,8 +10,10 @@
 
 mod chunk;
 mod clock;
+mod dating;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
+mod landmarks;
 mod leaving;
 mod overlap;
 mod recorder;
@@ -32,6 +34,7 @@ use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
 
 pub use self::chunk::frame_hash;
+pub use self::clock::Machine;
 use self::clock::TapClock;
 #[cfg(feature = "fuzzing")]
 pub use self::fuzzing::count_spooled_chunks;
@@ -48,7 +51,7 @@ use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, GroupId, Map, Session, View};
-use crate::message::tap::{CaptureId, TapNews};
+use crate::message::tap::{CaptureId, OVERLAP, TapNews};
 use crate::message::tuning::ms;
 use crate::message::wire::Port;
 #[cfg(feature = "planted-bugs")]
@@ -72,6 +75,7 @@ pub struct TapOptions {
     /// Once told to stop, wait for the cluster to take all, however long it is away.
     pub patient: bool,
     pub spool_bytes: u64,
+    pub machine: Machine,
 }
 
 enum Capture {
@@ -150,6 +154,7 @@ impl TapIngress {
         let mut calls = Calls::new(Port::Node, options.seeds.clone(), options.nonce);
         saved.iter().for_each(|map| calls.set_map(map.clone().into()));
         Ok(Self {
+            clock: TapClock::new(now, options.machine),
             options,
             id,
             started: now.uptime,
@@ -161,7 +166,6 @@ impl TapIngress {
             probe_at: now.uptime,
             returned_at: None,
             news: TapNews::default(),
-            clock: TapClock::new(now),
             capture: Capture::Waiting { frames, saved: saved.map(Box::new) },
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,
@@ -221,11 +225,14 @@ impl TapIngress {
             }
         }
         self.spool.list_next();
+        if let Some(calibration) = self.clock.calibration(now.uptime) {
+            self.spool.calibrate(calibration);
+        }
 
         let (time_now, settled) = (self.clock.time_at(now.uptime), self.settled.0);
         let mark = self.writer.as_ref().and_then(|writer| writer.outgoing.ledger().tap.as_ref());
         // Another capture's last frames are looked for this far back.
-        let kept_from = settled.saturating_sub(2 * overlap::FAR);
+        let kept_from = settled.saturating_sub(OVERLAP);
         #[cfg(feature = "planted-bugs")]
         let kept_from =
             if Bug::ForgetUnsentChunks.is_planted() { time_now - SECOND } else { kept_from };
@@ -272,7 +279,7 @@ impl TapIngress {
         }
         let journal = view.map.sources.get(&session.source).map_or(0, |source| source.journal);
         writer.outgoing.send(GroupId::Journal(journal), &mut self.calls);
-        if writer.until() > sent_until {
+        if writer.until() > sent_until || writer.is_seeking() {
             self.count_unsent();
         }
         Ok(())

@@ -9,6 +9,7 @@ use seine_model::{SECOND, Time};
 
 use super::chunk::{Chunk, Encoding, Outline, frame_hash};
 use super::clock::TapClock;
+use super::landmarks::Landmarks;
 use crate::ingress::admission::Permit;
 use crate::ingress::intake::Intake;
 use crate::ingress::reading::ReadAhead;
@@ -37,7 +38,6 @@ pub(super) struct Recorder {
     /// A frame that was stamped later than the turn in which it was read.
     early: Option<ReadAhead>,
     builder: Builder,
-    since: Time,
     /// Whether the last read found the ring empty.
     pub is_idle: bool,
     pub failure: Option<Cut>,
@@ -56,9 +56,12 @@ struct Builder {
     ends_at: Time,
     first: Option<Time>,
     offered: u64,
+    /// One for each frame, and the places of those that were refused.
     hashes: Vec<u32>,
-    /// How many frames were accepted since the last was refused.
-    unbroken: usize,
+    refused: Vec<usize>,
+    landmarks: Landmarks,
+    /// The frames that were read before it.
+    read_before: u64,
     /// Where the capture stood at its start, except for what concerns the tail.
     mark: TapMark,
     /// All frames so far: accepted, refused, and dropped by the kernel.
@@ -82,9 +85,10 @@ impl Recorder {
         capture: CaptureId,
         frames: Box<dyn Frames>,
         map: &Map,
-        (since, time_now): (Time, Time),
-        is_calibrated: bool,
+        clock: &TapClock,
+        (since, now): (Duration, Duration),
     ) -> Result<Self, IngressError> {
+        let (since, time_now) = (clock.time_at(since), clock.time_at(now));
         let builder = Builder {
             intake: Intake::new(&map.shape, &Ledger::default())?,
             shape: map.shape.clone(),
@@ -95,8 +99,10 @@ impl Recorder {
             first: None,
             offered: 0,
             hashes: Vec::new(),
-            unbroken: 0,
-            mark: TapMark { capture, ..TapMark::default() },
+            refused: Vec::new(),
+            landmarks: Landmarks::new(),
+            read_before: 0,
+            mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
             counted: 0,
             counters: Counters { is_up: true, ..Counters::default() },
             counters_read_at: since,
@@ -105,11 +111,10 @@ impl Recorder {
             symmetry: Symmetry::new(),
             up_at: since,
             link_spots: Vec::new(),
-            is_calibrated,
+            is_calibrated: clock.is_calibrated(),
             done: Vec::new(),
         };
-        let mut recorder =
-            Self { frames, early: None, builder, since, is_idle: false, failure: None };
+        let mut recorder = Self { frames, early: None, builder, is_idle: false, failure: None };
         recorder.builder.count(recorder.frames.counters(), time_now);
         recorder.follow(map, None)?;
         Ok(recorder)
@@ -120,7 +125,11 @@ impl Recorder {
     }
 
     pub fn since(&self) -> Time {
-        self.since
+        self.builder.mark.since
+    }
+
+    pub fn series(&self) -> u64 {
+        self.builder.counters.series
     }
 
     /// Where its last chunk ended.
@@ -134,7 +143,7 @@ impl Recorder {
 
     /// The frames refused since the last chunk.
     pub fn refused(&self) -> u64 {
-        self.builder.offered - self.builder.hashes.len() as u64
+        self.builder.refused.len() as u64
     }
 
     pub fn is_link_up(&self) -> bool {
@@ -160,10 +169,11 @@ impl Recorder {
         let builder = &mut self.builder;
         if builder.shape != map.shape || shift.is_some() {
             builder.cut(builder.floor.max(builder.from) + 1);
-            let Builder { from, floor, counters_read_at, mark, drops, .. } = builder;
+            builder.mark.shift(shift.unwrap_or(0));
+            builder.landmarks.shift(shift.unwrap_or(0));
+            let Builder { from, floor, counters_read_at, drops, .. } = builder;
             let spans = drops.iter_mut().flat_map(|span| [&mut span.from_ns, &mut span.until_ns]);
-            let times = [&mut self.since, from, floor, counters_read_at, &mut mark.tail_time];
-            for time in times.into_iter().chain(spans) {
+            for time in [from, floor, counters_read_at].into_iter().chain(spans) {
                 *time = time.saturating_add_signed(shift.unwrap_or(0));
             }
             builder.is_calibrated |= shift.is_some();
@@ -188,6 +198,7 @@ impl Recorder {
         quiet_span: Time,
     ) {
         let (builder, time_now) = (&mut self.builder, clock.time_at(now));
+        builder.mark.boot = Some(clock.boot());
         if builder.counters_read_at + SLACK <= time_now {
             builder.count(self.frames.counters(), time_now);
         }
@@ -195,6 +206,7 @@ impl Recorder {
         if let Some(early) = self.early.take() {
             let (frame, possible) = (early.frame(), builder.floor..=ceiling);
             let time = clock.plain_time(frame.time, &possible);
+            let possible = builder.floor.max(builder.mark.since)..=ceiling;
             let time = time.unwrap_or_else(|| clock.time_after_jump(frame.time, &possible));
             builder.take(&frame, time, &mut permit);
         }
@@ -249,15 +261,18 @@ impl Builder {
             time = self.cut_before(time, permit.batch_bytes);
         }
         (self.floor, self.offered) = (time, self.offered + 1);
+        let hash = frame_hash(frame);
+        if self.landmarks.follows(hash) {
+            self.landmarks.note(hash, time, self.read_before + self.offered);
+        }
+        self.mark.tail_time = time;
         if permit.takes(&mut self.intake, frame, self.offered, time) {
             self.intake.accept(frame, time);
-            self.hashes.push(frame_hash(frame));
             self.first.get_or_insert(time);
-            self.unbroken = if self.mark.refused_after_tail == 0 { self.unbroken + 1 } else { 1 };
-            (self.mark.tail_time, self.mark.refused_after_tail) = (time, 0);
         } else {
-            self.mark.refused_after_tail += 1;
+            self.refused.push(self.hashes.len());
         }
+        self.hashes.push(hash);
     }
 
     /// No two chunks share a time, so that each can be encoded again by itself. Returns the time
@@ -302,6 +317,9 @@ impl Builder {
         let Counters { kernel_drops, missed, card_drops, .. } = self.counters;
         let (missed, card_drops) = (missed - before.missed, card_drops - before.card_drops);
         self.drops.extend(span(Blindness::KernelDrops, kernel_drops - before.kernel_drops));
+        if kernel_drops > before.kernel_drops {
+            self.mark.last_drop = Some(time_now);
+        }
         self.news.missed += missed;
         self.news.card_drops += card_drops;
         self.news.blind_spans.extend(span(Blindness::NoCapture, missed));
@@ -339,19 +357,28 @@ impl Builder {
             until,
             accepted: batch.accepted,
             is_calibrated: self.is_calibrated,
+            boot: self.mark.boot,
         };
         let mark = &mut self.mark;
         (mark.next_chunk, mark.until) = (mark.next_chunk + 1, until);
         mark.count = InterfaceCount { series, frames };
-        mark.has_kernel_drops = self.counters.kernel_drops > 0;
+        self.read_before += self.offered;
+        mark.landmarks = Some(self.landmarks.list(until, self.read_before));
         let wanted =
             (self.hashes.len() / TAIL_SHARE).clamp(*TAIL_FRAMES.start(), *TAIL_FRAMES.end());
         mark.tail.extend(&self.hashes[self.hashes.len().saturating_sub(wanted)..]);
-        mark.tail.drain(..mark.tail.len().saturating_sub(wanted.min(self.unbroken)));
+        mark.tail.drain(..mark.tail.len().saturating_sub(wanted));
         tap.mark = mark.clone();
 
         let Shape { secret, shards, zones, .. } = self.shape;
         let rules = std::mem::replace(&mut self.rules, self.intake.rules().to_vec());
+        if !self.refused.is_empty() {
+            let (mut refused, mut places) = (self.refused.drain(..).peekable(), 0..);
+            self.hashes.retain(|_| {
+                let place = places.next();
+                refused.next_if(|refused| Some(*refused) == place).is_none()
+            });
+        }
         let hashes: Vec<_> = self.hashes.drain(..).map(u32::to_le_bytes).collect();
         self.done.push(Chunk {
             outline,

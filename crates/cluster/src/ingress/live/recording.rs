@@ -38,15 +38,8 @@ impl TapIngress {
                 std::mem::replace(&mut self.capture, Capture::Ended)
         {
             let map = heard.or(saved.map(|map| *map)).unwrap_or_else(Map::guessed);
-            let (since, is_calibrated) =
-                (self.clock.time_at(self.started), self.clock.is_calibrated());
-            let recorder = Recorder::new(
-                self.id,
-                frames,
-                &map,
-                (since, self.clock.time_at(now.uptime)),
-                is_calibrated,
-            )?;
+            let recorder =
+                Recorder::new(self.id, frames, &map, &self.clock, (self.started, now.uptime))?;
             self.capture = Capture::Running(recorder.into());
         }
         Ok(())
@@ -58,7 +51,7 @@ impl TapIngress {
         let everything = Permit::all(recorder.batch_bytes());
         let permit = match (&self.writer, &self.control.view) {
             _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
-            (Some(writer), Some(view)) if in_touch => {
+            (Some(writer), Some(view)) if in_touch && !writer.is_seeking() => {
                 let oldest = self.spool.oldest_after(writer.until()).unwrap_or(time_now);
                 let waited = Duration::from_nanos(time_now.saturating_sub(oldest));
                 let (intake, outgoing) = (recorder.intake(), &writer.outgoing);

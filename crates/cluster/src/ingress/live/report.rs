@@ -34,6 +34,11 @@ impl TapIngress {
         Self { observer: Some(Box::new(observer)), ..self }
     }
 
+    /// The frames that it counts as waiting to be sent.
+    pub fn unsent_frames(&self) -> u64 {
+        self.unsent_frames
+    }
+
     fn ledger(&self) -> Option<&Ledger> {
         let ledger = self.writer.as_ref().map(|writer| writer.outgoing.ledger());
         ledger.or(self.ledger.as_ref()).filter(|ledger| ledger.tap.is_some())

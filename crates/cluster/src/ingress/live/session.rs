@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
-use super::overlap::{FAR, NEAR};
+use super::dating::LONGEST_LEAD;
+use super::overlap::NEAR;
 use super::writer::Writer;
 use super::{Capture, Leaving, TapIngress};
 use crate::actor::Now;
@@ -15,7 +16,7 @@ use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, View};
-use crate::message::tap::{TapHealth, TapReport};
+use crate::message::tap::{FAR, TapHealth, TapReport};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
@@ -55,6 +56,7 @@ impl TapIngress {
                 .filter(|(_, info)| is_dead(info.writer))
                 .map(|(_, info)| info.session),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
+            series: recorder.map(|recorder| recorder.series()),
             spans: runs.filter(|_| offers).map(|run| run.span()).collect(),
             knows_time,
             health: TapHealth {
@@ -99,6 +101,11 @@ impl TapIngress {
                 Verdict::Ahead => {
                     writer.outgoing.send_again(&mut self.calls);
                     self.hold_until = now.uptime + AHEAD_WAITS;
+                    let present = self.control.view.as_ref().and_then(|view| view.clock.time);
+                    let next = self.spool.oldest_after(self.settled.0);
+                    if present.is_some_and(|it| next > Some(it.sent.saturating_add(LONGEST_LEAD))) {
+                        return Err(IngressError::Ahead);
+                    }
                 }
                 Verdict::Sealed(Standing::LeftBehind) => self.drop_session(),
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
@@ -124,7 +131,6 @@ impl TapIngress {
         {
             recorder.follow(&view.map, shift)?;
         }
-        shift.inspect(|&shift| self.spool.calibrate(shift));
         if is_new
             && (view.map.all_rules()).any(|(number, _)| !self.known_rules.contains_key(&number))
         {
@@ -175,6 +181,7 @@ impl TapIngress {
             }
             (Some(_), _) => {}
             (None, _) if self.calls.any(|tag| *tag == IngressTag::Register) => {}
+            (None, _) if self.has_nothing_to_add() => self.outcome = Some(Ok(())),
             (None, _) if std::mem::take(&mut self.news.chosen) => {
                 self.claim(source.map(|info| info.session));
             }

@@ -11,6 +11,7 @@ use seine_encryption::Keyring;
 use seine_model::Time;
 
 use super::chunk::{Chunk, Outline};
+use super::dating::{Calibration, Dating};
 use super::segment::{self, Extent, Segment, SpoolDisk};
 use crate::message::map::Map;
 use crate::message::stored;
@@ -47,13 +48,22 @@ impl Entry {
         }
     }
 
-    fn calibrate(&mut self, shift: i64) {
-        if !std::mem::replace(&mut self.outline.is_calibrated, true) {
-            let Outline { from, until, .. } = &mut self.outline;
-            (*from, *until) =
-                (from.saturating_add_signed(shift), until.saturating_add_signed(shift));
-            self.shift = shift;
-        }
+    /// Says whether its times are now the cluster's.
+    fn date(&mut self, dating: &Dating, is_own: bool) -> bool {
+        let own = if self.outline.is_calibrated { 0 } else { dating.clock.shift };
+        let shift = if is_own { Some(own) } else { dating.shift_of(&self.outline) };
+        let Some(shift) = shift else {
+            let frames = self.outline.accepted;
+            tracing::error!(
+                frames,
+                "a part of the spool is dated in the future; it counts as missed"
+            );
+            return false;
+        };
+        let Outline { from, until, is_calibrated, .. } = &mut self.outline;
+        (*from, *until) = (from.saturating_add_signed(shift), until.saturating_add_signed(shift));
+        (*is_calibrated, self.shift) = (true, shift);
+        true
     }
 }
 
@@ -95,7 +105,7 @@ pub(super) struct Spool {
     unlisted: Vec<String>,
     /// The segment that takes this process's chunks, and its length.
     open: Option<(Arc<Segment>, u64)>,
-    shift: Option<i64>,
+    dating: Option<Dating>,
     pub bytes: u64,
     memory_bytes: u64,
     /// Why the disk took nothing at the last try.
@@ -121,7 +131,7 @@ impl Spool {
             adopted: BTreeSet::new(),
             unlisted: Vec::new(),
             open: None,
-            shift: None,
+            dating: None,
             bytes: 0,
             memory_bytes: 0,
             write_error: None,
@@ -204,24 +214,33 @@ impl Spool {
     }
 
     fn add(&mut self, capture: CaptureId, outline: Outline, place: Place) {
-        let mut entry = Entry { outline, shift: 0, place };
-        self.shift.inspect(|&shift| entry.calibrate(shift));
+        let entry = Entry { outline, shift: 0, place };
         self.bytes += entry.bytes();
-        let goes_on =
-            |run: &&mut Run| run.capture == capture && run.numbers().end == outline.number;
+        self.file(capture, entry);
+    }
+
+    fn file(&mut self, capture: CaptureId, mut entry: Entry) {
+        if self.dating.as_ref().is_some_and(|it| !entry.date(it, capture == self.own)) {
+            return self.release(capture, entry);
+        }
+        let number = entry.outline.number;
+        let goes_on = |run: &&mut Run| run.capture == capture && run.numbers().end == number;
         match self.runs.iter_mut().find(goes_on) {
             Some(run) => run.entries.push_back(entry),
             None => self.runs.push(Run { capture, entries: [entry].into() }),
         }
     }
 
-    /// The machine's clock has turned out to need `shift`. It is the best guess for dead captures too.
-    pub fn calibrate(&mut self, shift: i64) {
-        self.shift = Some(shift);
-        self.runs
-            .iter_mut()
-            .flat_map(|run| &mut run.entries)
-            .for_each(|entry| entry.calibrate(shift));
+    /// Dates what it holds once all is listed, and whatever comes later as it comes.
+    pub fn calibrate(&mut self, clock: Calibration) {
+        if let Some(dating) = &mut self.dating {
+            dating.clock = clock;
+        } else if self.is_listed() {
+            self.dating = Some(Dating::new(clock, self.runs.iter().flat_map(Run::outlines)));
+            for Run { capture, entries } in std::mem::take(&mut self.runs) {
+                entries.into_iter().for_each(|entry| self.file(capture, entry));
+            }
+        }
     }
 
     pub fn is_full(&self) -> bool {

@@ -2,22 +2,24 @@
 //! each frame once, from wherever the journal stands.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use seine_batch::{Sharder, SliceError};
 use seine_capture::Refusal;
 use seine_detect::{BlindSpan, Blindness};
 use seine_model::Time;
 use seine_rules::{Program, RuleSet};
 
-use super::chunk::{Chunk, Fate};
-use super::overlap::{self, FAR, NEAR};
+use super::chunk::{Chunk, Fate, Outline};
+use super::overlap::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
 use crate::actor::Now;
 use crate::ingress::outgoing::Outgoing;
 use crate::message::ledger::{Batch, Close, FileMark, Ledger};
 use crate::message::map::{Map, Session, Shape, in_force};
-use crate::message::tap::{CaptureId, TapBatch, TapMark};
+use crate::message::tap::{CaptureId, FAR, OVERLAP, TapBatch, TapMark};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
 
@@ -33,6 +35,8 @@ pub(super) struct Writer {
     rules: u32,
     /// Whether the journal's newest file is this tap, which then goes on across all its captures.
     has_begun: bool,
+    /// The capture that it last looked through for the mark, and how far that went.
+    sought: Option<(CaptureId, Time)>,
 }
 
 /// What the writer chooses from.
@@ -58,6 +62,7 @@ impl Writer {
             offered: ledger.tap.as_ref().map_or(0, |_| ledger.file.mark.frames),
             rules: 0,
             has_begun: ledger.tap.is_some(),
+            sought: None,
             outgoing: Outgoing::new(session, ledger),
         }
     }
@@ -80,26 +85,34 @@ impl Writer {
         }
         let (runs, until) = (held.spool.runs(), self.until);
         let covering = runs.iter().filter(|run| run.span().contains(&until));
-        if let Some(run) = covering.max_by_key(|run| run.span().end) {
-            let window = Window::of(run, held.running);
-            return self.splice(&window, held);
-        }
-        let later = runs.iter().filter(|run| run.span().start > until);
-        let after_gap =
-            later.min_by_key(|run| run.span().start).filter(|_| held.gap_at == Some(until));
-        let first = after_gap.map(|run| (run.capture, run.numbers().start));
-        let Some(mut chunk) = first.and_then(|(capture, number)| held.spool.load(capture, number))
-        else {
+        let later =
+            runs.iter().filter(|run| run.span().start > until && held.gap_at == Some(until));
+        let run = covering.max_by_key(|run| run.span().end);
+        let run = run.or(later.min_by_key(|run| run.span().start));
+        let Some(run) = run.map(|run| (run.capture, run.span())) else { return Ok(None) };
+        // A look costs much, and finds nothing new until the capture has grown.
+        let grows = held.running == Some((run.0, run.1.end));
+        if grows && self.sought == held.running {
             return Ok(None);
-        };
-        let gap = self.gap_before(&chunk, &held.map.shape);
-        chunk.add_gap(gap);
-        self.fit(vec![chunk], &[], held).map(Some)
+        }
+        self.sought = Some((run.0, run.1.end));
+        // The count or a landmark can put the seam as far as this from the mark.
+        let reach =
+            self.mark.until.min(until).saturating_sub(OVERLAP)..until.max(run.1.start) + OVERLAP;
+        match load(held.spool, &run, reach) {
+            Some(chunks) => self.splice(Window { chunks, span: run.1, grows }, held),
+            None => Ok(None),
+        }
+    }
+
+    /// Whether it has yet to find its place in a capture.
+    pub fn is_seeking(&self) -> bool {
+        self.sought.is_some()
     }
 
     /// What nothing captured before this chunk, if it is the first of the frames that are not settled.
     fn gap_before(&self, chunk: &Chunk, shape: &Shape) -> Option<BlindSpan> {
-        let until_ns = chunk.outline.from.max(self.until);
+        let until_ns = chunk.outline.from.max(chunk.tap.mark.since).max(self.until);
         let (from_ns, frames) = match chunk.outline.number {
             _ if self.has_begun => (self.until, chunk.count_before().since(self.mark.count)),
             0 => return None,
@@ -110,45 +123,65 @@ impl Writer {
         (frames != Some(0)).then_some(span)
     }
 
-    /// Goes over to another capture. `None` until that has been read far enough to tell where.
-    fn splice(&self, window: &Window, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
-        let (mark, until) = (&self.mark, self.until);
-        let holds_tail = !mark.tail.is_empty() && window.from + NEAR <= mark.tail_time;
-        for reach in [NEAR, FAR] {
-            if window.grows && window.until < until + reach {
-                return Ok(None);
+    /// Goes over to another capture.
+    fn splice(&self, window: Window, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
+        let seam = match self.mark.next_chunk {
+            0 if window.span.start > self.until => Seam::Counted,
+            0 => Seam::Whole(window.before(self.until)?),
+            _ => window.seam(&self.mark)?,
+        };
+        tracing::debug!(?seam, span = ?window.span, mark = self.mark.until, "looks for the mark");
+        let (settled, gap) = match seam {
+            Seam::Unknown { passed, is_gap } => {
+                // It has ended with no frame that is surely new.
+                let (its, end) = (window.chunks[0].tap.mark.capture, window.span.end);
+                held.spool.discard(|capture, chunk| {
+                    !window.grows && capture == its && chunk.until <= end
+                });
+                return Ok(self.pass(window, passed, is_gap));
             }
-            let from = if holds_tail { mark.tail_time.min(until) } else { until };
-            let span = from.max(until.saturating_sub(FAR)).saturating_sub(reach)..until + reach;
-            let Some(mut chunks) = window.load(held.spool, span) else { return Ok(None) };
-            chunks
-                .iter_mut()
-                .filter(|chunk| chunk.outline.until <= until)
-                .for_each(Chunk::forget_refusals);
-            let times = Chunk::unshard(&chunks, Sharder::new(0, 1))?;
-            let frames: Vec<_> = times.times().zip(chunks.iter().flat_map(Chunk::hashes)).collect();
-            let settled = match overlap::by_content(&frames, mark, reach) {
-                Some(settled) => settled,
-                None if reach == NEAR && holds_tail => continue,
-                // The interface's count can show that two captures overlap only in their times.
-                None if chunks[0].count_before().follows(mark.count) => {
-                    let gap = self.gap_before(&chunks[0], &held.map.shape);
-                    let mut joined = self.fit(chunks, &[], held)?;
-                    joined.add_gap(gap);
-                    return Ok(Some(joined));
-                }
-                None => overlap::by_time(&frames, mark, until),
-            };
-            #[cfg(feature = "planted-bugs")]
-            let settled = if Bug::SpliceWithoutOverlap.is_planted() { Vec::new() } else { settled };
-            let mut joined = self.fit(chunks, &settled, held)?;
-            // A drop is dated late, so either capture may have left some to the other.
-            if mark.has_kernel_drops || joined.tap.mark.has_kernel_drops {
-                joined.batch.kernel_drops += joined.count_before().since(mark.count).unwrap_or(0);
+            Seam::Whole(settled) => (settled, None),
+            Seam::Counted => {
+                (Settled::default(), self.gap_before(&window.chunks[0], &held.map.shape))
             }
-            return Ok(Some(joined));
+            Seam::Gap(settled, until) => (settled, Some(uncounted(self.until..until))),
+        };
+        #[cfg(feature = "planted-bugs")]
+        let settled =
+            if Bug::SpliceWithoutOverlap.is_planted() { Settled::default() } else { settled };
+        let passed = gap.map_or(self.until, |gap| gap.until_ns);
+        let edge = window.chunks_of(settled.edge());
+        let behind = window.chunks.iter().take_while(|chunk| chunk.outline.until <= passed).count();
+        let taken = edge.start..edge.end.max(behind + 1).min(window.chunks.len());
+        let places =
+            window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
+        let settled: Vec<_> = places.map(|place| settled.has(place)).collect();
+        let mut chunks = window.chunks;
+        chunks[..behind].iter_mut().for_each(Chunk::forget_refusals);
+        let mut joined = self.fit(chunks.drain(taken).collect(), &settled, held)?;
+        // A drop is dated late, so either capture may have left some to the other.
+        if gap.is_none() && self.mark.last_drop.or(joined.tap.mark.last_drop).is_some() {
+            joined.batch.kernel_drops += joined.count_before().since(self.mark.count).unwrap_or(0);
         }
-        unreachable!("the last reach always gives an answer")
+        joined.add_gap(gap);
+        Ok(Some(joined))
+    }
+
+    /// A chunk that lets time go on while the mark stays, so that no alert waits for the seam.
+    fn pass(&self, mut window: Window, until: Time, is_gap: bool) -> Option<Chunk> {
+        let Chunk { outline, encoding, batch, .. } =
+            window.chunks.pop().filter(|_| until > self.promised)?;
+        let blind_spans = Vec::from_iter(is_gap.then(|| uncounted(self.until..until)));
+        Some(Chunk {
+            outline: Outline { until, accepted: 0, ..outline },
+            encoding,
+            batch: Batch { rules: batch.rules, ..Batch::default() },
+            tap: TapBatch { mark: self.mark.clone(), blind_spans, ..TapBatch::default() },
+            first: None,
+            offered: 0,
+            slices: Bytes::new(),
+            hashes: Bytes::new(),
+        })
     }
 
     /// Makes one chunk of these, without the frames that are `settled`, and with none too early.
@@ -196,7 +229,8 @@ impl Writer {
     pub fn send(&mut self, now: Now, chunk: Chunk) -> u64 {
         let Chunk { outline, batch, tap, offered, slices, .. } = chunk;
         tracing::trace!(?outline, capture = tap.mark.capture, offered, "sends a chunk");
-        self.until = self.until.max(outline.until);
+        self.sought.take_if(|_| tap.mark != self.mark);
+        self.until = self.until.max(tap.mark.until);
         self.promised = self.promised.max(outline.until);
         self.floor = batch.last.map_or(0, |last| last + 1).max(self.floor).max(self.promised);
         (self.mark, self.rules) = (tap.mark.clone(), batch.rules);
@@ -213,7 +247,7 @@ impl Writer {
         self.push(now, batch, Default::default(), Some(Close::End));
     }
 
-    fn push(&mut self, now: Now, batch: Batch, slices: bytes::Bytes, close: Option<Close>) -> u64 {
+    fn push(&mut self, now: Now, batch: Batch, slices: Bytes, close: Option<Close>) -> u64 {
         let batch = Batch {
             promised: self.promised,
             file: FileMark {
@@ -246,27 +280,25 @@ fn is_complete(chunk: &Chunk, Holdings { map, known_rules, .. }: &Holdings) -> b
         })
 }
 
-/// A run of the spool, to be spliced onto the source.
-struct Window {
-    capture: CaptureId,
-    from: Time,
-    until: Time,
-    grows: bool,
+fn uncounted(Range { start, end }: Range<Time>) -> BlindSpan {
+    BlindSpan {
+        from_ns: start,
+        until_ns: end.max(start),
+        frames: None,
+        cause: Blindness::NoCapture,
+    }
 }
 
-impl Window {
-    fn of(run: &Run, running: Option<(CaptureId, Time)>) -> Self {
-        let grows = running == Some((run.capture, run.span().end));
-        Self { capture: run.capture, from: run.span().start, until: run.span().end, grows }
-    }
-
-    /// The chunks that reach into a span. `None` if one could not be read.
-    fn load(&self, spool: &mut Spool, span: std::ops::Range<Time>) -> Option<Vec<Chunk>> {
-        let is_it = |run: &&Run| run.capture == self.capture && run.span().end == self.until;
-        let outlines = spool.runs().iter().find(is_it)?.outlines();
-        let reaching =
-            outlines.skip_while(|o| o.until <= span.start).take_while(|o| o.from < span.end);
-        let numbers: Vec<_> = reaching.map(|outline| outline.number).collect();
-        numbers.into_iter().map(|number| spool.load(self.capture, number)).collect()
-    }
+/// The chunks of a run that reach into a span. `None` if one could not be read.
+fn load(
+    spool: &mut Spool,
+    (capture, span): &(CaptureId, Range<Time>),
+    reach: Range<Time>,
+) -> Option<Vec<Chunk>> {
+    let is_it = |run: &&Run| run.capture == *capture && run.span() == *span;
+    let outlines = spool.runs().iter().find(is_it)?.outlines();
+    let reaching =
+        outlines.skip_while(|o| o.until <= reach.start).take_while(|o| o.from < reach.end);
+    let numbers: Vec<_> = reaching.map(|outline| outline.number).collect();
+    numbers.into_iter().map(|number| spool.load(*capture, number)).collect()
 }

@@ -14,7 +14,7 @@ struct Machine {
 impl Machine {
     fn new(wall_error: i64) -> Self {
         let wall = EPOCH.saturating_add_signed(wall_error);
-        let clock = TapClock::new(Now { uptime: Duration::ZERO, wall });
+        let clock = TapClock::new(Now { uptime: Duration::ZERO, wall }, Default::default());
         Self { clock, uptime: Duration::ZERO, wall_error, latest: 0 }
     }
 

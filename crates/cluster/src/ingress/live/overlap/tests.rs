@@ -1,80 +1,155 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use seine_capture::{Counters, Frame, Frames, Next, ReadError};
+
 use super::*;
+use crate::actor::Now;
+use crate::ingress::admission::Permit;
+use crate::ingress::live::clock::{Machine, TapClock};
+use crate::ingress::live::recorder::Recorder;
+use crate::message::map::Map;
 
-const APART: Time = 10_000;
+const MS: Time = SECOND / 1_000;
+/// The old capture's mark, after the wire's start.
+const MARK_AT: Time = 8 * SECOND;
+const EPOCH: Time = 1_000_000 * SECOND;
 
-fn capture(hashes: impl IntoIterator<Item = u32>, offset: Time) -> Vec<(Time, u32)> {
-    (0..).zip(hashes).map(|(at, hash)| (SECOND + offset + at * APART, hash)).collect()
+/// Each frame's time and content.
+type Wire = Vec<(Time, u32)>;
+
+fn wire(apart: Time, content: impl Fn(u32) -> u32) -> Wire {
+    (0..)
+        .map(|n| (Time::from(n) * apart + 7, content(n)))
+        .take_while(|it| it.0 < 14 * SECOND)
+        .collect()
 }
 
-/// After the first `settled` frames of a capture.
-fn mark(frames: &[(Time, u32)], settled: usize) -> TapMark {
-    let tail = frames[settled - 16..settled].iter().map(|frame| frame.1).collect();
-    let (tail_time, until) = (frames[settled - 1].0, frames[settled - 1].0 + 1);
-    TapMark { tail, tail_time, until, next_chunk: 1, ..TapMark::default() }
+fn delayed(wire: &Wire, delay: Time) -> Wire {
+    wire.iter().map(|&(time, content)| (time + delay, content)).collect()
 }
 
-/// The hashes that the two captures give between them, in order.
-fn joined(theirs: &[(Time, u32)], settled: usize, ours: &[(Time, u32)], reach: Time) -> Vec<u32> {
-    let before = by_content(ours, &mark(theirs, settled), reach).unwrap();
-    let new = ours.iter().zip(before).filter(|(_, before)| !before).map(|(frame, _)| frame);
-    let mut all: Vec<_> = theirs[..settled].iter().chain(new).map(|frame| frame.1).collect();
-    all.sort_unstable();
-    all
-}
+struct Ring(VecDeque<(Time, u32)>, [u8; 8], Counters);
 
-#[test]
-fn each_frame_counts_once_however_the_stamps_differ() {
-    let theirs = capture(0..1_000, 0);
-    for (offset, reach) in [(0, NEAR), (7 * APART + 1, NEAR), (SECOND, FAR)] {
-        assert_eq!(
-            joined(&theirs, 500, &capture(0..1_000, offset), reach),
-            Vec::from_iter(0..1_000)
-        );
+impl Frames for Ring {
+    fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        let Some((time, content)) = self.0.pop_front() else { return Ok(Next::Idle) };
+        self.1 = u64::from(content).to_le_bytes();
+        let time = EPOCH + time;
+        Ok(Next::Frame(Frame { time, link: 1, data: &self.1, wire_len: 8, next_time: None }))
     }
-    assert_eq!(by_content(&capture(0..1_000, SECOND), &mark(&theirs, 500), NEAR), None);
+
+    fn counters(&mut self) -> Option<Counters> {
+        Some(self.2)
+    }
+}
+
+/// The chunks of a capture of one interface for a span of time.
+fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
+    let seen_before = wire.partition_point(|frame| frame.0 < span.start) as i64;
+    let frames = wire.iter().copied().filter(|frame| span.contains(&frame.0)).collect();
+    let ring =
+        Ring(frames, [0; 8], Counters { series, seen_before, is_up: true, ..Counters::default() });
+    let mut clock = TapClock::new(Now { uptime: Duration::ZERO, wall: EPOCH }, Machine::default());
+    let [since, now] = [span.start, span.end + SECOND / 10].map(Duration::from_nanos);
+    let mut recorder =
+        Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, (since, since)).unwrap();
+    while !recorder.is_idle {
+        recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
+    }
+    recorder.take_chunks()
+}
+
+/// The seam in a capture on interface `series`, the old one's being 0, and how many frames that
+/// old one had.
+fn seam(theirs: &Wire, ours: &Wire, series: u64, span: Range<Time>) -> (Seam, usize) {
+    let mark = capture(theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let chunks = capture(ours, series, span.clone());
+    let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
+    (window.seam(&mark).unwrap(), theirs.partition_point(|frame| frame.0 < MARK_AT))
+}
+
+#[track_caller]
+fn assert_whole(theirs: &Wire, ours: &Wire, series: u64) {
+    let (seam, had) = seam(theirs, ours, series, 0..16 * SECOND);
+    let Seam::Whole(settled) = seam else { panic!("{seam:?}") };
+    let new = ours.iter().enumerate().filter(|(place, _)| !settled.has(*place));
+    let sorted = |frames: Vec<&(Time, u32)>| {
+        let mut contents: Vec<_> = frames.iter().map(|frame| frame.1).collect();
+        contents.sort_unstable();
+        contents
+    };
+    let joined = theirs[..had].iter().chain(new.map(|(_, frame)| frame)).collect();
+    assert!(sorted(joined) == sorted(theirs.iter().collect()), "{settled:?} after {had}");
 }
 
 #[test]
-fn a_capture_that_dropped_part_of_the_tail_doubles_nothing() {
-    let theirs = capture(0..1_000, 0);
-    let ours = [&theirs[..300], &theirs[495..]].concat();
-    assert_eq!(joined(&theirs, 500, &ours, NEAR), Vec::from_iter(0..1_000));
+fn one_unique_frame_among_repeats_ties_two_copies_together() {
+    for period in [1, 3, 700] {
+        let wire = wire(MS, |n| if n == 5_000 { u32::MAX } else { n % period });
+        for delay in [0, 3 * MS + 1, 300 * MS, 2 * SECOND] {
+            assert_whole(&wire, &delayed(&wire, delay), 1);
+            assert_whole(&delayed(&wire, delay), &wire, 1);
+        }
+    }
+}
+
+#[test]
+fn a_busy_tap_is_whole_though_few_of_its_frames_are_followed() {
+    let wire = wire(MS / 40, |n| n);
+    assert_whole(&wire, &delayed(&wire, 700 * MS), 1);
+}
+
+#[test]
+fn frames_that_recur_just_after_the_mark_are_not_relied_on() {
+    let wire = wire(MS, |n| if (8_000..8_100).contains(&n) { n - 100 } else { n });
+    assert_whole(&wire, &delayed(&wire, 100 * MS), 1);
+    assert_whole(&wire, &wire, 1);
 }
 
 #[test]
 fn neighbours_may_come_in_another_order() {
-    let (theirs, rng) = (capture(0..200, 0), &mut fastrand::Rng::with_seed(1));
-    for _ in 0..500 {
-        let mut order = Vec::from_iter(0..200);
+    let (theirs, rng) = (wire(10 * MS, |n| n), &mut fastrand::Rng::with_seed(1));
+    for round in 0..200 {
+        let mut order = Vec::from_iter(0..theirs.len() as u32);
         order[rng.usize(..4)..].chunks_mut(4).for_each(|near| rng.shuffle(near));
-        assert_eq!(joined(&theirs, 100, &capture(order, 333), NEAR), Vec::from_iter(0..200));
+        assert_whole(
+            &theirs,
+            &wire(10 * MS, |n| order.get(n as usize).copied().unwrap_or(0)),
+            round % 2,
+        );
     }
 }
 
 #[test]
-fn a_frame_that_recurs_is_told_by_its_neighbours_or_else_by_its_time() {
-    let beats = |at: u32| if at % 3 == 2 { 0 } else { at };
-    let same = |_| 7;
-    for (wire, offset) in [(&beats as &dyn Fn(u32) -> u32, 30 * APART), (&same, APART / 3)] {
-        let (theirs, ours) = (capture((0..300).map(wire), 0), capture((0..300).map(wire), offset));
-        assert_eq!(joined(&theirs, 150, &ours, NEAR).len(), 300);
+fn without_a_unique_frame_another_copy_starts_where_it_is_surely_later() {
+    let wire = wire(MS, |n| n % 50);
+    for delay in [0, 50 * MS, 2 * SECOND] {
+        let (seam, had) = seam(&wire, &delayed(&wire, delay), 1, 0..16 * SECOND);
+        let Seam::Gap(settled, until) = seam else { panic!("{seam:?}") };
+        assert!(settled.end >= had && until <= EPOCH + MARK_AT + FAR, "{settled:?}");
     }
 }
 
 #[test]
-fn frames_that_the_other_refused_are_not_taken_again() {
-    let frames = capture(0..100, 0);
-    let mark = TapMark { refused_after_tail: 30, ..mark(&frames, 50) };
-    assert_eq!(
-        by_content(&frames, &mark, NEAR).unwrap().iter().position(|before| !before),
-        Some(80)
-    );
+fn one_interface_is_whole_even_if_all_its_frames_are_alike() {
+    let wire = wire(MS / 10, |_| 7);
+    assert_whole(&wire, &wire, 0);
 }
 
 #[test]
-fn after_a_silence_a_frame_on_the_edge_is_new() {
-    let mark = mark(&capture(0..20, 0), 20);
-    let edge = [(9 * SECOND - 1_000, 77)];
-    assert_eq!(by_time(&edge, &mark, 9 * SECOND), [false]);
-    assert_eq!(by_time(&edge, &TapMark::default(), 9 * SECOND), [true]);
+fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
+    let wire = vec![(MARK_AT - MS, 7), (MARK_AT + 20 * MS, 7)];
+    assert_eq!(seam(&wire, &wire, 0, MARK_AT + 10 * MS..10 * SECOND).0, Seam::Counted);
+}
+
+#[test]
+fn a_long_silence_is_whole_at_once_and_a_sure_gap_holds_no_time_back() {
+    let soon = 0..MARK_AT + 200 * MS;
+    let silent = vec![(SECOND, 7), (2 * SECOND, 7), (MARK_AT + MS, 7)];
+    let settled = Settled { end: 2, swapped: Vec::new() };
+    assert_eq!(seam(&silent, &silent, 1, soon.clone()).0, Seam::Whole(settled));
+    let beats = wire(SECOND / 2, |_| 7);
+    let passed = EPOCH + soon.end;
+    assert_eq!(seam(&beats, &beats, 1, soon).0, Seam::Unknown { passed, is_gap: true });
 }

@@ -1,0 +1,115 @@
+//! Dates the chunks that a dead capture recorded before it knew the cluster's time.
+//!
+//! All processes of one boot share its uptime, so one that knows when the boot began can date
+//! all their chunks, whatever the machine's clock said.
+
+use std::collections::BTreeMap;
+
+use seine_model::{SECOND, Time};
+
+use super::chunk::Outline;
+use super::clock::NEGLIGIBLE;
+use crate::message::tap::Boot;
+
+/// Frames that are dated further ahead of the cluster's time are not waited for.
+pub(super) const LONGEST_LEAD: Time = 30 * SECOND;
+
+/// What a calibrated clock knows.
+#[derive(Clone, Copy)]
+pub(super) struct Calibration {
+    /// What its first good reading added to all times before it.
+    pub shift: i64,
+    pub boot: Boot,
+    pub present: Time,
+}
+
+pub(super) struct Dating {
+    pub clock: Calibration,
+    /// When each earlier boot began, if that can be told.
+    boots: BTreeMap<u64, i64>,
+}
+
+impl Dating {
+    pub fn new<'a>(clock: Calibration, chunks: impl Iterator<Item = &'a Outline>) -> Self {
+        let mut by_boot = BTreeMap::<_, Vec<_>>::new();
+        for (boot, chunk) in chunks.filter_map(|chunk| Some((chunk.boot?, chunk))) {
+            by_boot.entry(boot.id).or_default().push((boot.at, chunk));
+        }
+        let began = |chunks: &[(i64, &Outline)]| {
+            let known = chunks.iter().rev().find(|(_, chunk)| chunk.is_calibrated);
+            // Else its clock was right, or as wrong as this one, and it ended before this boot.
+            let uptimes = chunks.iter().map(|(at, it)| (it.until as i64).saturating_sub(*at));
+            let latest = clock.boot.at.saturating_sub(uptimes.max()?);
+            let claimed = chunks.iter().flat_map(|(at, _)| [*at, at.saturating_add(clock.shift)]);
+            known.map(|(at, _)| *at).or(claimed.filter(|at| *at <= latest).max())
+        };
+        let boots = by_boot.iter().filter_map(|(id, chunks)| Some((*id, began(chunks)?))).collect();
+        Self { clock, boots }
+    }
+
+    /// What must be added to a dead capture's times. `None` if they would lie in the future.
+    pub fn shift_of(&self, chunk: &Outline) -> Option<i64> {
+        let Calibration { shift, boot: own, present } = self.clock;
+        let shift = match chunk.boot {
+            None => {
+                if chunk.is_calibrated {
+                    0
+                } else {
+                    shift
+                }
+            }
+            Some(boot) => {
+                let began = if boot.id == own.id { own.at } else { *self.boots.get(&boot.id)? };
+                let error = began.saturating_sub(boot.at);
+                let is_wrong = match chunk.is_calibrated {
+                    // The keepers' clocks have been set back since.
+                    true => error < -(LONGEST_LEAD as i64),
+                    false => error.saturating_abs() >= NEGLIGIBLE,
+                };
+                if is_wrong { error } else { 0 }
+            }
+        };
+        (chunk.until.saturating_add_signed(shift) <= present.saturating_add(LONGEST_LEAD))
+            .then_some(shift)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const S: i64 = SECOND as i64;
+    const HOUR: i64 = 3_600 * S;
+
+    /// Its boot truly began at hour 10 and lasted for 100 s. This one began 50 s later.
+    fn chunk(id: u64, error: i64, is_calibrated: bool) -> Outline {
+        let (at, until) = (10 * HOUR + error, (10 * HOUR + error + 100 * S) as Time);
+        Outline {
+            number: 0,
+            from: until - 1,
+            until,
+            accepted: 1,
+            is_calibrated,
+            boot: Some(Boot { id, at }),
+        }
+    }
+
+    fn shifts(shift: i64, chunks: &[Outline]) -> Vec<Option<i64>> {
+        let boot = Boot { id: 0, at: 10 * HOUR + 150 * S };
+        let dating =
+            Dating::new(Calibration { shift, boot, present: 11 * HOUR as Time }, chunks.iter());
+        chunks.iter().map(|chunk| dating.shift_of(chunk)).collect()
+    }
+
+    #[test]
+    fn an_earlier_boot_is_dated_as_one_and_never_after_this_one() {
+        assert_eq!(
+            shifts(0, &[chunk(1, 0, true), chunk(1, 20 * S, false)]),
+            [Some(0), Some(-20 * S)]
+        );
+        assert_eq!(shifts(0, &[chunk(1, -HOUR, false), chunk(1, 0, false)]), [Some(HOUR), Some(0)]);
+        assert_eq!(shifts(-HOUR, &[chunk(1, HOUR, false)]), [Some(-HOUR)]);
+        assert_eq!(shifts(HOUR, &[chunk(1, 0, false)]), [Some(0)]);
+        assert_eq!(shifts(0, &[chunk(1, HOUR, false)]), [None]);
+    }
+}

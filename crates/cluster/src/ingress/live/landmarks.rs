@@ -1,0 +1,73 @@
+//! Finds frames that a capture has seen only once, by which another can find its place.
+
+use foldhash::HashMap;
+use seine_model::Time;
+
+use crate::message::tap::{Landmark, OVERLAP};
+
+/// It follows only the hashes under a limit, which it moves to keep about this many. So a busy
+/// tap pays a comparison for each frame, and a rare frame among repeated ones is still found.
+const MOST_FOLLOWED: usize = 16_384;
+/// A mark lists this many of the newest, and then ever older ones, in case those recur.
+const NEWEST_LISTED: usize = 4;
+
+struct Sighting {
+    time: Time,
+    /// The frames that the capture had read with it.
+    place: u64,
+    is_unique: bool,
+}
+
+pub(super) struct Landmarks {
+    highest_hash: u32,
+    sightings: HashMap<u32, Sighting>,
+}
+
+impl Landmarks {
+    pub fn new() -> Self {
+        Self { highest_hash: u32::MAX, sightings: HashMap::default() }
+    }
+
+    #[inline(always)]
+    pub fn follows(&self, hash: u32) -> bool {
+        hash <= self.highest_hash
+    }
+
+    #[inline(never)]
+    pub fn note(&mut self, hash: u32, time: Time, place: u64) {
+        let recur = |last: &mut Sighting| {
+            *last = Sighting { time, place, is_unique: last.time + OVERLAP < time };
+        };
+        let first = Sighting { time, place, is_unique: true };
+        self.sightings.entry(hash).and_modify(recur).or_insert(first);
+        if self.sightings.len() > MOST_FOLLOWED {
+            self.highest_hash /= 2;
+            self.sightings.retain(|hash, _| *hash <= self.highest_hash);
+        }
+    }
+
+    pub fn shift(&mut self, shift: i64) {
+        self.sightings.values_mut().for_each(|it| it.time = it.time.saturating_add_signed(shift));
+    }
+
+    /// Those of a mark at this time and place, newest first.
+    pub fn list(&mut self, until: Time, place: u64) -> Vec<Landmark> {
+        let unique = self.sightings.iter().filter(|(_, sighting)| sighting.is_unique);
+        let landmark = |(&hash, it): (&u32, &Sighting)| Landmark {
+            hash,
+            time: it.time,
+            frames_after: place - it.place,
+        };
+        let mut unique: Vec<_> = unique.map(landmark).collect();
+        unique.sort_unstable_by_key(|landmark| landmark.frames_after);
+        let kept_back = unique.iter().take(NEWEST_LISTED).next_back().map(|it| it.frames_after);
+        self.sightings.retain(|_, it| {
+            until <= it.time + OVERLAP || it.is_unique && Some(place - it.place) <= kept_back
+        });
+        if self.sightings.len() < MOST_FOLLOWED / 4 {
+            self.highest_hash = self.highest_hash << 1 | 1;
+        }
+        let is_listed = |rank: usize| rank <= NEWEST_LISTED || rank.is_power_of_two();
+        (1..).zip(unique).filter(|(rank, _)| is_listed(*rank)).map(|(_, it)| it).collect()
+    }
+}
