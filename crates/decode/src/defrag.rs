@@ -118,16 +118,16 @@ impl Datagram {
         if let Some((&offset, before)) = self.pieces.range(..at).next_back() {
             at = at.max(offset.saturating_add(before.len));
         }
-        while at < end {
-            let next = self.pieces.range(at..end).next();
-            let (hole_end, resume) =
-                next.map_or((end, end), |(&offset, next)| (offset, offset + next.len.max(1)));
-            if at < hole_end {
-                let captured = packet.payload.get((at - start) as usize..).unwrap_or_default();
-                let len = hole_end - at;
-                self.fill(at, len, &captured[..captured.len().min(len as usize)]);
-            }
-            at = resume;
+        let later = self.pieces.range(at.min(end)..end);
+        let later = later.map(|(&offset, next)| (offset, offset.saturating_add(next.len)));
+        let mut holes = Vec::new();
+        for (hole_end, resume) in later.chain([(end, end)]) {
+            holes.extend((at < hole_end).then(|| (at, hole_end - at)));
+            at = at.max(resume);
+        }
+        for (at, len) in holes {
+            let captured = packet.payload.get((at - start) as usize..).unwrap_or_default();
+            self.fill(at, len, &captured[..captured.len().min(len as usize)]);
         }
         while let Some(piece) = self.pieces.remove(&self.head.len) {
             self.head.append(piece.len, &piece.captured);

@@ -98,7 +98,8 @@ impl Session {
         let header = self.appraise(from_client, packet, reading);
         let wait = match self.reason_to_hold(&header, packet.payload, reading) {
             Some(reason) => {
-                let is_next = self.is_early(reading.config.readers(), from_client, header.ack)
+                // Verdicts come from the server, so only its wait is worth keeping short.
+                let is_next = !from_client
                     && self.shown_to(from_client).is_some_and(|end| distance(end, header.seq) <= 0);
                 self.held.push(Segment { header, reason, captured: packet.payload.into() });
                 let delay = if is_next { limits.attempt.min(limits.hole) } else { limits.hole };

@@ -7,7 +7,7 @@ use seine_protocols::{Context, Finding, PasswordKey, Readers, START_WAIT};
 
 use crate::Counts;
 use crate::duplex::{Duplex, Reading, is_copy};
-use crate::flow::{Flow, bit, serial};
+use crate::flow::{Flow, bit, of, serial};
 use crate::key::{Key, Side};
 use crate::output::Output;
 use crate::session::{Session, Wait};
@@ -145,6 +145,8 @@ impl Sessions {
             }
             return None;
         }
+        let needs_deadline = is_monologue(flow, sender, output)
+            && !self.get(flow).is_some_and(|session| session.duplex.conversation.has_dialogue());
         if !self.get(flow).is_some_and(|session| session.is_open) {
             let ports = [flow.client(), !flow.client()]
                 .map(|client| output.key.endpoints(client).server_port);
@@ -156,7 +158,12 @@ impl Sessions {
             if is_late {
                 session.duplex.start_only_in_order(from_client, packet);
             }
-            session.segment(from_client, packet, reading)
+            let wait = session.segment(from_client, packet, reading);
+            let limits = &reading.config.limits;
+            // A server speaks in answer, so the client is there to acknowledge it at once.
+            let delay = if from_client { limits.hole } else { limits.attempt };
+            let has_deadline = needs_deadline && session.duplex.conversation.has_dialogue();
+            wait.or(has_deadline.then_some(Wait { seq: packet.seq, delay }))
         })?
     }
 
@@ -223,8 +230,12 @@ impl Sessions {
         counts: &mut Counts,
         output: &mut Output<K, impl FnMut(&Event)>,
     ) {
+        let is_monologue = is_monologue(flow, sender, output);
         self.read(flow, sender, counts, output, |session, from_client, reading| {
-            session.give_up(from_client, seq, reading)
+            session.give_up(from_client, seq, reading);
+            if is_monologue {
+                session.duplex.conversation.drop_dialogues();
+            }
         });
     }
 
@@ -354,6 +365,12 @@ pub fn await_start(flow: &mut Flow) {
     if flow.has(bit::READ_OUT) {
         flow.state &= !(bit::READ_OUT | bit::HAS_SEQ);
     }
+}
+
+/// Whether nothing but its content suggests that a flow is a dialogue: no answer, handshake or port.
+/// Anyone can forge such flows, so their dialogues are dropped unless the other side turns up.
+fn is_monologue<K: Key, E>(flow: &Flow, sender: Side, output: &Output<K, E>) -> bool {
+    !flow.has(of(!sender, bit::SENT) | bit::BEGAN_WITH_SYN_ACK) && !has_port(flow, output)
 }
 
 /// The end that a session's readers take for the client.

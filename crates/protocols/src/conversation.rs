@@ -232,6 +232,14 @@ impl Conversation {
         self.readers.iter().filter(reads).any(|each| each.reader.service().is_dialogue())
     }
 
+    pub fn has_dialogue(&self) -> bool {
+        self.readers.iter().any(|each| each.reader.service().is_dialogue())
+    }
+
+    pub fn drop_dialogues(&mut self) {
+        self.readers.retain(|each| !each.reader.service().is_dialogue());
+    }
+
     /// Gives a direction to the dialogues that know its next segment, though that is not read yet.
     /// Says whether there are any.
     pub fn expect(&mut self, readers: &Readers, from_client: bool, bytes: &[u8]) -> bool {

@@ -10,6 +10,8 @@ use crate::ntlm::Ntlm;
 
 /// RFC 4422 allows no longer name.
 const MAX_NAME_BYTES: usize = 20;
+/// No mechanism takes more. Further lines would each hold a copy of the credentials for nothing.
+const MAX_RESPONSES: u8 = 4;
 
 /// Where a mechanism has its credentials.
 #[derive(Clone, Copy)]
@@ -184,7 +186,7 @@ impl Sasl {
     /// What the server would judge if it refused or accepted the latest line.
     pub fn credentials(&self) -> Option<Credentials> {
         match self.layout() {
-            _ if self.responses == 0 || self.is_cancelled => None,
+            _ if !(1..=MAX_RESPONSES).contains(&self.responses) || self.is_cancelled => None,
             // Until the server has asked for more, it may not know this mechanism either.
             None if self.lines < 2 => None,
             Some(Layout::Ntlm) => self.ntlm.as_ref()?.user().map(Credentials::of_user),

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 /// A notable command beyond this many waits as a plain one.
 const MAX_NOTABLE: usize = 4096;
 
-/// Each reply may search this many.
-const MAX_SKIPPED: usize = 16;
-
 /// Plain commands are only counted, so a flow without logins holds no memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Waiting<T> {
@@ -58,14 +55,26 @@ impl<T> Waiting<T> {
             .map(|(_, command)| command)
     }
 
+    pub fn front_mut(&mut self) -> Option<&mut T> {
+        self.notable
+            .front_mut()
+            .filter(|(plain_before, _)| *plain_before == 0)
+            .map(|(_, command)| command)
+    }
+
+    /// The newest command, if it is notable.
+    pub fn back_mut(&mut self) -> Option<&mut T> {
+        self.notable.back_mut().filter(|_| self.plain_after == 0).map(|(_, command)| command)
+    }
+
     /// The newest notable command that `pick` gives anything for.
     pub fn into_last<U>(self, pick: impl Fn(T) -> Option<U>) -> Option<U> {
         self.notable.into_iter().rev().find_map(|(_, command)| pick(command))
     }
 
-    /// Drops all before the oldest command that passes `test`, if there is one near the front.
-    pub fn skip_to(&mut self, test: impl Fn(&T) -> bool) -> bool {
-        let index = self.notable.iter().take(MAX_SKIPPED).position(|(_, command)| test(command));
+    /// Drops all before the oldest command that passes `test`, if it is among the first `within`.
+    pub fn skip_to(&mut self, within: usize, test: impl Fn(&T) -> bool) -> bool {
+        let index = self.notable.iter().take(within).position(|(_, command)| test(command));
         if let Some(index) = index {
             self.notable.drain(..index);
             self.notable[0].0 = 0;

@@ -109,3 +109,34 @@ fn a_flow_that_nothing_reads_gives_its_session_back_at_its_first_bytes() {
         "{unread:?} {answered:?} {read:?}"
     );
 }
+
+#[test]
+fn a_forged_half_of_a_dialogue_is_not_kept() {
+    let config = config(&[LoginFailed]);
+    let saved_bytes = |up, text| {
+        let (mut talk, mut flows) = (Talk::tcp(4444), Flows::new(1));
+        replay(&mut flows, &config, talk.say(up, text), 1, 0);
+        flows.advance(&config, 6 * SECOND, &mut |_| {});
+        saved(&flows).len()
+    };
+    assert!(saved_bytes(UP, "USER ann\r\nPASS x\r\n") <= saved_bytes(UP, "nothing known") + 4);
+    assert!(saved_bytes(DOWN, "-WRONGPASS\r\n") <= saved_bytes(DOWN, "nothing known") + 4);
+}
+
+#[test]
+fn short_lines_that_wait_for_replies_take_little_more_than_their_size() {
+    let (config, name) = (config(&[LoginFailed]), "u".repeat(256));
+    let plain = format!("AUTH PLAIN AHV1{}\r\n", "dXV1".repeat(80));
+    for (port, opening, line) in [
+        (21, format!("USER {name}\r\n"), "PASS\n"),
+        (21, String::new(), "\n"),
+        (110, format!("USER {name}\r\n"), "PASS\n"),
+        (110, plain.clone(), "\n"),
+        (25, plain, "\n"),
+    ] {
+        let (mut talk, mut flows) = (Talk::tcp(port), Flows::new(1));
+        talk.say(UP, opening).say(UP, line.repeat(4000 / line.len()));
+        replay(&mut flows, &config, &talk, 1, 0);
+        assert!(flows.memory_bytes() < 10 * 4000, "{port} {line:?}: {}", flows.memory_bytes());
+    }
+}

@@ -4,6 +4,7 @@ use fastrand::Rng;
 use seine_flow::{Flows, LoadError};
 use seine_model::EventKind::*;
 use seine_model::Time;
+use seine_model::tcp::URG;
 
 use crate::harness::*;
 use crate::random;
@@ -72,4 +73,23 @@ fn damaged_saves_are_refused_or_run_without_a_panic() {
         }
     }
     assert!(refused > 1000);
+}
+
+/// The sample holds all but the last packet: a gap, an urgent byte and a short-lived segment, for
+/// which version 2 kept further readings, and then two logins that wait.
+#[test]
+fn a_sample_of_version_2_opens() {
+    let mut talk = Talk::ftp();
+    talk.skip(UP, 6);
+    talk.say(UP, "NOOP\r\n").at(6000).say(UP, "USER ann\r\n").last().header.flags |= URG;
+    *talk.last().tcp_fields().1 = 1;
+    talk.say(UP, "\r\nPASS x\r\n").last().header.ttl = 3;
+    talk.say(UP, "USER bob\r\n");
+    let saved_packets = talk.trace.len();
+    talk.say(UP, "PASS y\r\n").say(DOWN, "200 ok\r\n331 go on\r\n530 no\r\n331 go on\r\n530 no\r\n");
+
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flows/sample-v2.bin");
+    let (mut flows, mut events) = (Flows::load(&std::fs::read(path).unwrap()).unwrap(), Vec::new());
+    feed(&mut flows, &talk.trace[saved_packets..], &mut events);
+    assert_eq!(Vec::from_iter(events.iter().map(|seen| &seen.text[..])), [b"ann", b"bob"]);
 }

@@ -359,3 +359,45 @@ fn of_ciphertext_only_a_hello_is_shipped_and_after_a_restart_little_more() {
     let shipped = Vec::from_iter(long.iter().map(|sent| sent.shipped(&mut restarted)));
     assert!((16_000..50_000).contains(&kept_bytes(&shipped)));
 }
+
+#[test]
+fn a_flood_with_no_start_in_view_ships_few_bytes_whatever_it_holds() {
+    let (config, rng) = (config(&KINDS), &mut Rng::with_seed(1));
+    let fillings = [noise(rng, 1400), vec![0; 1400], vec![b'a'; 1400], b"some\nlines\n".repeat(120)];
+    for (port, payload) in [5000, 443].into_iter().flat_map(|port| fillings.clone().map(|p| (port, p))) {
+        let trace = plain_transfer(vec![(UP, payload); 50], port, false);
+        let kept = kept_bytes(&shipped(rng, &config, &trace, Routing::OneTap));
+        assert!(kept <= 50 * 64, "{port}: {kept}");
+    }
+}
+
+#[test]
+fn a_fragment_changes_nothing_that_is_shipped_of_other_packets() {
+    let (config, rng) = (config(&KINDS), &mut Rng::with_seed(1));
+    for (port, proto) in [(443, proto::TCP), (6881, proto::TCP), (6881, proto::ICMP)] {
+        let trace = plain_transfer(unknown(rng), port, true);
+        let mut other = Talk::tcp(port + 1);
+        other.say(UP, "GET / HTTP/1.1\r\n").fragment_backwards();
+        other.say(DOWN, "HTTP/1.1 200 OK\r\n").fragment_backwards();
+        other.trace.iter_mut().for_each(|sent| sent.header.proto = proto);
+        let disturbed = shipped(rng, &config, &[other.trace, trace].concat(), Routing::OneTap);
+        assert_eq!(kept_bytes(&disturbed[4..]), 0, "{port} {proto}");
+    }
+}
+
+#[test]
+fn a_start_that_comes_long_after_the_handshake_is_read_alike() {
+    let (start, rest) = ("G", "ET / HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\nAccept: anything at all\r\n\r\n");
+    for (ms, is_in_order, guesses) in [(1000, false, 1), (60_000, true, 1), (60_000, false, 0)] {
+        let mut talk = Talk::tcp(8081);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK).at(ms);
+        // Another flow makes the source sweep its table.
+        talk.ends.client_port += 1;
+        talk.flags(UP, SYN).ends.client_port -= 1;
+        talk.say(UP, start).say(UP, rest).say(DOWN, "HTTP/1.1 401 No\r\n\r\n");
+        if !is_in_order {
+            talk.trace.swap(3, 4);
+        }
+        assert_eq!(talk.guesses().len(), guesses, "{ms} {is_in_order}");
+    }
+}

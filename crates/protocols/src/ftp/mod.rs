@@ -23,6 +23,9 @@ const GRAMMAR: &Grammar = grammar!(
     "XPWD", "XRMD"
 );
 
+/// How many commands a 331 may pass over on the way to its USER. It may find none, again and again.
+const MAX_SKIPPED: usize = 16;
+
 pub(crate) type Ftp = StartTls<Control>;
 
 impl Ftp {
@@ -58,12 +61,13 @@ pub(crate) struct Control {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Sent {
-    /// As version 2 of the saved flows holds PASS and USER.
+    // Version 2 of the saved flows holds those with its number.
     PassV2(Credentials),
     UserV2,
     Auth,
-    /// Some servers answer an empty line with 500, and others not at all.
-    Empty,
+    EmptyV2,
+    /// This many empty lines. Some servers answer each with 500, and others not at all.
+    Empty(u32),
     User(Box<[u8]>),
     Pass(Digest),
 }
@@ -74,22 +78,31 @@ impl Control {
         if self.lost {
             return;
         }
+        if let (Shape::Empty, Some(Sent::Empty(lines))) = (shape, self.waiting.back_mut()) {
+            return *lines = lines.saturating_add(1);
+        }
         self.waiting.push(match (verb, argument) {
             ("USER", user) => Some(Sent::User(user.text().into())),
             (_, Argument::Password(password)) => Some(Sent::Pass(password.digest())),
             ("AUTH", _) => Some(Sent::Auth),
-            _ => (shape == Shape::Empty).then_some(Sent::Empty),
+            _ => (shape == Shape::Empty).then_some(Sent::Empty(1)),
         });
     }
 
     fn reply(&mut self, code: u64, emit: Emit) -> Next {
-        while code != 500 && matches!(self.waiting.front(), Some(Sent::Empty)) {
+        while code != 500 && matches!(self.waiting.front(), Some(Sent::Empty(_) | Sent::EmptyV2)) {
             self.waiting.pop();
+        }
+        if let Some(Sent::Empty(lines @ 2..)) = self.waiting.front_mut() {
+            *lines -= 1;
+            return Next::Cleartext;
         }
         // Only USER gets 331, so that reply puts the order right where a server has answered a line
         // twice, or not at all.
         if code == 331
-            && !self.waiting.skip_to(|sent| matches!(sent, Sent::User(_) | Sent::UserV2))
+            && !self
+                .waiting
+                .skip_to(MAX_SKIPPED, |sent| matches!(sent, Sent::User(_) | Sent::UserV2))
             && matches!(self.waiting.front(), Some(Sent::Pass(_) | Sent::PassV2(_)))
         {
             return Next::Cleartext;

@@ -16,6 +16,9 @@ use crate::{Probe, Service};
 const MAX_WAITING: usize = 1024;
 /// Other commands are remembered only among this many.
 const MAX_WAITING_WITH_OTHERS: usize = 16;
+/// A reply's tag is sought among this many of the oldest commands, and of the newest. Servers answer
+/// nearly in order, but may leave some unanswered.
+const SEARCHED: usize = 32;
 
 pub(crate) type Imap = StartTls<Session>;
 
@@ -69,7 +72,7 @@ impl Session {
             return;
         }
         if self.waiting.len() >= MAX_WAITING {
-            self.waiting.remove(0);
+            self.waiting.drain(..SEARCHED);
         }
         self.waiting.push((self.commands.tag[..].into(), command));
     }
@@ -122,7 +125,9 @@ impl Session {
     }
 
     fn answer(&mut self, tag: &[u8]) -> Option<Command> {
-        let index = self.waiting.iter().position(|(waiting, _)| **waiting == *tag)?;
+        let len = self.waiting.len();
+        let newest = len.saturating_sub(SEARCHED).max(SEARCHED)..len;
+        let index = (0..len.min(SEARCHED)).chain(newest).find(|&at| *self.waiting[at].0 == *tag)?;
         let (_, command) = self.waiting.remove(index);
         if self.waiting.is_empty() {
             self.waiting = Vec::new();

@@ -121,7 +121,7 @@ impl Session {
 
     /// What has come since DATA was the message's text, which gets no replies.
     fn start_message(&mut self) {
-        if !self.waiting.skip_to(|sent| matches!(sent, Sent::Dot)) {
+        if !self.waiting.skip_to(usize::MAX, |sent| matches!(sent, Sent::Dot)) {
             (self.waiting, self.expecting) = (Waiting::default(), Expecting::Message);
         }
     }
