@@ -1,7 +1,7 @@
 //! A flow's two streams, where each of them starts, and their readers.
 
 use seine_model::{Packet, tcp};
-use seine_protocols::{Context, Conversation, Finding, Readers};
+use seine_protocols::{Context, Conversation, Finding, Readers, STRANGER_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::stream::{Payload, Read, Stream};
@@ -146,10 +146,15 @@ impl Duplex {
             && self.conversation.awaits_start(from_client)
     }
 
-    /// Stops waiting for a direction's first bytes, unless this segment brings them. Ingress may
-    /// have forgotten the SYN, and so not ship what comes out of order.
-    pub fn start_only_in_order(&mut self, from_client: bool, packet: &Packet) {
-        if self.awaits_start(from_client) && self.next_seq(from_client) != Some(first_seq(packet)) {
+    /// Stops waiting for a direction's first bytes, unless this segment brings them and is short or
+    /// known. Ingress may have forgotten the SYN, and would then ship no other in full.
+    pub fn start_late(&mut self, readers: &Readers, from_client: bool, packet: &Packet) {
+        let is_shipped = || {
+            self.next_seq(from_client) == Some(first_seq(packet))
+                && (packet.len as usize <= STRANGER_BYTES
+                    || self.conversation.would_recognise(readers, from_client, packet.payload))
+        };
+        if self.awaits_start(from_client) && !is_shipped() {
             self.conversation.stop_awaiting_start(from_client);
         }
     }

@@ -17,6 +17,8 @@ pub enum Reason {
     Doubtful,
     /// It lies in a gap, which the server may not have passed.
     InGap,
+    /// It is doubtful, and overlaps a copy that has won. Its rest is junk unless the server takes it.
+    Outdone,
 }
 
 /// What is known of a segment with data, beside its bytes.

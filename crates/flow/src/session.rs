@@ -184,7 +184,13 @@ impl Session {
             self.duplex.gap.filter(|gap| from_client && gap.holds(header.seq))?;
             Reason::InGap
         } else if credit.falls_short_of(self.trusted) && self.is_awaited(readers, false) {
-            Reason::Doubtful
+            let is_outdone_by = |Segment { header: other, .. }: &Segment| {
+                other.from_client
+                    && other.overlaps(header.seq, header.len)
+                    && other.credit.outranks(header.credit)
+            };
+            let is_outdone = ahead < 0 || self.held.iter().any(is_outdone_by);
+            if is_outdone { Reason::Outdone } else { Reason::Doubtful }
         } else if is_early {
             Reason::Early
         } else {
@@ -265,10 +271,11 @@ impl Session {
         }
         let comes_first = |Segment { header, reason, .. }: &Segment| {
             header.from_client != from_client
-                && (is_acknowledged(header.seq) || *reason == Reason::Doubtful)
+                && (is_acknowledged(header.seq)
+                    || matches!(reason, Reason::Doubtful | Reason::Outdone))
         };
         for segment in self.held.take_all(comes_first) {
-            let is_taken = is_acknowledged(segment.header.end().wrapping_sub(1));
+            let is_taken = ack.is_none() || is_acknowledged(segment.header.end().wrapping_sub(1));
             if is_taken && self.duplex.stream(true).ahead(segment.header.end()) > 0 {
                 self.trusted = self.trusted.least(segment.header.credit.with_sound_ack());
             }
@@ -276,11 +283,9 @@ impl Session {
         }
     }
 
-    /// The rest of a client's copy that lost to another is junk, unless the server has taken it.
     fn release(&mut self, segment: Segment, is_taken: bool, reading: &mut Reading) {
-        let Segment { header, captured, .. } = segment;
-        if is_taken || !header.from_client || self.duplex.stream(true).ahead(header.seq) >= 0 {
-            self.read(&header, &captured, reading);
+        if is_taken || segment.reason != Reason::Outdone {
+            self.read(&segment.header, &segment.captured, reading);
         }
     }
 

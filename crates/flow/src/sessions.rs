@@ -156,7 +156,7 @@ impl Sessions {
             >= (START_WAIT / (SECOND / 1000)) as i32;
         self.read(flow, sender, counts, output, |session, from_client, reading| {
             if is_late {
-                session.duplex.start_only_in_order(from_client, packet);
+                session.duplex.start_late(reading.config.readers(), from_client, packet);
             }
             let wait = session.segment(from_client, packet, reading);
             let limits = &reading.config.limits;

@@ -241,6 +241,14 @@ impl Flow {
         self.emit(out, early, first);
     }
 
+    /// Sends a segment of `decoy`, and then `text` in its place.
+    pub fn say_over(&mut self, out: &mut Calendar, side: Side, [decoy, text]: [&[u8]; 2]) {
+        self.turn_to(side);
+        let shot = self.next(side, PSH | ACK, text.len(), OPAQUE);
+        self.emit(out, shot, decoy);
+        self.emit(out, shot, text);
+    }
+
     /// One packet that is never acknowledged: `text` and then `opaque_bytes`.
     pub fn packet(&mut self, out: &mut Calendar, side: Side, text: &[u8], opaque_bytes: usize) {
         let len = self.on_wire(text.len() + opaque_bytes, text, OPAQUE);

@@ -64,7 +64,11 @@ fn a_pcap_reads_back_as_the_tap() {
 fn packets(options: &str) -> Vec<(Packet<'static>, Vec<u8>)> {
     let mut packets = Vec::new();
     for_each_packet(&spec(&format!("rate=20k,seconds=1,attacks=light,{options}")), |packet, _| {
-        let tcp_header = packet.decoded_tcp_header();
+        let mut tcp_header = packet.decoded_tcp_header();
+        // The sum belongs to the payload.
+        if let seine_model::TcpHeader::Decoded { sum, .. } = &mut tcp_header {
+            *sum = 0;
+        }
         packets.push((Packet { payload: &[], tcp_header, ..*packet }, packet.payload.to_vec()));
     });
     packets

@@ -228,3 +228,29 @@ fn a_hole_that_is_filled_too_late_stays_a_gap() {
     copies(&mut talk, DOWN, &[(REFUSAL, SOUND)]);
     assert!(talk.guesses().is_empty());
 }
+
+#[test]
+fn a_doubtful_retransmission_with_more_bytes_is_read_whole() {
+    for has_acks in [true, false] {
+        let mut talk = connected(21);
+        let seq = talk.seq[1];
+        talk.send(UP, ACK, seq, b"USER a").send(UP, ACK, seq, b"USER ann\r\n");
+        talk.say(DOWN, "220 ready\r\n").skip(UP, 10);
+        talk.say(DOWN, "331 go on\r\n").say(UP, "PASS x\r\n").say(DOWN, "530 no\r\n");
+        for sent in &mut talk.trace {
+            let (ack, _, checksum) = sent.tcp_fields();
+            (*ack, *checksum) = (if has_acks { *ack } else { 0 }, Checksum::Unknown);
+        }
+        assert_eq!(talk.guesses(), ["ann@0"], "{has_acks}");
+    }
+}
+
+#[test]
+fn the_rest_of_longer_junk_hides_no_later_guess() {
+    let (mut talk, junk) = (connected(80), format!("{DECOY}{DECOY}"));
+    let seq = talk.seq[1];
+    copies(&mut talk, UP, &[(GUESS, SOUND)]);
+    talk.send(UP, ACK, seq, junk.as_bytes()).last().header.ttl = 3;
+    talk.say(DOWN, REFUSAL).at(1).say(UP, GUESS).say(DOWN, REFUSAL);
+    assert_eq!(talk.guesses(), ["ann@0", "ann@1"]);
+}

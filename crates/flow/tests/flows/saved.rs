@@ -86,7 +86,8 @@ fn a_sample_of_version_2_opens() {
     talk.say(UP, "\r\nPASS x\r\n").last().header.ttl = 3;
     talk.say(UP, "USER bob\r\n");
     let saved_packets = talk.trace.len();
-    talk.say(UP, "PASS y\r\n").say(DOWN, "200 ok\r\n331 go on\r\n530 no\r\n331 go on\r\n530 no\r\n");
+    talk.say(UP, "PASS y\r\n")
+        .say(DOWN, "200 ok\r\n331 go on\r\n530 no\r\n331 go on\r\n530 no\r\n");
 
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flows/sample-v2.bin");
     let (mut flows, mut events) = (Flows::load(&std::fs::read(path).unwrap()).unwrap(), Vec::new());

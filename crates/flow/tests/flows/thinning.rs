@@ -363,8 +363,11 @@ fn of_ciphertext_only_a_hello_is_shipped_and_after_a_restart_little_more() {
 #[test]
 fn a_flood_with_no_start_in_view_ships_few_bytes_whatever_it_holds() {
     let (config, rng) = (config(&KINDS), &mut Rng::with_seed(1));
-    let fillings = [noise(rng, 1400), vec![0; 1400], vec![b'a'; 1400], b"some\nlines\n".repeat(120)];
-    for (port, payload) in [5000, 443].into_iter().flat_map(|port| fillings.clone().map(|p| (port, p))) {
+    let fillings =
+        [noise(rng, 1400), vec![0; 1400], vec![b'a'; 1400], b"some\nlines\n".repeat(120)];
+    for (port, payload) in
+        [5000, 443].into_iter().flat_map(|port| fillings.clone().map(|p| (port, p)))
+    {
         let trace = plain_transfer(vec![(UP, payload); 50], port, false);
         let kept = kept_bytes(&shipped(rng, &config, &trace, Routing::OneTap));
         assert!(kept <= 50 * 64, "{port}: {kept}");
@@ -387,7 +390,8 @@ fn a_fragment_changes_nothing_that_is_shipped_of_other_packets() {
 
 #[test]
 fn a_start_that_comes_long_after_the_handshake_is_read_alike() {
-    let (start, rest) = ("G", "ET / HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\nAccept: anything at all\r\n\r\n");
+    let (start, rest) =
+        ("GET", " / HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\nAccept: anything at all\r\n\r\n");
     for (ms, is_in_order, guesses) in [(1000, false, 1), (60_000, true, 1), (60_000, false, 0)] {
         let mut talk = Talk::tcp(8081);
         talk.flags(UP, SYN).flags(DOWN, SYN | ACK).at(ms);

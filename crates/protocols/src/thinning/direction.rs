@@ -3,6 +3,7 @@
 //! A reader gets a direction from a segment that its probe knows, so such a segment is all that a
 //! source needs in order to ship more. To ship less, it must have seen the direction start.
 
+use super::STRANGER_BYTES;
 use crate::registry::Sides;
 use crate::signature::Signature;
 use crate::{Probe, Service};
@@ -66,9 +67,10 @@ pub(super) struct Seen {
 }
 
 impl Seen {
-    /// Whether neither its ports nor its bytes could bring a reader.
+    /// Whether it could bring no reader, by its ports, by its bytes or as a start that is cut short.
     pub fn shows_nothing(&self) -> bool {
-        (self.on_ports | self.signature.known | self.signature.wants_more).is_empty()
+        (self.on_ports | self.signature.known).is_empty()
+            && (self.signature.wants_more.is_empty() || self.len as usize > STRANGER_BYTES)
     }
 }
 

@@ -7,7 +7,7 @@ use seine_model::{Checksum, Needs, Packet, Time, proto, tcp};
 
 use super::direction::{Direction, Look, Seen, Shipped};
 use super::table::{Loss, Table};
-use super::{FILLER, Kept, RANGE_BYTES, is_control, run};
+use super::{FILLER, Kept, RANGE_BYTES, STRANGER_BYTES, is_control, run};
 use crate::probe::PROBE_BYTES;
 use crate::protocol::Reads;
 use crate::registry::Sides;
@@ -16,8 +16,6 @@ use crate::{Error, Readers};
 
 /// A segment that starts with this much text is not ciphertext.
 const TEXT_BYTES: usize = 16;
-/// The most that is shipped of a stranger's segment, which is enough for a command or a record's header.
-const STRANGER_BYTES: usize = 48;
 /// Beyond this, the oldest datagrams are given up, as if they had gone by another tap.
 const MAX_FRAGMENT_BYTES: usize = 8 << 20;
 /// All that is read of an ICMP message.

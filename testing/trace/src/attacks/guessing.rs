@@ -21,6 +21,7 @@ const SUBNET_CLIENTS: usize = 5;
 const IPV4_SUBNET_FAILURES: usize = 40;
 const SLOW_GUESSES: usize = 40;
 const ENCRYPTED_SESSIONS: usize = 25;
+const OVERLAP_CONFLICTS: usize = 10;
 const SPREAD_CONNECTIONS: usize = 100;
 
 const DOORS: &[Door] =
@@ -74,6 +75,22 @@ pub fn in_one_flow(campaign: &mut Campaign, short: usize) {
     flow.close(campaign.out, Client);
     let subject = format!("{client} {} {server} {}", flow.ends.client_port, door.port());
     campaign.expect("flow_guessing", subject, FLOW_FAILURES, &times);
+}
+
+/// Each command lies under a decoy that a tap cannot tell from it.
+pub fn under_decoys(campaign: &mut Campaign, short: usize) {
+    let (client, server) = (campaign.attacker(0), campaign.victim());
+    let mut flow = knock(campaign, campaign.span.start, Door::Ftp, (client, server));
+    let command = |nth| {
+        flow.now = flow.now.max(campaign.moment(nth, OVERLAP_CONFLICTS));
+        flow.say_over(campaign.out, Client, [b"NOOP  \r\n", b"USER a\r\n"]);
+        let conflict = flow.now;
+        flow.say(campaign.out, Server, "331 Password, please\r\n");
+        conflict
+    };
+    let times: Vec<_> = (0..OVERLAP_CONFLICTS - short).map(command).collect();
+    flow.close(campaign.out, Client);
+    campaign.expect("tcp_overlap", client, OVERLAP_CONFLICTS, &times);
 }
 
 /// One client and one account, on a new server and any protocol for each connection.

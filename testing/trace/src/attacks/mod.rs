@@ -81,6 +81,7 @@ const MEDIUM: &[Attack] = &[
     ("guessing from a /24", guessing::from_ipv4_subnet),
     ("DNS tunnel with short labels", names::tunnel_with_short_labels),
     ("DNS tunnel without a domain", names::tunnel_without_domain),
+    ("commands under decoys", guessing::under_decoys),
 ];
 /// A full wave has this and its decoy where the rest of the trace is long enough.
 const SLOW: Attack = ("slow guessing", guessing::slowly);
