@@ -61,8 +61,7 @@ by their acknowledgements would not need this precision. That is not built.
 - A successor that waited for an upgrade stepped back after 4 s, since a process of the cluster's build was capturing.
 
 ## What stays inexact
-- No counter spans two machines. If a takeover between machines falls amid kernel drops or a full spool, those counts can
-  be off by one batch. No accepted frame is doubled.
-- Frames that are identical for longer than the clock error can only be told apart by time.
-- A capture that began and died within one outage, on a machine whose clock was also set in between, is dated by the
-  clock of the process that finds it.
+No counter spans two machines. If a takeover between machines falls amid kernel drops or a full spool, those counts can
+be off by one batch. No accepted frame is doubled.
+
+The search for the old writer's last hashes, and the dating of a dead spool, were guesses. [Takeovers](takeover.md) replaces both.

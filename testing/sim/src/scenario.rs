@@ -176,6 +176,11 @@ impl Scenario {
         self.memory.is_some_and(|limit| limit.bytes < MemoryLimit::LEAST_BYTES)
     }
 
+    /// Such a file moves packet time ahead of the clocks.
+    pub fn has_unpaced_file(&self) -> bool {
+        self.sources.iter().any(|source| source.feed == Feed::File)
+    }
+
     /// When a source's last frame has reached all its machines.
     pub fn end_of(&self, source: usize) -> Duration {
         self.traffic_end() + Duration::from_nanos(self.sources[source].longest_delay())

@@ -65,12 +65,13 @@ pub(super) fn accepted_frames(
         |span: Range<Time>| wire.iter().filter(|it| span.contains(&it.due())).count() as u64;
     // A gap without a count excuses the frames that were on the wire then, and no others.
     let gaps: Vec<_> = blind_spans.iter().filter(|span| span.frames.is_none()).collect();
-    let in_gaps = gaps.iter().map(|gap| match record.clocks_were_set {
-        true => seen,
-        false => {
-            due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..gap.until_ns + CLOCK_ERROR)
-        }
-    });
+    let in_gaps =
+        gaps.iter().map(|gap| match record.clocks_were_set || scenario.has_unpaced_file() {
+            true => seen,
+            false => {
+                due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..gap.until_ns + CLOCK_ERROR)
+            }
+        });
     let is_all_counted = read + kernel_drops + in_gaps.sum::<u64>() >= seen - tap.seen_before
         || !is_one_interface && source.ring_frames < usize::MAX;
     let is_counted_once = read <= seen || source.spool_bytes < 1 << 20 && tap.starts.len() > 1;

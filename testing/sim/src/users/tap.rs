@@ -16,7 +16,6 @@ use seine_model::{SECOND, Time};
 use super::ClientEnv;
 use crate::check::Promise;
 use crate::interface::{Interface, Surroundings};
-use crate::scenario::Feed;
 use crate::world::{Program, SpoolFolder, SpoolState};
 
 /// How long a read of a quiet interface blocks.
@@ -149,8 +148,7 @@ impl TapFeeder {
 
     fn check_last_words(&self, ingress: &TapIngress, promised: Time, now: Now) {
         let Self { env, .. } = self;
-        let may_lead = env.record.lock().keeper_clocks_were_set
-            || env.scenario.sources.iter().any(|source| source.feed == Feed::File);
+        let may_lead = env.record.lock().keeper_clocks_were_set || env.scenario.has_unpaced_file();
         let lead = promised.saturating_sub(env.true_wall(now));
         if lead > MOST_AHEAD && !may_lead {
             env.complain(now, Promise::OnTime, format!("packet time is {lead} ns ahead"));

@@ -59,15 +59,22 @@ impl Landmarks {
             frames_after: place - it.place,
         };
         let mut unique: Vec<_> = unique.map(landmark).collect();
-        unique.sort_unstable_by_key(|landmark| landmark.frames_after);
-        let kept_back = unique.iter().take(NEWEST_LISTED).next_back().map(|it| it.frames_after);
+        let (age, mut older) = (|landmark: &Landmark| landmark.frames_after, Vec::new());
+        while unique.len() > NEWEST_LISTED {
+            let half = (unique.len() / 2).max(NEWEST_LISTED);
+            older.push(*unique.select_nth_unstable_by_key(half, age).1);
+            unique.truncate(half);
+        }
+        unique.sort_unstable_by_key(age);
+        // The newest stay, however old they are.
+        let kept_back = unique.last().map(age);
         self.sightings.retain(|_, it| {
             until <= it.time + OVERLAP || it.is_unique && Some(place - it.place) <= kept_back
         });
         if self.sightings.len() < MOST_FOLLOWED / 4 {
             self.highest_hash = self.highest_hash << 1 | 1;
         }
-        let is_listed = |rank: usize| rank <= NEWEST_LISTED || rank.is_power_of_two();
-        (1..).zip(unique).filter(|(rank, _)| is_listed(*rank)).map(|(_, it)| it).collect()
+        unique.extend(older.into_iter().rev());
+        unique
     }
 }

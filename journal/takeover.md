@@ -1,0 +1,50 @@
+# Takeovers: prove the place, or list a gap
+
+## The problem
+0.2.0's new writer looked for the old one's last frame in its own capture and took the nearest match, or else cut by time.
+With a standby whose mirror was 0.3 s late and a wire that repeated one frame, it doubled frames or dropped them uncounted.
+Ten of about 25,000 simulator seeds did the same with no repeats at all. Most had two captures that overlapped on the wire but
+not by their clocks, and so were joined with no look at their content. A quiet tap's handover waited 2 s for a frame that was
+never going to come.
+
+A spool that was recorded before its ingress knew the cluster's time was shifted by the clock error of whoever found it. One
+such spool moved packet time an hour ahead, for good.
+
+## Where a new writer goes on
+A mark lists *landmarks*: frames that its capture saw only once in 4.5 s, each with the number of frames after it. A capture that
+also saw one just once counts on from there. The last 16 to 1,024 hashes then check that place, and sort out neighbours that two
+rings hold in different orders. These options were weighed on paper, and only the chosen ones were built.
+
+| Question | Chosen | Others, and why not |
+|---|---|---|
+| Who vouches that a frame is unique | Both captures | The new one alone must read 2 s past the mark before each handover, which breaks the healthy delay. |
+| How a capture knows | It follows only the hashes under a limit, which moves to keep at most 16,384. A busy tap pays one comparison a frame. | An exact set holds 9 million hashes at 2 Mpps. A direct-mapped table calls colliding repeats unique. A Bloom filter fills up at high rates. The lowest few hashes of each chunk miss a rare frame in a long loop. |
+| Which are listed | The newest four, and then one for each doubling of age | The newest alone can all recur just after the mark, as a retried scan does. |
+| The first of several equal frames | Is no landmark | It would serve mirrors that send each frame twice. But a capture that began in the middle of a loop cannot tell a first. |
+| Two captures of one interface | Landmarks, then stamps, then the interface's count, each checked against the last hashes | Some cards update their count late, and a corrected clock is tens of microseconds off. So the count goes first only where the two clocks differ. |
+| A planned handover to another machine | Waits until the captures overlap by 4.5 s, while the old writer goes on | At once, a quiet tap has no frame in common and must list a gap. |
+| Time while the place is unknown | Goes on, in batches that leave the mark alone, once no frame so far can be sent | Holding it delays every tap's alerts by 2 s. |
+
+Refused frames are now hashed too, which removed the mark's count of refusals after its last hash. The hash stays at 152 bytes,
+because marks and spools of 0.2.0 hold it.
+
+One wrong step: I first made a young capture wait 4.5 s before it trusted a landmark. A calm seed then had an alert 3.6 s late.
+A twin does harm only within 2.25 s, so it is enough that either capture has watched for that long.
+
+## Dating a spool
+Each chunk says when its machine booted, by its capture's clock. Processes of one boot share the uptime, so the difference
+between two such claims is exactly the shift. Dating by shared frames needs an overlap, which a crash does not leave.
+
+For an earlier boot I first chose a shift for each chunk by itself. The simulator then sent two captures of one boot in the
+wrong order. A boot now gets one date: that of a calibrated chunk if it has one, or else the latest claim that ends before this boot.
+
+## No live source passes the keepers' clocks
+A journal's leader proposes no live batch that ends over 0.4 s after the keepers' time. The check cannot be in `apply`, which has no
+clock. Capping the horizon in control instead would leave the future frames in the journal, and the source stuck behind them.
+The time that journals hear leaves out what taps have reached, and a lead starts only at 0.5 s, so a source cannot creep ahead either.
+
+## What stays unproved
+- A frame and its only twin, of which each of two machines saw one, are taken for the same if the frames before them agree too.
+- Counting on from a landmark across equal frames trusts that neither mirror left one out.
+- In a loop of over 16,384 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
+- A boot that began and ended within one outage is dated by its own clock. If that was slow, its frames come too early or count as missed.
