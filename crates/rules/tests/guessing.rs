@@ -4,8 +4,9 @@ mod common;
 
 use common::{NOTHING, Run, addr, event, host, with_fields};
 use seine_model::EventKind::{self, LoginFailed, LoginSucceeded, LongSession, ShortSession};
-use seine_model::{Addr, SECOND, Value};
+use seine_model::{Addr, Event, SECOND, Value};
 use seine_protocols::Service;
+use seine_rules::Keyed;
 
 const SERVER: Addr = Addr::v4(0xc633_6419);
 const NAT: Addr = Addr::v4(0xc000_0264);
@@ -105,6 +106,50 @@ fn logging_in_to_an_account_of_ones_own_excuses_no_guess() {
         logins.send(LoginFailed, (NAT, SERVER), &format!("victim{guess}"), 7);
     }
     assert_eq!(logins.rules(), ["password_guessing", "password_spraying"]);
+}
+
+#[test]
+fn nor_does_it_where_the_account_does_not_show() {
+    for logins_per_guess in [1, 20] {
+        let mut logins = Logins::new();
+        for _ in 0..21 {
+            (0..logins_per_guess).for_each(|_| logins.send(LoginSucceeded, (NAT, SERVER), "", 0));
+            logins.send(LoginFailed, (NAT, SERVER), "", 0);
+        }
+        assert!(logins.rules().contains(&"password_guessing".into()));
+    }
+    // A login in the same connection shows that they were typos.
+    let mut run = Run::new("", &[]);
+    for serial in 0..100 {
+        for kind in [LoginFailed, LoginFailed, LoginFailed, LoginSucceeded] {
+            run.send(Event { flow_serial: serial, ..event(kind, NAT, SERVER, 22) });
+        }
+    }
+    assert_eq!(run.raised(), NOTHING);
+}
+
+#[test]
+fn nor_does_one_account_that_a_botnet_shares_and_mistypes() {
+    let mut logins = Logins::new();
+    for bot in (0..23).map(|nth| host(nth * 999)) {
+        logins.send(LoginFailed, (bot, SERVER), "ours", 2);
+        logins.send(LoginFailed, (bot, SERVER), &format!("victim{bot}"), 3);
+        logins.send(LoginSucceeded, (bot, SERVER), "ours", 1);
+    }
+    assert!(logins.rules().contains(&"distributed_guessing".into()));
+}
+
+#[test]
+fn good_logins_leave_nothing_in_the_store_and_send_it_little() {
+    let mut logins = Logins::new();
+    let held = |run: &Run| run.partitions.iter().map(Keyed::memory_bytes).sum::<usize>();
+    let empty = held(&logins.run);
+    for nth in 0..1000 {
+        logins.send(LoginSucceeded, (host(nth % 100 * 999), SERVER), "ann", 1);
+    }
+    assert_eq!(held(&logins.run), empty);
+    // An account's first login goes to its client's partition, its subnet's and its server's.
+    assert!(logins.run.updates.len() <= 3 * 100, "{}", logins.run.updates.len());
 }
 
 #[test]

@@ -72,10 +72,10 @@ fn lookalikes_raise_nothing_and_hide_no_attack() {
 #[test]
 fn lookalikes_pass_the_thresholds() {
     let spec = spec("rate=1k,lookalikes=3k,seconds=100,attacks=none");
-    let settings = ["all.logins_per_failure=100000", "all.max_typos=0"].map(String::from);
-    let mut rules = RuleSet::load(None, &settings).unwrap();
+    let mut rules = RuleSet::builtin();
     for (_, text) in &mut rules.files {
-        *text = text.replace(".lower(worth(", ".lower(0 * worth(");
+        *text =
+            text.replace(".lower(worth(", ".lower(0 * worth(").replace("if credit > 0", "if false");
     }
     let unforgiving = Arc::new(Detector::compile(&rules).unwrap());
     let rules: BTreeSet<_> = alerts(&spec, &unforgiving).into_iter().map(|it| it.rule).collect();
