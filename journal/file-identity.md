@@ -45,3 +45,9 @@ single frame for such an overlap, and the simulator found a file that began with
 
 Marks of 0.1.0 have no last digest, and are checked with its old digest. They cover a whole input, so a ring that 0.1.0 last read is
 known only while it still has the file that it then began with.
+
+## One frame is still too little
+Seed 2034390 of c36daa6 had a next file that began with a frame stamped a little early, and then a mirror's copy of the last frame
+before it. The early stamp started the search for an overlap, the copy ended it, and two new frames were refused. A mark now also
+keeps 16 bits of the digests of its last four frames, and an overlap must end in all of those that it has. A digest for each frame
+would prove an overlap of any length, but would make the ledger grow with the traffic.

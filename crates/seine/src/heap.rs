@@ -29,6 +29,16 @@ fn start_on_small_pages() {
     unsafe { libc::madvise(start.cast_mut().cast(), SMALL_BYTES, libc::MADV_NOHUGEPAGE) };
 }
 
+/// Each of many threads has a small heap, which is as sparse. With huge pages, an ingest of 500
+/// sources took four times the memory.
+pub fn expect_threads(count: usize) {
+    const MANY: usize = 32;
+    if count >= MANY {
+        // SAFETY: the call takes no pointer, and a kernel that refuses it changes nothing.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize) };
+    }
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

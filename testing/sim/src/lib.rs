@@ -9,6 +9,8 @@ mod elections;
 mod faults;
 #[cfg(test)]
 mod garbled;
+#[cfg(test)]
+mod idle;
 mod interface;
 #[cfg(test)]
 mod recovery;

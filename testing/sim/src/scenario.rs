@@ -34,6 +34,9 @@ pub enum Feed {
     Paced,
     Shedding,
     Live,
+    /// Each frame comes when it is due. No seed draws one, since it cannot be resumed.
+    #[cfg_attr(not(test), expect(dead_code))]
+    Pipe,
 }
 
 pub struct Source {

@@ -43,7 +43,7 @@ fn cut_off(run: &mut Run, is_it: impl Fn(Job) -> bool, seconds: u64) {
 }
 
 /// The promise that a run breaks first, and its slowest alert in whole seconds.
-fn outcome(mut run: Run) -> (Option<check::Promise>, u64) {
+pub fn outcome(mut run: Run) -> (Option<check::Promise>, u64) {
     run.converge().and_then(|()| run.audit()).unwrap();
     let (scenario, record) = (&run.site.scenario, &run.site.record.lock());
     let broken = check::check(scenario, record).err();

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use fastrand::Rng;
 use seine_capture::{Frame, Frames, Next, ReadError};
@@ -110,5 +111,20 @@ impl Frames for File {
     fn later_files(&self) -> usize {
         let last_file = self.frames.len().saturating_sub(1) / self.frames_per_file;
         last_file.saturating_sub(self.read / self.frames_per_file)
+    }
+}
+
+/// A file whose frames come only when they are due.
+pub struct Pipe {
+    pub file: File,
+    pub wall: Arc<AtomicU64>,
+}
+
+impl Frames for Pipe {
+    fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        match self.file.frames.get(self.file.read) {
+            Some(next) if next.due() > self.wall.load(Ordering::Relaxed) => Ok(Next::Idle),
+            _ => self.file.next(),
+        }
     }
 }

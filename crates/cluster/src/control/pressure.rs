@@ -84,6 +84,8 @@ impl PressureGauge {
             recovering: scheduler.is_recovering(control, now),
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
             hot_shards: hot_shards(control, scheduler),
+            has_open_tap: (control.map.sources.values().zip(latest()))
+                .any(|(info, progress)| info.live && !progress.standing.is_sealed()),
             memory_is_full: self.fullest.as_ref().is_some_and(|node| node.share() >= full_from),
             room_bytes_per_source,
             // With no checkpoints under way there is nothing to wait for.

@@ -100,6 +100,14 @@ impl SourceTracker {
         heard.unwrap_or(&control.progress[&source])
     }
 
+    /// How long the source's present session has been open without moving from where it began.
+    pub fn unstarted_for(&self, control: &Control, source: SourceId, now: Duration) -> Duration {
+        let (progress, start) = (self.latest(control, source), control.map.sources[&source].start);
+        let is_unstarted = progress.promised <= start && progress.last < Some(start);
+        let opened = self.opened.get(&source).filter(|(session, _)| *session == progress.session);
+        opened.filter(|_| is_unstarted).map_or(Duration::ZERO, |(_, at)| now - *at)
+    }
+
     pub fn is_attended(&self, control: &Control, source: SourceId, context: &Context) -> bool {
         let (info, now) = (&control.map.sources[&source], context.now.uptime);
         let heard_at = self.writers.get(&source).copied().unwrap_or(context.since);
@@ -129,7 +137,6 @@ impl SourceTracker {
         Clock {
             index: control.index,
             horizon: control.horizon,
-            batches: control.progress.iter().map(|(id, source)| (*id, source.stored)).collect(),
             saved: self.saved.until,
             trim: control.trim,
             checkpoint_from: self.checkpoint_from,

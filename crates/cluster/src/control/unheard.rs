@@ -2,7 +2,7 @@
 //!
 //! A source that is left behind loses the frames that it holds, so that happens only for the sake
 //! of another source that waits. A lone tap, or all taps together, are waited for without end.
-//! A file is ended only for the sake of a live tap, and only if time has passed all that it has sent.
+//! A file is ended only for the sake of a live tap, and only if it has no frames to offer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::message::map::{SourceId, SourceInfo, Unheard};
 use crate::message::tuning::ms;
 
 const REVIEW_EVERY: Duration = ms(50);
+/// Time for the next file's ingest to follow the last at once, within the delay of healthy alerts.
+const NEXT_FILE_WITHIN: Duration = ms(300);
 
 #[derive(Default)]
 pub(super) struct UnheardSources {
@@ -44,7 +46,9 @@ impl UnheardSources {
             self.time(control, sources, furthest, context);
         }
         // Sources are a batch apart all the time, which is worth no wake-up.
-        let is_long = |(_, since): &(Unheard, Duration)| now - *since >= ms(1_000);
+        let is_long = |(stands, since): &(Unheard, Duration)| {
+            stands.next_batch.is_none() || now - *since >= ms(1_000)
+        };
         if self.awaited.values().any(is_long) { self.review_at } else { Duration::MAX }
     }
 
@@ -65,7 +69,14 @@ impl UnheardSources {
             let progress = sources.latest(control, source);
             let is_awaited = match info.live {
                 true => progress.standing == Standing::Open,
-                false => is_outside_time(progress, info) && Some(progress.promised) < furthest_tap,
+                false => {
+                    let is_idle = progress.standing == Standing::Waiting
+                        || !sources.is_attended(control, source, context)
+                        || is_outside_time(progress, info);
+                    is_idle
+                        && !progress.standing.is_sealed()
+                        && Some(progress.promised) < furthest_tap
+                }
             };
             if !is_awaited || progress.promised >= furthest {
                 continue;
@@ -75,8 +86,9 @@ impl UnheardSources {
             let still = earlier.get(&source).filter(|(stood, _)| *stood == stands);
             let since = still.map_or(now, |(_, since)| *since);
             let is_due = match info.live && sources.is_attended(control, source, context) {
+                false if progress.standing == Standing::Waiting => now - since >= NEXT_FILE_WITHIN,
                 // A file that is still being read may yet reach the present.
-                false => progress.standing == Standing::Waiting || now - since >= patience,
+                false => now - since >= patience,
                 // It may only be waiting for credit, unless all before it is saved.
                 true if progress.promised > sources.saved.until => continue,
                 true => now - since >= 2 * patience,
@@ -90,8 +102,7 @@ impl UnheardSources {
 /// Whether a file stands where its session began, because its frames are too old or too new.
 fn is_outside_time(progress: &Progress, info: &SourceInfo) -> bool {
     let has_refused = |reason| progress.totals.refused.contains_key(reason);
-    !progress.standing.is_sealed()
-        && progress.promised <= info.start
+    progress.promised <= info.start
         && progress.last < Some(info.start)
         && [Refusal::Late, Refusal::Future].iter().any(has_refused)
 }

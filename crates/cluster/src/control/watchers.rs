@@ -108,13 +108,16 @@ impl Watchers {
                 Interest::Map => Some(time.keepers),
                 Interest::Work(_) => None,
             });
-            let clock = Clock {
+            let mut clock = Clock {
                 time: sent.map(|sent| TimeReading { sent, held: now - poll.since }),
                 unheard: unheard.to_vec(),
                 ..sources.clock(control, pressure.clone())
             };
             let assignment = match poll.interest {
-                Interest::Work(node) => scheduler.hand_out(control, node, now),
+                Interest::Work(node) => {
+                    clock.batches.extend(control.progress.iter().map(|(id, at)| (*id, at.stored)));
+                    scheduler.hand_out(control, node, now)
+                }
                 _ => Assignment::default(),
             };
             let mut map = (poll.map_version != Some(version)).then(|| control.map.clone());

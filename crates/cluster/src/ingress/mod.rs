@@ -40,6 +40,8 @@ use crate::message::wire::{Port, pack};
 /// A file may be this far ahead of the time of a cluster with live taps. Packet time never goes
 /// back, so a later frame would take the taps' time with it.
 const AHEAD_OF_TAPS: Time = 60 * SECOND;
+/// A pipe that has been empty for this long is idle. tcpdump holds frames back for a second.
+const PIPE_IDLE_AFTER: Duration = ms(1_500);
 
 #[derive(Clone, Debug)]
 pub struct IngressOptions {
@@ -80,12 +82,14 @@ pub struct Ingress {
     control: Subscription,
     reading: Reading,
     admission: Admission,
-    /// Whether the last read found its pipe empty.
-    idle: bool,
     /// `None` until the journal has opened the session.
     writing: Option<(Intake, Outgoing)>,
     /// Whether the journal knows this file, so that batches go on with it.
     file_begun: bool,
+    /// The batch that tells the journal of this file. Any before it only move time on.
+    first_batch: Option<u64>,
+    /// The frames that had been taken when the pipe was last found to have more, and when that was.
+    fed: (u64, Duration),
     recognition: Option<Recognition>,
     /// The cluster's time, and when it was heard.
     cluster_time: Option<(Time, Duration)>,
@@ -111,9 +115,10 @@ impl Ingress {
             cluster_time: None,
             reading,
             admission: Admission::default(),
-            idle: false,
             writing: None,
             file_begun: false,
+            first_batch: None,
+            fed: (0, Duration::MAX),
             pace: None,
             stopping: false,
             cut_at: Duration::ZERO,
@@ -141,10 +146,12 @@ impl Ingress {
             return Err(IngressError::Fenced);
         }
         let has_taps = view.map.sources.values().any(|source| source.live);
+        let time_now = (self.cluster_time).map(|(time, heard_at)| {
+            time.saturating_add((now.uptime - heard_at).as_nanos() as Time)
+        });
         if has_taps {
-            let Some((time, heard_at)) = self.cluster_time else { return Ok(Duration::MAX) };
-            let since = (now.uptime - heard_at).as_nanos() as Time;
-            intake.refuse_after(time.saturating_add(since + AHEAD_OF_TAPS));
+            let Some(time_now) = time_now else { return Ok(Duration::MAX) };
+            intake.refuse_after(time_now.saturating_add(AHEAD_OF_TAPS));
         }
         intake.follow_rules(&view.map)?;
         outgoing.release_credit(view.clock.saved);
@@ -169,10 +176,37 @@ impl Ingress {
             (Some(_), Some(_)) if outgoing.is_closed() => Duration::MAX,
             (Some(_), Some(pace)) => self.read(now, view, pace),
         };
+        if self.is_idle_pipe(now)
+            && let Some(time_now) = time_now.filter(|_| view.clock.pressure.has_open_tap)
+        {
+            self.keep_up_with_taps(now, view.map.shape.tuning.on_grid(time_now));
+        }
         if let Some((_, outgoing)) = &mut self.writing {
             outgoing.send(journal, &mut self.calls);
         }
         Ok(due)
+    }
+
+    fn is_idle_pipe(&mut self, now: Now) -> bool {
+        if !self.reading.is_dry || self.fed.0 != self.reading.taken || self.fed.1 > now.uptime {
+            self.fed = (self.reading.taken, now.uptime);
+        }
+        now.uptime - self.fed.1 >= PIPE_IDLE_AFTER
+    }
+
+    /// Promises `time` with no frame to show for it, so any earlier one that still comes is late.
+    fn keep_up_with_taps(&mut self, now: Now, time: Time) {
+        let Some((intake, outgoing)) = &mut self.writing else { return };
+        if time <= intake.promised() || !outgoing.keeps_up() || outgoing.is_closed() {
+            return;
+        }
+        intake.pass(time);
+        if self.recognition.is_some() {
+            return self.cut_batch(now, time, false);
+        }
+        let (batch, slices) = intake.cut(time);
+        let file = outgoing.ledger().file.mark;
+        outgoing.push(now, Batch { file, ..batch }, slices, false);
     }
 
     fn read(&mut self, now: Now, view: &View, pace: Pace) -> Duration {
@@ -204,7 +238,7 @@ impl Ingress {
             spooled: Spooled::default(),
             read_frames: self.reading.mark.frames,
             blocked,
-            due: schedule.filter(|_| !self.idle),
+            due: schedule.filter(|_| !self.reading.is_dry),
             next_frame: self.reading.next_time(intake),
         };
         let stop = match self.admission.permit(now, view, &applicant) {
@@ -218,7 +252,6 @@ impl Ingress {
         };
         self.blocked_at =
             self.blocked_at.or(Some(now.uptime)).filter(|_| stop == reading::Stop::Blocked);
-        self.idle = stop == reading::Stop::Idle;
         if stop == reading::Stop::Gate {
             intake.pass(gate);
         }
@@ -248,11 +281,12 @@ impl Ingress {
         let close = if self.options.more { Close::More } else { Close::End };
         // A file that is interrupted stays unfinished, for a later run to resume.
         let close = (ended && !self.stopping).then_some(close);
-        let starts_file = !self.file_begun && outgoing.is_unused();
+        let starts_file = !self.file_begun && self.first_batch.is_none();
         let (batch, slices) = intake.cut(promise);
         let ended_files = std::mem::take(&mut self.reading.ended_files);
         let batch = Batch { file: self.reading.mark, starts_file, ended_files, close, ..batch };
-        outgoing.push(now, batch, slices, ended);
+        let number = outgoing.push(now, batch, slices, ended);
+        self.first_batch.get_or_insert(number);
         self.cut_at = now.uptime;
     }
 

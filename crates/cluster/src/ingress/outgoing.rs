@@ -27,7 +27,6 @@ pub(super) struct Outgoing {
     session: Session,
     /// A copy of the journal's, as far as that has answered.
     ledger: Ledger,
-    first_batch: u64,
     unsettled: VecDeque<Unsettled>,
     /// How many of `unsettled` are on their way.
     sent: usize,
@@ -44,7 +43,6 @@ impl Outgoing {
     pub fn new(session: Session, ledger: Ledger) -> Self {
         Self {
             session,
-            first_batch: ledger.progress.next_batch,
             ledger,
             unsettled: VecDeque::new(),
             sent: 0,
@@ -66,10 +64,6 @@ impl Outgoing {
 
     fn next_batch(&self) -> u64 {
         self.ledger.progress.next_batch + self.unsettled.len() as u64
-    }
-
-    pub fn is_unused(&self) -> bool {
-        self.next_batch() == self.first_batch
     }
 
     pub fn is_closed(&self) -> bool {
@@ -145,15 +139,13 @@ impl Outgoing {
         self.sent = 0;
     }
 
-    /// The journal takes batches in order, so it has all up to this one. Says whether any is new.
-    pub fn accept_through(&mut self, number: u64) -> bool {
-        let before = self.ledger.progress.next_batch;
+    /// The journal takes batches in order, so it has all up to this one.
+    pub fn accept_through(&mut self, number: u64) {
         while let Some(settled) =
             self.unsettled.pop_front_if(|oldest| oldest.batch.number <= number)
         {
             self.ledger.record(settled.batch, settled.slices.len());
             self.sent = self.sent.saturating_sub(1);
         }
-        self.ledger.progress.next_batch > before
     }
 }

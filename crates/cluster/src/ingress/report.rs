@@ -36,8 +36,8 @@ pub enum IngressError {
     #[error("another ingress has taken over this source")]
     Fenced,
     #[error(
-        "this source was sealed: by an operator, or because it kept live taps waiting while all of \
-         its frames were refused"
+        "this source was sealed: by an operator, or because it kept live taps waiting with no \
+         frames that they could use"
     )]
     Sealed,
     #[error(

@@ -24,7 +24,10 @@ impl Ingress {
             }
             (IngressTag::Ledger, _) => self.open(answer.value()?)?,
             (IngressTag::Append(number), Some((_, outgoing))) => match answer.value()? {
-                Verdict::Accepted => self.file_begun |= outgoing.accept_through(number),
+                Verdict::Accepted => {
+                    outgoing.accept_through(number);
+                    self.file_begun |= self.first_batch.is_some_and(|first| first <= number);
+                }
                 Verdict::TooEarly | Verdict::Ahead => outgoing.send_again(&mut self.calls),
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
                 Verdict::Fenced => return Err(IngressError::Fenced),

@@ -20,6 +20,9 @@ pub(crate) struct FileMark {
     /// `None` in the marks of 0.1.0, whose digests are of another kind.
     #[serde(default)]
     pub last_digest: Option<u64>,
+    /// 16 bits of the digest of each of its last four frames, or 0 where that is not known.
+    #[serde(default)]
+    pub tail: u64,
 }
 
 impl FileMark {
@@ -40,7 +43,15 @@ impl FileMark {
         }
         self.digest = mix(self.digest, digest);
         self.last_digest = Some(digest);
+        self.tail = self.tail << 16 | digest >> 48;
         self.frames += 1;
+    }
+
+    /// Whether both end in the same frames, as far back as both remember.
+    pub fn ends_like(&self, other: &Self) -> bool {
+        let parts = |mark: &Self| [0, 16, 32, 48].map(|shift| (mark.tail >> shift) as u16);
+        self.last_digest == other.last_digest
+            && parts(self).into_iter().zip(parts(other)).all(|(a, b)| a == b || a.min(b) == 0)
     }
 }
 

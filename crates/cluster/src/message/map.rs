@@ -330,7 +330,7 @@ pub(crate) struct Clock {
     pub index: u64,
     /// Every packet before this is in the journal, and no other can be added.
     pub horizon: Time,
-    /// How many batches of each source hold those packets.
+    /// How many batches of each source hold those packets. Only for worker nodes.
     pub batches: BTreeMap<SourceId, u64>,
     /// Every alert before this is saved.
     pub saved: Time,
@@ -364,6 +364,8 @@ pub(crate) struct Pressure {
     /// Some worker node works without a break.
     pub saturated: bool,
     pub hot_shards: Vec<ShardId>,
+    /// A live tap is open, which no idle pipe may hold back.
+    pub has_open_tap: bool,
     pub memory_is_full: bool,
     /// The journals must be trimmed before they take more.
     pub disks_are_full: bool,

@@ -158,7 +158,10 @@ impl Source {
         let Self { mut driver, builds, shown, signals, abort, changed } = self;
         let (mut started, is_set) = (false, |flag: &AtomicBool| flag.load(Ordering::Relaxed));
         loop {
-            if !started && let Ok(pace) = starts.try_recv() {
+            // A file that is ready has nothing to do but to be heard by control now and then.
+            let is_ready = matches!(driver.actor.phase(), Phase::Ready(_));
+            let patience = if is_ready { TURN } else { Duration::ZERO };
+            if !started && let Ok(pace) = starts.recv_timeout(patience) {
                 started = true;
                 driver.actor.start(pace);
                 driver.wake();
@@ -168,7 +171,7 @@ impl Source {
             } else if is_set(&signals.hand_over) {
                 driver.actor.hand_over();
             }
-            driver.turn(if started { TURN } else { Duration::from_millis(2) });
+            driver.turn(TURN - patience);
             if let Some(builds) = &builds {
                 // One that the cluster has yet to admit is the successor, and waits for the switch.
                 if driver.was_admitted

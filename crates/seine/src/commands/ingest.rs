@@ -129,6 +129,7 @@ fn tap(input: &Input) -> anyhow::Result<Tap> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (access, inputs) = (args.cluster.access()?, args.inputs.inputs_with(&args.ring)?);
+    crate::heap::expect_threads(inputs.len());
     let sources = sources(&inputs)?;
     // Written before the run too, so that a wrong path costs no frames.
     write_receipt(args.receipt.as_deref(), &Receipt::default())?;

@@ -272,3 +272,14 @@ fn an_abandoned_file_holds_time_until_it_is_sealed() {
     finish(ingest).exits(0);
     assert_eq!(lab.seine("alerts").alerts(), [SCAN]);
 }
+
+#[test]
+fn one_ingest_paces_hundreds_of_sources() {
+    let lab = Lab::up(Dir::new(), "--workers 1");
+    let trace = "gen:rate=2k,seconds=1,taps=200,cut=true";
+    lab.seine(&format!("ingest -r {trace} --pace realtime --wait")).exits(0);
+    let status = lab.status();
+    assert_eq!(status["sources"].as_array().unwrap().len(), 200);
+    assert!(status["packets"]["offered"].as_u64() > Some(1_000));
+    assert_eq!(status["packets"]["applied"], status["packets"]["offered"]);
+}

@@ -137,3 +137,13 @@ fn a_capture_that_was_cut_up_anew_does_not_count_twice() {
         assert_eq!(offered(&lab), [30, 8]);
     }
 }
+
+#[test]
+fn an_early_frame_and_a_copy_of_the_last_one_make_no_overlap() {
+    let first = Capture::new().syn(1_000, 1).syn(2_000, 2).syn(3_000, 3);
+    let next = Capture::new().syn(2_999, 9).syn(3_000, 3).syn(4_000, 4);
+    let lab = Lab::up(Dir::new().with("first", first.0).with("next", next.0), POOL);
+    lab.seine("ingest -r tap=first --more").exits(0);
+    lab.seine("ingest -r tap=next --more --wait").exits(0);
+    assert_eq!(offered(&lab), [6, 0]);
+}

@@ -67,11 +67,15 @@ impl Account {
         }
         let account = Self { frames: frames.into(), receipt: whole.clone(), counted: whole };
         let may_shed = source.feed == Feed::Shedding;
+        // Beside a live tap, time goes on without a file source that no ingress feeds.
+        let has_tap = scenario.sources.iter().any(|other| other.feed == Feed::Live);
+        let may_be_passed = has_tap && ingested.idle_from.is_some();
         account.recount(|reason, has_begun| match reason {
             Refusal::Overload => may_shed,
             Refusal::Late => {
                 may_shed
                     || ingested.was_sealed
+                    || may_be_passed
                     || source.joins_at.is_some() && !has_begun
                     || scenario.is_short_of_memory()
             }

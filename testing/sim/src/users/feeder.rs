@@ -1,5 +1,7 @@
 //! One run of `seine ingest` on a source of files.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -7,14 +9,17 @@ use seine_cluster::{
     Actor, Claim, Ingress, IngressError, IngressOptions, Input, Now, Operator, Outbox, Pace, Phase,
     Reply, Request, Session, SourceIngress, Tap,
 };
+use seine_model::{SECOND, Time};
 
 use super::ClientEnv;
 use crate::check::Promise;
 use crate::scenario::{Feed, Source};
-use crate::traffic::File;
+use crate::traffic::{File, Pipe};
 use crate::world::Program;
 
 const STANDBY_ASKS_EVERY: Duration = Duration::from_millis(200);
+/// How long a live tap waits for the next file of another source.
+const NEXT_FILE_WITHIN: Time = SECOND * 3 / 10;
 
 pub enum Startup {
     Registered(Session),
@@ -44,13 +49,15 @@ pub struct Feeder {
     env: ClientEnv,
     source: usize,
     repeats: bool,
+    /// The true time, for a pipe.
+    wall: Arc<AtomicU64>,
     stage: Stage,
 }
 
 impl Feeder {
     pub fn new(env: ClientEnv, source: usize, startup: Startup) -> Self {
         let repeats = matches!(startup, Startup::Repeat);
-        let mut feeder = Self { env, source, repeats, stage: Stage::Exited };
+        let mut feeder = Self { env, source, repeats, wall: Arc::default(), stage: Stage::Exited };
         let mut control = Operator::new(feeder.env.seeds(), !feeder.env.nonce);
         feeder.stage = match startup {
             Startup::Registered(session) => Stage::Admitted(session),
@@ -103,10 +110,17 @@ impl Feeder {
             ),
             false => File::whole(files[file].clone()),
         };
-        let tap = Tap {
-            name: name.clone(),
-            frames: Box::new(frames.clone()),
-            reopen: Some(Box::new(move || Ok(Box::new(frames.clone())))),
+        let name = name.clone();
+        let tap = match feed {
+            Feed::Pipe => {
+                let frames = Box::new(Pipe { file: frames, wall: self.wall.clone() });
+                Tap { name, frames, reopen: None }
+            }
+            _ => Tap {
+                name,
+                frames: Box::new(frames.clone()),
+                reopen: Some(Box::new(move || Ok(Box::new(frames.clone())))),
+            },
         };
         let options = IngressOptions {
             seeds: self.env.seeds(),
@@ -116,7 +130,12 @@ impl Feeder {
             more: file + 1 < files.len(),
         };
         self.env.tell(now, format!("opens file {file} in session {}", session.number));
-        let confirmed_before = self.env.record.lock().sources[self.source].confirmed_batches;
+        let ingested = &mut self.env.record.lock().sources[self.source];
+        let (confirmed_before, fed_until) = (ingested.confirmed_batches, ingested.fed_until);
+        let fed_until = fed_until.max(self.env.scenario.trace.start_time());
+        if fed_until + NEXT_FILE_WITHIN <= self.env.true_wall(now) {
+            ingested.idle_from.get_or_insert(fed_until);
+        }
         let ingress = Ingress::new(tap, session, options);
         Feeding { ingress, file, confirmed_before }
     }
@@ -124,12 +143,15 @@ impl Feeder {
     /// Returns when it is next due, or `None` once it is over.
     fn feed(&self, feeding: &mut Feeding, now: Now, out: &mut dyn Outbox) -> Option<Duration> {
         let (env, Feeding { ingress, confirmed_before, .. }) = (&self.env, &mut *feeding);
+        self.wall.store(env.true_wall(now), Ordering::Relaxed);
         let due = ingress.drive(now, out);
+        let promised = ingress.receipt().promised_ns;
+        env.record.lock().sources[self.source].note_fed(promised);
         env.confirm_batches(now, self.source, ingress.journalled_batches(), *confirmed_before);
         match ingress.phase() {
             Phase::Ready(_) => {
                 ingress.start(match self.source().feed {
-                    Feed::File => Pace::Max,
+                    Feed::File | Feed::Pipe => Pace::Max,
                     _ => Pace::Realtime { start: now.uptime, trace_start: env.true_wall(now) },
                 });
                 return Some(now.uptime);

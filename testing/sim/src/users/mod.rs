@@ -63,9 +63,19 @@ pub struct Ingested {
     pub files: Vec<SourceReceipt>,
     pub tap: TapRecord,
     pub promised: Time,
+    /// How far a file source is known to have been fed, by any run.
+    pub fed_until: Time,
+    /// Where it stood when it was first left without an ingress for long.
+    pub idle_from: Option<Time>,
     pub confirmed_batches: u64,
     /// When the last file or capture ended, unless it has been opened again.
     pub finished_at: Option<Duration>,
+}
+
+impl Ingested {
+    fn note_fed(&mut self, until: Time) {
+        self.fed_until = self.fed_until.max(until);
+    }
 }
 
 /// What every user's process starts with.

@@ -13,6 +13,8 @@ use crate::message::status::{BlindSpan, Blindness, Source, Standing, Status};
 
 /// A smaller error is within what a busy network adds to the measurement.
 const CLOCK_OFF_FROM: Time = SECOND / 2;
+/// An ingest has this long to find its sources' first frames.
+const START_WITHIN: Duration = Duration::from_secs(5);
 
 pub(super) fn find(
     status: &Status,
@@ -23,8 +25,15 @@ pub(super) fn find(
 ) {
     let furthest = status.sources.iter().map(|source| source.promised_ns).max().unwrap_or(0);
     let held_back = leader.delay.present.saturating_sub(leader.sources.lag(now));
+    let open = status.sources.iter().filter(|source| source.standing == Standing::Open).count();
     for (&id, source) in control.map.sources.keys().zip(&status.sources) {
-        let mut found = Vec::from_iter(absence(source, status, furthest, held_back));
+        // Where none has started, none is behind another.
+        let is_unstarted = source.standing == Standing::Open
+            && open > 1
+            && leader.sources.unstarted_for(control, id, now) > START_WITHIN;
+        let unstarted = || (Kind::SourceBehind, "has not begun, and holds time back".into());
+        let absence = absence(source, status, furthest, held_back);
+        let mut found = Vec::from_iter(absence.or(is_unstarted.then(unstarted)));
         found.extend(leader.activity.of(id).into_iter().flat_map(|seen| losses(source, seen, now)));
         found.extend(ingress_faults(source));
         let name = &source.name;

@@ -77,8 +77,10 @@ pub struct Reading {
     reopen: Option<Opener>,
     held: Option<ReadAhead>,
     ended: bool,
+    /// Whether the last read found its pipe empty.
+    pub(super) is_dry: bool,
     /// How many frames of the input have been passed over, accepted or refused.
-    taken: u64,
+    pub(super) taken: u64,
     later_files: usize,
     /// What `taken` was when the present file began.
     file_began_at: u64,
@@ -101,6 +103,7 @@ impl From<Tap> for Reading {
             reopen,
             held: None,
             ended: false,
+            is_dry: false,
             taken: 0,
             file_began_at: 0,
             known: KnownFiles::default(),
@@ -148,6 +151,7 @@ impl Reading {
                 Some(stop)
             },
         );
+        self.is_dry = matches!(offered, Ok(Offered::Idle));
         match offered {
             Ok(Offered::Stopped(stop)) => stop,
             Ok(Offered::Enough) => Stop::Yielded,

@@ -173,9 +173,7 @@ impl Reading {
         let stop = self.each(|frame, _| {
             read.add(frame);
             // With as many frames, it is no part of the newest file but another version of it.
-            if read.last_digest == newest.last_digest
-                && ![1, newest.own_frames()].contains(&read.frames)
-            {
+            if read.ends_like(&newest) && ![1, newest.own_frames()].contains(&read.frames) {
                 return Some((Stop::Full, true));
             }
             (frame.time > last_time).then_some((Stop::Gate, true))

@@ -243,17 +243,19 @@ fn crowded(now_ms: u64, pressure: &Pressure) -> Position<'_> {
 fn hot_shards_pay_first_and_all_only_if_that_makes_no_room() {
     let (mut shedder, hot) =
         (overloaded(), Pressure { hot_shards: vec![7], ..Pressure::default() });
-    let mut heavy_only = |position| shedder.allowance(&position).budget.unwrap().hot_shards == [7];
+    let mut budget = |position| shedder.allowance(&position).budget.unwrap();
     let cooled = Pressure::default();
-    assert!(heavy_only(crowded(1_000, &hot)) && heavy_only(crowded(2_000, &cooled)));
-    assert!(!heavy_only(crowded(3_500, &hot)));
+    assert_eq!(budget(crowded(1_000, &hot)).hot_shards, [7]);
+    assert_eq!(budget(crowded(2_000, &cooled)).hot_shards, [7]);
+    let all = budget(crowded(3_500, &hot));
+    assert_eq!((all.frames, all.hot_shards.len()), (0, 0));
 }
 
 #[test]
 fn a_source_that_waits_for_another_is_not_refused() {
     let pressure = Pressure::default();
     let waiting = Position { waits_for_another: true, ..crowded(1_000, &pressure) };
-    assert!(overloaded().allowance(&waiting).budget.unwrap().frames >= u64::MAX / 2);
+    assert_eq!(overloaded().allowance(&waiting).budget.unwrap().frames, u64::MAX.midpoint(0));
 }
 
 #[test]

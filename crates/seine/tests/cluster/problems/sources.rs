@@ -1,7 +1,11 @@
 //! Sources that are late or slow.
 
+use std::fs::File;
+use std::io::Write;
+use std::process::Command;
+
 use super::{all_is_well, shows};
-use crate::fixture::Lab;
+use crate::fixture::{Lab, finish};
 use crate::offline::{Capture, Dir, SECOND_US};
 
 #[test]
@@ -25,4 +29,21 @@ fn the_delay_includes_the_wait_for_a_slow_source() {
     });
     lab.seine("seal slow").exits(0);
     lab.status_when("the delay to pass", |status| status["delay_ms"] == 0);
+}
+
+#[test]
+fn sources_that_do_not_begin_are_named_although_none_is_behind_another() {
+    let lab = Lab::up(Dir::new(), "--workers 1");
+    let pipes = ["a", "b"].map(|name| {
+        let path = lab.path(name);
+        assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let mut pipe = File::options().read(true).write(true).open(path).unwrap();
+        pipe.write_all(&Capture::ethernet().0).unwrap();
+        pipe
+    });
+    let ingest = lab.spawn("ingest -r a -r b --pace realtime");
+    assert_eq!(shows(&lab, "source_behind", "a")["keeping_up"], false);
+    drop(pipes);
+    finish(ingest).exits(0);
+    all_is_well(&lab);
 }

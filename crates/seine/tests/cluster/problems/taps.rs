@@ -8,6 +8,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use seine_drill::{Process, Signal};
+use serde_json::Value;
 
 use super::{Tmpfs, all_is_well, metrics, named, shows};
 use crate::fixture::{Lab, finish};
@@ -205,18 +206,43 @@ fn an_old_file_does_not_keep_a_tap_waiting_for_its_next_one() {
     });
 }
 
+/// Starts an ingest of a pipe, and writes the old file into that.
+fn pipe_of_old_frames(lab: &Lab) -> (Process, fs::File) {
+    assert!(Command::new("mkfifo").arg(lab.path("pipe")).status().unwrap().success());
+    let ingest = lab.spawn("ingest -r old=pipe");
+    let mut pipe = fs::File::options().write(true).open(lab.path("pipe")).unwrap();
+    pipe.write_all(&fs::read(lab.path("old")).unwrap()).unwrap();
+    (ingest, pipe)
+}
+
 #[test]
 #[ignore = "needs root"]
-fn an_old_pipe_that_stays_open_is_ended_for_a_tap() {
+fn a_pipe_that_keeps_giving_old_frames_is_ended_for_a_tap() {
     in_own_network(|| {
         let (lab, _tap) = tap_and_old_file("leave_source_after_ms=1000");
-        assert!(Command::new("mkfifo").arg(lab.path("pipe")).status().unwrap().success());
-        let ingest = lab.spawn("ingest -r old=pipe");
-        let mut pipe = fs::File::options().write(true).open(lab.path("pipe")).unwrap();
-        pipe.write_all(&fs::read(lab.path("old")).unwrap()).unwrap();
+        let (ingest, mut pipe) = pipe_of_old_frames(&lab);
+        let records = fs::read(lab.path("old")).unwrap().split_off(24);
+        std::thread::spawn(move || {
+            while pipe.write_all(&records).is_ok() {
+                sleep(Duration::from_millis(20));
+            }
+        });
         alerts_go_on_without_the_file(&lab);
-        drop(pipe);
         finish(ingest).exits(1).says("kept live taps waiting");
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_quiet_pipe_stays_open_and_keeps_no_tap_waiting() {
+    in_own_network(|| {
+        let (lab, _tap) = tap_and_old_file("leave_source_after_ms=600000");
+        let (ingest, pipe) = pipe_of_old_frames(&lab);
+        let held = shows(&lab, "source_late", "old")["sources"][0]["promised_ns"].as_u64().unwrap();
+        let goes_on = |status: &Value| status["saved_ns"].as_u64() > Some(held + 3_000_000_000);
+        assert_eq!(lab.status_when("time to go on", goes_on)["sources"][1]["standing"], "open");
+        drop(pipe);
+        finish(ingest).exits(3);
     });
 }
 
