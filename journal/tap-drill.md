@@ -72,6 +72,17 @@ crash with a standby. Unit tests damage sound evidence in each way, and require 
 - **Eight short cases at once filled two slow cores,** and one's start took another's alerts past 1 s in 5 of 9 runs. With five,
   started 2 s apart, 8 of 8 runs passed, and the slowest healthy alert took 0.81 s.
 
+## Changes that made it easier, and what stands in their place
+| Change | Now |
+|---|---|
+| Five cases at once, started apart, in place of eight | Eight at once again, except under four cores. There the clusters starve each other, which is a fault that no case declares. |
+| Small rings in the whole short form | Default rings again, except under four cores. Even there, `idle-standby` allocates one under the healthy delay limit. |
+| A 10-minute outage counted as lasting until the backlog was gone | It still does, but the backlog must shrink by a second in every 14, from the return on. |
+| Problems were matched by kind, and no longer by their words | By both |
+| `no-live-tap` did not wait for its new ingresses | They must run and have opened both taps after 2 s. |
+
+`promtool` still runs under `nice`, since it is a judge and no part of the load.
+
 ## Still open
 On 4b0da69, in a development build, no frame or alert was wrong in any of the 51 full cases, and 40 passed.
 

@@ -33,7 +33,6 @@ use crate::{Limits, run};
 
 /// A case of this many frames a second needs the whole machine.
 const HEAVY_RATE: u64 = 200_000;
-/// Clusters that start together can take all of a small machine, and delay the others' alerts.
 const STARTS_APART: Duration = Duration::from_millis(2_000);
 
 pub struct Plan {
@@ -47,6 +46,9 @@ pub struct Plan {
     pub form: Form,
     /// How many cases run side by side.
     pub jobs: usize,
+    /// The machine has so few cores that cases which start together would starve the others' nodes,
+    /// which is a fault. They then start apart, and most have small rings in the short form.
+    pub is_cramped: bool,
     pub seed: u64,
     pub limits: Limits,
 }
@@ -64,7 +66,7 @@ pub fn drill(plan: &Plan, stop: &AtomicBool, done: &mut dyn FnMut(Report)) -> Re
             let (cases, not_before) = &mut *waiting.lock().ok()?;
             let case = cases.next()?;
             sleep(not_before.saturating_duration_since(Instant::now()), stop).ok()?;
-            *not_before = Instant::now() + STARTS_APART;
+            *not_before = Instant::now() + STARTS_APART * u32::from(plan.is_cramped);
             Some(case).filter(|_| !stop.load(Ordering::Relaxed))
         };
         let (reports, ended) = mpsc::channel();

@@ -33,8 +33,9 @@ pub struct Args {
     short: bool,
 
     /// How many cases run side by side. One of 200 kpps or more always runs alone
-    #[arg(long, value_name = "COUNT", default_value = "5")]
-    jobs: NonZeroUsize,
+    /// [default: 8, or 5 on a machine of under four cores]
+    #[arg(long, value_name = "COUNT")]
+    jobs: Option<NonZeroUsize>,
 
     /// Picks the traffic [default: a fresh one]
     #[arg(long)]
@@ -68,13 +69,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     super::make_empty(&args.record)?;
     let program = args.program.map_or_else(std::env::current_exe, path::absolute)?;
+    let is_cramped = std::thread::available_parallelism().is_ok_and(|cores| cores.get() < 4);
     let plan = Plan {
         upgrade_from: args.upgrade_from,
         program,
         record: path::absolute(args.record)?,
         cases: cases().filter(chosen).collect(),
         form,
-        jobs: args.jobs.get(),
+        jobs: args.jobs.map_or(if is_cramped { 5 } else { 8 }, NonZeroUsize::get),
+        is_cramped,
         seed: args.seed.unwrap_or(seine_node::random() as u32).into(),
         limits: args.verdict.limits(),
     };

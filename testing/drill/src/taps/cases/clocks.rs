@@ -84,7 +84,7 @@ fn wrong_from_the_start(rig: &mut Rig, ahead_s: i64) -> Outcome {
     rig.begin()?;
     rig.hold()?;
     expect_offsets(rig, [0, ahead_s])?;
-    rig.expect_problem("clock_offset", "west").map(|()| Expected::SameSubjects)
+    rig.expect_problem("clock_offset", &["west", "clock"]).map(|()| Expected::SameSubjects)
 }
 
 fn expect_offsets(rig: &mut Rig, truth_s: [i64; 2]) -> Result<(), Error> {
@@ -106,7 +106,7 @@ fn jump(rig: &mut Rig, ahead_s: i64) -> Outcome {
         rig.hold()?;
         rig.cables[WEST].set_clock(0)
     })?;
-    rig.expect_problem("clock_offset", "west")?;
+    rig.expect_problem("clock_offset", &["west", "clock"])?;
     rig.sleep(2.0)?;
     expect_offsets(rig, [0, 0]).map(|()| Expected::SameSubjects)
 }

@@ -53,6 +53,8 @@ fn pipe(rig: &mut Rig) -> Outcome {
 
 fn idle_standby(rig: &mut Rig) -> Outcome {
     let [writer, _] = rig.begin()?;
+    // On any machine, this case shows that allocating a default ring delays no alert.
+    rig.has_small_rings = false;
     rig.ingest(EAST, &["--standby"])?;
     let expected = stay_healthy(rig)?;
     let standbys = &rig.source_status("east")?["standbys"];

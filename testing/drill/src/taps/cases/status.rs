@@ -68,7 +68,7 @@ fn source_late(rig: &mut Rig) -> Outcome {
     rig.begin()?;
     let spared = rig.frames_seen()?;
     rig.sleep(1.0)?;
-    rig.expect_alerted_problem("source_late", "west", |rig| {
+    rig.expect_alerted_problem("source_late", &["west", "late"], |rig| {
         rig.fault("cut off", |rig| cut_off(rig, &[WEST]))
     })?;
     Ok(Expected::Refused { reason: "late", spared: vec![u64::MAX, spared[WEST]] })
@@ -77,7 +77,7 @@ fn source_late(rig: &mut Rig) -> Outcome {
 fn interface_down(rig: &mut Rig) -> Outcome {
     rig.begin()?;
     let down_at = unix_now();
-    rig.expect_alerted_problem("interface_down", "west", |rig| {
+    rig.expect_alerted_problem("interface_down", &["west", "down"], |rig| {
         network::run(&format!("ip link set dev {} down", rig.cables[WEST].far_end))
     })?;
     network::run(&format!("ip link set dev {} up", rig.cables[WEST].far_end))?;
@@ -88,7 +88,7 @@ fn interface_down(rig: &mut Rig) -> Outcome {
 
 fn tap_silent(rig: &mut Rig) -> Outcome {
     rig.begin()?;
-    rig.expect_alerted_problem("tap_silent", "west", |rig| {
+    rig.expect_alerted_problem("tap_silent", &["west", "silent"], |rig| {
         rig.set_silent(WEST, true);
         Ok(())
     })?;
@@ -104,12 +104,17 @@ fn no_live_tap(rig: &mut Rig) -> Outcome {
     set_silent(rig, true);
     rig.sleep(2.0)?;
     rig.outage("no tap", |rig| {
-        rig.expect_alerted_problem("no_live_tap", "", |rig| {
+        rig.expect_alerted_problem("no_live_tap", &["no live tap"], |rig| {
             ingresses.into_iter().try_for_each(|ingress| rig.signal(ingress, Signal::TERM))
         })?;
-        rig.ingest(EAST, &[])?;
-        rig.ingest(WEST, &[])?;
-        rig.sleep(2.0)
+        let successors = [rig.ingest(EAST, &[])?, rig.ingest(WEST, &[])?];
+        rig.sleep(2.0)?;
+        let is_open = |name| rig.source_status(name).map(|tap| tap["standing"] == "open");
+        let have_joined = is_open("east")? && is_open("west")?;
+        let are_back = have_joined && successors.iter().all(|&new| rig.process(new).is_running());
+        let breach = (!are_back).then_some("the new ingresses have not opened both taps again");
+        rig.note("steps", "both taps are started again".into(), breach);
+        Ok(())
     })?;
     set_silent(rig, false);
     rig.expect_no_problem().map(|()| Expected::Whole)
@@ -133,7 +138,7 @@ fn keeper_disk_full(rig: &mut Rig) -> Outcome {
 
     let ballast = disk.join("ballast");
     rig.fault("disk full", |rig| {
-        rig.expect_alerted_problem("disk_full", &keeper.name, |_| {
+        rig.expect_alerted_problem("disk_full", &[&keeper.name, "disk"], |_| {
             // This ends when the disk is full.
             let _ = io::copy(&mut io::repeat(1), &mut File::create(&ballast).at(&ballast)?);
             Ok(())
@@ -147,7 +152,7 @@ fn worker_dead(rig: &mut Rig) -> Outcome {
     rig.begin()?;
     let worker = rig.cluster.running("worker")?.swap_remove(0);
     rig.fault("worker killed", |rig| {
-        rig.expect_alerted_problem("worker_node_down", &worker.name, |rig| {
+        rig.expect_alerted_problem("worker_node_down", &[&worker.name], |rig| {
             worker.kill()?;
             // By then its shards have moved, and it is no longer what alerts wait for.
             rig.sleep(3.0)

@@ -14,7 +14,7 @@ use crate::record;
 use crate::taps::judge::{Account, Counts, Evidence, Expected, Tap, judge};
 use crate::taps::metrics::Metrics;
 use crate::taps::{Finding, Form};
-use crate::{Seen, Signal, unix_now};
+use crate::{Limits, Seen, Signal, unix_now};
 
 /// tcpdump's ring hands over a block that is not full after a second.
 const CAPTURE_SETTLES_S: f64 = 2.2;
@@ -54,19 +54,33 @@ fn without_blind_spots(receipt: &Value) -> Value {
 }
 
 impl Rig<'_> {
-    /// Waits while the cluster works off a backlog under traffic, for at most so long.
+    /// Waits while the cluster works off a backlog under traffic, for at most so long. The delays of
+    /// its alerts count only from then, so it must shrink in each span that a recovery may take.
     pub fn catch_up(&mut self, limit_s: f64) -> Result<(), Error> {
-        let (began, healthy_s) = (unix_now(), self.plan.limits.healthy_s);
-        let is_timely = |status: &Value| unix_now() - saved_s(status) < healthy_s;
-        let (caught_up, status) = self.status_when(limit_s, is_timely)?;
-        let (seconds, behind_s) = (unix_now() - began, unix_now() - saved_s(&status));
-        let told = format!("{behind_s:.1} s behind, {seconds:.0} s after the outage");
-        self.note("backlog", told, (!caught_up).then_some("the cluster has not caught up"));
+        let (began, Limits { healthy_s, recovery_s }) = (unix_now(), self.plan.limits);
+        let behind_s = |status: &Value| unix_now() - saved_s(status);
+        // The outage took as long as the limit.
+        let mut least_s = limit_s + recovery_s;
+        let breach = loop {
+            let enough_s = (least_s - healthy_s).max(healthy_s);
+            let (shrank, status) = self.status_when(recovery_s, |s| behind_s(s) < enough_s)?;
+            least_s = behind_s(&status);
+            if !shrank {
+                break Some("the backlog has stopped shrinking");
+            } else if least_s < healthy_s {
+                break None;
+            } else if unix_now() - began > limit_s {
+                break Some("the cluster has not caught up");
+            }
+            self.sleep(0.5)?;
+        };
+        let told = format!("{least_s:.1} s behind, {:.0} s after the outage", unix_now() - began);
+        self.note("backlog", told, breach);
         Ok(())
     }
 
     pub fn finish(&mut self, expected: Expected) -> Result<Vec<Finding>, Error> {
-        let recovery_s = self.plan.limits.recovery_s.min(crate::Limits::PROMISED.recovery_s);
+        let recovery_s = self.plan.limits.recovery_s.min(Limits::PROMISED.recovery_s);
         if !self.faults.is_empty() {
             // The full form goes on until the healthy limit applies again.
             self.sleep(CALM_S + if self.plan.form == Form::Full { recovery_s } else { 0.0 })?;

@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::{EAST, Rig, TAPS, WEST};
 use crate::outside::{self, within};
 use crate::record::{self, read_json};
-use crate::taps::{Form, capture, network};
+use crate::taps::{capture, network};
 use crate::{Error, Process, Signal, wait_for};
 
 /// The default rings of all the cases that run side by side would fill a small machine.
@@ -48,7 +48,7 @@ impl Rig<'_> {
         let cable = self.cables[cable].clone();
         let source = format!("{}={}", TAPS[cable.tap], cable.name);
         let mut command = self.cluster.command(&["ingest", "-i", &source]);
-        if self.plan.form == Form::Short && !flags.contains(&"--ring") && self.takes_ring()? {
+        if self.has_small_rings && !flags.contains(&"--ring") && self.takes_ring()? {
             command.args(["--ring", SHORT_FORM_RING]);
         }
         cable.lend_clock(command.args(flags).gid(network::group(cable.tap)))?;

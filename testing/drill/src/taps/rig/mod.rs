@@ -37,6 +37,8 @@ pub struct Rig<'a> {
     pub cables: Vec<Arc<Cable>>,
     /// What the case has judged along the way.
     pub findings: Vec<Finding>,
+    /// Whether the next ingresses get a small ring in place of the default.
+    pub has_small_rings: bool,
     sender: Option<Sender>,
     capture: Option<Capture>,
     /// The tcpdumps that feed an ingress.
@@ -63,6 +65,7 @@ impl<'a> Rig<'a> {
             dir,
             cables: Vec::new(),
             findings: Vec::new(),
+            has_small_rings: plan.is_cramped && plan.form == Form::Short,
             sender: None,
             capture: None,
             pipes: Vec::new(),

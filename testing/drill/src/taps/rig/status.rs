@@ -26,7 +26,9 @@ pub fn saved_s(status: &Value) -> f64 {
 
 fn problems(status: &Value) -> Vec<String> {
     let problems = status["problems"].as_array().into_iter().flatten();
-    problems.filter_map(Value::as_str).map(Into::into).collect()
+    problems
+        .map(|problem| problem.as_str().map_or_else(|| problem.to_string(), Into::into))
+        .collect()
 }
 
 impl Rig<'_> {
@@ -49,19 +51,21 @@ impl Rig<'_> {
         Ok(source(&self.cluster.status()?, name).clone())
     }
 
-    /// The status must come to list a problem of this kind, whose text names the subject.
-    pub fn expect_problem(&mut self, kind: &str, subject: &str) -> Result<(), Error> {
+    /// The status must come to list a problem of this kind, in a sentence with all of these words.
+    pub fn expect_problem(&mut self, kind: &str, words: &[&str]) -> Result<(), Error> {
         let is_named = |status: &Value| {
             let mut named = status["named_problems"].as_array().into_iter().flatten();
             named.any(|problem| {
                 let text = problem["text"].as_str().unwrap_or_default();
-                problem["kind"] == kind && text.contains(subject)
+                problem["kind"] == kind
+                    && words.iter().all(|word| text.to_lowercase().contains(word))
+                    && problems(status).iter().any(|listed| listed == text)
             })
         };
         let began = unix_now();
         let (named, status) = self.status_when(NAMED_WITHIN_S, is_named)?;
         let told = format!("after {:.0} s: {:?}", unix_now() - began, problems(&status));
-        let breach = format!("it does not name {kind} {subject}");
+        let breach = format!("it does not name {kind} with the words {words:?}");
         self.note("status", told, (!named).then_some(&breach));
         Ok(())
     }
@@ -70,12 +74,12 @@ impl Rig<'_> {
     pub fn expect_alerted_problem(
         &mut self,
         kind: &str,
-        subject: &str,
+        words: &[&str],
         harm: impl FnOnce(&mut Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
         self.expect_alert(&format!("kind={kind}"), |rig| {
             harm(rig)?;
-            rig.expect_problem(kind, subject)
+            rig.expect_problem(kind, words)
         })
     }
 
