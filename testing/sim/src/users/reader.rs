@@ -57,7 +57,14 @@ impl AlertPrinter {
 
     fn take(&mut self, now: Now, page: Page) -> Result<(), String> {
         let Some(Search { filter, offsets, .. }) = &mut self.search else {
-            return page.alerts.into_iter().try_for_each(|saved| self.see(now, saved));
+            page.alerts.into_iter().try_for_each(|saved| self.see(now, saved))?;
+            // Retention may have dropped all that was left to read. The final check holds it to that.
+            if self.next < page.kept.start {
+                self.next = page.kept.start;
+                let mut record = self.env.record.lock();
+                record.skipped = record.skipped.max(Some(self.next - 1));
+            }
+            return Ok(());
         };
         let settled = page.rest.end.max(page.kept.start)..offsets.end;
         offsets.end = page.rest.end;
