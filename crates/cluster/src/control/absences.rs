@@ -17,10 +17,8 @@ const OPEN_ENDED: Time = i64::MAX as Time;
 impl Control {
     /// Takes news of a source, before time goes on without it.
     pub(super) fn begin_absence(&mut self, source: SourceId, progress: &Progress) {
-        let (Some(is_one_way), Some(info)) = (progress.is_one_way, self.map.sources.get(&source))
-        else {
-            return;
-        };
+        let Some(info) = self.map.sources.get(&source) else { return };
+        let is_one_way = progress.is_one_way == Some(true);
         let mut other_taps = self.map.sources.iter().filter(|(id, tap)| **id != source && tap.live);
         let has_others = other_taps.clone().next().is_some();
         let is_missed = is_one_way && !info.abandoned;
@@ -32,6 +30,12 @@ impl Control {
         };
         let mut begun = Vec::from_iter(match progress.standing {
             Standing::Open | Standing::Waiting => return,
+            // A file that did not end by itself may have carried the taps' answers.
+            Standing::Ended if !info.live => {
+                let is_cut_short = progress.next_batch == self.progress[&source].next_batch;
+                (is_cut_short && has_others).then(|| absence(0, LONGEST_ABSENCE, Reach::Handshakes))
+            }
+            _ if progress.is_one_way.is_none() => return,
             Standing::LeftBehind if is_missed => Some(absence(0, LONGEST_ABSENCE, Reach::Everyone)),
             Standing::LeftBehind => Some(absence(0, 1, Reach::Own)),
             // It was stopped on purpose, perhaps for a restart. Its last second's timers still fire.
@@ -138,6 +142,20 @@ mod tests {
         );
         assert_eq!(absences(Standing::LeftBehind, true, seal), missed(100, 110, NEVER));
         assert_eq!(absences(Standing::Ended, true, |_| {}), missed(101, 114, NEVER));
+    }
+
+    #[test]
+    fn a_file_is_missed_for_handshakes_only_if_it_was_ended_from_outside() {
+        fn end_a_file(control: &mut Control, own_batches: u64) {
+            let sources = vec![Claim { name: "file".into(), live: false, after_session: None }];
+            control.grant(Request::Register { sources, writer: 9 }).unwrap();
+            let mut progress = control.progress[&2].clone();
+            (progress.standing, progress.next_batch) = (Standing::Ended, own_batches);
+            control.advance(vec![(2, progress)], 0);
+        }
+        let missed = [(100, 700, Reach::Handshakes)];
+        assert_eq!(absences(Standing::Open, false, |control| end_a_file(control, 0)), missed);
+        assert_eq!(absences(Standing::Open, false, |control| end_a_file(control, 1)), []);
     }
 
     #[test]

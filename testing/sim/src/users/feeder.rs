@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
+use seine_capture::Refusal;
 use seine_cluster::{
     Actor, Claim, Ingress, IngressError, IngressOptions, Input, Now, Operator, Outbox, Pace, Phase,
     Reply, Request, Session, SourceIngress, Tap,
@@ -175,6 +176,11 @@ impl Feeder {
         self.env.tell(now, format!("done: {} accepted of {}", receipt.accepted, receipt.offered));
         let ingested = &mut self.env.record.lock().sources[self.source];
         ingested.promised = ingested.promised.max(receipt.promised_ns);
+        // A source that time has gone on without, for a tap's sake, counts as stopped.
+        let has_tap = self.env.scenario.sources.iter().any(|source| source.feed == Feed::Live);
+        if has_tap && receipt.refusals.iter().any(|range| range.reason == Refusal::Late) {
+            ingested.tap.stopped_at = ingested.idle_from;
+        }
         let is_last = if ingress.is_stopping() {
             false
         } else {
