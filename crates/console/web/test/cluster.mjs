@@ -18,7 +18,7 @@ rule odd_name {
     id 7
     param window = 60s
     on dns_query {
-        if server_port == 53 and client_port == 7 { alert name saying "asked for {name}" with { name, spoofable: true } }
+        if server_port == 53 and client_port == 7 { alert name saying "asked for {name}" with { name, victim: 203.0.113.99, spoofable: true } }
     }
 }`;
 

@@ -31,11 +31,11 @@ inPage("it pages and filters as the command line does", async (page, shows) => {
 inPage(
   "a search finds a victim in the evidence, and says what it cannot read",
   async (page, shows) => {
-    const [scan] = cluster.alerts("--rule address_scan");
-    const victim = scan.alert.metadata.servers.find((server) => server !== scan.dest_ip);
-    await page.fill("[name=subject]", victim);
-    await shows("#alerts-note", /^\d+ of/);
-    assert.ok((await offsets(page)).includes(offsetOf(scan)));
+    await page.fill("[name=subject]", "203.0.113.99");
+    await shows("#alerts-note", /^1 of/);
+    assert.deepEqual(await offsets(page), cluster.alerts("--rule odd_name").map(offsetOf));
+    await page.fill("[name=subject]", "203.0.113.9");
+    await shows("#alert-rows", "No alert matches");
     await page.fill("[name=subject]", "192.0.2");
     await shows("#alert-rows", "is not an address");
     await page.goto(`${cluster.url()}?rule=prot_scan`);
