@@ -258,7 +258,11 @@ impl Session {
 
     /// Reads the other direction's held segments that this one acknowledges or decides.
     #[cold]
-    fn acknowledge(&mut self, &Header { from_client, ack, .. }: &Header, reading: &mut Reading) {
+    fn acknowledge(
+        &mut self,
+        &Header { from_client, seq, ack, .. }: &Header,
+        reading: &mut Reading,
+    ) {
         let is_acknowledged = |seq: u32| ack.is_some_and(|ack| distance(seq, ack) > 0);
         if let Some(gap) = self.duplex.gap.filter(|gap| !from_client && is_acknowledged(gap.seq)) {
             let refills = self.held.iter().filter(|each| each.reason == Reason::InGap);
@@ -269,10 +273,14 @@ impl Session {
                 self.duplex.go_back(first);
             }
         }
-        let comes_first = |Segment { header, reason, .. }: &Segment| {
-            header.from_client != from_client
-                && (is_acknowledged(header.seq)
-                    || matches!(reason, Reason::Doubtful | Reason::Outdone))
+        let is_decided = |Segment { header: held, reason, .. }: &Segment| {
+            // One that acknowledges this segment comes after it.
+            matches!(reason, Reason::Doubtful | Reason::Outdone)
+                && !Shown::To(seq).is_exceeded_by(held.ack)
+        };
+        let comes_first = |held: &Segment| {
+            held.header.from_client != from_client
+                && (is_acknowledged(held.header.seq) || is_decided(held))
         };
         for segment in self.held.take_all(comes_first) {
             let is_taken = ack.is_none() || is_acknowledged(segment.header.end().wrapping_sub(1));

@@ -1,5 +1,6 @@
 //! The two directions of a flow are read in the order that their numbers show, whatever their stamps.
 
+use seine_model::Checksum;
 use seine_model::EventKind::*;
 
 use crate::harness::*;
@@ -41,6 +42,10 @@ fn users(script: fn(&mut Talk), port: u16, late: bool, skew_ms: u64) -> Vec<Vec<
     talk.flags(DOWN, FIN | ACK).flags(UP, FIN | ACK);
     for (ms, sent) in (0..).zip(&mut talk.trace) {
         let is_late = (sent.header.src == CLIENT) == late;
+        // In every other run, the client's segments are in doubt as well.
+        if skew_ms % 2 == 1 {
+            *sent.tcp_fields().2 = Checksum::Unknown;
+        }
         sent.header.stamp.time = (ms + if is_late { skew_ms } else { 0 }) * MS;
     }
     talk.trace.sort_by_key(|sent| sent.header.stamp);
