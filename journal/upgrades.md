@@ -75,3 +75,15 @@ The credentials last five years, after which the test renews them from the saved
 
 Testing with them showed that `seine up --rules FILE` would have replaced the built-in rules at the first start after an
 upgrade, if the file says `use builtin`.
+
+## An FTP login that lost its user name
+A check from outside saw this once in 18 upgrades from a killed 0.1.0. With a rule that alerts on every login, 46 such upgrades of
+generated traffic to 0.2.0, each with about 8,600 logins, showed nothing. Twelve kinds of FTP conversation, cut at every step both by a
+checkpoint and by the switch, showed two causes. We do not know which of them the check had met.
+
+| Conversation | Cause | Outcome |
+|---|---|---|
+| Pipelined logins | 0.1.0 saved a waiting USER as a plain command. The new reader takes a 331 to answer the next USER that it knows of, so it skipped a login and gave its verdict to the next user. | Fixed: each saved plain command may be a USER. |
+| A login on port 2121 | 0.1.0 never stored that payload, so the new build sees PASS and no USER. | The bytes are gone. The login counts with no user, as when a capture starts there. |
+
+The samples had missed both, because their logins take turns on the usual ports.

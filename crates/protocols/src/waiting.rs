@@ -87,6 +87,21 @@ impl<T> Waiting<T> {
         Waiting { notable: notable.collect(), plain_after: self.plain_after }
     }
 
+    /// Makes the last `most` of each run of plain commands notable, as `command`.
+    pub fn with_plain_as(self, command: T, most: usize) -> Self
+    where
+        T: Clone,
+    {
+        let mut all = Self::default();
+        let runs = self.notable.into_iter().map(|(plain, notable)| (plain, Some(notable)));
+        for (plain, notable) in runs.chain([(self.plain_after, None)]) {
+            let few = plain.min(most as u32);
+            all.plain_after = all.plain_after.saturating_add(plain - few);
+            (0..few).map(|_| command.clone()).chain(notable).for_each(|each| all.push(Some(each)));
+        }
+        all
+    }
+
     pub fn is_empty(&self) -> bool {
         self.notable.is_empty() && self.plain_after == 0
     }
