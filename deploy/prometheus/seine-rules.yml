@@ -269,6 +269,12 @@ groups:
         annotations:
           summary: The worker node {{ $labels.subject }} does not advance, and gets no shards for now.
 
+      - alert: SeineShardSlow
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="shard_slow"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Shard {{ $labels.subject }} takes nearly all the time of its worker node, so all alerts wait.
+
       - alert: SeineWorkerNodeFailing
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="worker_node_failing"}) == 1
         labels: { severity: critical }

@@ -1,69 +1,91 @@
-//! The newest checkpoint of each shard. The blobs stay in the group's log and are read by index.
+//! The newest checkpoint of each shard. Its pieces stay in the group's log and are read by index.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use seine_model::{Role, Time};
 
 use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMachine};
-use crate::message::checkpoint::{Checkpoint, Checkpoints};
+use crate::message::checkpoint::{Piece, Pieces, Wanted};
 use crate::message::control::Note;
 use crate::message::map::{Shape, ShardId};
 use crate::message::wire::{WireError, pack};
 
-/// One answer holds at most this much, or one blob.
-const ANSWER_BYTES: usize = 8 << 20;
-
-struct StoredBlob {
-    time: Time,
+struct StoredPiece {
+    piece: Piece,
+    /// Its entry, and its place in that entry's bulk.
     index: u64,
-    bytes: Range<usize>,
+    start: usize,
 }
 
 pub(crate) struct CheckpointStore {
     number: u16,
     shards: Vec<ShardId>,
-    stored: BTreeMap<ShardId, StoredBlob>,
+    answer_bytes: usize,
+    stored: BTreeMap<ShardId, Vec<StoredPiece>>,
+    /// Unfinished checkpoints by shard, time and digest, until one as new is stored. No attempt
+    /// displaces another, so a replica that replays only the entries that are still needed comes to
+    /// the same state.
+    arriving: BTreeMap<(ShardId, Time, u32), Vec<StoredPiece>>,
 }
 
 impl CheckpointStore {
     pub fn new(number: u16, shape: &Shape) -> Self {
         let shards = (0..shape.shards).filter(|&shard| shape.vault_of(shard) == number).collect();
-        Self { number, shards, stored: BTreeMap::new() }
+        let (stored, arriving) = Default::default();
+        Self {
+            number,
+            shards,
+            answer_bytes: shape.tuning.checkpoint_piece_bytes(),
+            stored,
+            arriving,
+        }
     }
 
     fn time_of(&self, shard: ShardId) -> Time {
-        self.stored.get(&shard).map_or(0, |stored| stored.time)
+        self.stored.get(&shard).map_or(0, |pieces| pieces[0].piece.time)
+    }
+
+    fn add(&mut self, stored: StoredPiece) {
+        let piece @ Piece { shard, time, digest, .. } = stored.piece;
+        let key = (shard, time, digest);
+        let last = self.arriving.get(&key).and_then(|pieces| pieces.last());
+        if time <= self.time_of(shard) || !piece.follows(last.map(|last| &last.piece)) {
+            return;
+        }
+        let pieces = self.arriving.entry(key).or_default();
+        pieces.push(stored);
+        if piece.after == 0 {
+            self.stored.insert(shard, std::mem::take(pieces));
+            self.arriving.retain(|&(other, other_time, _), _| other != shard || other_time > time);
+        }
     }
 }
 
 impl StateMachine for CheckpointStore {
-    type Command = Checkpoints;
-    type Query = Vec<ShardId>;
+    type Command = Pieces;
+    type Query = Wanted;
     type Leader = Notifier;
 
-    fn permits_command(role: Role, _: &Checkpoints) -> bool {
+    fn permits_command(role: Role, _: &Pieces) -> bool {
         role == Role::Worker
     }
 
-    fn permits_query(role: Role, _: &Vec<ShardId>) -> bool {
+    fn permits_query(role: Role, _: &Wanted) -> bool {
         role == Role::Worker
     }
 
-    fn apply(&mut self, index: u64, command: Checkpoints, bulk: Bytes) -> Result<Bytes, Rejection> {
-        let total = command.0.iter().try_fold(0usize, |sum, blob| sum.checked_add(blob.len));
-        let ours = |blob: &Checkpoint| self.shards.binary_search(&blob.shard).is_ok();
+    fn apply(&mut self, index: u64, command: Pieces, bulk: Bytes) -> Result<Bytes, Rejection> {
+        let total = command.0.iter().try_fold(0usize, |sum, piece| sum.checked_add(piece.len));
+        let ours = |piece: &Piece| self.shards.binary_search(&piece.shard).is_ok();
         if total != Some(bulk.len()) || !command.0.iter().all(ours) {
             return Err(WireError::Malformed.into());
         }
         let mut start = 0;
-        for Checkpoint { shard, time, len } in command.0 {
-            if time > self.time_of(shard) {
-                self.stored.insert(shard, StoredBlob { time, index, bytes: start..start + len });
-            }
-            start += len;
+        for piece in command.0 {
+            self.add(StoredPiece { piece, index, start });
+            start += piece.len;
         }
         Ok(pack(&()))
     }
@@ -73,47 +95,99 @@ impl StateMachine for CheckpointStore {
         _: &mut Notifier,
         context: &mut Context,
         caller: Caller,
-        shards: Vec<ShardId>,
+        wanted: Wanted,
     ) -> Result<(), Rejection> {
-        let (mut checkpoints, mut blobs, mut total) = (Vec::new(), Vec::new(), 0);
+        let (mut pieces, mut bulk, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut entries = BTreeMap::new();
-        for shard in shards {
-            let mut len = 0;
-            if let Some(stored) = self.stored.get(&shard) {
-                if !entries.contains_key(&stored.index) {
-                    entries.extend([(stored.index, context.read::<Checkpoints>(stored.index)?.1)]);
+        'answer: for (shard, last) in wanted {
+            let Some(stored) = self.stored.get(&shard) else {
+                pieces.push(Piece { shard, ..Piece::default() });
+                continue;
+            };
+            let next = stored.iter().position(|stored| stored.piece.follows(last.as_ref()));
+            for &StoredPiece { piece, index, start } in &stored[next.unwrap_or(0)..] {
+                if !piece.fits(bytes, self.answer_bytes) {
+                    break 'answer;
                 }
-                blobs.push(entries[&stored.index].slice(stored.bytes.clone()));
-                len = stored.bytes.len();
-            }
-            checkpoints.push(Checkpoint { shard, time: self.time_of(shard), len });
-            total += len;
-            if total >= ANSWER_BYTES {
-                break;
+                if !entries.contains_key(&index) {
+                    entries.extend([(index, context.read::<Pieces>(index)?.1)]);
+                }
+                pieces.push(piece);
+                bulk.push(entries[&index].slice(start..start + piece.len));
+                bytes += piece.len;
             }
         }
-        context.answer(caller, &Checkpoints(checkpoints), blobs);
+        context.answer(caller, &Pieces(pieces), bulk);
         Ok(())
     }
 
     fn lead(&mut self, notifier: &mut Notifier, context: &mut Context) -> Duration {
         let oldest = self.shards.iter().map(|&shard| self.time_of(shard)).min();
-        let bytes = self.stored.values().map(|stored| stored.bytes.len() as u64).sum();
+        let bytes = self.stored.values().flatten().map(|stored| stored.piece.len as u64).sum();
         let oldest = oldest.unwrap_or(Time::MAX);
         notifier.tell(context, Note::Vault { number: self.number, oldest, bytes })
     }
 
-    /// A snapshot only replaces entries whose blobs have all been superseded.
+    /// A snapshot only replaces entries whose pieces have all been superseded.
     fn snapshot(&self) -> Bytes {
         pack(&())
     }
 
     fn restore(&mut self, _: Bytes) -> Result<(), Rejection> {
-        self.stored.clear();
+        (self.stored, self.arriving) = Default::default();
         Ok(())
     }
 
     fn oldest_needed(&self) -> Option<u64> {
-        self.stored.values().map(|stored| stored.index).min()
+        self.stored.values().chain(self.arriving.values()).map(|pieces| pieces[0].index).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Log = Vec<(Piece, Bytes)>;
+
+    /// The stored checkpoint and the oldest needed entry, after the log from this index on.
+    fn replay(log: &Log, from: usize) -> (Vec<u8>, Option<u64>) {
+        let mut vault = CheckpointStore::new(0, &Shape::smallest());
+        for (index, (piece, bytes)) in (0..).zip(log).skip(from) {
+            vault.apply(index, Pieces(vec![*piece]), bytes.clone()).unwrap();
+        }
+        let pieces = vault.stored.values().flatten();
+        let blob = pieces.flat_map(|stored| log[stored.index as usize].1.clone());
+        (blob.collect(), vault.oldest_needed())
+    }
+
+    /// Writers of one shard overlap, repeat pieces and give up.
+    #[test]
+    fn the_newest_finished_checkpoint_is_stored_whole_also_after_a_snapshot() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        for _ in 0..2_000 {
+            let mut writer = |_| {
+                let (time, bytes) = (rng.u8(1..4), rng.u8(..2));
+                let blob = Vec::from_iter((0..5).map(|at| 100 * bytes + 10 * time + at));
+                (Log::from_iter(Piece::cut(0, time.into(), blob.clone().into(), 2)), blob, 0)
+            };
+            let mut writers = [(); 4].map(&mut writer);
+            let (mut log, mut finished) = (Log::new(), 0);
+            for _ in 0..16 {
+                let (pieces, _, sent) = &mut writers[rng.usize(..4)];
+                let next = rng.usize(..=(*sent).min(2));
+                let (piece, _) = pieces[next];
+                *sent = (*sent).max(next + 1);
+                log.push(pieces[next].clone());
+                finished = finished.max(if piece.after == 0 { piece.time } else { 0 });
+
+                let (blob, needed) = replay(&log, 0);
+                let is_it = |(pieces, whole, _): &(Log, Vec<u8>, usize)| {
+                    *whole == blob && pieces[0].0.time == finished
+                };
+                assert!(finished == 0 && blob.is_empty() || writers.iter().any(is_it));
+                let from = rng.usize(..=needed.unwrap() as usize);
+                assert_eq!(replay(&log, from), (blob, needed));
+            }
+        }
     }
 }

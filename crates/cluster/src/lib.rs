@@ -56,4 +56,4 @@ pub use message::tuning::Tuning;
 pub use message::wire::{Message, Port, WireError};
 #[cfg(feature = "planted-bugs")]
 pub use planted::Bug;
-pub use worker::{Clocks, Executor, Job, WorkerNode, WorkerOptions};
+pub use worker::{Clocks, Executor, Job, Watchdog, WorkerNode, WorkerOptions};

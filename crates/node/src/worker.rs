@@ -1,6 +1,7 @@
 //! A worker node's process.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -15,6 +16,18 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(30);
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// Lets the watchdog look from a thread of its own, until what this returns is dropped.
+fn keep_watch(driver: &Driver<WorkerNode>) -> mpsc::Sender<()> {
+    let (watchdog, mut wire) = (driver.actor.watchdog(), driver.wire.clone());
+    let (keeping, dropped) = mpsc::channel();
+    std::thread::spawn(move || {
+        while dropped.recv_timeout(TURN) == Err(RecvTimeoutError::Timeout) {
+            watchdog.look(now().uptime, cpu_time(), &mut wire);
+        }
+    });
+    keeping
 }
 
 /// Runs until `stop` is set and its shards are handed over.
@@ -42,6 +55,7 @@ pub fn run_worker(
     let clocks = Clocks { uptime: || now().uptime, cpu: cpu_time };
     let node = WorkerNode::new(options).with_memory(memory).with_clocks(clocks);
     let mut driver = Driver::dialing_as(&name, Box::new(node), access)?;
+    let _watch = keep_watch(&driver);
     while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
         driver.warn_of_silence();
         driver.check_build()?;

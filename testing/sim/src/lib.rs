@@ -20,6 +20,7 @@ mod run;
 mod sample;
 mod scenario;
 mod site;
+mod slow_shard;
 #[cfg(test)]
 mod taps;
 mod traffic;

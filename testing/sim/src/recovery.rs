@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use seine_cluster::status::ProblemKind;
+
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Scenario, WARM_UP};
 use crate::site::{Job, Site};
+use crate::slow_shard::SlowShard;
 use crate::world::slow_clock;
 
 /// Four worker nodes share 32 shards, which get no routine checkpoint.
@@ -94,4 +97,44 @@ fn a_round_of_checkpoints_ends_though_each_new_leader_calls_another() {
     let status = run.status();
     let replay = Duration::from_nanos(status.horizon_ns - status.trimmed_ns);
     assert!(replay < Duration::from_secs(15), "a lost worker would replay {replay:?}");
+}
+
+#[test]
+fn a_slow_shard_is_named_and_stays_where_it_is_even_through_an_election() {
+    for turn in [200, 3_000, 60_000].map(Duration::from_millis) {
+        let mut run = start(|scenario| scenario.fault_level = FaultLevel::Storm);
+        hold_until(&mut run, 2, |_| true);
+        let owner = owners(&run).into_iter().find(|(_, shard)| *shard == 7).unwrap();
+        let stays = |run: &Run| owners(run).contains(&owner);
+        let until = WARM_UP + Duration::from_secs(18);
+        *run.site.slow_shard.lock() = SlowShard { shard: 7, turn, until };
+        hold_until(&mut run, 9, stays);
+        run.site.world.kill(run.leader_of("control"));
+        hold_until(&mut run, 17, stays);
+        let problems = run.status().named_problems;
+        let named = problems.iter().find(|problem| problem.kind == ProblemKind::ShardSlow);
+        let is_late = problems.iter().any(|problem| problem.kind == ProblemKind::AlertsLate);
+        assert!(is_late || turn < Duration::from_secs(1), "{problems:?}");
+        assert_eq!(named.map(|problem| &*problem.subject), is_late.then_some("7"));
+        run.play().unwrap();
+        crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+    }
+}
+
+#[test]
+fn checkpoints_of_many_pieces_are_saved_and_loaded() {
+    let mut run = start(|scenario| {
+        let shape = &mut scenario.charter.shape;
+        shape.shards = 4;
+        (shape.tuning.checkpoint_after_ms, shape.tuning.transfer_piece_bytes) = (2_000, 100);
+        scenario.fault_level = FaultLevel::Storm;
+    });
+    hold_until(&mut run, 10, |_| true);
+    let status = run.status();
+    assert!(status.trimmed_ns > 0 && status.checkpoint_bytes > 4 * 5 * 800, "{status:?}");
+    lose_a_worker_node(&mut run);
+    run.site.world.kill(run.leader_of("vault-0"));
+    run.play().unwrap();
+    assert!(run.status().trimmed_ns > status.horizon_ns);
+    crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }

@@ -9,6 +9,7 @@ use seine_cluster::{Claim, Clocks, Keeper, Request, WorkerNode, WorkerOptions};
 use seine_model::Role;
 
 use crate::scenario::{self, Feed, Scenario, WARM_UP};
+use crate::slow_shard::{SlowShard, WatchedWorker};
 use crate::users::{
     Administrator, AlertPrinter, ClientEnv, Feeder, Ingested, Record, Startup, TapFeeder,
     TapMachine,
@@ -30,12 +31,6 @@ pub enum Job {
 
 impl Program for Keeper {}
 
-impl Program for WorkerNode {
-    fn has_exited(&self) -> bool {
-        self.may_stop()
-    }
-}
-
 pub struct Site {
     pub world: World,
     pub scenario: Arc<Scenario>,
@@ -43,6 +38,7 @@ pub struct Site {
     pub jobs: Vec<Job>,
     /// No process is started before its time here.
     pub down_until: Vec<Duration>,
+    pub slow_shard: Arc<Mutex<SlowShard>>,
 }
 
 impl Site {
@@ -66,6 +62,7 @@ impl Site {
             record: Arc::new(Mutex::new(record)),
             jobs: Vec::new(),
             down_until: Vec::new(),
+            slow_shard: Arc::default(),
         };
         let (at_once, never) = (Duration::ZERO, Duration::MAX);
         let founders = scenario.charter.founders.len();
@@ -214,7 +211,8 @@ impl Site {
                 let options = WorkerOptions { name, capacity, seeds, nonce, executor: None };
                 let clocks = Clocks { uptime: self.scenario.worker_clock, cpu: Duration::default };
                 let node = WorkerNode::new(options).with_clocks(clocks);
-                Box::new(memory.into_iter().fold(node, WorkerNode::with_memory))
+                let node = memory.into_iter().fold(node, WorkerNode::with_memory);
+                Box::new(WatchedWorker::new(node, self.slow_shard.clone(), self.world.now))
             }
             Job::Feeder(source) if self.scenario.sources[source].feed == Feed::Live => {
                 let machine = self.tap_machine(id).expect("a tap's machines have spools");

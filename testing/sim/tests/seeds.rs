@@ -20,6 +20,7 @@ fn every_promise_is_kept_through_every_fault() {
         "in a write",
         "is paused",
         "is starved",
+        "a turn until",
         "all machines",
         "Cut inwards",
         "Stall both ways",

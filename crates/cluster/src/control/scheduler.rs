@@ -30,6 +30,8 @@ pub(super) struct HeardNode {
     pub beat: Heartbeat,
     pub busy: f32,
     pub cores: f32,
+    /// Since when its heartbeats have named the same slow shard, or none.
+    pub slow_since: Duration,
     connection: ConnectionId,
     /// When it was last owed a heartbeat; `None` while its watch is held.
     silent_since: Option<Duration>,
@@ -61,6 +63,8 @@ impl Scheduler {
     pub fn hear(&mut self, mut beat: Heartbeat, connection: ConnectionId, now: Duration) {
         let known = self.heard.get(&beat.id);
         let (mut busy, mut cores) = known.map_or((0.0, 0.0), |known| (known.busy, known.cores));
+        let as_before = known.filter(|known| known.beat.slow_shard == beat.slow_shard);
+        let slow_since = as_before.map_or(now, |known| known.slow_since);
         if known.is_none_or(|known| known.beat.draining != beat.draining)
             || !beat.released.is_empty()
             || !self.planned.is_empty()
@@ -76,7 +80,10 @@ impl Scheduler {
             }
         }
         self.lost.retain(|lost| *lost != beat.id);
-        self.heard.insert(beat.id, HeardNode { beat, busy, cores, connection, silent_since: None });
+        self.heard.insert(
+            beat.id,
+            HeardNode { beat, busy, cores, slow_since, connection, silent_since: None },
+        );
     }
 
     pub fn lose(&mut self, connection: ConnectionId) {
@@ -164,7 +171,8 @@ impl Scheduler {
         let is_strained = self.review(control, pressure, all_groups_led, now);
         let nodes = self.members(control, context);
         let weight = |id, node: &Node| f64::from(node.workers) * self.stragglers.speed(id);
-        let weights = nodes.iter().map(|(&id, node)| (id, weight(id, node))).collect();
+        let weights: BTreeMap<_, _> =
+            nodes.iter().map(|(&id, node)| (id, weight(id, node))).collect();
         let owned = |owner: &Option<NodeId>| owner.is_some_and(|id| nodes.contains_key(&id));
         let mut moves = Vec::new();
         if nodes != pool.nodes {
@@ -186,6 +194,11 @@ impl Scheduler {
             || self.balanced_for != nodes && self.balance_at <= now && knows_rates
         {
             self.planned = balance::moves(&pool.owners, &self.costs(pool), &weights, true).into();
+            for beat in self.heard.values().map(|heard| &heard.beat) {
+                let keeps_working = weights.get(&beat.id).is_some_and(|weight| *weight > 0.0);
+                self.planned
+                    .retain(|(shard, _)| !(keeps_working && beat.slow_shard == Some(*shard)));
+            }
             self.balanced_for = nodes.clone();
         }
         for (id, heard) in &mut self.heard {
@@ -219,15 +232,22 @@ impl Scheduler {
         let owners = &control.pool.owners;
         let working: BTreeSet<_> = owners.iter().flatten().collect();
         let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
-        let times = beats.clone().filter(|_| all_groups_led).map(|beat| (beat.id, beat.time));
+        // A slow shard would hold up any other node as well.
+        let answerable = beats.clone().filter(|beat| all_groups_led && beat.slow_shard.is_none());
+        let times = answerable.map(|beat| (beat.id, beat.time));
         self.quarantine.review(now, &times.collect::<Vec<_>>());
         let hot = || pressure.hot_shards.iter().filter_map(|&shard| owners[usize::from(shard)]);
         let is_steady = !self.is_recovering(control, now);
-        let efforts = beats.filter(|_| is_steady).map(|beat| Effort {
-            node: beat.id,
-            busy: beat.busy,
-            has_hot_shard: hot().any(|owner| owner == beat.id),
-        });
+        // Balance goes by packets, so it would move a shard that is slow with few of them.
+        let is_weighed = |shard| pressure.hot_shards.contains(&shard);
+        let efforts =
+            beats.filter(|beat| is_steady && beat.slow_shard.is_none_or(is_weighed)).map(|beat| {
+                Effort {
+                    node: beat.id,
+                    busy: beat.busy,
+                    has_hot_shard: hot().any(|owner| owner == beat.id),
+                }
+            });
         self.stragglers.review(now, &efforts.collect::<Vec<_>>())
     }
 

@@ -81,6 +81,7 @@ kinds! {
     WorkerNodeDown = "worker_node_down", AtRisk;
     WorkerNodeStuck = "worker_node_stuck", AtRisk;
     WorkerNodeFailing = "worker_node_failing", Failing;
+    ShardSlow = "shard_slow", Failing;
 }
 
 impl ProblemKind {

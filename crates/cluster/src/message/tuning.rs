@@ -82,6 +82,11 @@ impl Tuning {
         }
     }
 
+    /// The most bytes of checkpoints in one message. Each message costs a vault a sync.
+    pub(crate) fn checkpoint_piece_bytes(&self) -> usize {
+        (8 * self.transfer_piece_bytes).min(64 * MIB) as usize
+    }
+
     /// Batches of all sources end on one grid of packet time, so the horizon moves in few steps.
     pub(crate) fn on_grid(&self, time: Time) -> Time {
         time - time % (self.batch_ms * 1_000_000)

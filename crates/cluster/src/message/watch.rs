@@ -61,6 +61,8 @@ pub(crate) struct Heartbeat {
     pub memory: Option<MemoryLimit>,
     /// The error that makes it start again from the checkpoints, time after time.
     pub fault: Option<String>,
+    /// The one shard that has lately taken most of its time.
+    pub slow_shard: Option<ShardId>,
     /// Sent about twice a second.
     pub load: Option<Load>,
 }

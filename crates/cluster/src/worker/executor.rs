@@ -1,6 +1,7 @@
 //! A node's workers share its shards round by round, so one busy shard delays no other. Their
 //! threads belong to whoever runs the node.
 
+use super::meter::Meter;
 use super::slot::{Round, Slot};
 
 /// One thread gets through this much in about 30 ms. Others would save little time, and cost their
@@ -29,9 +30,12 @@ pub(super) fn run_shards(
     workers: u32,
     slots: &mut [&mut Slot],
     round: &Round,
-    has_time: impl Fn() -> bool + Sync,
+    meter: &Meter,
 ) -> Result<(), String> {
-    let run = |slot: &mut Slot| slot.run(round).map_err(|error| error.to_string());
+    let has_time = meter.time_round();
+    let run = |slot: &mut Slot| {
+        meter.time_shard(slot.id, || slot.run(round)).map_err(|error| error.to_string())
+    };
     let Some(executor) = executor else {
         return slots.iter_mut().take_while(|_| has_time()).try_for_each(|slot| run(slot));
     };

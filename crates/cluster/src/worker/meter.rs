@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use seine_model::Time;
 
-use super::Slots;
+use super::{Slots, Watchdog};
+use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::Load;
 
@@ -30,6 +31,11 @@ pub struct Clocks {
 
 pub(super) struct Meter {
     pub clocks: Clocks,
+    pub watchdog: Watchdog,
+    /// The shard that held the node up until the last measurement.
+    pub slow_shard: Option<ShardId>,
+    /// One whose checkpoint is still arriving, and has got further since then.
+    pub loading: Option<ShardId>,
     /// The recent share of the time that went to packets.
     pub busy: f32,
     /// The most packet time that the next round should cover.
@@ -51,6 +57,9 @@ impl Meter {
     pub fn new() -> Self {
         Self {
             clocks: Clocks { uptime: Duration::default, cpu: Duration::default },
+            watchdog: Watchdog::default(),
+            slow_shard: None,
+            loading: None,
             busy: 0.0,
             stride: Time::MAX,
             total_busy: Duration::ZERO,
@@ -63,11 +72,18 @@ impl Meter {
         }
     }
 
-    /// Starts a round, and gives the test of whether one more shard may begin.
+    /// Starts a round or a batch of checkpoints, and gives the test of whether one more shard may begin.
     pub fn time_round(&self) -> impl Fn() -> bool + use<> {
         let uptime = self.clocks.uptime;
         let cut_at = uptime() + CUT_ROUND_AFTER;
         move || uptime() < cut_at
+    }
+
+    pub fn time_shard<T>(&self, shard: ShardId, work: impl FnOnce() -> T) -> T {
+        self.watchdog.begin(shard, (self.clocks.uptime)());
+        let result = work();
+        self.watchdog.end(shard, (self.clocks.uptime)());
+        result
     }
 
     /// The time until the next tick is that round's.
@@ -104,6 +120,7 @@ impl Meter {
         let (since, cpu_then, busy_then) = self.measured;
         let elapsed = Some(now - since).filter(|elapsed| *elapsed >= MEASURE_EVERY)?;
         self.measured = (now, (self.clocks.cpu)(), self.total_busy);
+        self.slow_shard = self.watchdog.take_slow_shard(elapsed).or(self.loading.take());
         let rates = slots.iter_mut().map(|(id, slot)| {
             let packets = slot.take_recent_packets();
             self.total_packets += packets;

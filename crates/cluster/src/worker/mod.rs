@@ -6,10 +6,12 @@ mod executor;
 mod fault;
 mod feed;
 mod fetch_progress;
+mod loader;
 mod meter;
 mod reports;
 mod slot;
 mod stagger;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,22 +25,24 @@ use self::checkpoints::Checkpointer;
 pub use self::executor::{Executor, Job};
 use self::fault::Fault;
 use self::feed::Feed;
+use self::loader::Loader;
 pub use self::meter::Clocks;
 use self::meter::Meter;
 use self::reports::Reports;
 use self::slot::{Round, Slot};
+pub use self::watchdog::Watchdog;
 use crate::actor::calls::{Answer, Calls};
 use crate::actor::subscription::Subscription;
 use crate::actor::vitals::{Vitals, WorkerVitals};
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::group::state_machine::Rejection;
-use crate::message::checkpoint::Checkpoints;
+use crate::message::checkpoint::Pieces;
 use crate::message::journal::Pulled;
-use crate::message::map::{Address, GroupId, RulesVersion, ShardId, View, in_force};
+use crate::message::map::{Address, RulesVersion, ShardId, View, in_force};
 use crate::message::memory::MemoryLimit;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, Watcher};
-use crate::message::wire::{self, Port, WireError, pack};
+use crate::message::wire::{self, Port, WireError};
 
 const RETRY_AFTER: Duration = ms(200);
 
@@ -72,6 +76,7 @@ pub struct WorkerNode {
     told: Heartbeat,
     slots: Slots,
     detectors: BTreeMap<u32, Arc<Detector>>,
+    loader: Loader,
     feed: Feed,
     reports: Reports,
     checkpointer: Checkpointer,
@@ -93,6 +98,7 @@ impl WorkerNode {
             told,
             slots: Slots::new(),
             detectors: BTreeMap::new(),
+            loader: Loader::default(),
             feed: Feed::default(),
             reports: Reports::default(),
             checkpointer: Checkpointer::default(),
@@ -112,6 +118,15 @@ impl WorkerNode {
     pub fn with_clocks(mut self, clocks: Clocks) -> Self {
         self.meter.clocks = clocks;
         self
+    }
+
+    /// Whoever runs the node lets this look a few times a second, also in the middle of a turn.
+    pub fn watchdog(&self) -> Watchdog {
+        self.meter.watchdog.clone()
+    }
+
+    pub fn has_loaded(&self, shard: ShardId) -> bool {
+        self.slots.contains_key(&shard)
     }
 
     /// After [`Input::Stop`]: whether its shards have been handed over.
@@ -166,27 +181,23 @@ impl WorkerNode {
         self.slots.retain(|shard, slot| !goes(*shard, slot));
     }
 
-    fn load(
-        &mut self,
-        (Checkpoints(checkpoints), mut blobs): (Checkpoints, Bytes),
-    ) -> Result<(), Rejection> {
+    fn load(&mut self, (Pieces(pieces), mut bulk): (Pieces, Bytes)) -> Result<(), Rejection> {
         let Some(view) = self.control.view.clone() else { return Ok(()) };
-        for checkpoint in checkpoints {
-            let blob = wire::take(&mut blobs, checkpoint.len)?;
+        for checkpoint in pieces {
+            let (shard, bytes) = (checkpoint.shard, wire::take(&mut bulk, checkpoint.len)?);
+            let Some(blob) = self.loader.join(checkpoint, bytes) else {
+                self.meter.loading = Some(shard);
+                continue;
+            };
             // A checkpoint can be ahead of this node's view, whose rules may then be out of date.
             let usable = (view.clock.trim..=view.clock.horizon).contains(&checkpoint.time);
-            if usable && self.lacks(checkpoint.shard) {
+            if usable && self.lacks(shard) {
                 let (_, rules) = in_force(&view.map.rules, checkpoint.time.saturating_sub(1))
                     .ok_or(WireError::Malformed)?;
-                let slot = Slot::load(
-                    checkpoint,
-                    &blob,
-                    self.feed.admit(),
-                    rules.number,
-                    self.detector(&view, rules)?,
-                    &view.map.shape,
-                );
-                let shard = checkpoint.shard;
+                let (arrival, detector) = (self.feed.admit(), self.detector(&view, rules)?);
+                let slot = self.meter.time_shard(shard, || {
+                    Slot::load(checkpoint, &blob, arrival, rules.number, detector, &view.map.shape)
+                });
                 let slot = slot.map_err(|error| {
                     Rejection(format!("cannot read the checkpoint of shard {shard}: {error}"))
                 })?;
@@ -197,7 +208,7 @@ impl WorkerNode {
     }
 
     fn lacks(&self, shard: ShardId) -> bool {
-        self.assignment.shards.binary_search(&shard).is_ok() && !self.slots.contains_key(&shard)
+        self.assignment.shards.binary_search(&shard).is_ok() && !self.has_loaded(shard)
     }
 
     fn is_loaded(&self) -> bool {
@@ -205,19 +216,10 @@ impl WorkerNode {
     }
 
     fn fetch_missing(&mut self, view: &View) {
-        if self.is_loaded() {
-            return;
-        }
-        let mut missing = BTreeMap::<_, Vec<_>>::new();
-        for &shard in self.assignment.shards.iter().filter(|shard| !self.slots.contains_key(shard))
-        {
-            missing.entry(view.map.shape.vault_of(shard)).or_default().push(shard);
-        }
-        for (vault, shards) in missing {
-            if !self.calls.any(|tag| *tag == WorkerTag::Load { vault }) {
-                self.calls.query(GroupId::Vault(vault), pack(&shards), WorkerTag::Load { vault });
-            }
-        }
+        let given = if self.is_loaded() { &[][..] } else { &self.assignment.shards };
+        let missing =
+            Vec::from_iter(given.iter().copied().filter(|&shard| !self.has_loaded(shard)));
+        self.loader.fetch(&missing, &view.map.shape, &mut self.calls);
     }
 
     fn detector(&mut self, view: &View, rules: &RulesVersion) -> Result<Arc<Detector>, Rejection> {
@@ -263,9 +265,9 @@ impl WorkerNode {
         let (workers, bytes) = (self.assignment.workers, self.feed.bytes_before(to));
         let is_shared = executor::is_worth_sharing(workers, bytes, self.meter.busy);
         due.sort_by_key(|slot| slot.time);
-        let (planned, has_time) = (due.len(), self.meter.time_round());
+        let planned = due.len();
         let threads = self.executor.as_mut().filter(|_| is_shared);
-        let ran = executor::run_shards(threads, workers, &mut due, &round, has_time);
+        let ran = executor::run_shards(threads, workers, &mut due, &round, &self.meter);
         ran.inspect_err(|_| self.feed.validates_slices = true).map_err(Rejection)?;
         due.retain(|slot| slot.time == to);
         self.meter.count_round((to - from) / planned as u64 * due.len() as u64);
@@ -296,7 +298,14 @@ impl WorkerNode {
             ran = !self.reports.is_full(&view.map.shape.tuning) && self.run_round(&view, from)?;
         }
         self.reports.send(&mut self.calls);
-        self.checkpointer.tend(now, &view, &mut self.slots, &self.reports, &mut self.calls);
+        self.checkpointer.tend(
+            now,
+            &view,
+            &self.slots,
+            &self.meter,
+            &self.reports,
+            &mut self.calls,
+        );
         Ok(ran)
     }
 
@@ -323,13 +332,18 @@ impl WorkerNode {
         }
         self.told =
             Heartbeat { released, settled_at, time, draining: self.draining, ..told.clone() };
+        let load = self.meter.measure(now.uptime, &mut self.slots);
         let beat = Heartbeat {
             busy: self.meter.busy,
             fault: self.fault.lasting(),
             state_bytes: self.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
-            load: self.meter.measure(now.uptime, &mut self.slots),
+            slow_shard: self.meter.slow_shard,
             ..self.told.clone()
         };
+        if let Some(view) = &self.control.view {
+            self.meter.watchdog.remember(beat.clone(), view.map.clone());
+        }
+        let beat = Heartbeat { load, ..beat };
         self.calls.cancel(|tag| *tag == WorkerTag::Watch);
         self.control.watch(Watcher::Worker(beat), &mut self.calls, WorkerTag::Watch);
     }
@@ -340,7 +354,7 @@ impl WorkerNode {
         self.calls.cancel(|_| true);
         self.slots.clear();
         self.feed.reset();
-        (self.reports, self.checkpointer) = Default::default();
+        (self.loader, self.reports, self.checkpointer) = Default::default();
         self.resting_until = now.uptime + RETRY_AFTER;
     }
 }

@@ -121,7 +121,7 @@ mod tests {
     use seine_detect::Detector;
 
     use super::*;
-    use crate::message::checkpoint::Checkpoint;
+    use crate::message::checkpoint::Piece;
     use crate::message::map::Shape;
     use crate::message::wire::Port;
 
@@ -129,8 +129,7 @@ mod tests {
     fn rounds_stop_while_a_partition_is_away_and_go_on_once_it_answers() {
         let (shape, rules) = (Shape::smallest(), Arc::new(RuleSet::builtin()));
         let detector = Arc::new(Detector::compile(&rules).unwrap());
-        let checkpoint = Checkpoint { shard: 0, time: 0, len: 0 };
-        let mut slot = Slot::load(checkpoint, &[], 0, 1, detector, &shape).unwrap();
+        let mut slot = Slot::load(Piece::default(), &[], 0, 1, detector, &shape).unwrap();
         let (mut reports, mut calls) = (Reports::default(), Calls::new(Port::Node, Vec::new(), 1));
         while !reports.is_full(&shape.tuning) {
             slot.output.partitions[0].resize(1 << 20, 0);

@@ -7,7 +7,7 @@ use seine_model::{Moment, Order, Time};
 use seine_rules::Updates;
 
 use super::fetch_progress::Arrival;
-use crate::message::checkpoint::Checkpoint;
+use crate::message::checkpoint::Piece;
 use crate::message::map::{Shape, ShardId};
 use crate::message::store::{Skipped, Tally, write_update};
 #[cfg(feature = "planted-bugs")]
@@ -71,7 +71,7 @@ pub(super) struct Slot {
 
 impl Slot {
     pub fn load(
-        checkpoint: Checkpoint,
+        checkpoint: Piece,
         blob: &[u8],
         arrival: Arrival,
         rules: u32,

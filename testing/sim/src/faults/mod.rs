@@ -14,6 +14,7 @@ use seine_rules::RuleSet;
 
 use crate::scenario::{FaultLevel, pick};
 use crate::site::{Job, Site};
+use crate::slow_shard::SlowShard;
 use crate::users::{Feeder, Startup};
 use crate::world::{LinkFault, ProcessId, Side, Storage, up_to};
 
@@ -26,6 +27,7 @@ pub const FAULTS: &[Action] = &[
     Nemesis::crash,
     Nemesis::pause,
     Nemesis::starve,
+    Nemesis::slow_shard,
     Nemesis::blackout,
     Nemesis::isolate,
     Nemesis::split,
@@ -145,6 +147,14 @@ impl Nemesis {
         let turn = Duration::from_millis(pick(&mut site.world.rng, &[30, 150, 600]));
         site.world.processes[id].starved = (turn, until);
         Some(format!("{} is starved, {turn:?} a turn, until {until:.3?}", site.name(id)))
+    }
+
+    fn slow_shard(&mut self, site: &mut Site) -> Option<String> {
+        let shard = site.world.rng.u16(..site.scenario.charter.shape.shards);
+        let turn = Duration::from_millis(pick(&mut site.world.rng, &[100, 1_000, 7_000]));
+        let until = self.soon(site);
+        *site.slow_shard.lock() = SlowShard { shard, turn, until };
+        Some(format!("shard {shard} takes {turn:?} a turn until {until:.3?}"))
     }
 
     pub fn blackout(&mut self, site: &mut Site) -> Option<String> {

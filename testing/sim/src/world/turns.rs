@@ -17,10 +17,11 @@ thread_local! {
     static WORKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// A worker node looks at its clock before each shard of a round. With this one, that takes time.
+/// A worker node looks at its clock three times for each shard of a round. With this one, that
+/// takes time.
 #[cfg(test)]
 pub fn slow_clock() -> Duration {
-    WORKED.set(WORKED.get() + Duration::from_millis(60));
+    WORKED.set(WORKED.get() + Duration::from_millis(20));
     WORKED.get()
 }
 

@@ -23,7 +23,7 @@ pub(super) fn find(
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     keepers::find(status, leader, now, &mut problems);
-    workers::find(status, control, leader, &mut problems);
+    workers::find(status, control, leader, now, &mut problems);
     sources::find(status, control, leader, now, &mut problems);
     pipeline::find(status, control, leader, now, &mut problems);
     problems

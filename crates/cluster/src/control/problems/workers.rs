@@ -1,5 +1,8 @@
 //! Problems of the pool of workers.
 
+use std::time::Duration;
+
+use super::BEHIND_AFTER;
 use crate::control::{Control, Leader};
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::Status;
@@ -8,6 +11,7 @@ pub(super) fn find(
     status: &Status,
     control: &Control,
     leader: &Leader,
+    now: Duration,
     problems: &mut Vec<Problem>,
 ) {
     let (workers, wanted) = (status.workers, status.workers_wanted);
@@ -30,6 +34,16 @@ pub(super) fn find(
         let name = &heard.beat.name;
         let text = format!("the worker node {name} did not advance, and gets no shards for now");
         problems.push(Kind::WorkerNodeStuck.of(name, text));
+    }
+    let is_behind = u128::from(status.lag_ms) > BEHIND_AFTER.as_millis();
+    let lasting = scheduler.heard.values().filter(|heard| now - heard.slow_since >= BEHIND_AFTER);
+    for beat in lasting.filter(|_| is_behind).map(|heard| &heard.beat) {
+        let (name, Some(shard)) = (&beat.name, beat.slow_shard) else { continue };
+        let text = format!(
+            "shard {shard} takes nearly all the time of the worker node {name}, so all alerts \
+             wait: look for a few hosts with very many flows or costly traffic"
+        );
+        problems.push(Kind::ShardSlow.of(&shard.to_string(), text));
     }
     for beat in scheduler.heard.values().map(|heard| &heard.beat) {
         let (name, Some(error)) = (&beat.name, &beat.fault) else { continue };

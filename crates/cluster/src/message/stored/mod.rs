@@ -84,7 +84,7 @@ pub(crate) use stored;
 stored! {
     seine_model::Alert => Alert,
     alert_log::Append => Append,
-    checkpoint::Checkpoints => Checkpoints,
+    checkpoint::Pieces => Checkpoints,
     control::Command => ControlCommand,
     journal::Command => JournalCommand,
     std::collections::BTreeMap<map::SourceId, ledger::Ledger> => Ledgers,
@@ -140,7 +140,7 @@ mod tests {
     #[test]
     fn every_value_of_an_earlier_format_converts() {
         assert_converts::<alert_log::Append>();
-        assert_converts::<checkpoint::Checkpoints>();
+        assert_converts::<checkpoint::Pieces>();
         assert_converts::<control::Command>();
         assert_converts::<journal::Command>();
         assert_converts::<BTreeMap<map::SourceId, ledger::Ledger>>();
