@@ -65,3 +65,12 @@ No counter spans two machines. If a takeover between machines falls amid kernel 
 be off by one batch. No accepted frame is doubled.
 
 The search for the old writer's last hashes, and the dating of a dead spool, were guesses. [Takeovers](takeover.md) replaces both.
+
+## A spool that cannot be read or written, and where it lies
+- **A segment under a missing key** stopped every later ingress, so that one file cost all later frames too. It is now passed over,
+  and the interface's counter shows its frames as missed. To delete it was rejected, since it may be whole, or another cluster's.
+- **A stop on a full disk** said that frames waited in the spool which were only in memory. Only those on the disk are now claimed,
+  and the rest are an error. None of the spool's errors had been printed, because `seine ingest` started no log.
+- **The default folder was inside the access folder,** so one backup held the key and the payload. It is now the user's state folder,
+  or `data` in a local cluster. To rename the old folder fails across disks, and would pull it from under a running ingress of
+  0.2.0 in the middle of an upgrade. So both are read as one, with locks in each, until the old one is empty.

@@ -101,6 +101,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn each_access_folder_has_a_spool_of_its_own_away_from_its_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let [first, second] = ["a/ingress", "b/ingress"].map(|name| {
+            fs::create_dir_all(dir.path().join(name)).unwrap();
+            Access { dir: dir.path().join(name), seeds: Vec::new() }
+        });
+        let roots = [&first, &second].map(|access| default_root(access).unwrap());
+        assert!(roots[0] != roots[1] && !roots[0].starts_with(dir.path()), "{roots:?}");
+
+        fs::write(first.dir.join(Access::LOCAL_SETTINGS), "").unwrap();
+        assert_eq!(default_root(&first).unwrap(), first.dir.join("data/spool"));
+    }
+
+    #[test]
     fn what_the_former_folder_holds_is_taken_over_once_its_process_has_ended() {
         let dir = tempfile::tempdir().unwrap();
         let folder = |root: &str| SpoolFolder::open(&dir.path().join(root), "eth1").unwrap();
