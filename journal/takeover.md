@@ -18,12 +18,15 @@ rings hold in different orders. These options were weighed on paper, and only th
 | Question | Chosen | Others, and why not |
 |---|---|---|
 | Who vouches that a frame is unique | Both captures | The new one alone must read 2 s past the mark before each handover, which breaks the healthy delay. |
-| How a capture knows | It follows only the hashes under a limit, which moves to keep at most 16,384. A busy tap pays one comparison a frame. | An exact set holds 9 million hashes at 2 Mpps. A direct-mapped table calls colliding repeats unique. A Bloom filter fills up at high rates. The lowest few hashes of each chunk miss a rare frame in a long loop. |
+| How a capture knows | It follows only the hashes under a limit, which moves to keep at most 4,096. A busy tap pays one comparison a frame. | An exact set holds 9 million hashes at 2 Mpps. A direct-mapped table calls colliding repeats unique. A Bloom filter fills up at high rates. The lowest few hashes of each chunk miss a rare frame in a long loop. |
 | Which are listed | The newest four, and then one for each doubling of age | The newest alone can all recur just after the mark, as a retried scan does. |
 | The first of several equal frames | Is no landmark | It would serve mirrors that send each frame twice. But a capture that began in the middle of a loop cannot tell a first. |
 | Two captures of one interface | Landmarks, then stamps, then the interface's count, each checked against the last hashes | Some cards update their count late, and a corrected clock is tens of microseconds off. So the count goes first only where the two clocks differ. |
 | A planned handover to another machine | Waits until the captures overlap by 4.5 s, while the old writer goes on | At once, a quiet tap has no frame in common and must list a gap. |
 | Time while the place is unknown | Goes on, in batches that leave the mark alone, once no frame so far can be sent | Holding it delays every tap's alerts by 2 s. |
+
+Following hashes was timed by itself on a busy machine, with at most 16,384 of them. It cost 1.6 ns a frame at 2 Mpps, 10 ns at 100 kpps,
+and 6 to 8 ns where all frames recur. The middle figure is a fixed cost for each second, so I cut the number to a quarter.
 
 Refused frames are now hashed too, which removed the mark's count of refusals after its last hash. The hash stays at 152 bytes,
 because marks and spools of 0.2.0 hold it.
@@ -46,5 +49,5 @@ The time that journals hear leaves out what taps have reached, and a lead starts
 ## What stays unproved
 - A frame and its only twin, of which each of two machines saw one, are taken for the same if the frames before them agree too.
 - Counting on from a landmark across equal frames trusts that neither mirror left one out.
-- In a loop of over 16,384 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
+- In a loop of over 4,096 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
 - A boot that began and ended within one outage is dated by its own clock. If that was slow, its frames come too early or count as missed.

@@ -78,7 +78,8 @@ pub(super) fn accepted_frames(
     Promise::RefusalsCounted.holds(is_counted_once && is_all_counted, detail)?;
 
     if scenario.fault_level != FaultLevel::Storm {
-        // While the source was ended on purpose, time went on without it, for at least a second.
+        // Time goes on without a source that was ended, for at least a second. And frames that
+        // were encoded without the settings may lack bytes.
         let passed = tap.pauses.iter().map(|&(from, until)| {
             due_in(from.saturating_sub(delay)..until.unwrap_or(0).max(from + SECOND + 1))
         });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seine_cluster::{
     Actor, Address, IngressError, Input, Machine, Now, Outbox, Phase, Shipment, SourceIngress,
-    TapIngress, TapOptions,
+    SpoolDisk, TapIngress, TapOptions,
 };
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
@@ -16,6 +16,7 @@ use seine_model::{SECOND, Time};
 use super::ClientEnv;
 use crate::check::Promise;
 use crate::interface::{Interface, Surroundings};
+use crate::scenario::WARM_UP;
 use crate::world::{Program, SpoolFolder, SpoolState};
 
 /// How long a read of a quiet interface blocks.
@@ -36,7 +37,8 @@ pub struct TapRecord {
     pub series: BTreeSet<u64>,
     /// When each ingress began.
     pub starts: Vec<Time>,
-    /// From each time at which an ingress ended the source, to when the next sent a batch.
+    /// From each time at which an ingress ended the source, or began without the cluster's
+    /// settings, to when the next batch was sent.
     pub pauses: Vec<(Time, Option<Time>)>,
     /// Whether there was a moment in which no ingress ran.
     pub was_unwatched: bool,
@@ -123,8 +125,8 @@ impl TapFeeder {
             if tap.batches.values().next_back().is_none_or(|last| last.session <= shipment.session)
             {
                 tap.series.insert(device.0);
-                if let Some((_, until @ None)) = tap.pauses.last_mut() {
-                    *until = Some(surroundings.lock().true_wall);
+                for (_, until) in &mut tap.pauses {
+                    until.get_or_insert(surroundings.lock().true_wall);
                 }
                 if shipment.batch == 0 {
                     tap.seen_before = seen_before;
@@ -135,8 +137,13 @@ impl TapFeeder {
                 ingested.finished_at = None;
             }
         };
-        let spool = Box::new(SpoolFolder::open(machine.spool.clone()));
+        let mut spool = Box::new(SpoolFolder::open(machine.spool.clone()));
         let keys = Keyring::from(Key::derive(b"sim", "ingress"));
+        let map = spool.read("map", 0, usize::MAX).unwrap_or_default();
+        let has_settings = matches!(keys.decrypt_file("map", &map), Ok(Some(_)));
+        if !has_settings && env.started > WARM_UP {
+            env.record.lock().sources[number].tap.pauses.push((env.true_wall(now), None));
+        }
         let ingress = TapIngress::new(options, (spool, keys), || Ok((Box::new(interface), now)));
         env.tell(now, format!("captures{}", if self.standby { " as a standby" } else { "" }));
         ingress.expect("the spool can be listed").with_observer(observe)

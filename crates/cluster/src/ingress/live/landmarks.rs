@@ -7,7 +7,7 @@ use crate::message::tap::{Landmark, OVERLAP};
 
 /// It follows only the hashes under a limit, which it moves to keep about this many. So a busy
 /// tap pays a comparison for each frame, and a rare frame among repeated ones is still found.
-const MOST_FOLLOWED: usize = 16_384;
+const MOST_FOLLOWED: usize = 4_096;
 /// A mark lists this many of the newest, and then ever older ones, in case those recur.
 const NEWEST_LISTED: usize = 4;
 
