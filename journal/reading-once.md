@@ -79,6 +79,8 @@ counts branches through the compiler's coverage hooks, since virtual machines la
 | 41 bytes in FTP | each empty line waited by itself | a count |
 | 320 branches | blank padding attaches every text protocol | none: it is linear |
 
-Its first version missed that each IMAP reply could search 1,024 tags (920 µs a packet, now under 80),
-which reading the code found. That takes two bursts, of which neither is costly alone, so climbs now
-start from such pairs. The dearest packets left are 1,460 empty lines, at about 90 µs.
+It missed that each IMAP reply could search 1,024 tags (920 µs a packet, now under 80), which reading the
+code found. That takes two bursts, and plain empty lines hid it as a higher summit. Starting climbs from
+pairs of bursts was not enough. So the search also climbs on *rework*: what a last burst costs only because
+those before it were long. With the IMAP fault put back, three seeds gave 107 to 190, against at most 39
+for any reader without it. The dearest packets left are 1,460 empty lines, at 50 to 110 µs.

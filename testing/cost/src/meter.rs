@@ -79,6 +79,9 @@ static CONFIG: LazyLock<Config> = LazyLock::new(|| {
 pub enum Resource {
     /// Branches taken, and bytes allocated.
     Work,
+    /// The work that the last burst takes only because the bursts before it were long. It shows a
+    /// queue that is searched again and again, which the dearest plain traffic would hide.
+    Rework,
     /// The most heap that the flows hold at once.
     Memory,
     Checkpoint,
@@ -86,12 +89,14 @@ pub enum Resource {
 }
 
 impl Resource {
-    pub const ALL: [Self; 4] = [Self::Work, Self::Memory, Self::Checkpoint, Self::Journal];
+    pub const ALL: [Self; 5] =
+        [Self::Work, Self::Rework, Self::Memory, Self::Checkpoint, Self::Journal];
 
     /// The most that a byte on the wire may cost.
     pub fn limit(self) -> f64 {
         match self {
             Self::Work => 400.0,
+            Self::Rework => 80.0,
             Self::Memory => 32.0,
             Self::Checkpoint => 4.0,
             Self::Journal => 1.1,
@@ -102,6 +107,12 @@ impl Resource {
     pub fn price(self, traffic: &Traffic) -> f64 {
         let cost = match self {
             Self::Work => read(traffic).steps + ship(traffic).0,
+            Self::Rework => {
+                let last_burst = |traffic: &Traffic| {
+                    read(traffic).steps.saturating_sub(read(&traffic.without_last_burst()).steps)
+                };
+                last_burst(traffic).saturating_sub(last_burst(&traffic.with_short_run_up()))
+            }
             Self::Memory => read(traffic).heap_bytes,
             Self::Checkpoint => read(traffic).saved_bytes,
             Self::Journal => ship(traffic).1,

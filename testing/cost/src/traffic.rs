@@ -160,6 +160,22 @@ impl Traffic {
         }
     }
 
+    pub fn without_last_burst(&self) -> Self {
+        let mut shorter = self.clone();
+        shorter.bursts.pop();
+        shorter
+    }
+
+    /// With only the first packet of each burst before the last, and few units in that.
+    pub fn with_short_run_up(&self) -> Self {
+        let mut shorter = self.clone();
+        for burst in shorter.bursts.iter_mut().rev().skip(1) {
+            (burst.packets, burst.times) =
+                (1, burst.times.min(64usize.div_ceil(burst.unit.len().max(1))));
+        }
+        shorter
+    }
+
     pub fn wire_bytes(&self) -> u64 {
         self.bursts.iter().map(Burst::wire_bytes).sum()
     }
