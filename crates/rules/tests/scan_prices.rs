@@ -54,11 +54,20 @@ fn address_scan() {
 fn udp_sweep() {
     sweep(price("udp_sweep", 50, (4, 1)), (UDP, 161), |_| {});
     sweep(price("udp_sweep", 150, PEER), (UDP, 37_810), |run| pass_for_a_peer(run, UDP));
+    for (port, limit) in [(53, 50), (123, 150)] {
+        let probe =
+            |run: &mut Run, nth| run.send(contact(ContactMissed, UDP, host(1 << 20 | nth), port));
+        price("udp_sweep", limit, FREE).holds(&probe, &|_, _| {});
+    }
 }
 
 #[test]
 fn icmp_sweep() {
     sweep(price("icmp_sweep", 50, (4, 1)), (ICMP, 0), |_| {});
+    let ping = |run: &mut Run, nth| run.send(contact(ContactMissed, ICMP, server(nth), 0));
+    let one_way =
+        |run: &mut Run, nth| run.send(event(ContactMade, host(SCANNER), server(nth), 443));
+    price("icmp_sweep", 50, (16, 1)).holds(&ping, &one_way);
 }
 
 #[test]
