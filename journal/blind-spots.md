@@ -56,3 +56,55 @@ on the worker before, and 1.07, 1.10 and 1.13 s after. Ingress took 4.9 to 5.8 s
 - A miss is taken back by a late answer. If that answer is the first thing lost, the miss stays.
 - A tap on which under 2% of conversations are halves counts as two-way.
 - A stream that is cut at the edge of a blind spot is read on after a gap, as after any other loss.
+
+# The second design: losses in proportion
+
+## The problem
+The first design made every loss total and cluster-wide, and told nobody. Nine dropped frames a second on one tap hid 41 of 62 scans
+on another. Two late frames from yesterday hid ACK scans for 300 s. Yet a reply tap that was stopped for over 13 s got honest
+clients named. The simulator saw none of it, because its reference trusted the cluster's own blind spots.
+
+## What changed
+A client's ACK takes the same path as its SYN. So a SYN with no follow-up needs only its own tap, and a client that goes on has
+had an answer somewhere. A spot now has a source, a reach and a trust. A stamp holds only a rank, but the rank and the time at
+which each source joined give the source, so timers did not grow. A shard keeps a list in place of one time for each group; a new
+spot removes its groups from those that it covers, which bounds the list and changes no verdict.
+
+| Share of misses that count after N drops among M frames | 30 follow-ups lost in one burst, M = 10,000 | 20,000 probes, 1% dropped |
+|---|---|---|
+| 1 - N/M, the literal proportion | 30 count, so the host is named | 19,800 count |
+| (1 - N/M)^8 | 29, named | 18,000 |
+| 8 / (8 + N), which fakes under 8 whatever was lost | 6 | 16 if one burst a second drops 10,000: unnamed |
+| K / (K + N) with K = 8 + M/256, chosen | 18 | 5,600 if spread, 680 in bursts |
+
+Those figures are arithmetic. `crates/detect/tests/losses.rs` holds the chosen one to both cases.
+
+Busy addresses named, of 200 that follow up with a bare ACK, on two taps with one direction each:
+
+| Case | Withholding only | With credit | With credit and thinning |
+|---|---|---|---|
+| 15% of tries fail, and the reply tap sheds over half | 121 | | 0 |
+| 5% fail, and the reply tap is gone | 200 | | 0 |
+| 28% fail, and both taps shed half (whole trace: 0) | | 1 | 0 |
+| 33% fail, and both shed half (whole trace: 13) | | 11 | 0 |
+
+Withholding alone made things worse: dead servers still counted, and live ones earned nothing. So a withheld follow-up becomes a
+contact. Under light drops it does not, or a scanner that forges ACKs would earn more than it pays. With 30% dropped on the reply
+tap, that named 165 addresses at 28% failures, so drops of over a ninth give the credit too.
+
+## What was deleted, and what was not
+The 300 s look-back for stray segments went: a tap that lost a handshake is no worse off than one that has just begun. The two
+edges of a two-way tap's gap went, and so did dating drops 0.2 s after a reading of the counters. They now start at the hole in the
+stamps, so scans that wait in the ring of a paused ingress count.
+
+Symmetry sampling and absences stayed. Without the sample, any dead tap would hide UDP scans everywhere and any idle tap would hide
+forged ACKs. Treating every followed-up SYN as a contact would need neither, but lets that scanner go even on a whole two-way tap.
+
+## What the stricter checks found
+The simulator now works out each wire's losses from its frames, and each withheld event must be near one. That and the sweeps found:
+- A tap that restarted within a second kept an absence of 1 ns, which hid 1.1 s of tries.
+- A chunk that was encoded before the cluster's secret was known put the wrong key into the receipt.
+- Half a second of traffic was enough to call a tap two-way. It now takes 50 pairs or 2 s.
+- My own thinning used the key where receipts left it out, and failed a sixth of all seeds.
+
+A tap that carries its first halves while it is away still gets their clients' tries counted, and no sample can foresee that.

@@ -79,7 +79,7 @@ pub struct SourceReceipt {
     /// Where its refused and lost frames keep silence from counting.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub blind_spots: Vec<BlindSpot>,
-    /// Puts address pairs into groups, and picks the misses that count. It is only given if needed.
+    /// Puts address pairs into groups, and picks the misses that count. A file that lost nothing has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_key: Option<u64>,
 }

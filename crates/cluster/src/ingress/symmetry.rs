@@ -14,6 +14,8 @@ const MAX_PAIRS: usize = 4_096;
 const REMEMBERED_FOR: Time = 60 * SECOND;
 /// One pair in this many may show one side only, for backscatter and dead peers.
 const TOLERATED: usize = 50;
+/// With fewer pairs than that, both sides count as seen only once a pair is this old.
+const SETTLED_AFTER: Time = 2 * SECOND;
 const ECHO_REPLY: u8 = 0;
 const ECHO_REPLY_V6: u8 = 129;
 
@@ -69,7 +71,12 @@ impl Symmetry {
         let judged = || self.pairs.values().filter(|pair| pair.has_reply && pair.first < until);
         if let all @ 1.. = judged().count() {
             let halves = judged().filter(|pair| pair.has_sent != [true; 2]).count();
-            self.is_one_way = Some(halves * TOLERATED > all);
+            let is_one_way = halves * TOLERATED > all;
+            let is_settled =
+                all >= TOLERATED || judged().any(|pair| pair.first + SETTLED_AFTER <= until);
+            if is_one_way || is_settled {
+                self.is_one_way = Some(is_one_way);
+            }
         }
     }
 
@@ -109,6 +116,8 @@ mod tests {
         let mut encoder = Encoder::new(Sharder::new(7, 256), &Needs::default()).unwrap();
         let (mut symmetry, mut time) = (Symmetry::new(), 0);
         for batch in 0..5 {
+            assert!(batch > 2 || pairs > 20 || symmetry.is_one_way() != Some(false), "too soon");
+            time += SECOND;
             let handshake = [tcp::SYN, tcp::SYN | tcp::ACK, tcp::ACK];
             let segments = (0..pairs).flat_map(|pair| handshake.map(|flags| (pair, flags)));
             for (pair, flags) in segments.filter(|&(pair, flags)| carries(pair, flags)) {

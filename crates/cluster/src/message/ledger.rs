@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use seine_batch::Cursor;
 use seine_capture::Refusal;
-use seine_detect::{BlindSpan, BlindSpot, Groups, RefusedRange, Share, SourceReceipt};
+use seine_detect::{BlindSpan, BlindSpot, RefusedRange, Share, SourceReceipt};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -228,6 +228,9 @@ pub(crate) struct Ledger {
     /// The last time in any of its blind spots.
     #[serde(default)]
     last_blind: Option<Time>,
+    /// The newest sample of its tap showed both sides. Without a sample, that is not known.
+    #[serde(default)]
+    pub is_two_way: bool,
 }
 
 /// The source's newest file or pipe, or all captures of its tap.
@@ -285,7 +288,7 @@ impl Ledger {
 
     /// Returns the batch's blind spots.
     pub fn record(&mut self, batch: Batch, bytes: usize) -> Vec<BlindSpot> {
-        let spots = super::blind_spots::of(&batch, &self.progress);
+        let spots = super::blind_spots::of(&batch, self);
         self.last_blind = self.last_blind.max(spots.iter().map(|spot| spot.until_ns - 1).max());
         if batch.starts_file {
             let earlier = std::mem::take(&mut self.file).mark;
@@ -305,10 +308,9 @@ impl Ledger {
             }
         }
         file.blind_spots.drain(..file.blind_spots.len().saturating_sub(LISTED_BLIND_SPOTS));
-        if spots.iter().any(|spot| spot.groups != Groups::ALL || spot.trust > 0)
-            || batch.refusals.iter().any(|run| run.share.is_some())
-        {
-            file.group_key = batch.group_key;
+        // A tap needs it for its absences too.
+        if !spots.is_empty() || batch.tap.is_some() {
+            file.group_key = batch.group_key.or(file.group_key);
         }
         batch.refusals.into_iter().for_each(|run| run.join(&mut file.refusals));
         file.refusals.drain(..file.refusals.len().saturating_sub(LISTED_REFUSALS));
@@ -324,6 +326,9 @@ impl Ledger {
         let was_one_way = self.progress.is_one_way == Some(true);
         self.progress.is_one_way =
             batch.tap.as_ref().map(|tap| tap.is_one_way.unwrap_or(was_one_way));
+        let sampled =
+            batch.tap.as_ref().map(|tap| tap.is_one_way.map_or(self.is_two_way, |one| !one));
+        self.is_two_way = sampled.unwrap_or(false);
         self.tap = batch.tap.map(|tap| tap.mark);
         for (key, value) in batch.carry {
             match value {

@@ -1,6 +1,6 @@
 //! Keeps verdicts from resting on silence where frames may have been lost.
 //!
-//! Every event passes here on its way from the flows to the rules. What was seen always counts.
+//! Every event passes here on its way from the flows to the rules.
 
 mod groups;
 mod silence;
@@ -9,7 +9,7 @@ mod spot;
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use seine_model::{Endpoints, Event, EventData, Limits, Stamp, Time};
+use seine_model::{Endpoints, Event, EventData, EventKind, Limits, Stamp, Time};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
@@ -40,6 +40,20 @@ impl Ranking {
         let mut joined = self.0.iter().filter(|(_, joined)| *joined <= stamp.time);
         joined.nth(stamp.source.into()).map(|(source, _)| *source)
     }
+}
+
+/// A client that goes on has most likely been answered. Without that credit, its dead servers would
+/// name it. Where some misses still count, such credit would shield a scanner that forges its ACKs.
+fn answer_assumed_for(excused: EventData, trust: u8) -> Option<EventData> {
+    let (late, stray) =
+        match excused {
+            EventData::ContactMade { late, stray, .. } => (late, stray),
+            EventData::ContactMissed {
+                followed_up: true, refused: false, repeated: false, ..
+            } if trust == 0 => (false, false),
+            _ => return None,
+        };
+    Some(EventData::ContactMade { answered: true, late, stray })
 }
 
 /// The blind spots so far.
@@ -100,35 +114,43 @@ impl BlindSpots {
     pub fn pass(&mut self, limits: &Limits, event: &Event, emit: impl FnOnce(&Event)) {
         let mut event = event;
         let assumed;
-        if self.has_any() && self.is_excused(limits, event) {
-            // A conversation that goes on has most likely been answered.
-            let EventData::ContactMade { late, stray, .. } = event.data else {
-                return self.withheld += 1;
-            };
-            assumed =
-                Event { data: EventData::ContactMade { answered: true, late, stray }, ..*event };
+        if self.has_any()
+            && let Some(trust) = self.excuse(limits, event)
+        {
+            self.withheld += u64::from(event.kind() != EventKind::ContactMade);
+            let Some(data) = answer_assumed_for(event.data, trust) else { return };
+            assumed = Event { data, ..*event };
             event = &assumed;
         }
         emit(event);
     }
 
+    /// For an event that must not count as it is, how far its like is trusted.
     #[inline(never)]
-    fn is_excused(&mut self, limits: &Limits, event: &Event) -> bool {
-        let Some(silence) = Silence::behind(event, limits) else { return false };
+    fn excuse(&mut self, limits: &Limits, event: &Event) -> Option<u8> {
+        let silence = Silence::behind(event, limits)?;
         self.advance(event.moment.time);
         let recent = self.begun.iter().rev().take_while(|loss| loss.spot.until_ns > silence.since);
-        if recent.clone().next().is_none() {
-            return false;
-        }
+        recent.clone().next()?;
         let ends = &event.endpoints;
         let group = self.grouper.group(Some((ends.client, ends.server)));
         let carrier = self.ranking.source_of(event.moment.cause);
-        let explaining = recent.filter(|Loss { source, spot }| {
+        let (mut trust, mut unseen) = (u8::MAX, Groups::default());
+        for Loss { source, spot } in recent {
             let is_own = source.is_none() || *source == carrier;
-            spot.groups.has(group) && silence.is_explained_by(spot.reach, is_own)
-        });
-        let trust = explaining.map(|loss| loss.spot.trust).min();
-        trust.is_some_and(|trust| trust == 0 || self.lot(ends) >= trust)
+            if spot.groups.has(group) && silence.is_explained_by(spot.reach, is_own) {
+                trust = trust.min(spot.trust);
+            }
+            if is_own && spot.trust == 0 && spot.reach != Reach::Handshakes {
+                unseen = unseen.with(&spot.groups);
+            }
+        }
+        if event.kind() == EventKind::ContactMissed {
+            // Rules weigh these against answers, and in a sample of a client's pairs the misses can
+            // outweigh by chance. So they lose half the share of the pairs that went unseen.
+            trust = trust.min(u8::MAX - (unseen.count() / 2) as u8);
+        }
+        (trust < u8::MAX && self.lot(ends) >= trust).then_some(trust)
     }
 
     /// Below 255. It is keyed, so that no scanner can choose the targets that are excused.
@@ -163,3 +185,6 @@ impl BlindSpots {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -16,6 +16,8 @@ pub(super) struct Silence {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Missing {
+    /// A RST was seen.
+    Nothing,
     /// More from the client, which takes the same path as its try.
     FollowUp,
     /// Anything from the server, which may take any path.
@@ -35,7 +37,7 @@ impl Silence {
             EventData::ContactMissed { stray: true, refused: true, .. } => {
                 (Missing::FollowUp, limits.linger)
             }
-            EventData::ContactMissed { refused: true, .. } => return None,
+            EventData::ContactMissed { refused: true, .. } => (Missing::Nothing, 0),
             EventData::ContactMissed { stray: true, .. }
             | EventData::ContactMade { answered: false, .. } => (Missing::Answer, limits.linger),
             EventData::ContactMissed { followed_up: true, .. } => (Missing::AcknowledgedAnswer, 0),
@@ -54,6 +56,7 @@ impl Silence {
     /// Whether a loss can explain it, on the source that carried the try or on another.
     pub fn is_explained_by(self, reach: Reach, is_own: bool) -> bool {
         match reach {
+            _ if self.missing == Missing::Nothing => false,
             Reach::Everyone => is_own || self.missing != Missing::FollowUp,
             Reach::Own => is_own,
             Reach::Handshakes => !is_own && self.missing == Missing::AcknowledgedAnswer,

@@ -11,6 +11,7 @@ use super::Groups;
 const FAKED_MISSES: u64 = 8;
 /// It may fake one more for this many frames that arrived, or a fast tap would show no scan.
 const ARRIVALS_PER_FAKED_MISS: u64 = 256;
+const ARRIVALS_PER_HEAVY_DROP: u64 = 8;
 
 /// A span of packet time in which a source may have lost frames of these groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,11 +47,14 @@ impl BlindSpot {
     }
 
     /// Each dropped frame fakes at most one miss, but they come in bursts and may all be one
-    /// host's. So the more were dropped, the fewer misses count.
-    pub fn of_drops(span: Range<Time>, dropped: u64, arrived: u64) -> Self {
+    /// host's. So the more were dropped, the fewer misses count. Heavy drops also cost other
+    /// taps' clients so many answers that all who go on are taken to have had one.
+    pub fn of_drops(span: Range<Time>, dropped: u64, arrived: u64) -> impl Iterator<Item = Self> {
         let allowed = FAKED_MISSES + arrived / ARRIVALS_PER_FAKED_MISS;
         let trust = u64::from(u8::MAX) * allowed / allowed.saturating_add(dropped);
-        Self { trust: trust as u8, ..Self::of_all(span) }
+        let (all, is_heavy) = (Self::of_all(span), dropped > arrived / ARRIVALS_PER_HEAVY_DROP);
+        let weighed = Self { trust: trust as u8, ..all };
+        std::iter::once(weighed).chain(is_heavy.then(|| all.reaching(Reach::Handshakes)))
     }
 
     pub fn reaching(self, reach: Reach) -> Self {

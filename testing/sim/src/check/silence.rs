@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use seine_capture::Zones;
 use seine_detect::{Absence, Blindness, Grouper, Reach, Receipt, ScheduledRules};
-use seine_model::{Alert, SECOND, Time};
+use seine_model::{Alert, Packet, SECOND, Time, proto, tcp};
 use seine_rules::RuleSet;
 
 use super::account::{Account, Input};
@@ -20,7 +20,10 @@ rule failed { on attempt_failed { alert client, client_port, server, server_port
 rule unconfirmed { on attempt_unconfirmed { alert client, client_port, server, server_port } }
 rule probe { on probe_unanswered { alert client, client_port, server, server_port } }
 rule missed { on contact_missed {
-    if proto == TCP and not stray and not followed_up { alert client, client_port, server, server_port }
+    if proto == TCP and not (stray or followed_up or refused) { alert client, client_port, server, server_port }
+} }
+rule refused { on contact_missed {
+    if refused and not stray { alert client, client_port, server, server_port }
 } }
 rule followed_up { on contact_missed {
     if followed_up { alert client, client_port, server, server_port }
@@ -38,6 +41,8 @@ struct Wire {
     accepted: BTreeSet<Time>,
     /// From the last accepted frame before each loss to the first after it, and each time away.
     losses: Vec<Range<Time>>,
+    /// When each TCP pair first acknowledged something, and whether only one side ever showed.
+    conversations: Vec<(Time, bool)>,
 }
 
 impl Wire {
@@ -46,18 +51,19 @@ impl Wire {
             Feed::Live => fates_on_tap(&source.files[0], &account.frames),
             _ => fates_in_file(account),
         };
-        // All that is known of a drop is that it came after the frames in the ring.
-        let ring = if account.counted.kernel_drops > 0 { source.ring_frames } else { 0 };
         let accepted: Vec<_> = fates.iter().copied().flatten().collect();
         let (mut losses, mut before) = (Vec::new(), 0usize);
-        for fate in fates {
+        for fate in &fates {
             if fate.is_none() {
-                let from = before.checked_sub(ring.saturating_add(1)).map_or(0, |at| accepted[at]);
+                let from = before.checked_sub(1).map_or(0, |at| accepted[at]);
                 losses.push(from..accepted.get(before).copied().unwrap_or(Time::MAX));
             }
             before += usize::from(fate.is_some());
         }
         losses.dedup();
+        if source.feed == Feed::Live {
+            losses.extend(held_up(&source.files[0], &fates));
+        }
         // A tap that was away cannot know that nothing passed. Any frame of that time belies it.
         let uncounted = account.counted.blind_spans.iter().filter(|span| span.frames.is_none());
         let absent =
@@ -68,7 +74,18 @@ impl Wire {
             let inside = span.start + SLACK..span.end.saturating_sub(SLACK);
             !span.is_empty() && !accepted.iter().any(|time| inside.contains(time))
         }));
-        Self { accepted: accepted.into_iter().collect(), losses }
+        Self {
+            accepted: accepted.into_iter().collect(),
+            losses,
+            conversations: conversations(account),
+        }
+    }
+
+    /// Whether any sample must by then have found halves of conversations.
+    fn is_plainly_one_way(&self, time: Time) -> bool {
+        let known = self.conversations.iter().filter(|(first, _)| first + SECOND < time);
+        let halves = known.clone().filter(|(_, is_half)| *is_half).count();
+        halves >= 3 && halves * 10 > known.count()
     }
 
     fn has_loss_in(&self, span: &Range<Time>) -> bool {
@@ -82,6 +99,31 @@ fn fates_on_tap(wire: &[Captured], accepted: &[Captured]) -> Vec<Option<Time>> {
     let mut accepted = accepted.iter().map(Captured::frame).peekable();
     let fate = |sent: &Captured| accepted.next_if(|next| next.data == sent.frame().data);
     wire.iter().map(fate).map(|frame| Some(frame?.time)).collect()
+}
+
+/// The times in which one capture lost frames, which the next then sent late and all at once.
+fn held_up(wire: &[Captured], fates: &[Option<Time>]) -> Vec<Range<Time>> {
+    let in_order = wire.iter().zip(fates).filter(|(sent, _)| sent.frame().time == sent.due());
+    let times: Vec<_> = in_order.filter_map(|(sent, fate)| Some((sent.due(), (*fate)?))).collect();
+    let bunched = times.windows(2).filter(|two| two[0].0 < two[1].0 && two[1].1 <= two[0].1 + 1);
+    bunched.map(|two| two[0].0..two[0].1).collect()
+}
+
+fn conversations(account: &Account) -> Vec<(Time, bool)> {
+    let mut source = seine_capture::Source::new(Zones::default());
+    let mut pairs = BTreeMap::<_, (Option<Time>, [bool; 2])>::new();
+    for frame in account.frames.iter().map(Captured::frame) {
+        let Ok(time) = source.admit(&frame, 0) else { continue };
+        let Some(Packet { src, dst, proto, flags, .. }) = source.accept(&frame, time).1 else {
+            continue;
+        };
+        let (first, sides) = pairs.entry((src.min(dst), src.max(dst))).or_default();
+        sides[usize::from(src < dst)] = true;
+        if proto == proto::TCP && flags & (tcp::ACK | tcp::RST) == tcp::ACK {
+            first.get_or_insert(time);
+        }
+    }
+    pairs.into_values().filter_map(|(first, sides)| Some((first?, sides != [true; 2]))).collect()
 }
 
 /// The account has already been checked against the frames. One with a wrong stamp is no loss.
@@ -129,7 +171,7 @@ pub(super) fn blind_spots_fit_the_losses(
     if record.clocks_were_set || scenario.sources.iter().any(|it| it.longest_delay() > 0) {
         return Ok(());
     }
-    no_loss_accuses(scenario, record, (accounts, &wires), &seen)
+    no_loss_accuses(scenario, record, (accounts, &wires, receipt), &seen)
 }
 
 fn silences(inputs: Vec<Input>, receipt: Receipt) -> Vec<Alert> {
@@ -176,7 +218,7 @@ fn only_a_loss_excuses(wires: &[Wire], all: &[Alert], seen: &[Alert]) -> Result<
 fn no_loss_accuses(
     scenario: &Scenario,
     record: &Record,
-    (accounts, wires): (&[Account], &[Wire]),
+    (accounts, wires, receipt): (&[Account], &[Wire], &Receipt),
     seen: &[Alert],
 ) -> Result<(), Violation> {
     let whole = scenario.sources.iter().map(|source| {
@@ -197,11 +239,27 @@ fn no_loss_accuses(
     let ends = record.sources.iter().map(|source| source.tap.stopped_at.unwrap_or(source.promised));
     let is_any_sealed = record.sources.iter().any(|source| source.was_sealed);
     let until = ends.min().filter(|_| !is_any_sealed).unwrap_or(0);
+    // No sample can show that a tap will carry its first halves while it is away.
+    let is_unforeseeable = |alert: &Alert| {
+        accounts.iter().zip(wires).any(|(account, wire)| {
+            let mut spots = receipt.blind_spots().filter(|(name, _)| *name == account.receipt.name);
+            let mut losses = wire.losses.iter();
+            let wait = wait_of(alert);
+            spots.any(|(_, spot)| spot.reach == Reach::Own && spot.from_ns <= wait.end)
+                && losses.any(|loss| {
+                    loss.start <= wait.end
+                        && loss.end >= wait.start
+                        && !wire.is_plainly_one_way(loss.start)
+                })
+        })
+    };
     let is_false = |alert: &&Alert| match alert.rule.as_str() {
         _ if !(from..until).contains(&alert.time) => false,
         // A SYN that its client never follows up is a miss, whether or not it was answered.
-        "failed" => !is_true(&["failed", "missed"], alert),
-        "unconfirmed" | "followed_up" => !is_true(&["unconfirmed"], alert),
+        "failed" => !is_true(&["failed", "missed", "refused"], alert),
+        "unconfirmed" | "followed_up" => {
+            !is_true(&["unconfirmed"], alert) && !is_unforeseeable(alert)
+        }
         _ => false,
     };
     let spans = accounts.iter().flat_map(|account| &account.counted.blind_spans);

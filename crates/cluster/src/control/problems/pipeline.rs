@@ -12,7 +12,7 @@ use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Memory, Skipped, Status};
 
 /// It bridges the pauses between tries, and ends within the time promised for a recovery.
-const WITHHELD_SHOWS_FOR: Duration = Duration::from_secs(10);
+const WITHHELD_SHOWS_FOR: Duration = Duration::from_secs(8);
 
 pub(super) fn find(
     status: &Status,

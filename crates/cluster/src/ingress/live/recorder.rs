@@ -335,14 +335,15 @@ impl Builder {
             batch.kernel_drops += span.frames.unwrap_or(0);
             tap.blind_spans.push(span);
         }
-        // Time is about to pass the drops that still wait. They are dated from the reading of the
-        // counters before them, which is early.
-        let begun = self.drops.front().filter(|span| span.from_ns + 2 * SLACK < until);
-        batch.blind_spots.extend(begun.map(|&BlindSpan { from_ns, frames, .. }| {
-            BlindSpot::of_drops(from_ns + 2 * SLACK..until, frames.unwrap_or(0), self.offered)
-        }));
-        let silent = self.mark.tail_time.saturating_add(SILENT_AFTER).max(self.from)..until;
-        if self.offered == 0 && !silent.is_empty() {
+        // Time is about to pass the drops that still wait. A full ring leaves a hole in the stamps.
+        if let Some(&BlindSpan { from_ns, frames: Some(dropped), .. }) = self.drops.front() {
+            let hole = from_ns.max(self.mark.tail_time.saturating_add(SLACK))..until;
+            let spots = BlindSpot::of_drops(hole, dropped, self.offered);
+            batch.blind_spots.extend(spots.filter_map(|spot| spot.within(&(self.from..until))));
+        }
+        // The journal dates it from its last promise, so it also covers a silence before this capture.
+        let silent = self.mark.tail_time.saturating_add(SILENT_AFTER)..until;
+        if !silent.is_empty() {
             batch.blind_spots.push(BlindSpot::of_all(silent).reaching(Reach::Handshakes));
         }
         batch.blind_spots.append(&mut self.link_spots);

@@ -123,7 +123,7 @@ fn spool_outlives_crash(rig: &mut Rig) -> Outcome {
         rig.sleep(2.0)?;
         rig.restart(&keepers)
     })?;
-    Ok(Expected::Whole)
+    Ok(Expected::Interrupted { link_down: None })
 }
 
 fn spool_full(rig: &mut Rig) -> Outcome {

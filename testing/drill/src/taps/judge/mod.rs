@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::Finding;
 use super::sender::Sent;
-use super::traffic::is_monitor;
+use super::traffic::{is_brief_scanner, is_monitor};
 use crate::alerts::sample;
 use crate::check::timing;
 use crate::record::Fault;
@@ -121,8 +121,10 @@ fn vigilance(evidence: &Evidence, expected: &Expected, unexcused: &[Seen]) -> Fi
     due.retain(|subject, alert| {
         !is_monitor(subject) && alert.time_s <= ended_s && !is_excused(alert.time_s)
     });
-    // It counts the scanners of a whole minute, so any loss delays it.
-    due.retain(|subject, _| losses.is_empty() || !subject.contains("scan_outbreak"));
+    // The other attacks last for seconds, so a loss at any time can keep them below a threshold.
+    due.retain(|subject, _| losses.is_empty() || is_brief_scanner(subject));
+    // Without blind spots, the monitors count toward an outbreak.
+    due.retain(|subject, _| !subject.contains("scan_outbreak"));
     let hidden = due.values().filter(|alert| !named.contains_key(&*alert.subject));
     let hidden: Vec<_> = hidden.map(|a| format!("{} at {:.2}", a.subject, a.time_s)).collect();
     let told = format!("{} subjects away from any loss", due.len());

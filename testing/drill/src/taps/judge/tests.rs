@@ -89,7 +89,9 @@ fn no_loss_excuses_an_alert_on_a_monitor() {
 
 #[test]
 fn a_blind_spot_hides_a_scanner_only_near_a_loss() {
-    let hide = |time_s| move |e: &mut Evidence| e.unexcused = Some(vec![alert("d", time_s, 0.3)]);
+    const SCANNER: &str = r#""address_scan" "127.0.3.66 445""#;
+    let hide =
+        |time_s| move |e: &mut Evidence| e.unexcused = Some(vec![alert(SCANNER, time_s, 0.3)]);
     let down = &Expected::Interrupted { link_down: Some(20.0..25.0) };
     assert_eq!(objecting(down, hide(22.0)), NONE);
     assert_eq!(objecting(down, hide(30.0)), ["vigilant"]);

@@ -12,7 +12,7 @@ use seine_trace::{Attacks, Spec};
 use self::recording::Lane;
 pub use self::recording::Recording;
 use self::rounds::Rounds;
-pub use self::rounds::is_monitor;
+pub use self::rounds::{is_brief_scanner, is_monitor};
 use self::trains::Trains;
 
 const SECOND: u64 = 1_000_000_000;

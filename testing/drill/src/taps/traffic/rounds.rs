@@ -17,6 +17,11 @@ pub fn is_monitor(subject: &str) -> bool {
     subject.contains("address_scan") && subject.contains("\"127.") && subject.contains(".10 22\"")
 }
 
+/// Whether they name the scanner of a round.
+pub fn is_brief_scanner(subject: &str) -> bool {
+    subject.contains("address_scan") && subject.contains("\"127.") && subject.contains(".66 445\"")
+}
+
 pub struct Rounds {
     rate: u64,
     frames: u64,

@@ -1,0 +1,130 @@
+use fastrand::Rng;
+use seine_model::{Addr, Moment, SECOND, proto};
+
+use super::*;
+
+const KEY: u64 = 7;
+const SYN: EventData = missed(false);
+const FOLLOWED_UP: EventData = missed(true);
+const PING: EventData = EventData::ProbeUnanswered {};
+
+const fn missed(followed_up: bool) -> EventData<'static> {
+    EventData::ContactMissed { stray: false, refused: false, followed_up, repeated: false }
+}
+
+/// The end of the wait for a try that the source of this rank carried.
+fn timeout(data: EventData<'static>, server: u128, (time, source): (Time, u16)) -> Event<'static> {
+    let (client, server, proto) = (Addr(1), Addr(server), proto::TCP);
+    Event {
+        moment: Moment { time: time + SECOND, cause: Stamp { time, source, tie: 0 } },
+        endpoints: Endpoints { client, server, client_port: 2, server_port: 3, proto, zone: 0 },
+        flow_serial: 0,
+        data,
+    }
+}
+
+fn passes(blind: &mut BlindSpots, event: &Event) -> bool {
+    let mut passed = false;
+    blind.pass(&Limits::default(), event, |out| passed = out == event);
+    passed
+}
+
+fn with(losses: &[Loss], ranking: &Ranking) -> BlindSpots {
+    let mut blind = BlindSpots::new(KEY);
+    blind.add(losses.iter().copied(), ranking);
+    blind
+}
+
+fn two_sources() -> Ranking {
+    Ranking::from_iter([(0, 0), (1, 0)])
+}
+
+#[test]
+fn a_loss_excuses_only_the_tries_that_it_can_explain() {
+    let counted = |reach, source| {
+        let spot = BlindSpot::of_all(0..9 * SECOND).reaching(reach);
+        let blind = &mut with(&[Loss { source: Some(0), spot }], &two_sources());
+        let passed =
+            [SYN, FOLLOWED_UP, PING].map(|data| passes(blind, &timeout(data, 9, (SECOND, source))));
+        assert_eq!(blind.withheld(), passed.iter().filter(|passed| !**passed).count() as u64);
+        passed
+    };
+    assert_eq!([0, 1].map(|tap| counted(Reach::Everyone, tap)), [[false; 3], [true, false, false]]);
+    assert_eq!([0, 1].map(|tap| counted(Reach::Own, tap)), [[false; 3], [true; 3]]);
+    assert_eq!([0, 1].map(|tap| counted(Reach::Handshakes, tap)), [[true; 3], [true, false, true]]);
+}
+
+#[test]
+fn a_try_keeps_its_source_when_another_joins_ahead_of_it() {
+    let ranking = Ranking::from_iter([(1, 5 * SECOND), (0, 0)]);
+    let spot = BlindSpot::of_all(0..9 * SECOND).reaching(Reach::Own);
+    let blind = &mut with(&[Loss { source: Some(0), spot }], &ranking);
+    let tries = [(5 * SECOND - 1, 0), (5 * SECOND, 0), (5 * SECOND, 1)];
+    assert_eq!(tries.map(|at| passes(blind, &timeout(SYN, 9, at))), [false, true, false]);
+}
+
+#[test]
+fn the_more_is_dropped_the_fewer_misses_count() {
+    let counted = |dropped, arrived| {
+        let spot = BlindSpot::of_drops(0..SECOND, dropped, arrived).next().unwrap();
+        let blind = &mut with(&[Loss { source: Some(0), spot }], &two_sources());
+        (0..10_000).filter(|&server| passes(blind, &timeout(SYN, server, (0, 0)))).count()
+    };
+    assert_eq!(counted(0, 100), 10_000);
+    assert!((8_500..9_200).contains(&counted(1, 100)));
+    assert!((2_500..3_100).contains(&counted(10_000, 1_000_000)));
+    assert_eq!(counted(10_000, 100), 0);
+}
+
+/// A shard gets the losses in pieces, forgets what later ones cover, and is saved and loaded.
+#[test]
+fn rounds_and_checkpoints_change_no_verdict() {
+    const TENTH: Time = SECOND / 10;
+    let (rng, ranking) = (&mut Rng::with_seed(1), &two_sources());
+    let mut draw_loss = |_| {
+        let from = rng.u64(..600) * TENTH;
+        let spot = BlindSpot {
+            groups: (rng.u8(..)..=Group::MAX).collect(),
+            trust: rng.u8(..4) * 60,
+            reach: [Reach::Everyone, Reach::Own, Reach::Handshakes][rng.usize(..3)],
+            ..BlindSpot::of_all(from..from + rng.u64(1..20) * TENTH)
+        };
+        Loss { source: Some(rng.u32(..2)), spot }
+    };
+    let losses: Vec<_> = (0..100).map(&mut draw_loss).collect();
+    let (mut shard, mut from, mut withheld) = (BlindSpots::new(KEY), SECOND, 0);
+    let part = |span: std::ops::Range<Time>| {
+        losses.iter().filter_map(move |&loss| Some(Loss { spot: loss.spot.within(&span)?, ..loss }))
+    };
+    shard.add(part(0..from), ranking);
+    while from < 600 * TENTH {
+        let span = from..from + rng.u64(1..8) * TENTH;
+        shard.add(part(span.clone()), ranking);
+        for time in span.clone().step_by(TENTH as usize / 4) {
+            let data = [SYN, FOLLOWED_UP, PING][rng.usize(..3)];
+            let event = timeout(data, rng.u128(..), (time - SECOND, rng.u16(..2)));
+            let mut alone = losses.iter().map(|&loss| passes(&mut with(&[loss], ranking), &event));
+            let at_once = passes(&mut with(&losses, ranking), &event);
+            assert!(data != PING || at_once == alone.all(|passed| passed));
+            assert_eq!(passes(&mut shard, &event), at_once);
+            withheld += u64::from(!at_once);
+        }
+        let mut saved = Vec::new();
+        shard.advance(span.end);
+        shard.save(&mut saved);
+        (shard, from) = (BlindSpots::new(KEY), span.end);
+        shard.load(&mut &saved[..]).unwrap();
+    }
+    assert!(shard.withheld() == withheld && (300..2_000).contains(&withheld), "{withheld}");
+    assert!(shard.begun.len() < 50);
+}
+
+#[test]
+fn a_checkpoint_of_version_2_stays_blind_for_every_source() {
+    let ends = [5 * SECOND; GROUPS].map(Time::to_le_bytes);
+    let mut blind = BlindSpots::new(KEY);
+    blind.load_version_2(&mut &[&[1], ends.as_flattened()].concat()[..]).unwrap();
+    blind.add(std::iter::empty(), &two_sources());
+    let counts = |second| passes(&mut blind, &timeout(SYN, 9, (second * SECOND, 1)));
+    assert_eq!([4, 6].map(counts), [false, true]);
+}
