@@ -221,14 +221,22 @@ fn no_loss_accuses(
     (accounts, wires, receipt): (&[Account], &[Wire], &Receipt),
     seen: &[Alert],
 ) -> Result<(), Violation> {
-    let whole = scenario.sources.iter().map(|source| {
-        let frames = source.files.concat().into_iter();
-        let is_live = source.feed == Feed::Live;
-        let frames = frames.map(|frame| if is_live { frame.at(frame.due()) } else { frame });
-        (source.name.clone(), frames.collect())
-    });
+    let whole_from = |start: fn(&Account) -> Time| {
+        let sources = scenario.sources.iter().zip(accounts).map(|(source, account)| {
+            let (is_live, start) = (source.feed == Feed::Live, start(account));
+            let frames = source.files.concat().into_iter().filter(|frame| frame.due() >= start);
+            let frames = frames.map(|frame| if is_live { frame.at(frame.due()) } else { frame });
+            (source.name.clone(), frames.collect())
+        });
+        silences(sources.collect(), Receipt::default())
+    };
+    let mut all = whole_from(|_| 0);
+    // A flow that began before its source did can look different seconds later.
+    if scenario.sources.iter().any(|source| source.joins_at.is_some()) {
+        all.extend(whole_from(Account::start));
+    }
     let mut truth = BTreeMap::<_, BTreeSet<_>>::new();
-    for Alert { rule, subject, .. } in silences(whole.collect(), Receipt::default()) {
+    for Alert { rule, subject, .. } in all {
         truth.entry(rule).or_default().insert(subject);
     }
     let is_true = |rules: &[&str], alert: &Alert| {
