@@ -78,7 +78,10 @@ impl History {
             EventData::ContactMissed { stray, repeated, .. } => {
                 let (service, missed) = (service(ends), if *stray { STRAY } else { MISSED });
                 let Some(known) = self.renew(&service, now, limits.contact) else {
-                    self.add(&service, missed, now, limits.contact);
+                    // A stray segment to the higher port is a server's, and that port is no service.
+                    if !*stray || ends.server_port <= ends.client_port {
+                        self.add(&service, missed, now, limits.contact);
+                    }
                     return true;
                 };
                 match known.state {

@@ -159,6 +159,15 @@ fn a_service_is_missed_once_and_that_is_taken_back_once() {
 }
 
 #[test]
+fn a_stray_segment_to_the_higher_port_is_not_remembered() {
+    for (port, again) in [(7000, "missed stray repeated@1000"), (65_000, "missed stray@1000")] {
+        let mut talk = Talk::tcp(port);
+        talk.flags(UP, ACK).ends.client_port += 1;
+        assert_eq!(contacts(talk.flags(UP, ACK)), ["missed stray@1000", again]);
+    }
+}
+
+#[test]
 fn nothing_depends_on_shards_or_saves() {
     let mut marks = std::collections::BTreeSet::new();
     for seed in 0..300 {
