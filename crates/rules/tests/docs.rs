@@ -52,6 +52,9 @@ fn every_built_in_rule_is_listed_with_its_defaults() {
         let [threshold, window, others @ ..] = &rule.settings[..] else { panic!() };
         assert!(row.contains(&format!("| {} | {} |", threshold.value, window.value)), "{row}");
         assert!(row.contains(&rule.technique), "{row}");
+        let price = rule.description.split_once("To stay unnamed").map(|(_, price)| price);
+        let price = price.unwrap_or_else(|| panic!("{} states no price", rule.name));
+        assert!(row.contains(price.trim_start_matches([',', ' '])), "{row}\nlacks{price}");
         for setting in others {
             assert!(
                 page.contains(&format!("`{}`", setting.name)),

@@ -65,3 +65,11 @@ fn test_passes_only_on_exactly_the_expected_alerts() {
     assert!(report.contains("missing: address_scan 203.0.113.8 22\n"), "{report}");
     assert!(report.contains("unexpected: address_scan 203.0.113.7 22\n"), "{report}");
 }
+
+#[test]
+fn a_new_rule_whose_bound_could_decide_is_refused() {
+    let table = "table seen: counter within window keep 9";
+    let handler = "on packet { seen.add() if seen.count > length { alert client } }";
+    let dir = Dir::new().with("capped.seine", format!("rule capped {{ {table} {handler} }}"));
+    dir.seine("rules check --rules capped.seine").exits(2).says("could decide a comparison");
+}

@@ -8,4 +8,4 @@ mod rules;
 pub use cluster::{ANSWER_WITHIN, ClusterArgs, ShapeArgs, memory, patience};
 pub use http::HttpArgs;
 pub use inputs::{Input, InputArgs, RingArgs, source_from};
-pub use rules::{RuleArgs, compile};
+pub use rules::{RuleArgs, check_new, compile};

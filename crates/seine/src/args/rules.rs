@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use seine_detect::{CompileError, Detector};
-use seine_rules::RuleSet;
+use seine_rules::{Diagnostics, Program, RuleSet};
 
 use crate::exit::usage;
 
@@ -29,18 +29,18 @@ impl RuleArgs {
         RuleSet::load(self.rules.as_deref(), &self.sets).map_err(usage)
     }
 
-    /// Loads and compiles the rules. Every failure is a usage error.
+    /// Loads and compiles the rules, as new ones. Every failure is a usage error.
     pub fn compile(&self) -> anyhow::Result<(RuleSet, Arc<Detector>)> {
         let rules = self.load()?;
         let detector = compile(&rules)?;
+        check_new(&rules)?;
         Ok((rules, detector))
     }
 }
 
 pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
-    let colored = io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
     let detector = Detector::compile(rules).map(Arc::new).map_err(|error| match error {
-        CompileError::Rules(diagnostics) if colored => usage(diagnostics.colored()),
+        CompileError::Rules(diagnostics) => report(&diagnostics),
         error => usage(error),
     })?;
     // A file that was saved empty must not turn all detection off.
@@ -48,4 +48,14 @@ pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
         return Err(usage("the rule files define no rule; `use builtin` keeps the built-in ones"));
     }
     Ok(detector)
+}
+
+/// Refuses what only rules that a cluster has already stored may do.
+pub fn check_new(rules: &RuleSet) -> anyhow::Result<()> {
+    Program::check_new(rules).map_err(|diagnostics| report(&diagnostics))
+}
+
+fn report(diagnostics: &Diagnostics) -> anyhow::Error {
+    let colored = io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
+    usage(if colored { diagnostics.colored() } else { diagnostics.to_string() })
 }

@@ -119,7 +119,7 @@ impl Pool {
     /// Starts what is not running, with the rules and workers asked for.
     pub fn bring_up(&self, local: &Local) -> anyhow::Result<Status> {
         if self.rules.rules.is_some() {
-            self.rules.compile()?;
+            crate::args::compile(&self.rules.load()?)?;
         }
         self.memory.map(|bytes| local.set_memory(bytes)).transpose()?;
         let mut client = Client::connect(&local.access, patience(Some(READY_WITHIN)))?;

@@ -60,6 +60,9 @@ pub fn apply(
     }
     let mut new = RuleSet { files, ..loaded };
     args::compile(&new)?;
+    if gives_files {
+        args::check_new(&new)?;
+    }
     new.settings.splice(..0, kept.iter().cloned());
     let after = args::compile(&new).map_err(|error| {
         let advice = "drop it with `seine rules apply --unset RULE.NAME`, or all with --reset";
