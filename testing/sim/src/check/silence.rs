@@ -69,10 +69,12 @@ impl Wire {
         let absent =
             absences.iter().filter(|a| a.source == source.name && a.reach != Reach::Handshakes);
         let away = uncounted.map(|span| span.from_ns..span.until_ns);
-        let away = away.chain(absent.map(|absence| absence.from_ns..absence.until_ns));
+        let away = away.chain(
+            absent.map(|absence| absence.from_ns..absence.until_ns).filter(|span| !span.is_empty()),
+        );
         losses.extend(away.filter(|span| {
             let inside = span.start + SLACK..span.end.saturating_sub(SLACK);
-            !span.is_empty() && !accepted.iter().any(|time| inside.contains(time))
+            !accepted.iter().any(|time| inside.contains(time))
         }));
         Self {
             accepted: accepted.into_iter().collect(),

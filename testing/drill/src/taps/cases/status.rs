@@ -92,6 +92,7 @@ fn tap_silent(rig: &mut Rig) -> Outcome {
         rig.set_silent(WEST, true);
         Ok(())
     })?;
+    rig.expect_problem("events_withheld", &[])?;
     rig.set_silent(WEST, false);
     rig.sleep(2.0)?;
     rig.expect_no_problem().map(|()| Expected::Interrupted { link_down: None })
