@@ -84,7 +84,11 @@ pub(super) fn accepted_frames(
             due_in(from.saturating_sub(delay)..until.unwrap_or(0).max(from + SECOND + 1))
         });
         let is_only_late = receipt.refusals.iter().all(|range| range.reason == Refusal::Late);
-        let is_excused = tap.was_deserted && is_only_late && *refused <= passed.sum();
+        let passed = if tap.was_deserted { passed.sum() } else { 0 };
+        // The old writer may come back with the frames that a takeover has given up.
+        let seams = gaps.iter().filter(|gap| is_unprovable(gap, source, tap));
+        let given_up: u64 = seams.map(|gap| due_in(gap.from_ns - delay..gap.until_ns)).sum();
+        let is_excused = is_only_late && *refused <= passed + given_up;
         let wire_end = scenario.trace.start_time() + scenario.trace.duration();
         let others: Vec<_> =
             blind_spans.iter().filter(|span| !is_unprovable(span, source, tap)).collect();
