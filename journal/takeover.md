@@ -39,7 +39,9 @@ Each chunk says when its machine booted, by its capture's clock. Processes of on
 between two such claims is exactly the shift. Dating by shared frames needs an overlap, which a crash does not leave.
 
 For an earlier boot I first chose a shift for each chunk by itself. The simulator then sent two captures of one boot in the
-wrong order. A boot now gets one date: that of a calibrated chunk if it has one, or else the latest claim that ends before this boot.
+wrong order. Next I gave a boot the latest of its claims that ended before this boot, and a seed doubled frames beside a standby. A boot
+now has the date of a calibrated chunk. Without one, its clock counts only if all its captures agree, they end before this boot, and the
+clock is right now. Giving up all such boots would lose a spool to every restart and power loss within one outage.
 
 ## No live source passes the keepers' clocks
 A journal's leader proposes no live batch that ends over 0.4 s after the keepers' time. The check cannot be in `apply`, which has no
@@ -50,4 +52,4 @@ The time that journals hear leaves out what taps have reached, and a lead starts
 - A frame and its only twin, of which each of two machines saw one, are taken for the same if the frames before them agree too.
 - Counting on from a landmark across equal frames trusts that neither mirror left one out.
 - In a loop of over 4,096 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
-- A boot that began and ended within one outage is dated by its own clock. If that was slow, its frames come too early or count as missed.
+- A boot that began and ended within one outage is misdated if its clock was wrong throughout and is right after it.

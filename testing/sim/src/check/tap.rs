@@ -85,7 +85,7 @@ pub(super) fn accepted_frames(
         });
         let is_only_late = receipt.refusals.iter().all(|range| range.reason == Refusal::Late);
         let passed = if tap.was_deserted { passed.sum() } else { 0 };
-        // The old writer may come back with the frames that a takeover has given up.
+        // The old writer may come back with the frames, or the count of them, that a takeover has given up.
         let seams = gaps.iter().filter(|gap| is_unprovable(gap, source, tap));
         let given_up: u64 = seams.map(|gap| due_in(gap.from_ns - delay..gap.until_ns)).sum();
         let is_excused = is_only_late && *refused <= passed + given_up;
@@ -94,7 +94,7 @@ pub(super) fn accepted_frames(
             blind_spans.iter().filter(|span| !is_unprovable(span, source, tap)).collect();
         let are_true_gaps = others.len() <= tap.gaps_after_traffic
             && others.iter().all(|span| span.until_ns > wire_end)
-            && *missed == 0;
+            && *missed <= given_up;
         let is_whole = *kernel_drops == 0
             && (*refused == 0 || is_excused)
             && (are_true_gaps || tap.was_unwatched);

@@ -23,11 +23,13 @@ pub(super) const NEGLIGIBLE: i64 = MILLISECOND;
 /// A correction is renewed when it is off by more than this.
 const PRECISION: u64 = 5_000;
 /// The wall clock and the uptime are not read at one instant, so only more than this is a jump.
-const JUMP: i64 = 20 * MILLISECOND;
+pub(super) const JUMP: i64 = 20 * MILLISECOND;
 /// Frames from before a jump are read within this time of catching up.
 const JUMP_SETTLES_IN: Duration = ms(100);
 /// A frame at most this far behind its source takes the source's time, as in a file.
 const STEP_BACK: Time = SECOND;
+/// Frames that are yet to be read can be this much earlier than the latest possible time.
+const UNREAD_WITHIN: Time = SECOND / 5;
 
 /// The first reading that is this exact sets the clock, or else the third.
 const NARROW_READING: i64 = 20 * MILLISECOND;
@@ -151,7 +153,9 @@ impl TapClock {
     #[inline(always)]
     pub fn plain_time(&mut self, stamp: Time, possible: &RangeInclusive<Time>) -> Option<Time> {
         let time = corrected(stamp, self.correction, possible).inspect(|_| self.guess = None);
-        time.or_else(|| corrected(stamp, self.guess?, possible))
+        // A guess must not push the frames with true stamps that may follow.
+        let surely_passed = possible.end().saturating_sub(UNREAD_WITHIN).max(*possible.start());
+        time.or_else(|| Some(corrected(stamp, self.guess?, possible)?.min(surely_passed)))
     }
 
     /// The time of a frame that was stamped after a jump, and before the last [`Self::read_wall`].

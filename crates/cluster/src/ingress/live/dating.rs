@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use seine_model::{SECOND, Time};
 
 use super::chunk::Outline;
-use super::clock::NEGLIGIBLE;
+use super::clock::{JUMP, NEGLIGIBLE};
 use crate::message::tap::Boot;
 
 /// Frames that are dated further ahead of the cluster's time are not waited for.
@@ -37,17 +37,19 @@ impl Dating {
         }
         let began = |chunks: &[(i64, &Outline)]| {
             let known = chunks.iter().rev().find(|(_, chunk)| chunk.is_calibrated);
-            // Else its clock was right, or as wrong as this one, and it ended before this boot.
-            let uptimes = chunks.iter().map(|(at, it)| (it.until as i64).saturating_sub(*at));
-            let latest = clock.boot.at.saturating_sub(uptimes.max()?);
-            let claimed = chunks.iter().flat_map(|(at, _)| [*at, at.saturating_add(clock.shift)]);
-            known.map(|(at, _)| *at).or(claimed.filter(|at| *at <= latest).max())
+            // Else its own clock must do, if nothing speaks against that.
+            let (claimed, _) = *chunks.first()?;
+            let is_borne_out = |(at, chunk): &(i64, &Outline)| {
+                at.abs_diff(claimed) < JUMP as u64 && chunk.until as i64 <= clock.boot.at
+            };
+            let is_trusted = clock.shift.saturating_abs() < JUMP && chunks.iter().all(is_borne_out);
+            known.map(|(at, _)| *at).or(is_trusted.then_some(claimed))
         };
         let boots = by_boot.iter().filter_map(|(id, chunks)| Some((*id, began(chunks)?))).collect();
         Self { clock, boots }
     }
 
-    /// What must be added to a dead capture's times. `None` if they would lie in the future.
+    /// What must be added to a dead capture's times. `None` if it cannot be dated.
     pub fn shift_of(&self, chunk: &Outline) -> Option<i64> {
         let Calibration { shift, boot: own, present } = self.clock;
         let shift = match chunk.boot {
@@ -102,14 +104,14 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_boot_is_dated_as_one_and_never_after_this_one() {
+    fn an_earlier_boot_is_dated_by_a_calibrated_chunk_or_by_a_clock_that_nothing_belies() {
         assert_eq!(
             shifts(0, &[chunk(1, 0, true), chunk(1, 20 * S, false)]),
             [Some(0), Some(-20 * S)]
         );
-        assert_eq!(shifts(0, &[chunk(1, -HOUR, false), chunk(1, 0, false)]), [Some(HOUR), Some(0)]);
-        assert_eq!(shifts(-HOUR, &[chunk(1, HOUR, false)]), [Some(-HOUR)]);
-        assert_eq!(shifts(HOUR, &[chunk(1, 0, false)]), [Some(0)]);
+        assert_eq!(shifts(0, &[chunk(1, 0, false)]), [Some(0)]);
+        assert_eq!(shifts(0, &[chunk(1, -HOUR, false), chunk(1, 0, false)]), [None, None]);
+        assert_eq!(shifts(HOUR, &[chunk(1, 0, false)]), [None]);
         assert_eq!(shifts(0, &[chunk(1, HOUR, false)]), [None]);
     }
 }

@@ -130,10 +130,11 @@ impl Window {
         let may_come = |it: &Landmark| {
             self.span.end < it.time.saturating_add(FAR) || self.place_of(it, FAR).is_some()
         };
+        let is_final = !self.grows || !landmarks.iter().any(may_come);
         if is_read {
             self.gap_until(later)
-        } else if is_silent || !self.grows || !landmarks.iter().any(may_come) {
-            Ok(Seam::Unknown { passed: self.span.end.min(later), is_gap: !is_silent })
+        } else if is_silent || is_final {
+            Ok(Seam::Unknown { passed: self.span.end.min(later), is_gap: is_final && !is_clear })
         } else {
             Ok(WAIT)
         }

@@ -54,10 +54,7 @@ impl Entry {
         let shift = if is_own { Some(own) } else { dating.shift_of(&self.outline) };
         let Some(shift) = shift else {
             let frames = self.outline.accepted;
-            tracing::error!(
-                frames,
-                "a part of the spool is dated in the future; it counts as missed"
-            );
+            tracing::error!(frames, "a part of the spool cannot be dated; it counts as missed");
             return false;
         };
         let Outline { from, until, is_calibrated, .. } = &mut self.outline;

@@ -149,7 +149,7 @@ impl Writer {
         #[cfg(feature = "planted-bugs")]
         let settled =
             if Bug::SpliceWithoutOverlap.is_planted() { Settled::default() } else { settled };
-        let passed = gap.map_or(self.until, |gap| gap.until_ns);
+        let passed = gap.filter(|gap| gap.frames.is_none()).map_or(self.until, |gap| gap.until_ns);
         let edge = window.chunks_of(settled.edge());
         let behind = window.chunks.iter().take_while(|chunk| chunk.outline.until <= passed).count();
         let taken = edge.start..edge.end.max(behind + 1).min(window.chunks.len());
@@ -169,8 +169,8 @@ impl Writer {
 
     /// A chunk that lets time go on while the mark stays, so that no alert waits for the seam.
     fn pass(&self, mut window: Window, until: Time, is_gap: bool) -> Option<Chunk> {
-        let Chunk { outline, encoding, batch, .. } =
-            window.chunks.pop().filter(|_| until > self.promised)?;
+        let is_news = until > self.promised || is_gap && !window.grows;
+        let Chunk { outline, encoding, batch, .. } = window.chunks.pop().filter(|_| is_news)?;
         let blind_spans = Vec::from_iter(is_gap.then(|| uncounted(self.until..until)));
         Some(Chunk {
             outline: Outline { until, accepted: 0, ..outline },
