@@ -98,7 +98,8 @@ impl Trend {
 
 fn offered_between(first: &Sample, last: &Sample) -> f64 {
     let span = last.read.saturating_sub(first.read).max(1);
-    (last.read_frames - first.read_frames) as f64 * SECOND as f64 / span as f64
+    // A takeover passes over frames that were counted as read.
+    last.read_frames.saturating_sub(first.read_frames) as f64 * SECOND as f64 / span as f64
 }
 
 /// Whether both halves lose ground, with no stall. One step up in latency loses only in one.

@@ -63,14 +63,18 @@ const WAIT: Seam = Seam::Unknown { passed: 0, is_gap: false };
 
 impl Window {
     pub fn seam(&self, mark: &TapMark) -> Result<Seam, SliceError> {
-        let own = &self.chunks[0].tap.mark;
-        let mut series = self.chunks.iter().map(|chunk| chunk.tap.mark.count.series);
-        if series.all(|series| series == mark.count.series) {
-            let skew = own.boot.zip(mark.boot).map(|(own, its)| own.at.saturating_sub(its.at));
-            self.on_one_interface(mark, skew.unwrap_or(0))
-        } else {
-            self.on_another_copy(mark)
+        match self.skew(mark) {
+            Some(skew) => self.on_one_interface(mark, skew),
+            None => self.on_another_copy(mark),
         }
+    }
+
+    /// How much later it dates a frame than the mark's capture, if both are of one interface.
+    pub fn skew(&self, mark: &TapMark) -> Option<i64> {
+        let boots = self.chunks[0].tap.mark.boot.zip(mark.boot);
+        let mut series = self.chunks.iter().map(|chunk| chunk.tap.mark.count.series);
+        let is_shared = series.all(|series| series == mark.count.series);
+        is_shared.then(|| boots.map_or(0, |(own, its)| own.at.saturating_sub(its.at)))
     }
 
     fn on_one_interface(&self, mark: &TapMark, skew: i64) -> Result<Seam, SliceError> {

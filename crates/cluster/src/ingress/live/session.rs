@@ -181,7 +181,10 @@ impl TapIngress {
             }
             (Some(_), _) => {}
             (None, _) if self.calls.any(|tag| *tag == IngressTag::Register) => {}
-            (None, _) if self.has_nothing_to_add() => self.outcome = Some(Ok(())),
+            (None, _) if self.has_nothing_to_add() => {
+                self.spool.discard(|_, _| true);
+                (self.capture, self.outcome) = (Capture::Ended, Some(Ok(())));
+            }
             (None, _) if std::mem::take(&mut self.news.chosen) => {
                 self.claim(source.map(|info| info.session));
             }

@@ -156,8 +156,12 @@ impl Writer {
         let places =
             window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
         let settled: Vec<_> = places.map(|place| settled.has(place)).collect();
-        let mut chunks = window.chunks;
-        chunks[..behind].iter_mut().for_each(Chunk::forget_refusals);
+        // What it refused before the seam was the other capture's to count.
+        let skew = window.skew(&self.mark).filter(|_| gap.is_none_or(|gap| gap.frames.is_some()));
+        let (seam_at, mut chunks) =
+            (passed.saturating_add_signed(skew.unwrap_or(0)), window.chunks);
+        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= seam_at);
+        earlier.for_each(Chunk::forget_refusals);
         let mut joined = self.fit(chunks.drain(taken).collect(), &settled, held)?;
         // A drop is dated late, so either capture may have left some to the other.
         if gap.is_none() && self.mark.last_drop.or(joined.tap.mark.last_drop).is_some() {
