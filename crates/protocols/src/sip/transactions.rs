@@ -6,13 +6,12 @@
 
 use std::collections::VecDeque;
 
-use seine_model::{SECOND, Time};
+use seine_model::{Digest, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use super::head::{Answer, FORBIDDEN, Head};
 use crate::Service;
-use crate::credentials::Credentials;
-use crate::protocol::Emit;
+use crate::protocol::{Emit, Finding};
 
 /// One beyond this many takes the place of the oldest. A trunk has many at once.
 const MAX_REMEMBERED: usize = 256;
@@ -30,7 +29,8 @@ struct Request {
     transaction: u64,
     forward: bool,
     answer: Answer,
-    /// When it was judged. It stays a while, so that a retransmission is not judged again.
+    /// When it was judged. It stays a while, so that a retransmission is not judged again, and
+    /// keeps its user only if that was let in.
     judged: Option<Time>,
 }
 
@@ -72,14 +72,15 @@ impl Transactions {
     }
 
     fn response(&mut self, forward: bool, status: u16, head: &Head, now: Time, emit: Emit) {
-        let is_answered = |request: &&mut Request| {
+        let is_answered = |request: &Request| {
             request.transaction == head.transaction
                 && request.forward != forward
                 && request.judged.is_none()
         };
-        if let Some(request) = self.requests.iter_mut().find(is_answered) {
+        if let Some(index) = self.requests.iter().position(is_answered) {
+            let request = &mut self.requests[index];
             request.judged = Some(now);
-            let value = request.answer.nonce;
+            let (value, user) = (request.answer.nonce, std::mem::take(&mut request.answer.user));
             let was_fresh =
                 self.nonces.iter().any(|nonce| (nonce.value, nonce.status) == (value, status));
             self.nonces.retain(|nonce| nonce.value != value);
@@ -87,9 +88,16 @@ impl Transactions {
             if is_challenge {
                 remember(&mut self.nonces, Nonce { value, status, time: now });
             }
-            if status < 300 || status == FORBIDDEN || (is_challenge && was_fresh) {
-                let credentials = Credentials::of_user(std::mem::take(&mut request.answer.user));
-                emit(credentials.judged(Service::Sip, status < 300));
+            // Whoever has just been let in is forbidden for some other reason than the password.
+            let was_let_in = |earlier: &Request| {
+                earlier.judged.is_some() && !user.is_empty() && earlier.answer.user == user
+            };
+            let is_forbidden = status == FORBIDDEN && !self.requests.iter().any(was_let_in);
+            if status < 300 || is_forbidden || (is_challenge && was_fresh) {
+                emit(Finding::login(Service::Sip, status < 300, &user, Digest::UNKNOWN));
+            }
+            if status < 300 {
+                self.requests[index].answer.user = user;
             }
         }
         for &value in &head.challenges {

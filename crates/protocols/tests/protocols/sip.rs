@@ -125,6 +125,14 @@ fn a_call_that_is_forbidden_is_no_wrong_password() {
 }
 
 #[test]
+fn nor_is_a_registration_that_is_forbidden_to_a_user_who_was_just_let_in() {
+    let judged = |number, user, status| [answer(number, user, "a"), response(number, status, "")];
+    let script = [(1, "ann", 200), (2, "ann", 403), (3, "bob", 403), (4, "bob", 403)];
+    let script = script.map(|(number, user, status)| judged(number, user, status)).concat();
+    check_both(&script, &["+ann", "-bob", "-bob"]);
+}
+
+#[test]
 fn a_close_before_any_data_hides_nothing() {
     let script = [Step::Close, up("\r\n"), answer(1, "ann", "a"), response(1, 403, "")];
     check(5060, &script, &["-ann"]);
