@@ -15,6 +15,8 @@ use crate::table::{Reaper, Slot, Table};
 
 /// In the place of a protocol, in the key of some credentials. No event has it.
 const CREDENTIALS: u8 = u8::MAX;
+/// For this long after a login, further ones to the same account are routine.
+const ROUTINE: Time = 300 * SECOND;
 
 /// What a client last found at a service. Every entry of credentials has the first.
 const REACHED: u16 = 1;
@@ -59,6 +61,13 @@ impl History {
     #[inline]
     fn admits(&mut self, config: &Config, event: &mut Event) -> bool {
         let (ends, now, limits) = (&event.endpoints, event.moment.time, &config.limits);
+        if let EventData::LoginSucceeded { user, routine, .. } = &mut event.data {
+            let account = credentials(ends, user, Digest::UNKNOWN);
+            *routine = self.find(&account, now).is_some();
+            if !*routine {
+                self.add(&account, REACHED, now, ROUTINE);
+            }
+        }
         match &mut event.data {
             EventData::ContactMade { late, stray, .. } => {
                 let (service, clock) = (service(ends), serial(now, None));
@@ -112,6 +121,13 @@ impl History {
 
     /// Has an entry that is still there last for another `life`.
     fn renew(&mut self, key: &Packet, now: Time, life: Time) -> Option<&mut Flow> {
+        let entry = self.find(key, now)?;
+        entry.deadline = now.saturating_add(life);
+        Some(entry)
+    }
+
+    #[inline]
+    fn find(&mut self, key: &Packet, now: Time) -> Option<&mut Flow> {
         fn find<'a, K: Key>(table: &'a mut Table<K>, key: K, seed: &Seed) -> Option<&'a mut Flow> {
             let spot = table.find(&key, key.hash(seed));
             table.flow(spot)
@@ -120,9 +136,7 @@ impl History {
             true => find(&mut self.narrow, Narrow::of(key).0, &self.seed),
             false => find(&mut self.wide, Wide::of(key).0, &self.seed),
         };
-        let entry = entry.filter(|entry| entry.deadline > now)?;
-        entry.deadline = now.saturating_add(life);
-        Some(entry)
+        entry.filter(|entry| entry.deadline > now)
     }
 
     fn add(&mut self, key: &Packet, state: u16, now: Time, life: Time) {

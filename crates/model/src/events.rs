@@ -43,6 +43,7 @@ declare_events! {
         password: Digest,
         repeated: bool,
         spoofable: bool,
+        routine: bool = "for all but one in 5 minutes of this client's logins to this account",
     }
     KeyRefused "key_refused" "an SSH connection in which keys were refused closes with no login" {
         service: ServiceId,

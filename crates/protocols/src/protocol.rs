@@ -160,7 +160,14 @@ impl<'a> Finding<'a> {
         let (service, user) = (service.into(), cut_user(user));
         let (repeated, spoofable) = (false, false);
         let data = match succeeded {
-            true => EventData::LoginSucceeded { service, user, password, repeated, spoofable },
+            true => EventData::LoginSucceeded {
+                service,
+                user,
+                password,
+                repeated,
+                spoofable,
+                routine: false,
+            },
             false => EventData::LoginFailed { service, user, password, repeated, spoofable },
         };
         Self { data, from_client: false }

@@ -2,9 +2,11 @@
 
 mod common;
 
+use std::collections::HashMap;
+
 use common::{NOTHING, Run, addr, event, host, with_fields};
 use seine_model::EventKind::{self, LoginFailed, LoginSucceeded, LongSession, ShortSession};
-use seine_model::{Addr, Event, SECOND, Value};
+use seine_model::{Addr, Event, SECOND, Time, Value};
 use seine_protocols::Service;
 use seine_rules::Keyed;
 
@@ -15,11 +17,12 @@ const NAT: Addr = Addr::v4(0xc000_0264);
 struct Logins {
     run: Run,
     sent: Vec<(Addr, Addr, String, u64)>,
+    routine_until: HashMap<(Addr, Addr, String), Time>,
 }
 
 impl Logins {
     fn new() -> Self {
-        Self { run: Run::new("", &[]), sent: Vec::new() }
+        Self { run: Run::new("", &[]), sent: Vec::new(), routine_until: HashMap::new() }
     }
 
     /// A password of 0 does not show.
@@ -27,6 +30,11 @@ impl Logins {
         let credentials = (pair.0, pair.1, user.to_owned(), password);
         let repeated = password != 0 && self.sent.contains(&credentials);
         self.sent.push(credentials);
+        let until = self.routine_until.entry((pair.0, pair.1, user.to_owned())).or_default();
+        let routine = self.run.now < *until;
+        if kind == LoginSucceeded && !routine {
+            *until = self.run.now + 300 * SECOND;
+        }
         let mut login = event(kind, pair.0, pair.1, 143);
         login.flow_serial = self.sent.len() as u32;
         login.endpoints.client_port = self.sent.len() as u16;
@@ -34,6 +42,7 @@ impl Logins {
             ("user", Value::Text(user.as_bytes())),
             ("password", Value::Number(password)),
             ("repeated", Value::Number(repeated.into())),
+            ("routine", Value::Number(routine.into())),
         ];
         self.run.send(with_fields(login, &fields));
     }

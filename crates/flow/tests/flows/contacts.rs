@@ -212,3 +212,23 @@ fn credentials_are_repeated_for_half_an_hour_across_connections() {
     let repeated = Vec::from_iter(failures.iter().map(|seen| seen.marks == ["repeated"]));
     assert_eq!(repeated, tries.map(|each| each.4)[1..]);
 }
+
+#[test]
+fn one_login_to_an_account_in_five_minutes_is_not_routine() {
+    let mut talk = Talk::tcp(21);
+    let logins = [
+        (0, "ann", false),
+        (1, "bob", false),
+        (200, "ann", true),
+        (299, "ann", true),
+        (301, "ann", false),
+    ];
+    for (second, user, _) in logins {
+        connect(&mut talk, second * 1000).say(DOWN, "220 ready\r\n");
+        talk.say(UP, format!("USER {user}\r\n")).say(DOWN, "331 go on\r\n");
+        talk.say(UP, format!("PASS {second}\r\n")).say(DOWN, "230 in\r\n");
+    }
+    let found = talk.run(&config(&[LoginSucceeded])).0;
+    let routine = Vec::from_iter(found.iter().map(|seen| seen.marks == ["routine"]));
+    assert_eq!(routine, logins.map(|each| each.2));
+}

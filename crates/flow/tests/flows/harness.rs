@@ -43,7 +43,8 @@ impl Seen {
         let field = |names: [&str; 2]| names.into_iter().find_map(|name| data.field(name));
         let text = field(["user", "domain"]).map_or(&[][..], Value::text).into();
         let number = field(["flags", "pattern"]).map_or(0, Value::number) as u32;
-        let mut marks = vec!["answered", "late", "stray", "refused", "followed_up", "repeated"];
+        let mut marks =
+            vec!["answered", "late", "stray", "refused", "followed_up", "repeated", "routine"];
         marks.retain(|name| data.field(name).is_some_and(|value| value.number() != 0));
         Self { kind: data.kind(), moment, ends, flow: flow_serial.into(), text, number, marks }
     }

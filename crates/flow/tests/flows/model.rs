@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use seine_model::EventKind::{self, *};
-use seine_model::{Addr, Digest, Endpoints, EventData, Limits, Moment, Packet, Stamp, Time, proto};
+use seine_model::{
+    Addr, Digest, Endpoints, EventData, Limits, Moment, Packet, SECOND, Stamp, Time, proto,
+};
 use seine_protocols::{Conversation, Readers};
 
 use crate::harness::{ACK, FIN, RST, SYN, Seen};
@@ -274,6 +276,20 @@ impl<'a> Model<'a> {
                             let last = self.credentials.insert(key, moment.time);
                             *repeated = last
                                 .is_some_and(|last| moment.time - last < self.limits.credentials);
+                        }
+                        if let EventData::LoginSucceeded { user, routine, .. } = &mut found.data {
+                            let key = (
+                                ends.client,
+                                ends.server,
+                                ends.zone,
+                                user.to_vec(),
+                                Digest::UNKNOWN,
+                            );
+                            let last = self.credentials.get(&key);
+                            *routine = last.is_some_and(|last| moment.time - last < 300 * SECOND);
+                            if !*routine {
+                                self.credentials.insert(key, moment.time);
+                            }
                         }
                         let event = seine_model::Event {
                             moment,
