@@ -155,6 +155,24 @@ fn an_uncounted_frame_breaks_the_fifth() {
 }
 
 #[test]
+fn a_blind_spot_with_no_loss_breaks_the_fifth() {
+    let lossless_west = |spots: Vec<seine_detect::BlindSpot>| {
+        broken(|r| {
+            let sources = r.receipts.iter_mut().flat_map(|receipt| &mut receipt.sources);
+            for west in sources.filter(|source| source.name == "west") {
+                (west.offered, west.refused, west.refusals) = (west.accepted, 0, Vec::new());
+                west.blind_spots = spots.clone();
+            }
+            let packets = &mut r.status.packets;
+            (packets.offered, packets.refused, r.status.sources[1].refused) = (190, 10, 0);
+            packets.refused_by_reason.insert("overload".into(), 10);
+        })
+    };
+    assert!(lossless_west(Vec::new()).is_empty());
+    assert_eq!(lossless_west(vec![seine_detect::BlindSpot::of_all(0..1)]), [5]);
+}
+
+#[test]
 fn percentiles_are_nearest_ranks() {
     let delays = Delays::of((1..=200).rev().map(f64::from)).unwrap();
     let expected = [100.0, 180.0, 198.0, 200.0];

@@ -36,7 +36,8 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
     if batch.group_key.is_some() && batch.refusals.iter().any(|run| run.reason == Refusal::Late) {
         // The other sources' tries of that time have been judged already.
         let is_missed = batch.tap.is_some() && is_one_way;
-        let until = if batch.tap.is_some() { batch.promised } else { before.promised };
+        let is_all_late = batch.tap.is_some() && batch.accepted == 0;
+        let until = if is_all_late { batch.promised } else { before.promised };
         let reach = if is_missed { Reach::Everyone } else { Reach::Own };
         spots.push(BlindSpot::of_all(before.promised..until).reaching(reach));
     }

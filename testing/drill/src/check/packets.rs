@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 
-use seine_detect::{Receipt, SourceReceipt};
+use seine_detect::{Reach, Receipt, SourceReceipt};
 
 use crate::Record;
 
@@ -52,6 +52,11 @@ pub(super) fn refusals_agree(record: &Record, receipt: &Receipt) -> Vec<String> 
             *by_reason.entry(range.reason.to_string()).or_default() += frames;
         }
         breaches.agree(&format!("{name}, refused"), *refused, ("their ranges", listed));
+        // The reference trusts these, so they could hide any scan.
+        let is_blind = source.blind_spots.iter().any(|spot| spot.reach != Reach::Handshakes);
+        if is_blind && *refused == 0 && source.blind_spans.is_empty() {
+            breaches.0.push(format!("{name}: it has blind spots, and has lost no frame"));
+        }
         let status = record.status.sources.iter().find(|known| known.name == *name);
         let counts = status.map_or((0, 0), |known| (known.accepted, known.refused));
         let what = format!("{name}, accepted and refused");
