@@ -49,7 +49,8 @@ clock. Capping the horizon in control instead would leave the future frames in t
 The time that journals hear leaves out what taps have reached, and a lead starts only at 0.5 s, so a source cannot creep ahead either.
 
 ## What stays unproved
-- A frame and its only twin, of which each of two machines saw one, are taken for the same if the frames before them agree too.
+- A capture that began after a landmark's time needs a second one to agree, since a seed took a frame's only twin for it and lost 201
+  frames. Two frames that both recur once, or one on an earlier mirror, can still deceive a capture that has only just begun.
 - Counting on from a landmark across equal frames trusts that neither mirror left one out.
 - In a loop of over 4,096 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
 - A boot that began and ended within one outage is misdated if its clock was wrong throughout and is right after it.

@@ -120,7 +120,15 @@ impl Window {
             return Ok(Seam::Whole(self.before(later)?));
         }
         let landmarks = mark.landmarks();
-        if let Some(settled) = landmarks.iter().find_map(|it| self.settle_by(it, mark, FAR)) {
+        // A capture that began after a frame's time may have seen only its twin.
+        let since = self.chunks[0].tap.mark.since;
+        let mut found =
+            landmarks.iter().filter_map(|it| Some((it, self.settle_by(it, mark, FAR)?)));
+        let newest = found.next().filter(|(landmark, settled)| {
+            since <= landmark.time
+                || found.any(|(_, other)| other.end.abs_diff(settled.end) < mark.tail.len())
+        });
+        if let Some((_, settled)) = newest {
             // Two young captures have yet to see whether the frame recurs.
             let is_young =
                 (self.span.end - self.span.start).max(mark.until.saturating_sub(mark.since)) < FAR;

@@ -196,7 +196,7 @@ impl Writer {
         held: &Holdings,
     ) -> Result<Chunk, SliceError> {
         let shape = &held.map.shape;
-        let is_usable = chunks.iter().all(|chunk| is_complete(chunk, held));
+        let is_usable = chunks.iter().all(|chunk| is_complete(chunk, self.floor, held));
         let late_before = match is_usable {
             false => Time::MAX,
             // Time has gone on without the source. A later time would put a frame out of order
@@ -268,8 +268,8 @@ impl Writer {
 }
 
 /// Whether a chunk holds all that the rules of its time can read. One that was encoded while its
-/// ingress could not hear of a change may not.
-fn is_complete(chunk: &Chunk, Holdings { map, known_rules, .. }: &Holdings) -> bool {
+/// ingress could not hear of a change may not. No frame's time will be before `floor`.
+fn is_complete(chunk: &Chunk, floor: Time, Holdings { map, known_rules, .. }: &Holdings) -> bool {
     let (Some(first), Some(last)) = (chunk.first, chunk.batch.last) else { return true };
     let needs =
         |rules: &RuleSet| Program::compile(rules).ok().map(|program| program.needs().clone());
@@ -277,7 +277,7 @@ fn is_complete(chunk: &Chunk, Holdings { map, known_rules, .. }: &Holdings) -> b
         || chunk.encoding.rules.iter().filter_map(|number| needs(known_rules.get(number)?));
     let from = in_force(&map.rules, first).map_or(0, |(from, _)| from);
     chunk.encoding.zones == map.shape.zones
-        && map.rules.range(from..=last.max(from)).all(|(_, version)| {
+        && map.rules.range(from..=last.max(floor).max(from)).all(|(_, version)| {
             chunk.encoding.rules.contains(&version.number)
                 || needs(&version.rules)
                     .is_some_and(|wanted| covered().any(|had| had.covers(&wanted)))

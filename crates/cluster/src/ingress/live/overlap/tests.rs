@@ -144,6 +144,13 @@ fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
 }
 
 #[test]
+fn a_capture_that_began_after_a_frame_does_not_take_its_twin_for_it() {
+    let wire = wire(MS, |n| u32::from(n == 7_900 || n == 8_900));
+    let (seam, _) = seam(&wire, &wire, 1, MARK_AT + 100 * MS..14 * SECOND);
+    assert!(matches!(seam, Seam::Gap(..)), "{seam:?}");
+}
+
+#[test]
 fn a_long_silence_is_whole_at_once_and_a_sure_gap_holds_no_time_back() {
     let soon = 0..MARK_AT + 200 * MS;
     let silent = vec![(SECOND, 7), (2 * SECOND, 7), (MARK_AT + MS, 7)];
