@@ -219,7 +219,8 @@ impl Window {
         let newer_half = matched.iter().min().map_or(end, |&oldest| oldest.max(end - count / 2));
         let early = (newer_half..end).filter(|place| !matched.contains(place));
         let swapped = early.chain(matched.iter().copied().filter(|&place| place >= end)).collect();
-        Some(Settled { end, swapped })
+        // Amid losses, a frame that looks swapped is as likely one that a capture lacks.
+        Some(Settled { end, swapped }).filter(|settled| !is_strict || settled.swapped.is_empty())
     }
 
     /// Each chunk, with the places of its frames.
