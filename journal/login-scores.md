@@ -10,7 +10,7 @@ A guess adds 8 points. A login takes back up to 3 typos on its own account, and 
 
 | question | options | choice |
 |---|---|---|
-| What does a login earn? | Something each time lets one account pay for anything. Nothing but its typos accuses a crowd, where up to 6% of logins fail for good: stale devices, typos in the name, people who give up. | Once in 5 minutes for each account. By estimate, once a minute lets one mail client hide 90 slow guesses in 12 h, and once an hour leaves a crowd in debt. Five minutes hides 18. |
+| What does a login earn? | Something each time lets one account pay for anything. Nothing but its typos accuses a crowd, where up to 6% of logins fail for good: stale devices, typos in the name, people who give up. | Once in 5 minutes for each account. By estimate, once a minute lets one mail client hide 90 slow guesses in 12 h, and once an hour leaves a crowd in debt. Five minutes still hid 18, and spared 45 guesses in 8 h, so in `slow_guessing` only a client with 8 accounts earns points. |
 | Whose typos, on SSH? | By client and server, as before, hides guessing. By client port can be forged by binding the port. | By connection, since a server allows no change of user. |
 | Who remembers the 5 minutes? | A table in each rule took 39 MB on workers for 50,000 accounts. | The pair's history, once, as `routine`. |
 | Many clients at one server | Clearing a client at any login let a botnet share one account. | A client is cleared only when all its failures were typos. |
@@ -25,13 +25,16 @@ looks like one host with many addresses, and needs `threshold` for that prefix.
 ## Numbers
 | | 0.2.0 | now |
 |---|---|---|
-| lines, and of those code | 604, 487 | 431, 342 |
+| lines, and of those code | 604, 487 | 441, 351 |
 | settings, and of those beyond `threshold` and `window` | 62, 38 | 28, 4 |
 | 150,000 good IMAP logins of 50,000 clients, login rules only: store | 19.1 MB | 0 |
 | the same: updates | 450,000 | 100,000 |
 | the same: CPU of three keepers, three runs each | 1.31-1.36 s | 0.40-0.45 s |
 | the same: state on workers | 11.6 MB | 18.2 MB |
 | the same: CPU of two worker nodes | 0.69-0.71 s | 0.70-0.81 s |
+
+One case got worse: 30 guesses on many accounts, behind an address where 200 accounts log in, were named by the old ratio and are now
+paid for. At 16 accounts a guess, by estimate, the worst honest crowd would barely cover its own failures.
 
 The aim of half the lines was missed. Each of the twelve rules keeps its own subject, evidence and sentence. Dropping the typo
 tables would save about 25 lines, but each account would then have to earn 3 guesses, and a crowd would hide a sprayer.

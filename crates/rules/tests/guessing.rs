@@ -229,6 +229,17 @@ fn typos_in_a_crowd_do_not_add_up_over_hours_but_guesses_at_one_account_do() {
 }
 
 #[test]
+fn a_few_accounts_of_ones_own_excuse_no_slow_guess() {
+    let mut logins = Logins::new();
+    for nth in 0..40 {
+        logins.run.now += 600 * SECOND;
+        (0..7).for_each(|own| logins.send(LoginSucceeded, (NAT, SERVER), &format!("own{own}"), 1));
+        logins.send(LoginFailed, (NAT, SERVER), &format!("victim{nth}"), 7);
+    }
+    assert_eq!(logins.rules(), ["slow_guessing"]);
+}
+
+#[test]
 fn each_server_that_was_entered_is_named() {
     let mut logins = Logins::new();
     for (server, failures) in [(host(1), 10), (host(2), 1), (host(3), 0), (host(4), 5)] {
