@@ -54,3 +54,9 @@ The time that journals hear leaves out what taps have reached, and a lead starts
 - Counting on from a landmark across equal frames trusts that neither mirror left one out.
 - In a loop of over 4,096 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
 - A boot that began and ended within one outage is misdated if its clock was wrong throughout and is right after it.
+
+## Open: the jump in time at a seam
+A whole takeover by a mirror that is 1.3 s late stamps the frames after the seam 1.3 s later. A handshake that straddles the seam then
+looks unanswered, and two honest clients were named. At 0.5 s none was. A blind spot for other taps' handshakes did not help, and one for the
+tap's own tries would hide the scans of the second before. Taking the delay out of the stamps for good would delay every alert by as much.
+The untried way is to spread the jump: let time run at double speed after the seam, until it has met the new capture's.
