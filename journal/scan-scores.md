@@ -35,6 +35,7 @@ threshold is three times as high. It is a constant, so it buys an attacker 50 mi
   20 s, and new dead ones keep coming. At 6% of loss that was named. Misses that answers have made good are now a sign of honest trouble.
 - **A threshold of 1 never fired,** since the first miss returned before the test. The check of prices found it.
 - **A score for each subnet** cost an entry for every miss, and had no servers to show. It is now a set, kept only for clients in doubt.
+- **Counting silent DNS servers by domain alone** named resolvers whose lame servers share a CDN's domain. A domain again takes four times as many as a name.
 - **Remembering every stray miss** cost 3 MiB for 20,000 spoofed segments that no rule counts.
 
 ## Numbers
@@ -42,7 +43,7 @@ One build with each release's scan rules alone, on a machine with a load of abou
 
 | | 0.1.0 | 0.2.0 | scores |
 |---|---|---|---|
-| Lines, settings | | 583, 59 | 379, 29 |
+| Lines, settings | | 583, 59 | 378, 29 |
 | 2M good connections of 100,000 clients: store, one copy | 0 | 197 MB | 0 |
 | The same: CPU of three keepers, three runs | 0.5 s | 8.2-9.0 s | 2.5-3.1 s |
 | The generator's mix: updates a packet | 0.0058 | 0.0093 | 0.0092 |
@@ -59,6 +60,8 @@ attacks, about 13,350.
 - An outage is known only if the client used one of its servers within the last minute. 0.2.0 remembered subnets for five.
 - A peer whose usual port is wholly dead is named at 75 misses a minute, where 0.2.0 allowed 200.
 - A client on a slow link is named at 75 misses, where 0.2.0 named it at 25 once they were 5 s old.
+- Answers are now taken off the misses, so a scan that finds hosts is named later: with 5% of answers on a high port, at about twice the threshold.
+- A monitor that pings 50 dead hosts in a row is named, however many answered before them.
 - A conversation that the tap sees one way counts as an answer, as before, and a scanner can forge it. `unconfirmed_scan` bounds that
   outside its busy ports.
 - Every alert says that it could be spoofed. A handshake elsewhere proves that the address is live, and not that it sent the probes.

@@ -161,3 +161,17 @@ fn a_client_that_misses_nothing_takes_no_memory_in_the_store() {
     assert_eq!((bytes(&run), run.central_updates), (before, 0));
     assert_eq!(run.updates.len(), 20_000);
 }
+
+#[test]
+fn silent_dns_servers_take_four_times_as_many_if_only_the_domain_is_the_same() {
+    let ask = |run: &mut Run, nth| {
+        let (query, name) =
+            (contact(EventKind::DnsQuery, UDP, server(nth), 53), format!("{nth}.a.example"));
+        run.send(common::with_texts(
+            query,
+            &[("name", name.as_bytes()), ("registered_domain", b"a.example")],
+        ));
+        run.send(contact(ContactMissed, UDP, server(nth), 53));
+    };
+    price("udp_sweep", 200, FREE).holds(&ask, &|_, _| {});
+}
