@@ -108,3 +108,6 @@ The simulator now works out each wire's losses from its frames, and each withhel
 - My own thinning used the key where receipts left it out, and failed a sixth of all seeds.
 
 A tap that carries its first halves while it is away still gets their clients' tries counted, and no sample can foresee that.
+
+A stop cut off the follow-ups of the tries in flight, which named honest clients at every SIGTERM. Doubting the whole last second
+would hide a scan that ends just before a stop, so only the last 0.3 s are in doubt.

@@ -14,6 +14,9 @@ const LISTED: usize = 1_024;
 /// The end of an absence that only the tap's return cuts short. JSON readers can hold it.
 const OPEN_ENDED: Time = i64::MAX as Time;
 
+/// How long a try and its follow-up take on a slow path.
+const IN_FLIGHT: Time = SECOND * 3 / 10;
+
 impl Control {
     /// Takes news of a source, before time goes on without it.
     pub(super) fn begin_absence(&mut self, source: SourceId, progress: &Progress) {
@@ -46,6 +49,10 @@ impl Control {
                 (is_missed && others_go_on).then(|| absence(SECOND + 1, length, Reach::Everyone))
             }
         });
+        if progress.standing == Standing::Ended && info.live {
+            // This falls within the wait of only those tries whose sequel the stop has cut off.
+            begun.push(absence(SECOND - IN_FLIGHT, 1, Reach::Own));
+        }
         // However long it stays away, a client that goes on may have had its answer there.
         begun.extend((is_one_way && has_others).then(|| absence(0, OPEN_ENDED, Reach::Handshakes)));
         if !begun.is_empty() {
@@ -141,7 +148,11 @@ mod tests {
             missed(100, 110, 110)
         );
         assert_eq!(absences(Standing::LeftBehind, true, seal), missed(100, 110, NEVER));
-        assert_eq!(absences(Standing::Ended, true, |_| {}), missed(101, 114, NEVER));
+        let [others, handshakes] = missed(101, 114, NEVER);
+        assert_eq!(
+            absences(Standing::Ended, true, |_| {}),
+            [others, (100, 100, Reach::Own), handshakes]
+        );
     }
 
     #[test]
@@ -161,6 +172,6 @@ mod tests {
     #[test]
     fn a_tap_that_sees_both_sides_is_not_missed() {
         assert_eq!(absences(Standing::LeftBehind, false, |_| {}), [(100, 100, Reach::Own)]);
-        assert_eq!(absences(Standing::Ended, false, |_| {}), []);
+        assert_eq!(absences(Standing::Ended, false, |_| {}), [(100, 100, Reach::Own)]);
     }
 }
