@@ -26,11 +26,12 @@ const MIN_HELLO_BYTES: u32 = 150;
 /// The client's last flight of the handshake. In TLS 1.3: with each hash, with or without
 /// ChangeCipherSpec, and with or without a close. In TLS 1.2: resumed, with each usual curve, and RSA.
 const TLS13_FLIGHT_BYTES: &[u32] = &[58, 64, 74, 80, 82, 88, 98, 104];
-const TLS12_FLIGHT_BYTES: &[u32] = &[43, 51, 85, 93, 118, 126, 158, 194, 318, 358];
+const TLS12_FLIGHT_BYTES: &[u32] = &[51, 93, 126, 158, 194, 318, 358];
+const TLS12_CHACHA_FLIGHT_BYTES: &[u32] = &[43, 85, 118];
 /// The longest of TLS 1.3 that a command can follow.
 const OPEN_FLIGHT_BYTES: u32 = 80;
-/// The alert that closes a session, in TLS 1.3 and under the two usual ciphers of TLS 1.2.
-const CLOSE_NOTIFY_BYTES: &[u32] = &[24, 23, 31];
+/// The alert that closes a session.
+const CLOSE_NOTIFY_BYTES: u32 = 2;
 /// A command of four letters, such as QUIT, holds no credentials.
 const MIN_ARGUMENT_BYTES: u32 = 7;
 /// A shorter reply is a prompt or a plain "OK", and a longer one lists capabilities or mail.
@@ -90,6 +91,18 @@ enum Handshake {
     /// The server may have asked for another hello.
     Retried,
     Tls12,
+    Tls12Chacha,
+}
+
+impl Handshake {
+    /// The text in a record, without its header and tag, and its type in TLS 1.3 or its nonce under AES.
+    fn text(self, record_bytes: u32) -> u32 {
+        record_bytes.saturating_sub(match self {
+            Self::Usual | Self::Retried => 22,
+            Self::Tls12 => 29,
+            Self::Tls12Chacha => 21,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,7 +168,8 @@ impl Encrypted {
         // The close may be forged, so without an event the session is still followed.
         let mut whole = self.clone();
         whole.end_exchange(limits);
-        let client_spoke_last = self.reply == 0 && !CLOSE_NOTIFY_BYTES.contains(&self.request);
+        let client_spoke_last =
+            self.reply == 0 && self.handshake.text(self.request) != CLOSE_NOTIFY_BYTES;
         let is_refused = matches!(whole.stage, Stage::Refused | Stage::Leaving);
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
@@ -180,10 +194,14 @@ impl Encrypted {
                 self.handshake = Handshake::Tls12;
                 0
             }
+            Some(1) if TLS12_CHACHA_FLIGHT_BYTES.contains(&request) => {
+                self.handshake = Handshake::Tls12Chacha;
+                0
+            }
             Some(1) if TLS13_FLIGHT_BYTES.contains(&request) => 0,
             // A client need not wait for the greeting.
             Some(1) => request.saturating_sub(OPEN_FLIGHT_BYTES).max(1),
-            _ if CLOSE_NOTIFY_BYTES.contains(&request) => 0,
+            _ if self.handshake.text(request) == CLOSE_NOTIFY_BYTES => 0,
             _ => request,
         };
         if client_bytes > 0 && reply > 0 {
@@ -201,9 +219,7 @@ impl Encrypted {
     }
 
     fn next_stage(&self, request: u32, reply: u32, has_tickets: bool, limits: &Limits) -> Stage {
-        // A record's header and tag, and in TLS 1.3 its type, or else its nonce.
-        let overhead = if self.handshake == Handshake::Tls12 { 29 } else { 22 };
-        let text = |bytes: u32| bytes.saturating_sub(overhead);
+        let text = |bytes| self.handshake.text(bytes);
         let is_prompt = |&reply: &u32| text(reply) < *limits.refusal_bytes.start();
         let was_prompted = self.replies.iter().any(is_prompt);
         let is_try = (limits.opens_with_login || self.client_bytes > 0)

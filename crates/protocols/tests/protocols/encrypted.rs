@@ -44,8 +44,12 @@ fn a_session_with_no_room_for_credentials_is_neither() {
 }
 
 /// The lengths are those of the text, as Dovecot and Postfix write it.
-fn dialogue(port: u16, is_tls12: bool, exchanges: &[(usize, usize)], expected: &[&str]) {
-    let (flight, seal) = if is_tls12 { (93, 29) } else { (80, 22) };
+fn dialogue(
+    port: u16,
+    (flight, seal): (usize, usize),
+    exchanges: &[(usize, usize)],
+    expected: &[&str],
+) {
     let mut script = session(&Vec::from_iter(exchanges.iter().map(|&(a, b)| (a + seal, b + seal))));
     script[2] = up(vec![7; flight]);
     check(port, &script, expected);
@@ -54,9 +58,8 @@ fn dialogue(port: u16, is_tls12: bool, exchanges: &[(usize, usize)], expected: &
 #[test]
 fn a_short_session_must_end_in_what_could_be_a_refusal() {
     let (ehlo, quit, logout) = ((20, 170), (6, 15), (11, 60));
-    for is_tls12 in [false, true] {
-        let with =
-            |port, exchanges: &[_], expected: &[_]| dialogue(port, is_tls12, exchanges, expected);
+    for tls in [(80, 22), (93, 29), (85, 21)] {
+        let with = |port, exchanges: &[_], expected: &[_]| dialogue(port, tls, exchanges, expected);
         // Health checks.
         with(993, &[logout], &[]);
         with(993, &[(17, 150), logout], &[]);
@@ -67,16 +70,15 @@ fn a_short_session_must_end_in_what_could_be_a_refusal() {
         with(993, &[(30, 410), (30, 70), logout], &["long_session"]);
         // A mail of two bytes.
         with(465, &[ehlo, (33, 37), (24, 14), (23, 14), (6, 37), (7, 37), quit], &["long_session"]);
+        // No length of a user is taken for the alert that closes a session.
+        for user in 7..20 {
+            dialogue(995, tls, &[(user, 5), (8, 36), (6, 17)], &["short_session"]);
+        }
         // Refusals, the last of a user whose name is as short as QUIT.
         with(995, &[(6, 120), (10, 5), (17, 36), (6, 18)], &["short_session"]);
         with(993, &[(17, 150), (30, 55), logout], &["short_session"]);
         let guess = [(12, 18), (6, 18), (14, 62)];
-        dialogue(
-            465,
-            is_tls12,
-            &[&[ehlo], &guess[..], &guess, &[quit]].concat(),
-            &["short_session"],
-        );
+        dialogue(465, tls, &[&[ehlo], &guess[..], &guess, &[quit]].concat(), &["short_session"]);
     }
 }
 
