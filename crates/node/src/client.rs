@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use seine_cluster::status::Status;
+use seine_cluster::status::{ProblemKind, Status};
 use seine_cluster::{AlertReader, Operator, Page, Reply, Request, SavedAlert, Search, Survey};
 use seine_detect::ScheduledRules;
 use seine_rules::RuleSet;
@@ -205,9 +205,11 @@ impl Client {
 }
 
 pub fn problems(status: &Status) -> String {
-    match status.problems.is_empty() {
-        true => "it is still at work".into(),
-        false => status.problems.join("; "),
+    let causes =
+        status.named_problems.iter().filter(|each| each.kind != ProblemKind::RulesOutdated);
+    match Vec::from_iter(causes.map(|cause| cause.text.as_str())).join("; ") {
+        none if none.is_empty() => "it is still at work".into(),
+        causes => causes,
     }
 }
 

@@ -65,7 +65,7 @@ pub fn apply(
     }
     new.settings.splice(..0, kept.iter().cloned());
     let after = args::compile(&new).map_err(|error| {
-        let advice = "drop it with `seine rules apply --unset RULE.NAME`, or all with --reset";
+        let advice = "drop it with `seine rules apply --unset RULE.NAME` and try again, or drop all with --reset";
         usage(format!("{error}\nThat setting is one that the cluster has from earlier: {advice}"))
     })?;
 
