@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use seine_model::EventKind;
 
+use crate::analysis::Classes;
 use crate::graph::{Access, Typed, Value, field};
 use crate::lookup::Lookup;
 use crate::operators::{Binary, Unary};
@@ -165,12 +166,28 @@ pub struct Compiled {
     pub in_order: bool,
     /// How many registers it uses.
     pub registers: usize,
-    pub whole: Stage,
-    pub shard: Vec<Op>,
+    pub classes: Classes,
+    pub general: OnEvent,
+    /// The same without what one class of events decides, by the class's index.
+    pub specialised: Vec<Option<OnEvent>>,
     /// Chooses the partition in which `keyed` runs.
     pub route: Slot,
     pub keyed: Stage,
     pub central: Stage,
+}
+
+/// The code that starts from an event: all of the handler, or the shard's part.
+#[derive(Debug)]
+pub struct OnEvent {
+    pub whole: Stage,
+    pub shard: Vec<Op>,
+}
+
+impl Compiled {
+    #[inline]
+    pub fn on(&self, class: Classes) -> &OnEvent {
+        self.specialised.get(class.index()).and_then(Option::as_ref).unwrap_or(&self.general)
+    }
 }
 
 #[test]

@@ -248,6 +248,25 @@ fn forcing_a_central_table_into_partitions_is_noticed() {
 }
 
 #[test]
+fn queued_events_on_specialised_code_equal_single_ones_on_general_code() {
+    for seed in seeds() {
+        let rng = &mut Rng::with_seed(seed);
+        let rules = rule_set(&[(); RULES].map(|()| rng.u64(..)), None);
+        let events = events(rng, 500, &mut Moment::default());
+        let [mut general, specialised] = [(); 2].map(|()| Program::compile(&rules).unwrap());
+        general.handlers.iter_mut().for_each(|handler| handler.specialised.clear());
+        let [mut plain, mut quick] = [general, specialised].map(|code| Whole::new(Arc::new(code)));
+        let (mut expected, mut found) = (Vec::new(), Vec::new());
+        for event in &events {
+            plain.event(event, &mut expected);
+            quick.queue(event, &mut found);
+        }
+        quick.flush(&mut found);
+        assert!(expected == found && plain.ignored() == quick.ignored(), "seed {seed}");
+    }
+}
+
+#[test]
 fn keeping_only_the_newest_values_changes_nothing_but_evidence() {
     for seed in seeds() {
         let rng = &mut Rng::with_seed(seed);

@@ -11,8 +11,8 @@ use crate::wire::{Texts, Word, int, word};
 
 #[derive(Debug)]
 pub enum Lookup {
-    /// Whether a number is one of these, which are sorted.
-    Ints(Vec<i64>),
+    /// Whether a number is one of these, which are sorted. Each sets the bit of its low byte.
+    Ints(Vec<i64>, [u64; 4]),
     Texts(BTreeSet<Vec<u8>>),
     /// Whether a name is one of these, or under one, in either case.
     Domains(BTreeSet<Vec<u8>>),
@@ -47,7 +47,11 @@ impl Lookup {
         match members.first() {
             Some(Constant::Text(_)) => Self::Texts(texts),
             Some(Constant::Prefix(_)) => Self::by_prefix(&prefixes, 0),
-            _ => Self::Ints(ints.into_iter().collect()),
+            _ => {
+                let mut low_bytes = [0; 4];
+                ints.iter().for_each(|&int| low_bytes[int as u8 as usize / 64] |= 1 << (int & 63));
+                Self::Ints(ints.into_iter().collect(), low_bytes)
+            }
         }
     }
 
@@ -88,9 +92,21 @@ impl Lookup {
         }
     }
 
+    #[inline]
     pub fn find(&self, value: Word, texts: &mut Texts) -> Word {
         match self {
-            Self::Ints(ints) => ints.binary_search(&int(value)).is_ok().into(),
+            Self::Ints(_, low_bytes)
+                if low_bytes[value as u8 as usize / 64] >> (value & 63) & 1 == 0 =>
+            {
+                0
+            }
+            _ => self.search(value, texts),
+        }
+    }
+
+    fn search(&self, value: Word, texts: &mut Texts) -> Word {
+        match self {
+            Self::Ints(ints, _) => ints.binary_search(&int(value)).is_ok().into(),
             Self::Texts(members) => members.contains(texts.get(value)).into(),
             Self::Domains(domains) => {
                 let name = texts.lowercase(value);

@@ -25,7 +25,7 @@ pub struct Program {
     /// The index of each table's rule.
     table_owners: Vec<usize>,
     pub(crate) handlers: Vec<Compiled>,
-    /// What each of them can act on.
+    /// What each of them can act on, apart from them so that skipping one reads little.
     classes: Vec<Classes>,
     /// The handlers of each kind of event, of each pattern, and of each rule's alerts.
     on_event: Vec<ByPort>,
@@ -101,7 +101,7 @@ impl Program {
 
     /// Each handler that can act on the event, in the rules' order.
     #[inline]
-    pub(crate) fn handlers_of(&self, event: &Event) -> impl Iterator<Item = usize> {
+    pub(crate) fn handlers_of(&self, event: &Event, class: Classes) -> impl Iterator<Item = usize> {
         let handlers = match event.data {
             EventData::StreamMatch { pattern, .. } | EventData::DatagramMatch { pattern, .. } => {
                 self.on_pattern.get(pattern.0 as usize)
@@ -112,7 +112,6 @@ impl Program {
         let listed =
             handlers.and_then(|handlers| handlers.listed.get(&event.endpoints.server_port));
         let mut listed = listed.map_or(&[][..], Vec::as_slice);
-        let class = Classes::of_event(&event.endpoints);
         let by_port = std::iter::from_fn(move || {
             let listed_first = listed.first().is_some_and(|b| any.first().is_none_or(|a| b < a));
             if listed_first { &mut listed } else { &mut any }.split_off_first().copied()
@@ -153,7 +152,9 @@ impl Program {
         };
         for (handler, route) in rule.handlers.iter_mut().zip(&layout.routes) {
             self.index(handler);
-            self.handlers.push(slice(handler, *route, &context));
+            let compiled = slice(handler, *route, &context);
+            self.classes.push(compiled.classes);
+            self.handlers.push(compiled);
             handler.check_size()?;
         }
         let tables = self.tables[first_table..].iter().enumerate();
@@ -169,7 +170,6 @@ impl Program {
     /// Files the handler that is about to be added under its trigger, and notes what it needs.
     fn index(&mut self, handler: &Handler) {
         let index = self.handlers.len();
-        self.classes.push(Classes::of_handler(handler));
         let (kind, lists, at) = match &handler.trigger {
             Trigger::Alert(rule) => return self.on_alert[*rule].push(index),
             Trigger::Event(kind) => (*kind, &mut self.on_event, *kind as usize),

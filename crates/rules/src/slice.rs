@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 
 use crate::Tier;
-use crate::analysis::{Layout, live};
+use crate::analysis::{Classes, Layout, live, may_hold};
 use crate::check::{Handler, Table, Trigger};
-use crate::code::{Compiled, Encoding, Op, RaiseOp, Slot, Stage, TableOp, Test};
+use crate::code::{Compiled, Encoding, OnEvent, Op, RaiseOp, Slot, Stage, TableOp, Test};
 use crate::graph::{Action, Condition, Effect, Entry, FALSE, Node, TRUE, Value, field};
 use crate::operators::{Binary, Unary};
-use crate::wire::{Repr, int};
+use crate::wire::{Repr, Word, int};
 
 /// The rule that a handler belongs to.
 pub struct Context<'a> {
@@ -46,8 +46,8 @@ pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> 
         let gate = tier.and_then(|tier| gates[(tier as usize).checked_sub(1)?].as_ref());
         gate.map_or(&[][..], |gate| &gate.certain)
     };
-    let write = |tier: Option<Tier>, needed: Vec<Value>| {
-        let mut writer = Writer::new(&slicer, tier, known(tier));
+    let write = |tier: Option<Tier>, needed: Vec<Value>, decided: &[Option<Word>]| {
+        let mut writer = Writer::new(&slicer, tier, known(tier), decided);
         // A shard runs one event at a time, and alerts come in the middle of a batch.
         if tier != Some(Tier::Shard) && !matches!(slicer.handler.trigger, Trigger::Alert(_)) {
             writer.prepare();
@@ -60,13 +60,20 @@ pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> 
     };
     // Without a keyed table any partition will do, and the client's is the likeliest to be shared.
     let route = slicer.slot(route.unwrap_or(field::CLIENT));
-    let central = write(Some(Tier::Central), Vec::new());
-    let keyed = write(Some(Tier::Keyed), needs(&central).collect());
-    let shard = write(Some(Tier::Shard), needs(&keyed).chain([route.register]).collect()).code;
-    let whole = write(None, Vec::new());
+    let central = write(Some(Tier::Central), Vec::new(), &[]);
+    let keyed = write(Some(Tier::Keyed), needs(&central).collect(), &[]);
+    let on_event = |decided: &[Option<Word>]| {
+        let needed = needs(&keyed).chain([route.register]).collect();
+        let shard = write(Some(Tier::Shard), needed, decided).code;
+        OnEvent { whole: write(None, Vec::new(), decided), shard }
+    };
+    let (general, classes) = (on_event(&[]), Classes::of_handler(slicer.handler));
+    let by_class = classes.known_by_class(&slicer.handler.graph).into_iter();
+    let specialised = by_class.map(|decided| decided.as_deref().map(on_event)).collect();
     let registers = slicer.handler.graph.values().len();
     let event = slicer.handler.trigger.kind();
-    Compiled { event, in_order: context.in_order, registers, whole, shard, route, keyed, central }
+    let in_order = context.in_order;
+    Compiled { event, in_order, registers, classes, general, specialised, route, keyed, central }
 }
 
 fn needs(stage: &Stage) -> impl Iterator<Item = Value> {
@@ -166,6 +173,8 @@ struct Writer<'a> {
     slicer: &'a Slicer<'a>,
     tier: Option<Tier>,
     known: &'a [Condition],
+    /// For each value, what it is in the class of events that this code is for. It may be empty.
+    decided: &'a [Option<Word>],
     stage: Stage,
     /// Each guard that the next op is under: its op, and how many values were ready before it.
     open: Vec<(Condition, usize, usize)>,
@@ -178,18 +187,28 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(slicer: &'a Slicer, tier: Option<Tier>, known: &'a [Condition]) -> Self {
+    fn new(
+        slicer: &'a Slicer,
+        tier: Option<Tier>,
+        known: &'a [Condition],
+        decided: &'a [Option<Word>],
+    ) -> Self {
         let (open, ready, zeroed, early) = Default::default();
-        Self { slicer, tier, known, stage: Stage::default(), open, ready, zeroed, early }
+        Self { slicer, tier, known, decided, stage: Stage::default(), open, ready, zeroed, early }
     }
 
     /// The effects of this tier that matter.
     fn own_effects(&self) -> impl Iterator<Item = &'a Effect> + use<'a> {
         let (Slicer { handler, context, live, .. }, tier) = (self.slicer, self.tier);
-        handler.effects.iter().filter(move |effect| {
-            let here = tier.is_none_or(|tier| context.layout.effect_tier(handler, effect) == tier);
-            here && (!effect.is_read() || effect.results.iter().any(|&at| live[usize::from(at)]))
-        })
+        let decided = self.decided;
+        handler.effects.iter().filter(move |effect| may_hold(&effect.guard, decided)).filter(
+            move |effect| {
+                let here =
+                    tier.is_none_or(|tier| context.layout.effect_tier(handler, effect) == tier);
+                here && (!effect.is_read()
+                    || effect.results.iter().any(|&at| live[usize::from(at)]))
+            },
+        )
     }
 
     fn effects(&mut self) {
@@ -246,7 +265,11 @@ impl<'a> Writer<'a> {
 
     fn send(&mut self, gate: &Gate, needed: &[Value]) {
         let any = Some(Condition { value: gate.any, holds: true }).filter(|any| any.value != TRUE);
-        self.enter(&[&gate.certain, any.as_slice()].concat());
+        let guard = [&gate.certain, any.as_slice()].concat();
+        if !may_hold(&guard, self.decided) {
+            return;
+        }
+        self.enter(&guard);
         needed.iter().for_each(|&value| self.provide(value));
         self.stage.code.push(Op::Send);
     }
@@ -255,9 +278,15 @@ impl<'a> Writer<'a> {
     fn testable(&self, guard: &[Condition]) -> Vec<Condition> {
         let is_testable = |condition: &&Condition| {
             let tier = self.slicer.tiers[usize::from(condition.value)];
-            self.tier.is_none_or(|own| tier <= own) && !self.known.contains(condition)
+            self.tier.is_none_or(|own| tier <= own)
+                && !self.known.contains(condition)
+                && self.decided(condition.value).is_none()
         };
         guard.iter().filter(is_testable).copied().collect()
+    }
+
+    fn decided(&self, value: Value) -> Option<Word> {
+        *self.decided.get(usize::from(value))?
     }
 
     /// Closes and opens guards until the next op is under what this tier can test of `guard`.
@@ -279,12 +308,14 @@ impl<'a> Writer<'a> {
     /// Tests the operand of a comparison with a constant, if this tier is the one to compare.
     fn test(&self, condition: Value) -> Test {
         let graph = &self.slicer.handler.graph;
-        let number = |value| graph.constant(value).map(int);
+        let number = |value| graph.constant(value).or(self.decided(value)).map(int);
         let compared = match *graph.node(condition) {
             _ if self.is_input(condition) => None,
             ref node if node.operands().any(|operand| graph.repr(operand) != Repr::Int) => None,
             Node::Unary(Unary::Not, operand) => Some(self.test(operand).opposite()),
             Node::Binary(operator, a, b) => match (operator, number(a), number(b)) {
+                (Binary::And, Some(1), _) | (Binary::Or, Some(0), _) => Some(self.test(b)),
+                (Binary::And, _, Some(1)) | (Binary::Or, _, Some(0)) => Some(self.test(a)),
                 (Binary::Equal, Some(only), _) => Some(Test::between(b, only, only)),
                 (Binary::Equal, _, Some(only)) => Some(Test::between(a, only, only)),
                 (Binary::Less, Some(limit), _) => {
@@ -329,6 +360,10 @@ impl<'a> Writer<'a> {
         }
         if self.ready.contains(&to) {
             return;
+        }
+        if let Some(word) = self.decided(to) {
+            self.stage.code.push(Op::Constant { to, word });
+            return self.ready.push(to);
         }
         let test = self.test(to);
         if test.value != to {

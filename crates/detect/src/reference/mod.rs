@@ -103,6 +103,7 @@ impl<F: FnMut(Alert)> Reference<F> {
         let last_frame = taps.iter().filter_map(Tap::latest).max();
         let end = last_frame.map_or(0, |time| time.saturating_add(SECOND + 1));
         reference.advance(taps.iter().map(Tap::promised).fold(end, Time::max));
+        reference.flush();
         let sources = taps.into_iter().map(Tap::summary).collect();
         let Self { flows, blind, rules, alerts, .. } = reference;
         Summary {
@@ -142,6 +143,7 @@ impl<F: FnMut(Alert)> Reference<F> {
                 self.advance(tap.next_stamp().map_or(0, |stamp| stamp.time));
                 let idle = tap.read_ahead(&self.flows, &mut progress);
                 if idle || progress.frames >= next_report {
+                    self.flush();
                     (options.on_progress)(progress);
                     next_report = progress.frames + FRAMES_BETWEEN_REPORTS;
                 }
@@ -157,7 +159,7 @@ impl<F: FnMut(Alert)> Reference<F> {
         }
         let limits = &self.detector.needs().limits;
         let emit = &mut |event: &Event| {
-            self.blind.pass(limits, event, |event| self.rules.event(event, &mut self.raised));
+            self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
         };
         self.flows.packet(&self.detector.config, packet, hint, emit);
         if !self.raised.is_empty() {
@@ -169,11 +171,13 @@ impl<F: FnMut(Alert)> Reference<F> {
     fn advance(&mut self, until: Time) {
         while let Some((from, detector)) = self.upcoming.pop_if(|(from, _)| *from <= until) {
             self.fire_timers(from);
+            self.flush();
             self.rules.set_program(detector.program().clone());
             self.detector = detector;
         }
         self.fire_timers(until);
         if until >= self.next_chore {
+            self.flush();
             self.rules.expire(until);
             let next_change = self.upcoming.last().map_or(Time::MAX, |&(from, _)| from);
             self.next_chore = until.saturating_add(EXPIRY_INTERVAL).min(next_change);
@@ -183,9 +187,13 @@ impl<F: FnMut(Alert)> Reference<F> {
     fn fire_timers(&mut self, until: Time) {
         let limits = &self.detector.needs().limits;
         let emit = &mut |event: &Event| {
-            self.blind.pass(limits, event, |event| self.rules.event(event, &mut self.raised));
+            self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
         };
         self.flows.advance(&self.detector.config, until, emit);
+    }
+
+    fn flush(&mut self) {
+        self.rules.flush(&mut self.raised);
         self.hand_over();
     }
 

@@ -1,11 +1,11 @@
 //! The IP protocols and address families on which a handler can do anything, so that other events
-//! skip it.
+//! skip it, and what is known beforehand on the commonest of them.
 
 use seine_model::{Endpoints, proto};
 
 use super::acts;
 use crate::check::Handler;
-use crate::graph::{Effect, Graph, Node, field};
+use crate::graph::{Condition, Graph, Node, field};
 use crate::operators::{Binary, Unary};
 use crate::wire::{Repr, Texts, Word};
 
@@ -26,13 +26,25 @@ impl Classes {
         let all = protocols.flat_map(|protocol| [(protocol, false), (protocol, true)]);
         let possible = all.filter(|&(protocol, is_v6)| {
             let known = evaluate(&handler.graph, protocol.map(|at| PROTOCOLS[at]), is_v6);
-            let may_run = |effect: &Effect| {
-                let mut guard = effect.guard.iter();
-                guard.all(|c| known[usize::from(c.value)].is_none_or(|word| (word != 0) == c.holds))
-            };
-            handler.effects.iter().filter(|effect| acts(effect)).any(may_run)
+            handler.effects.iter().any(|effect| acts(effect) && may_hold(&effect.guard, &known))
         });
         Self(possible.fold(0, |bits, (protocol, is_v6)| bits | Self::one(protocol, is_v6).0))
+    }
+
+    /// The place of its one class among those of [`Self::known_by_class`].
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.trailing_zeros() as usize
+    }
+
+    /// For TCP and UDP over each family, where the handler acts on them, the values that follow.
+    pub fn known_by_class(self, graph: &Graph) -> Vec<Option<Vec<Option<Word>>>> {
+        let common = [(0, false), (0, true), (1, false), (1, true)];
+        let known = common.map(|(protocol, is_v6)| {
+            let acts = self.meets(Self::one(Some(protocol), is_v6));
+            acts.then(|| evaluate(graph, Some(PROTOCOLS[protocol]), is_v6))
+        });
+        known.into()
     }
 
     #[inline]
@@ -44,6 +56,12 @@ impl Classes {
     fn one(protocol: Option<usize>, is_v6: bool) -> Self {
         Self(1 << (2 * protocol.unwrap_or(PROTOCOLS.len()) + usize::from(is_v6)))
     }
+}
+
+/// `known` may be empty.
+pub fn may_hold(guard: &[Condition], known: &[Option<Word>]) -> bool {
+    let known = |condition: &Condition| *known.get(usize::from(condition.value))?;
+    guard.iter().all(|condition| known(condition).is_none_or(|word| (word != 0) == condition.holds))
 }
 
 /// Each value that follows from the protocol and the client's family alone.

@@ -25,7 +25,7 @@ pub fn server_ports(handler: &Handler) -> Ports {
                 graph.constant(port).and_then(|port| listed(&[int(port)]))
             }
             Node::Lookup(lookup, field::SERVER_PORT) => match &*graph.lookups[lookup] {
-                Lookup::Ints(ports) => listed(ports),
+                Lookup::Ints(ports, _) => listed(ports),
                 _ => None,
             },
             Node::Binary(Binary::And, a, b) => both(of(a), of(b)),

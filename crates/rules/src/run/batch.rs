@@ -10,7 +10,7 @@ use crate::wire::Decoder;
 use crate::{Program, StateError};
 
 /// A batch ends with the update that passes this many registers, so that it stays in the cache.
-const BATCH_REGISTERS: usize = 4096;
+pub const BATCH_REGISTERS: usize = 4096;
 
 /// Calls `run` in the frame of each part, with its handler. An update's last part has its order too.
 #[inline]

@@ -134,7 +134,7 @@ impl Evaluator {
                 let (frame, top) = (self.registers.frame, self.registers.top);
                 self.registers.follow(handler.registers);
                 self.registers.current().set(field::SUBJECT, subject);
-                self.run(&handler.whole.code, program, tables);
+                self.run(&handler.general.whole.code, program, tables);
                 (self.registers.frame, self.registers.top) = (frame, top);
             }
         }

@@ -11,14 +11,17 @@ mod outbox;
 mod queries;
 mod registers;
 mod state;
+mod whole;
 
 use std::sync::Arc;
 
 use seine_model::{Alert, Event, Order, Time};
 
-use self::evaluator::{Evaluator, Part};
+use self::evaluator::Evaluator;
 pub use self::state::Ignored;
 use self::state::State;
+pub use self::whole::Whole;
+use crate::analysis::Classes;
 use crate::graph::MAX_VALUES;
 use crate::{Program, StateError};
 
@@ -32,11 +35,6 @@ impl Updates for Vec<(u64, Order, Vec<u8>)> {
     fn push(&mut self, route: u64, order: Order, bytes: &[u8]) {
         Vec::push(self, (route, order, bytes.to_vec()));
     }
-}
-
-/// The unsliced program with all of its state, as one big box would run it.
-pub struct Whole {
-    state: State,
 }
 
 /// One shard's tier. It allocates nothing until a rule stores something.
@@ -55,40 +53,6 @@ pub struct Central {
     state: State,
 }
 
-impl Whole {
-    /// Events must come in order of time.
-    pub fn event(&mut self, event: &Event, out: &mut Vec<Alert>) {
-        if self.state.program.handlers_of(event).next().is_none() {
-            return;
-        }
-        let State { program, tables, .. } = &mut self.state;
-        Evaluator::with(|evaluator, _| {
-            for index in program.handlers_of(event) {
-                let handler = &program.handlers[index];
-                if evaluator.parts.is_empty() {
-                    evaluator.registers.begin(event.moment.time, handler.registers);
-                    evaluator.registers.current().load_event(event);
-                } else {
-                    evaluator.registers.follow(handler.registers);
-                }
-                evaluator.run(&handler.whole.prepare, program, tables);
-                evaluator.parts.push(Part {
-                    handler: index,
-                    frame: evaluator.registers.frame,
-                    update: 0,
-                });
-            }
-            evaluator.queries.fetch_rest(tables);
-            for at in 0..evaluator.parts.len() {
-                let Part { handler, frame, .. } = evaluator.parts[at];
-                evaluator.registers.frame = frame;
-                evaluator.run(&program.handlers[handler].whole.code, program, tables);
-                evaluator.deliver_alerts(program, tables, out);
-            }
-        });
-    }
-}
-
 impl Local {
     /// `secret` keys the routes, and must be the same on every shard.
     pub fn new(program: Arc<Program>, secret: u64) -> Self {
@@ -101,17 +65,19 @@ impl Local {
 
     /// Events must come in order of time.
     pub fn event(&mut self, event: &Event, out: &mut impl Updates) {
-        if self.state.program.handlers_of(event).next().is_none() {
+        let State { program, tables, next_order, .. } = &mut self.state;
+        let class = Classes::of_event(&event.endpoints);
+        let mut handlers = program.handlers_of(event, class).peekable();
+        if handlers.peek().is_none() {
             return;
         }
-        let State { program, tables, next_order, .. } = &mut self.state;
         Evaluator::with(|evaluator, outbox| {
             // Each handler is done before the next starts, so they share a frame.
             evaluator.registers.begin(event.moment.time, MAX_VALUES);
             evaluator.registers.current().load_event(event);
-            for index in program.handlers_of(event) {
+            for index in handlers {
                 let handler = &program.handlers[index];
-                if evaluator.run(&handler.shard, program, tables) {
+                if evaluator.run(&handler.on(class).shard, program, tables) {
                     let update = outbox.routed(
                         &evaluator.registers.current(),
                         handler.route,
@@ -192,7 +158,7 @@ macro_rules! constructors {
         }
     )*};
 }
-constructors!(Whole, Keyed, Central);
+constructors!(Keyed, Central);
 
 macro_rules! upkeep {
     ($($runtime:ty),*) => {$(
