@@ -36,7 +36,7 @@ pub use actor::{Actor, Input, Now, Outbox, Peer};
 pub use client::alert_reader::AlertReader;
 pub use client::operator::Operator;
 pub use client::survey::{Survey, SurveyedKeeper};
-pub use group::DiskOpener;
+pub use group::{Background, DiskOpener};
 #[cfg(feature = "fuzzing")]
 pub use ingress::count_spooled_chunks;
 pub use ingress::{

@@ -67,7 +67,7 @@ impl Outbox for Option<Result<Bytes, String>> {
 }
 
 impl<M: StateMachine> LoneReplica<M> {
-    fn new(group: GroupId, machine: impl Fn(&View) -> M + Send + 'static) -> Self {
+    fn new(group: GroupId, machine: impl Fn(&View) -> M + Send + Sync + 'static) -> Self {
         let view = View { map: Arc::new(Map::founding(&charter())), clock: Default::default() };
         let disk = Box::new(|| Ok(Box::new(MemoryDisk::default()) as _));
         let env = ReplicaEnv {
@@ -76,6 +76,7 @@ impl<M: StateMachine> LoneReplica<M> {
             memory: None,
             view,
             disk,
+            background: Box::new(|job| job()),
             seed: 1,
         };
         let now = Now { uptime: ms(0), wall: 0 };

@@ -22,6 +22,8 @@ pub enum Bug {
     HideBlindSpots,
     /// Each batch counts as blind from end to end, though nothing was lost.
     AlwaysBlind,
+    /// A follower that has only logged goes on as if it had applied.
+    SkipBacklog,
 }
 
 thread_local! {

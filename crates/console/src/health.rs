@@ -38,7 +38,11 @@ pub(crate) fn why_unready(readings: &[Reading]) -> Vec<String> {
                 "is loading shards"
             }
             Vitals::Replica { status: None, .. } => "is closed after a disk error",
-            Vitals::Replica { status: Some(status), .. } if status.rejoining => "is catching up",
+            Vitals::Replica { status: Some(status), .. }
+                if status.rejoining || status.is_behind =>
+            {
+                "is catching up"
+            }
             Vitals::Replica { status: Some(status), .. } if status.leader.is_none() => {
                 "has no leader"
             }

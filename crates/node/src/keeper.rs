@@ -12,8 +12,8 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::status::Builds;
 use seine_cluster::{
-    Actor, Charter, DiskOpener, GroupId, Input, Keeper, KeeperHost, KeeperInfo, MemoryLimit,
-    Message, Port,
+    Actor, Background, Charter, DiskOpener, GroupId, Input, Keeper, KeeperHost, KeeperInfo,
+    MemoryLimit, Message, Port,
 };
 use seine_encryption::{Header, Keyring};
 use seine_replica::FileDisk;
@@ -126,6 +126,11 @@ impl KeeperHost for ThreadedHost {
     fn disk(&mut self, group: GroupId) -> DiskOpener {
         let (folder, keys) = (self.data.join(group.to_string()), self.keys.clone());
         Box::new(move || Ok(Box::new(FileDisk::open(&folder, keys.clone())?)))
+    }
+
+    fn background(&mut self, group: GroupId) -> Background {
+        // The replica notices a job that was dropped.
+        Box::new(move |job| _ = thread::Builder::new().name(group.to_string()).spawn(job))
     }
 
     fn start(&mut self, group: GroupId, replica: Box<dyn Actor>) {

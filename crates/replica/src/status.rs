@@ -10,10 +10,14 @@ pub struct Status {
     pub leader: Option<MemberId>,
     pub voters: Vec<MemberId>,
     pub learners: Vec<MemberId>,
-    /// The members that answer and hold nearly all of the log. Only the leader knows.
+    /// The members that answer, hold nearly all of the log and are not behind. Only the leader knows.
     pub caught_up: Vec<MemberId>,
     /// Has not yet got back all that it may have held before it started.
     pub rejoining: bool,
+    /// Should be able to lead soon, and has too much to load or apply first.
+    pub is_behind: bool,
+    /// Writes the log, and leaves the applying to others.
+    pub only_logs: bool,
     /// The voters whose silence keeps this replica from rejoining.
     pub waiting_for: Vec<MemberId>,
     pub commit_index: u64,

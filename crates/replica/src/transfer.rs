@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 
-use crate::{Config, log::SnapshotHead};
+use crate::log::SnapshotHead;
 
 /// The most blocks that are sent beyond the last acknowledged, and so held out of order.
 const MAX_BLOCKS_AHEAD: u64 = 64;
@@ -12,19 +12,18 @@ const MAX_BLOCKS_AHEAD: u64 = 64;
 pub struct SnapshotSender {
     pub index: u64,
     blocks: u64,
-    window_blocks: u64,
+    block_bytes: u64,
     acknowledged: u64,
     next: u64,
     moved_at: Duration,
 }
 
 impl SnapshotSender {
-    pub fn new(config: &Config, head: &SnapshotHead, now: Duration) -> Self {
-        let window_blocks = config.window_bytes as u64 / u64::from(head.block_bytes);
+    pub fn new(head: &SnapshotHead, now: Duration) -> Self {
         Self {
             index: head.last.index,
             blocks: head.blocks(),
-            window_blocks: window_blocks.clamp(1, MAX_BLOCKS_AHEAD),
+            block_bytes: head.block_bytes.into(),
             acknowledged: 0,
             next: 0,
             moved_at: now,
@@ -43,12 +42,18 @@ impl SnapshotSender {
 
     /// The block to send now, if any. After `patience` with no progress it goes back to the first
     /// that is missing, or to the last, to learn whether the follower still has them all.
-    pub fn next_block(&mut self, now: Duration, patience: Duration) -> Option<u64> {
+    pub fn next_block(
+        &mut self,
+        now: Duration,
+        patience: Duration,
+        window_bytes: usize,
+    ) -> Option<u64> {
+        let window_blocks = (window_bytes as u64 / self.block_bytes).clamp(1, MAX_BLOCKS_AHEAD);
         if now >= self.moved_at + patience {
             (self.next, self.moved_at) = (self.acknowledged.min(self.blocks - 1), now);
         }
         let block = self.next;
-        (block < self.blocks.min(self.acknowledged + self.window_blocks)).then(|| {
+        (block < self.blocks.min(self.acknowledged + window_blocks)).then(|| {
             self.next += 1;
             block
         })

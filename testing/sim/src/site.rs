@@ -70,6 +70,7 @@ impl Site {
             let from = if number < founders { at_once } else { never };
             let id = site.add(Job::Keeper(number), &scenario::keeper(number).name, from);
             site.hardware(id).state().sync_time = scenario.sync_time;
+            site.hardware(id).state().job_time = 10 * scenario.sync_time;
         }
         for number in 0..scenario.worker_nodes.len() {
             site.add(Job::Worker(number), &format!("worker{number}"), at_once);

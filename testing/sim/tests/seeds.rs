@@ -107,6 +107,12 @@ fn a_vote_from_an_old_disk_is_caught() {
     assert_caught(Bug::VoteFromOldDisk, &[WRONG_ANSWERS, &[Promise::Converges]].concat());
 }
 
+/// Later reports then leave a gap, so the answer is missing more often than wrong.
+#[test]
+fn a_follower_that_leads_without_applying_what_it_logged_is_caught() {
+    assert_caught(Bug::SkipBacklog, &[WRONG_ANSWERS, &[Promise::Converges]].concat());
+}
+
 #[test]
 fn a_blind_spot_that_a_shard_forgets_is_caught() {
     assert_caught(Bug::ForgetBlindSpots, &[Promise::SameAlerts]);

@@ -143,7 +143,9 @@ impl Surveyor {
             for (&group, _) in held {
                 let heard = self.replicas.get(&(id, group)).filter(|(at, _)| is_fresh(at));
                 let status = heard.map(|(_, status)| status);
-                if status.is_none_or(|status| status.rejoining || status.leader.is_none()) {
+                if status.is_none_or(|status| {
+                    status.rejoining || status.is_behind || status.leader.is_none()
+                }) {
                     surveyed.groups_not_ready.push(group.to_string());
                 }
                 let awaited = status.iter().flat_map(|status| &status.waiting_for);

@@ -1,5 +1,6 @@
 //! One keeper's replica of one group: the glue between Raft and a [`StateMachine`].
 
+mod background;
 mod group_commit;
 mod open;
 mod requests;
@@ -9,13 +10,15 @@ mod term;
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use seine_model::GOLDEN_RATIO;
 use seine_replica::{Config, Disk, Replica};
 
+pub use self::background::Background;
 use self::open::Open;
-use self::snapshots::SnapshotTimer;
+use self::snapshots::{QUICK_PIECES, SnapshotTimer};
 use crate::actor::vitals::Vitals;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::group::state_machine::{Rejection, StateMachine};
@@ -38,10 +41,15 @@ pub(crate) struct ReplicaEnv {
     pub memory: Option<MemoryLimit>,
     pub view: View,
     pub disk: DiskOpener,
+    pub background: Background,
     pub seed: u64,
 }
 
 impl ReplicaEnv {
+    fn piece_bytes(&self) -> u64 {
+        self.view.map.shape.tuning.transfer_piece_bytes
+    }
+
     /// A stopped replica takes no answers, so it tells all of control's members, and one leads.
     fn report_stop(&self, error: String, out: &mut dyn Outbox) {
         let (group, keeper) = (self.group, self.keeper);
@@ -63,17 +71,19 @@ impl ReplicaEnv {
     }
 }
 
+type NewMachine<M> = Arc<dyn Fn(&View) -> M + Send + Sync>;
+
 pub(crate) struct Group<M: StateMachine> {
     env: ReplicaEnv,
-    new_machine: Box<dyn Fn(&View) -> M + Send>,
+    new_machine: NewMachine<M>,
     /// `None` after a disk error, until `reopen_at`.
     open: Option<Open<M>>,
     reopen_at: Duration,
 }
 
 impl<M: StateMachine> Group<M> {
-    pub fn new(env: ReplicaEnv, new_machine: impl Fn(&View) -> M + Send + 'static) -> Self {
-        Self { env, new_machine: Box::new(new_machine), open: None, reopen_at: Duration::ZERO }
+    pub fn new(env: ReplicaEnv, new_machine: impl Fn(&View) -> M + Send + Sync + 'static) -> Self {
+        Self { env, new_machine: Arc::new(new_machine), open: None, reopen_at: Duration::ZERO }
     }
 
     fn reopen(&mut self, now: Now) -> Result<Open<M>, Rejection> {
@@ -89,8 +99,10 @@ impl<M: StateMachine> Group<M> {
         config.heartbeat = HEARTBEAT_EVERY;
         config.segment_bytes = tuning.log_file_bytes;
         config.chunk_bytes = tuning.transfer_piece_bytes as usize;
+        config.quick_bytes = QUICK_PIECES * tuning.transfer_piece_bytes;
         #[cfg(feature = "planted-bugs")]
         {
+            config.skip_backlog = crate::planted::Bug::SkipBacklog.is_planted();
             config.acknowledge_before_sync =
                 crate::planted::Bug::AcknowledgeBeforeSync.is_planted();
             config.skip_rejoin = crate::planted::Bug::VoteFromOldDisk.is_planted();
@@ -98,6 +110,8 @@ impl<M: StateMachine> Group<M> {
         let mut open = Open {
             replica: Replica::open(config, (env.disk)()?, now.uptime)?,
             machine: (self.new_machine)(&env.view),
+            new_machine: self.new_machine.clone(),
+            loan: None,
             applied: 0,
             term: None,
             snapshots: VecDeque::new(),

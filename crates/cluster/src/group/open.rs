@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use seine_replica::{Committed, Replica};
 
-use super::ReplicaEnv;
+use super::background::{Loan, POLL_EVERY};
 use super::snapshots::SnapshotTimer;
 use super::term::Term;
+use super::{NewMachine, ReplicaEnv};
 use crate::actor::{Now, Outbox, Peer};
 use crate::group::state_machine::{LeaderTag, Rejection, StateMachine};
 use crate::message::control::{Note, Query};
@@ -21,7 +22,10 @@ const HEALTH_EVERY: Duration = ms(1_000);
 
 pub(super) struct Open<M: StateMachine> {
     pub replica: Replica,
+    /// An empty one while the real one is on loan.
     pub machine: M,
+    pub new_machine: NewMachine<M>,
+    pub loan: Option<Loan<M>>,
     pub applied: u64,
     pub term: Option<Term<M>>,
     /// Snapshots that wait until the machine no longer reads the entries they would replace.
@@ -61,20 +65,87 @@ impl<M: StateMachine> Open<M> {
         })?;
         // Before applying: once deposed, an index may hold another leader's entry.
         self.follow_leadership(env, now, out);
-        let mut has_work = self.machine.work();
-        while !has_work && let Some(committed) = self.replica.poll_committed()? {
-            self.apply(committed, out)?;
-            self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
-            has_work = self.machine.work();
-        }
+        self.take_back(env)?;
+        let has_work = self.apply_some(env, out)?;
         self.follow_leadership(env, now, out);
         let leader_due = self.lead(env, now, out);
-        self.compact(env, now)?;
-        Ok(if has_work { now.uptime } else { leader_due.min(self.replica.deadline()) })
+        self.compact(env)?;
+        if M::IS_COSTLY {
+            self.replica.want_standbys(self.snapshot_timer.standbys(env));
+        }
+        Ok(match self.loan {
+            Some(_) => self.replica.deadline().min(now.uptime + POLL_EVERY),
+            None if has_work => now.uptime,
+            None => self.replica.deadline().min(leader_due),
+        })
+    }
+
+    /// Returns whether more may be left. A costly machine gets one piece, so that a long replay
+    /// holds up no vote or commit.
+    fn apply_some(&mut self, env: &ReplicaEnv, out: &mut dyn Outbox) -> Result<bool, Rejection> {
+        let mut bytes = 0;
+        while self.loan.is_none() {
+            if self.machine.work() || M::IS_COSTLY && bytes >= env.piece_bytes() {
+                return Ok(true);
+            }
+            match self.replica.poll_committed()? {
+                Some(Committed::Snapshot { index, data }) => self.restore(env, index, data)?,
+                Some(Committed::Entry { index, data }) => {
+                    bytes += data.len() as u64;
+                    self.apply(index, data, out)?;
+                }
+                None if self.replica.has_snapshot_waiting() && self.applied > 0 => {
+                    let obsolete = self.replace_machine(env);
+                    (env.background)(Box::new(|| drop(obsolete)));
+                    (self.applied, self.snapshot_timer) = Default::default();
+                }
+                None => break,
+            }
+            self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
+        }
+        Ok(false)
+    }
+
+    fn replace_machine(&mut self, env: &ReplicaEnv) -> M {
+        std::mem::replace(&mut self.machine, (self.new_machine)(&env.view))
+    }
+
+    /// Runs a job on a snapshot of about this size: at once if that is small or this replica leads.
+    fn run_job(
+        &mut self,
+        env: &ReplicaEnv,
+        bytes: u64,
+        job: impl FnOnce(&mut M) -> Result<Option<Bytes>, Rejection> + Send + 'static,
+    ) -> Result<(), Rejection> {
+        if bytes < env.piece_bytes() || self.term.is_some() {
+            let made = job(&mut self.machine)?;
+            self.keep(made);
+        } else {
+            self.loan = Some(Loan::start(&env.background, self.replace_machine(env), job));
+            self.replica.set_busy(bytes);
+        }
+        Ok(())
+    }
+
+    fn take_back(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
+        if let Some((machine, made)) = self.loan.as_ref().map_or(Ok(None), Loan::poll)? {
+            (self.machine, self.loan) = (machine, None);
+            self.machine.observe(&env.view);
+            self.replica.set_busy(0);
+            self.keep(made);
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, made: Option<Bytes>) {
+        if let Some(snapshot) = made {
+            self.snapshot_timer = SnapshotTimer::after(&snapshot);
+            self.snapshots.push_back((self.applied, snapshot));
+        }
     }
 
     fn follow_leadership(&mut self, env: &ReplicaEnv, now: Now, out: &mut dyn Outbox) {
-        let leading = self.replica.leading();
+        let leading = self.replica.leading().filter(|_| self.loan.is_none());
         if leading == self.term.as_ref().map(|term| term.number) {
             return;
         }
@@ -91,27 +162,24 @@ impl<M: StateMachine> Open<M> {
         }
     }
 
-    fn apply(&mut self, committed: Committed, out: &mut dyn Outbox) -> Result<(), Rejection> {
-        match committed {
-            Committed::Snapshot { index, data } => {
-                self.applied = index;
-                self.snapshots.clear();
-                self.snapshot_timer = SnapshotTimer::after(&data);
-                self.machine.restore(data)?;
-            }
-            Committed::Entry { index, data } => {
-                self.applied = index;
-                self.snapshot_timer.count_entry(&data);
-                // The leader unpacked this before proposing it, so only a newer format fails here,
-                // and to skip that would split the replicas.
-                let (command, bulk) = stored::load(&data)?;
-                let answer = self.machine.apply(index, command, bulk);
-                if let Some(term) = &mut self.term
-                    && let Some(caller) = term.proposers.remove(&index)
-                {
-                    term.waiting.answer(caller, answer.map(|body| vec![body]), out);
-                }
-            }
+    fn restore(&mut self, env: &ReplicaEnv, index: u64, data: Bytes) -> Result<(), Rejection> {
+        self.applied = index;
+        self.snapshots.clear();
+        self.snapshot_timer = SnapshotTimer::after(&data);
+        self.run_job(env, data.len() as u64, |machine| machine.restore(data).map(|()| None))
+    }
+
+    fn apply(&mut self, index: u64, data: Bytes, out: &mut dyn Outbox) -> Result<(), Rejection> {
+        self.applied = index;
+        self.snapshot_timer.count_entry(&data);
+        // The leader unpacked this before proposing it, so only a newer format fails here, and to
+        // skip that would split the replicas.
+        let (command, bulk) = stored::load(&data)?;
+        let answer = self.machine.apply(index, command, bulk);
+        if let Some(term) = &mut self.term
+            && let Some(caller) = term.proposers.remove(&index)
+        {
+            term.waiting.answer(caller, answer.map(|body| vec![body]), out);
         }
         Ok(())
     }
@@ -141,13 +209,13 @@ impl<M: StateMachine> Open<M> {
         due.min(term.calls.drive(now, out)).min(term.health_at)
     }
 
-    fn compact(&mut self, env: &ReplicaEnv, now: Now) -> Result<(), Rejection> {
-        if self.snapshot_timer.is_time(env, now.uptime, &mut self.replica) {
-            let snapshot = self.machine.snapshot();
-            self.snapshot_timer = SnapshotTimer::after(&snapshot);
-            self.snapshots.push_back((self.applied, snapshot));
+    fn compact(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
+        if self.loan.is_none() && self.snapshot_timer.is_time(env, M::IS_COSTLY, &mut self.replica)
+        {
+            let bytes = self.snapshot_timer.last_bytes;
+            self.run_job(env, bytes, |machine| Ok(Some(machine.snapshot())))?;
         }
-        if self.snapshots.is_empty() {
+        if self.snapshots.is_empty() || self.loan.is_some() {
             return Ok(());
         }
         let needed = self.machine.oldest_needed().unwrap_or(u64::MAX);

@@ -1,52 +1,63 @@
-//! When a replica takes a snapshot. It stands still meanwhile, about 5 ms for each MB, so no two
-//! go together, and a leader first has another lead.
-
-use std::time::Duration;
+//! When a replica takes a snapshot, and how many followers apply. Both follow the state's size,
+//! which is counted in transfer pieces.
 
 use seine_replica::Replica;
 
 use super::ReplicaEnv;
-use crate::message::tuning::ms;
 
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
-/// From this many transfer pieces on, a snapshot costs more time than a handover and its return.
+/// A costly machine applies this much log in about the time that an election takes.
+pub(super) const QUICK_PIECES: u64 = 16;
+/// A machine stands still for about 3 ms for each MB of its snapshot. From this size on, that costs
+/// more time than a handover and its return.
 const LARGE_PIECES: u64 = 16;
-/// How long a snapshot waits for another member to take the lead.
-const PATIENCE: Duration = ms(3_000);
+/// From this size on, a standby that is making a snapshot would be too slow to take over.
+const HUGE_PIECES: u64 = 128;
 
 #[derive(Default)]
 pub(super) struct SnapshotTimer {
-    last_bytes: u64,
+    pub last_bytes: u64,
     log_bytes: u64,
-    due_since: Option<Duration>,
 }
 
 impl SnapshotTimer {
     pub fn after(snapshot: &[u8]) -> Self {
-        Self { last_bytes: snapshot.len() as u64, ..Self::default() }
+        Self { last_bytes: snapshot.len() as u64, log_bytes: 0 }
     }
 
     pub fn count_entry(&mut self, entry: &[u8]) {
         self.log_bytes += entry.len() as u64 + ENTRY_OVERHEAD_BYTES;
     }
 
-    pub fn is_time(&mut self, env: &ReplicaEnv, now: Duration, replica: &mut Replica) -> bool {
-        let is_due = self.log_bytes >= self.interval_bytes(env);
-        let waits = is_due
-            && self.last_bytes >= LARGE_PIECES * env.view.map.shape.tuning.transfer_piece_bytes
-            && replica.leader().is_none_or(|leader| leader == env.keeper)
-            && now < *self.due_since.get_or_insert(now) + PATIENCE;
-        replica.step_aside(waits);
-        is_due && !waits
+    /// How many followers of a costly machine apply all along. While the state is small, any of them
+    /// can build it during an election.
+    pub fn standbys(&self, env: &ReplicaEnv) -> usize {
+        match self.last_bytes / env.piece_bytes() {
+            ..LARGE_PIECES => 0,
+            LARGE_PIECES..HUGE_PIECES => 1,
+            HUGE_PIECES.. => usize::MAX,
+        }
     }
 
-    /// Keeps the cost of snapshots below that of the log that they replace. Each replica has an
-    /// interval of its own, and the preferred leader the longest.
-    fn interval_bytes(&self, env: &ReplicaEnv) -> u64 {
-        let least = env.view.map.shape.tuning.snapshot_after_bytes;
+    /// A large snapshot waits until another member leads and this one has caught up, or else until
+    /// the log is twice its usual length.
+    pub fn is_time(&self, env: &ReplicaEnv, is_costly: bool, replica: &mut Replica) -> bool {
+        let is_large = self.last_bytes >= LARGE_PIECES * env.piece_bytes();
         let wanted = &env.view.map.groups[&env.group].wanted;
+        // Each replica has an interval of its own, and the preferred leader the longest.
         let place = wanted.iter().rev().position(|keeper| *keeper == env.keeper).unwrap_or(0);
-        least.max(2 * self.last_bytes + self.last_bytes * place as u64 / wanted.len() as u64)
+        let stagger = self.last_bytes * place as u64 / wanted.len() as u64;
+        let interval_bytes = env.view.map.shape.tuning.snapshot_after_bytes.max(match is_costly {
+            false => 2 * self.last_bytes + stagger,
+            true if is_large => self.last_bytes + stagger / 2,
+            true => 0,
+        });
+        let is_due = self.log_bytes >= interval_bytes;
+        let may_wait =
+            is_due && is_large && wanted.len() > 1 && self.log_bytes / 2 < interval_bytes;
+        let may_lead = replica.leader().is_none_or(|leader| leader == env.keeper);
+        replica.step_aside(may_wait && may_lead);
+        is_due && !(may_wait && (may_lead || replica.is_behind()))
     }
 }

@@ -16,7 +16,7 @@ use crate::message::map::{GroupId, View};
 use crate::message::stored::{self, Stored};
 use crate::message::wire::{self, CallId, Response, WireError};
 
-pub(crate) trait StateMachine: Send {
+pub(crate) trait StateMachine: Send + 'static {
     type Command: Serialize + Stored;
     type Query: DeserializeOwned;
     /// What only a leader knows. It starts afresh with each term.
@@ -24,6 +24,9 @@ pub(crate) trait StateMachine: Send {
 
     /// Whether commands come from many callers at once.
     const GROUP_COMMIT: bool = false;
+
+    /// Whether applying costs far more than logging. Followers then apply only if they must.
+    const IS_COSTLY: bool = false;
 
     /// Whether bytes may follow a command. They are stored with it.
     const TAKES_BULK: bool = true;

@@ -20,7 +20,7 @@ use crate::alert_log::AlertLog;
 use crate::checkpoint_store::CheckpointStore;
 use crate::control::Control;
 use crate::group::state_machine::Caller;
-use crate::group::{DiskOpener, Group, ReplicaEnv};
+use crate::group::{Background, DiskOpener, Group, ReplicaEnv};
 use crate::journal::Journal;
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::memory::MemoryLimit;
@@ -34,6 +34,7 @@ use crate::store::{Central, Partition};
 /// What a keeper needs from the machine that it runs on.
 pub trait KeeperHost: Send {
     fn disk(&mut self, group: GroupId) -> DiskOpener;
+    fn background(&mut self, group: GroupId) -> Background;
     /// Runs the actor, and routes to it the frames for its group. Frames for a group that is
     /// not running go to the keeper.
     fn start(&mut self, group: GroupId, replica: Box<dyn Actor>);
@@ -146,9 +147,9 @@ impl Keeper {
 
     fn replica(&mut self, group: GroupId, view: View) -> Box<dyn Actor> {
         self.nonce = self.nonce.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
-        let disk = self.host.disk(group);
+        let (disk, background) = (self.host.disk(group), self.host.background(group));
         let (keeper, memory) = (self.me.id(), self.memory);
-        let env = ReplicaEnv { group, keeper, memory, view, disk, seed: self.nonce };
+        let env = ReplicaEnv { group, keeper, memory, view, disk, background, seed: self.nonce };
         match group {
             GroupId::Control => {
                 let charter = self.charter.clone();

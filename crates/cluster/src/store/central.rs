@@ -41,6 +41,7 @@ impl StateMachine for Central {
     type Leader = (Releaser, Notifier);
 
     const GROUP_COMMIT: bool = true;
+    const IS_COSTLY: bool = true;
 
     fn permits_command(role: Role, command: &Command) -> bool {
         command.is_report_from(role, Role::Keeper)

@@ -81,6 +81,7 @@ impl StateMachine for Partition {
     type Leader = Releaser;
 
     const GROUP_COMMIT: bool = true;
+    const IS_COSTLY: bool = true;
 
     fn permits_command(role: Role, command: &Command) -> bool {
         command.is_report_from(role, Role::Worker)

@@ -19,6 +19,9 @@ pub struct Follower {
     /// When it joined, or last restarted or stalled.
     pub steady_since: Duration,
     pub sync_time: Duration,
+    pub backlog_bytes: u64,
+    pub snapshot_index: u64,
+    pub only_logs: bool,
     pub sent_at: Duration,
     /// The index after the last probe, until there is a reason to probe there again.
     pub probed: Option<u64>,
@@ -37,6 +40,11 @@ impl Follower {
         self.heard_at.is_some_and(|heard_at| now < heard_at + config.election)
     }
 
+    /// Whether it could serve at once.
+    pub fn has_applied(&self, config: &Config) -> bool {
+        self.backlog_bytes <= config.chunk_bytes as u64
+    }
+
     /// Sends what the follower lacks, as far as its window allows. With `beat` it sends something
     /// in any case.
     pub fn replicate(
@@ -52,8 +60,12 @@ impl Follower {
         let base = consensus.store().metadata().base().index;
         let mut next = progress.next.max(base + 1);
         let needs_snapshot = progress.next <= base;
-        if needs_snapshot && self.answers(config, now) {
-            self.send_blocks(id, config, consensus, now, send)?;
+        let makes_none = self.only_logs && self.snapshot_index < base;
+        if (needs_snapshot || makes_none) && self.answers(config, now) {
+            // Entries must not queue behind a snapshot that is in no hurry.
+            let window_bytes =
+                if needs_snapshot { config.window_bytes } else { config.chunk_bytes };
+            self.send_blocks(id, config, window_bytes, consensus, now, send)?;
         } else {
             self.snapshot = None;
         }
@@ -95,14 +107,15 @@ impl Follower {
         &mut self,
         id: MemberId,
         config: &Config,
+        window_bytes: usize,
         consensus: &mut Consensus,
         now: Duration,
         send: &mut dyn FnMut(MemberId, Body),
     ) -> Result<(), Error> {
         let Some(head) = consensus.store().snapshot_head().cloned() else { return Ok(()) };
         self.snapshot.take_if(|sending| sending.index != head.last.index);
-        let sending = self.snapshot.get_or_insert_with(|| SnapshotSender::new(config, &head, now));
-        while let Some(number) = sending.next_block(now, config.election) {
+        let sending = self.snapshot.get_or_insert_with(|| SnapshotSender::new(&head, now));
+        while let Some(number) = sending.next_block(now, config.election, window_bytes) {
             let data = consensus.store_mut().snapshot_block(number)?;
             send(
                 id,

@@ -1,14 +1,18 @@
 //! A leader's duties for one term: replicate to the followers, change the membership, and know when to go.
 
 mod follower;
+mod standbys;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use follower::Follower;
 
 use crate::{
-    Config, Error, MemberId, consensus::Consensus, encoding::serialize, rounds::PeerChange,
-    wire::Body,
+    Config, Error, MemberId,
+    consensus::Consensus,
+    encoding::serialize,
+    rounds::PeerChange,
+    wire::{Body, Fitness},
 };
 
 /// For how many election timeouts a leader and its successor must have been steady before a
@@ -19,6 +23,10 @@ pub struct Leader {
     pub term: u64,
     /// Its user is about to stand still.
     pub steps_aside: bool,
+    /// Its user has too much to load or apply before it can serve.
+    pub is_behind: bool,
+    /// Who is to take over, once it has applied its backlog.
+    heir: Option<MemberId>,
     since: Duration,
     reconfigured_at: Duration,
     /// By how much its turns have lately missed the heartbeat. One long turn counts for little.
@@ -46,6 +54,8 @@ impl Leader {
         let mut leader = Self {
             term: consensus.term(),
             steps_aside: false,
+            is_behind: false,
+            heir: None,
             since: now,
             reconfigured_at: now,
             lateness: Duration::ZERO,
@@ -77,7 +87,7 @@ impl Leader {
         }
     }
 
-    pub fn heard(&mut self, config: &Config, now: Duration, from: MemberId, sync_time: Duration) {
+    pub fn heard(&mut self, config: &Config, now: Duration, from: MemberId, fitness: Fitness) {
         if let Some(follower) = self.followers.get_mut(&from) {
             // One that answers in fits and starts would lose the lead again, whatever its disk.
             // The gap is only its own if this leader was running meanwhile.
@@ -86,7 +96,10 @@ impl Leader {
             if was_running && now > silent_since + config.heartbeat + config.slow_sync {
                 follower.steady_since = now;
             }
-            (follower.heard_at, follower.sync_time) = (Some(now), sync_time);
+            follower.heard_at = Some(now);
+            follower.sync_time = Duration::from_millis(fitness.sync_ms.into());
+            follower.backlog_bytes = fitness.backlog_bytes;
+            follower.snapshot_index = fitness.snapshot_index;
         }
     }
 
@@ -172,9 +185,11 @@ impl Leader {
         if let Some(mut next) = step.flatten() {
             next.index = last + 1;
             consensus.propose(true, serialize(&next).into());
-        } else if let Some(to) = self.better_leader(config, consensus, now, wanted) {
-            self.handover =
-                Some(LeadershipTransfer { to, until: now + config.election, invited: false });
+        } else {
+            self.heir = self.better_leader(config, consensus, now, wanted);
+            let until = now + config.election;
+            self.handover = (self.heir.filter(|id| self.followers[id].has_applied(config)))
+                .map(|to| LeadershipTransfer { to, until, invited: false });
         }
     }
 
@@ -193,7 +208,7 @@ impl Leader {
             let Some(follower) = self.followers.get(id) else { return false };
             let is_preferred =
                 wanted.first() == Some(id) && follower.sync_time < config.slow_sync / 2;
-            (is_preferred
+            let is_wanted_now = (is_preferred
                 || is_slow && follower.sync_time < own_sync / 2
                 || leaves
                     && wanted.contains(id)
@@ -201,11 +216,13 @@ impl Leader {
                 && now
                     >= self
                         .no_handover_until
-                        .max(follower.steady_since + config.election * STEADY_ELECTIONS)
+                        .max(follower.steady_since + config.election * STEADY_ELECTIONS);
+            (is_wanted_now || self.is_behind && follower.has_applied(config))
                 && consensus.members().voters.contains(id)
                 && self.is_caught_up(config, consensus, now, *id)
         };
-        wanted.iter().chain(&consensus.members().voters).copied().find(is_better)
+        let better = wanted.iter().chain(&consensus.members().voters).copied().filter(is_better);
+        better.min_by_key(|id| !self.followers[id].has_applied(config))
     }
 
     /// The voter to invite when this leader's disk has failed.

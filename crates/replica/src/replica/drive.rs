@@ -7,12 +7,15 @@ use bytes::Bytes;
 use super::Replica;
 use crate::{
     Error, MemberId,
+    leader::Leader,
     rounds::Rounds,
-    wire::{Body, Message},
+    wire::{Body, Fitness, Message},
 };
 
 /// For how many election timeouts a compaction waits for a follower that is catching up.
 const COMPACTION_PATIENCE_ELECTIONS: u32 = 5;
+/// Commits wait for each step in which a snapshot is written.
+const SAVING_STEPS_IN_WINDOW: usize = 4;
 
 type Outbox<'a> = &'a mut dyn FnMut(MemberId, Vec<Bytes>);
 
@@ -33,9 +36,12 @@ impl Replica {
 
     fn work(&mut self, send: Outbox) -> Result<(), Error> {
         self.ask_and_answer(send);
+        let is_behind = self.is_behind();
         if let Some(leader) = &mut self.leader {
             if leader.has_quorum(&self.config, &self.consensus, self.now) {
+                leader.is_behind = is_behind;
                 leader.reconfigure(&self.config, &mut self.consensus, self.now, &self.wanted);
+                leader.choose_standbys(&self.config, self.now, &self.wanted, self.standbys);
             } else {
                 self.consensus.drop_leader();
                 self.track_role();
@@ -54,11 +60,25 @@ impl Replica {
         if let Some((to, index, blocks)) = self.snapshot_ack.take() {
             self.sender(send)(to, Body::SnapshotAck { index, blocks });
         }
+        self.offered = self.consensus.committed().index;
         Ok(())
     }
 
     fn sender<'a>(&'a self, send: Outbox<'a>) -> impl FnMut(MemberId, Body) + 'a {
-        with_header(&self.rounds, self.consensus.store().sync_time(), send)
+        with_header(&self.rounds, self.fitness(), self.loggers(), send)
+    }
+
+    fn fitness(&self) -> Fitness {
+        let store = self.consensus.store();
+        Fitness {
+            sync_ms: store.sync_time().as_millis() as u32,
+            backlog_bytes: self.backlog_bytes(),
+            snapshot_index: store.saving().unwrap_or(self.snapshot_index()),
+        }
+    }
+
+    fn loggers(&self) -> Vec<MemberId> {
+        self.leader.as_ref().map_or(Vec::new(), Leader::loggers)
     }
 
     fn flush(&mut self) -> Result<(), Error> {
@@ -71,8 +91,8 @@ impl Replica {
     }
 
     fn replicate(&mut self, send: Outbox) -> Result<(), Error> {
+        let mut send = with_header(&self.rounds, self.fitness(), self.loggers(), send);
         let Some(leader) = &mut self.leader else { return Ok(()) };
-        let mut send = with_header(&self.rounds, self.consensus.store().sync_time(), send);
         leader.replicate(&self.config, &mut self.consensus, self.now, &mut send)
     }
 
@@ -126,8 +146,8 @@ impl Replica {
     }
 
     fn save_snapshot(&mut self) -> Result<(), Error> {
-        let committed = self.consensus.committed().index;
-        self.receiving.take_if(|receiving| receiving.head.last.index <= committed);
+        let held = self.needs_no_snapshot_through();
+        self.receiving.take_if(|receiving| receiving.head.last.index <= held);
         if self.consensus.store().saving().is_none() {
             if let Some(whole) = self.receiving.take_if(|receiving| receiving.is_whole()) {
                 self.consensus.store_mut().start_saving(whole.head, whole.data.into());
@@ -138,7 +158,9 @@ impl Replica {
             }
         }
         let store = self.consensus.store_mut();
-        if let Some(data) = store.save_some(self.config.window_bytes)? {
+        if let Some(data) =
+            store.save_some(self.config.window_bytes.div_ceil(SAVING_STEPS_IN_WINDOW))?
+        {
             self.consensus.snapshot_saved();
             if self.applied < self.snapshot_index() {
                 self.snapshot = Some(data);
@@ -170,9 +192,12 @@ impl Replica {
 
 fn with_header<'a>(
     rounds: &'a Rounds,
-    sync_time: Duration,
+    sender: Fitness,
+    loggers: Vec<MemberId>,
     send: Outbox<'a>,
 ) -> impl FnMut(MemberId, Body) + 'a {
-    let sync_ms = sync_time.as_millis() as u32;
-    move |to, body| send(to, Message { header: rounds.header(to), sync_ms, body }.encode())
+    move |to, body| {
+        let only_log = loggers.contains(&to);
+        send(to, Message { header: rounds.header(to), sender, only_log, body }.encode())
+    }
 }

@@ -1,5 +1,6 @@
 //! The replica as its owner sees it.
 
+mod backlog;
 mod drive;
 mod receive;
 #[cfg(test)]
@@ -68,6 +69,11 @@ pub struct Replica {
     compaction: Option<Compaction>,
     /// The last index that `poll_committed` has handed out.
     applied: u64,
+    /// The commit index when the last `drive` ended.
+    offered: u64,
+    busy_bytes: u64,
+    standbys: usize,
+    logs_until: Duration,
     read_from: u64,
     /// The stored snapshot's data, until it is handed out.
     snapshot: Option<Bytes>,
@@ -106,6 +112,10 @@ impl Replica {
             snapshot_ack: None,
             compaction: None,
             applied: 0,
+            offered: 0,
+            busy_bytes: 0,
+            standbys: usize::MAX,
+            logs_until: Duration::ZERO,
             read_from: 0,
             snapshot,
         };
@@ -141,11 +151,21 @@ impl Replica {
         };
         let asking = self.asked.filter(|_| self.needs_answers());
         let retry = asking.map(|(_, asked_at)| asked_at + self.config.heartbeat);
-        timer.into_iter().chain(retry).min().unwrap_or(self.now + IDLE)
+        let lapse = self.only_logs().then_some(self.logs_until);
+        timer.into_iter().chain(retry).chain(lapse).min().unwrap_or(self.now + IDLE)
     }
 
-    /// What is committed, in order. A snapshot replaces all that came before it.
+    /// What is committed, in order. A snapshot replaces all that came before it. A follower that
+    /// only logs is handed nothing.
     pub fn poll_committed(&mut self) -> Result<Option<Committed>, Error> {
+        if self.only_logs() {
+            #[cfg(feature = "planted-bugs")]
+            if self.config.skip_backlog && self.snapshot.is_none() {
+                self.applied = self.offered;
+            }
+            self.consensus.store_mut().shrink_cache(self.offered, u64::MAX);
+            return Ok(None);
+        }
         if let Some(data) = self.snapshot.take() {
             self.applied = self.snapshot_index();
             return Ok(Some(Committed::Snapshot { index: self.applied, data }));
@@ -264,7 +284,10 @@ impl Replica {
         let (consensus, members) = (&self.consensus, self.consensus.members());
         let caught_up = |id: &MemberId| {
             let leader = self.leader.as_ref();
-            leader.is_some_and(|leader| leader.is_caught_up(&self.config, consensus, self.now, *id))
+            leader.is_some_and(|leader| {
+                leader.is_caught_up(&self.config, consensus, self.now, *id)
+                    && !leader.is_behind(&self.config, *id)
+            })
         };
         Status {
             term: consensus.term(),
@@ -273,6 +296,8 @@ impl Replica {
             learners: members.learners.iter().copied().collect(),
             caught_up: members.all().filter(caught_up).collect(),
             rejoining: !self.rejoin.backs(consensus.store().durable()),
+            is_behind: self.is_behind(),
+            only_logs: self.only_logs(),
             waiting_for: self.awaited().filter(|_| self.needs_answers()).collect(),
             commit_index: consensus.committed().index,
             last_index: consensus.last().index,

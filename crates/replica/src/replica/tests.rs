@@ -16,7 +16,10 @@ fn vote_after(replica: &mut Replica, from: MemberId, body: Body) -> Option<bool>
     replica.handle(
         Duration::ZERO,
         from,
-        Message { header, sync_ms: 0, body }.encode().concat().into(),
+        Message { header, sender: Default::default(), only_log: false, body }
+            .encode()
+            .concat()
+            .into(),
     );
     let mut vote = None;
     let sent = replica.drive(Duration::ZERO, &mut |_, parts| {

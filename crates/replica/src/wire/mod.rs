@@ -22,9 +22,20 @@ const MAX_NUMBER: u64 = 1 << 60;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     pub header: RoundHeader,
-    /// How long the sender's syncs have been taking.
-    pub sync_ms: u32,
+    pub sender: Fitness,
+    /// The sender leads, and the receiver need not apply.
+    pub only_log: bool,
     pub body: Body,
+}
+
+/// How fit a member is to lead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fitness {
+    /// How long its syncs have been taking.
+    pub sync_ms: u32,
+    pub backlog_bytes: u64,
+    /// Of its newest snapshot, even if that is still being written.
+    pub snapshot_index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

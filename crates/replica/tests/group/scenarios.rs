@@ -13,7 +13,7 @@ pub fn running(size: u64) -> Group {
     group
 }
 
-fn commit(group: &mut Group, len: usize) -> u64 {
+pub fn commit(group: &mut Group, len: usize) -> u64 {
     let leader = group.leader().unwrap();
     let index = group.propose(leader, len).unwrap();
     group.run(ms(5));
@@ -27,7 +27,7 @@ fn wipe(group: &mut Group, id: MemberId) {
 }
 
 #[track_caller]
-fn assert_recovers(mut group: Group) {
+pub fn assert_recovers(mut group: Group) {
     group.network.heal();
     assert!(group.converges(ms(10_000)));
     assert_eq!(group.checker.violations, [""; 0]);

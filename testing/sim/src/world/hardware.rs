@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
-use seine_cluster::{Actor, DiskOpener, GroupId, Input, KeeperHost};
+use seine_cluster::{Actor, Background, DiskOpener, GroupId, Input, KeeperHost};
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part};
 
@@ -62,6 +62,10 @@ pub struct State {
     pub slow_sync_time: Duration,
     pub slow_until: Duration,
     pub full_until: Duration,
+    /// How long it takes to make or load a large snapshot.
+    pub job_time: Duration,
+    /// Each with the time at which it is done.
+    jobs: Vec<(Duration, Box<dyn FnOnce() + Send>)>,
     /// The disk operations that are left before the power fails, in the middle of an actor's turn.
     pub fuse: Option<u32>,
 }
@@ -80,6 +84,12 @@ impl Hardware {
         self.0.lock()
     }
 
+    pub fn begin_turn(&self, now: Duration) {
+        let mut state = self.state();
+        state.now = now;
+        state.jobs.extract_if(.., |(done_at, _)| *done_at <= now).for_each(|(_, job)| job());
+    }
+
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.state();
         state.fuse = state.fuse.map(|left| left.saturating_sub(1));
@@ -93,6 +103,16 @@ impl KeeperHost for Hardware {
         Box::new(move || {
             let files = hardware.state().storage.disks.entry(group).or_default().clone();
             Ok(Box::new(Folder { hardware: hardware.clone(), files }))
+        })
+    }
+
+    fn background(&mut self, _: GroupId) -> Background {
+        let hardware = self.clone();
+        Box::new(move |job| {
+            let mut state = hardware.state();
+            let slowness = state.slow_sync_time * u32::from(state.now < state.slow_until);
+            let done_at = state.now + state.job_time + slowness;
+            state.jobs.push((done_at, job));
         })
     }
 

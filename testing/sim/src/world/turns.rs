@@ -106,7 +106,7 @@ impl World {
         let now = Now { uptime: self.now - process.started, wall };
         let task = process.tasks.get_mut(&port).expect("it was just found");
         let hardware = process.hardware.as_ref();
-        hardware.inspect(|hardware| hardware.state().now = self.now);
+        hardware.inspect(|hardware| hardware.begin_turn(self.now));
 
         let mut sent = Sent { hardware, now: self.now, frames: Vec::new() };
         let actor: &mut dyn Actor = match &mut task.body {

@@ -53,6 +53,7 @@ pub struct Group {
     pub network: Network,
     pub checker: Checker,
     pub wanted: Vec<MemberId>,
+    pub standbys: usize,
     pub config: Config,
 }
 
@@ -67,7 +68,9 @@ impl Group {
             network: Network::default(),
             checker: Checker::default(),
             wanted: founders.clone(),
+            standbys: usize::MAX,
             config: Config {
+                quick_bytes: 8000,
                 cache_bytes: 2000,
                 window_bytes: 4000,
                 chunk_bytes: 500,
@@ -157,6 +160,7 @@ impl Group {
 
     /// Whether the group reaches the wanted members and they all apply one more entry.
     pub fn converges(&mut self, limit: Duration) -> bool {
+        self.standbys = usize::MAX;
         let mut proposed: Option<(u64, Duration)> = None;
         self.run_until(limit, |group| {
             let Some(leader) = group.leader() else { return false };
@@ -196,7 +200,7 @@ impl Group {
     }
 
     fn serve(&mut self, id: MemberId) -> Result<(), Error> {
-        let Self { now, random, members, network, checker, wanted, config } = self;
+        let Self { now, random, members, network, checker, wanted, standbys, config } = self;
         let member = members.get_mut(&id).expect("listed");
         if member.replica.is_none() {
             let config = Config { id, seed: random.random(), ..config.clone() };
@@ -206,6 +210,7 @@ impl Group {
         }
         let replica = member.replica.as_mut().expect("opened");
         replica.want_members(wanted);
+        replica.want_standbys(*standbys);
         for (from, message) in member.inbox.drain(..) {
             replica.handle(*now, from, message);
         }
