@@ -39,11 +39,21 @@ pub fn after_labels(rest: &mut Rest) -> Result<u16, Undecoded> {
 /// a sender could hide by choosing its address.
 #[inline(always)]
 pub fn ip_or_ethernet(rest: &Rest) -> Result<u16, Undecoded> {
-    let may_be_ethernet = rest.peek::<14>().is_ok_and(|header| is_known(be16(header, 12)));
-    match may_be_ethernet && is_rather_ethernet(*rest) {
+    match may_be_ethernet(rest) && is_rather_ethernet(*rest) {
         true => Ok(ether::ETHERNET),
         false => link_layer::ip_version(rest),
     }
+}
+
+/// The EtherType, if it is IP and could be nothing else.
+#[inline(always)]
+pub fn plainly_ip(rest: &Rest) -> Option<u16> {
+    link_layer::ip_version(rest).ok().filter(|_| !may_be_ethernet(rest))
+}
+
+#[inline(always)]
+fn may_be_ethernet(rest: &Rest) -> bool {
+    rest.peek::<14>().is_ok_and(|header| is_known(be16(header, 12)))
 }
 
 fn is_rather_ethernet(rest: Rest) -> bool {

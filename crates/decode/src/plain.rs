@@ -1,12 +1,12 @@
-//! A short cut for nearly every frame: unfragmented TCP or UDP on Ethernet, with at most one VLAN
-//! tag, no IP options and no tunnel. It finds what [`any`](super::any) would, or nothing.
+//! A short cut for nearly every frame: unfragmented TCP or UDP on Ethernet, under any VLAN tags and
+//! MPLS labels, with no IP options and no tunnel. It finds what [`any`](super::any) would, or nothing.
 
 use std::hint::select_unpredictable;
 
 use seine_model::{Addr, Addresses, Plain, proto};
 
-use super::link_layer::ether;
-use super::{be16, be32, tunnel};
+use super::link_layer::{self, ether};
+use super::{Rest, be16, be32, guess, tunnel};
 use crate::{Frame, Zones};
 
 /// As much of a transport header as is read. Shorter datagrams take the long way.
@@ -21,12 +21,16 @@ pub fn plain<'a, R>(
 ) -> Option<R> {
     let (ethernet, _) = frame.data.split_first_chunk::<{ 14 + 20 + TRANSPORT_BYTES }>()?;
     (frame.link == crate::link::ETHERNET).then_some(())?;
-    let (kind, zone, ip) = match be16(ethernet, 12) {
-        ether::VLAN => {
-            (be16(ethernet, 16), zones.within_vlan(0, be16(ethernet, 14)), &frame.data[18..])
-        }
-        kind => (kind, 0, &frame.data[14..]),
-    };
+    let (mut kind, mut rest) = (be16(ethernet, 12), Rest::whole(frame));
+    rest.captured = &frame.data[14..];
+    while matches!(kind, ether::VLAN | ether::SERVICE_VLAN) {
+        kind = link_layer::vlan(&mut rest, zones).ok()?;
+    }
+    if kind == ether::MPLS {
+        link_layer::labels(&mut rest).ok()?;
+        kind = guess::plainly_ip(&rest)?;
+    }
+    let Rest { captured: ip, zone, .. } = rest;
     if kind == ether::IPV4 {
         let (header, segment) = ip.split_first_chunk::<20>()?;
         (header[0] == 0x45 && be16(header, 6) & 0x3fff == 0).then_some(())?;
