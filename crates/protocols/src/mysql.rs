@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::{Credentials, extend_user};
+use crate::credentials::{Credentials, Password, extend_user};
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::excerpt::{little_endian, until_zero};
 use crate::protocol::{Context, Emit, Registration, Segment, Tcp, take};
@@ -15,8 +15,8 @@ use crate::{Probe, Service};
 const DEPTH_BYTES: u32 = 8192;
 /// A packet's length and number.
 const HEADER_BYTES: usize = 4;
-/// The server's packets are known by their first byte, and errors by the two after it.
-const SERVER_HEAD_BYTES: usize = HEADER_BYTES + 3;
+/// The server's packets are known by their first byte, and a refusal by its number and its last words.
+const SERVER_HEAD_BYTES: usize = HEADER_BYTES + 252;
 /// The client's capabilities, largest packet, character set and filler. Its user comes next.
 const CLIENT_HEAD_BYTES: usize = HEADER_BYTES + 32;
 const CLIENT_SSL: u64 = 0x800;
@@ -36,6 +36,8 @@ const BAD_HANDSHAKE: u64 = 1043;
 const NETWORK_ERRORS: RangeInclusive<u64> = 1153..=1161;
 /// Access denied, with or without a password, and an account locked after failures.
 const REFUSALS: [u64; 3] = [1045, 1698, 3955];
+/// How the refusal of a health check ends, such as `mysqladmin ping`.
+const NO_PASSWORD: &[u8] = b"(using password: NO)";
 
 pub(crate) type Mysql = StartTls<Handshake>;
 
@@ -117,7 +119,11 @@ impl Handshake {
             return Next::Cleartext;
         }
         let packet = std::mem::take(&mut self.packet);
-        let credentials = Credentials::of_user(&self.user[..]);
+        let mut credentials = Credentials::of_user(&self.user[..]);
+        // Later in a login, plugins such as PAM say that of any password.
+        if packet[HEADER_BYTES - 1] == 2 && packet.ends_with(NO_PASSWORD) {
+            credentials.password = Password::default().digest();
+        }
         let (has_user, error) = (self.stage != Stage::BeforeUser, little_endian(&packet, 5..7));
         // A login's verdict is at least its third packet. The reply to a query starts at its second.
         match packet[HEADER_BYTES - 1..] {

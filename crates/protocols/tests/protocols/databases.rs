@@ -2,10 +2,10 @@
 
 use crate::harness::*;
 
-const MYSQL_GREETING: &[u8] = b"\x07\0\0\0\x0a8.0.1\0";
+pub const MYSQL_GREETING: &[u8] = b"\x07\0\0\0\x0a8.0.1\0";
 const WRONGPASS: &str = "-WRONGPASS invalid username-password pair or user is disabled.\r\n";
 
-fn mysql_login(user: &str) -> Step {
+pub fn mysql_login(user: &str) -> Step {
     up([&[33 + user.len() as u8, 0, 0, 1, 1, 0xa2][..], &[0; 30], user.as_bytes(), &[0]].concat())
 }
 

@@ -2,6 +2,7 @@
 
 use seine_protocols::{Context, PasswordKey};
 
+use crate::databases::{MYSQL_GREETING, mysql_login};
 use crate::harness::*;
 
 /// The digest of each login, with the script cut into segments of this many bytes.
@@ -76,4 +77,16 @@ fn an_answer_to_a_challenge_has_no_digest() {
     let script =
         [up(format!("AUTH CRAM-MD5\r\n{}\r\n", base64("cy 0123"))), down("334\r\n535\r\n")];
     assert_eq!(digests(25, &script, 1, 1000), [0]);
+}
+
+#[test]
+fn mysql_shows_only_that_no_password_was_sent() {
+    let refused = |number, used: &str| {
+        let words = format!("#28000Access denied for user 'ann'@'host' (using password: {used})");
+        let refusal = [&[words.len() as u8 + 3, 0, 0, number, 0xff, 0x15, 4], words.as_bytes()];
+        let script = [down(MYSQL_GREETING), mysql_login("ann"), down(refusal.concat())];
+        digests(3306, &script, 1, 40)
+    };
+    assert_eq!(refused(2, "NO"), digests(21, &[up("PASS \r\n"), down("530\r\n")], 1, 40));
+    assert_eq!([refused(2, "YES"), refused(4, "NO")], [[0], [0]]);
 }
