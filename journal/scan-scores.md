@@ -56,9 +56,17 @@ whether its client has a score. Half the lines was missed too. What is left of t
 Eight days of the generator's lookalikes, four of them before the last changes, raised no false scan alert. Each named all its planted
 attacks, about 13,350.
 
+## Random variants, beside 0.2.0
+An independent script drew 120 variants of each of 42 scenes, with other sizes, rates, ports and families. Its labels are a model's.
+0.2.0 was right on 4,037 of the 5,040, and the first scores on 4,552. But 155 had become wrong, and two kinds were false alerts that could be mended.
+
+| | tried or weighed | chosen |
+|---|---|---|
+| An outage after a pause | Remembering every service for five minutes takes five times the history, mostly for single visits. Taking retries for a sign would triple the threshold for nmap too. | Five minutes for a service that was reached twice. |
+| A peer's usual port is blocked | Ten missed ports were a sign of honest trouble. That cost a scanner nothing, and still named the peer at 75. | A score over all of a client's peer ports, and one for each subnet. The second names a dense sweep beside a swarm. |
+
 ## What scores give up
-- An outage is known only if the client used one of its servers within the last minute. 0.2.0 remembered subnets for five.
-- A peer whose usual port is wholly dead is named at 75 misses a minute, where 0.2.0 allowed 200.
+- An outage is known only if the client used one of its servers within the last minute, or twice and within five. 0.2.0 remembered subnets for five.
 - A client on a slow link is named at 75 misses, where 0.2.0 named it at 25 once they were 5 s old.
 - Answers are now taken off the misses, so a scan that finds hosts is named later: with 5% of answers on a high port, at about twice the threshold.
 - A monitor that pings 50 dead hosts in a row is named, however many answered before them.

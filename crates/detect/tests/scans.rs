@@ -265,10 +265,8 @@ fn so_is_a_peer_whose_usual_port_is_dead_but_not_a_sweep_beside_it() {
     for mut trace in Trace::several() {
         for (good, dead) in [(GOOD, LOST), (ANSWERED, DATAGRAM)] {
             trace.play((150, 0..50), 0, |trace, nth| {
-                let other = trace.rng.u16(10_000..);
                 let (port, script) =
-                    [(other, good), (other, dead), (6346, dead), (6346, dead), (other, good)]
-                        [nth as usize % 5];
+                    if nth % 3 == 0 { (trace.rng.u16(10_000..), good) } else { (6346, dead) };
                 ((trace.client(0), trace.server(nth), port), script)
             });
         }
@@ -328,7 +326,7 @@ fn an_outage_after_a_pause_is_quiet_but_a_scan_of_a_subnet_that_begins_well_is_n
         };
         let mut outage = trace.clone();
         outage.play((90, 0..60), 0, to(GOOD, 0, 30));
-        outage.play((3000, 90..890), 0, to(LOST, 0, 60)).is_quiet();
+        outage.play((3000, 200..1000), 0, to(LOST, 0, 60)).is_quiet();
         let mut scan = trace.clone();
         scan.play((20, 0..10), 0, to(GOOD, 0, 20));
         scan.play((230, 10..125), 0, to(REFUSED, 20, 230)).names(trace.client(0), "");

@@ -18,6 +18,10 @@ const CREDENTIALS: u8 = u8::MAX;
 /// For this long after a login, further ones to the same account are routine.
 const ROUTINE: Time = 300 * SECOND;
 
+/// A service that a client has come back to is remembered this many times longer, so that its
+/// outage is known after a pause. Most are visited once, and would only take memory.
+const IN_USE: Time = 5;
+
 /// What a client last found at a service. Every entry of credentials has the first.
 const REACHED: u16 = 1;
 /// Reached, and then tried in vain: the service has an outage.
@@ -71,7 +75,8 @@ impl History {
         match &mut event.data {
             EventData::ContactMade { late, stray, .. } => {
                 let (service, clock) = (service(ends), serial(now, None));
-                let Some(known) = self.renew(&service, now, limits.contact) else {
+                let life = limits.contact.saturating_mul(IN_USE);
+                let Some(known) = self.renew(&service, now, life) else {
                     self.add(&service, REACHED, now, limits.contact);
                     return true;
                 };

@@ -49,7 +49,8 @@ fn an_alert_carries_its_flow_and_evidence() {
     assert_eq!((alert.endpoints.server, alert.signature_id), (host(1024), 1_000_001));
     let servers = (15..25).map(|server| host(1000 + server).to_string()).collect();
     let first_seen = vec!["2027-01-15T08:00:00.000000+0000".to_owned()];
-    let summary = "tried 25 servers on port 22 in vain within 60 s, and reached few or none";
+    let summary =
+        "tried 25 servers on port 22 in vain within 60 s, and reached too few to explain it";
     let [summary, count, stray, spoofable] =
         [summary, "25", "false", "true"].map(|value| vec![value.to_owned()]);
     let evidence = [

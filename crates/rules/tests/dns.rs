@@ -122,7 +122,8 @@ fn a_flood_of_subdomains_is_told_from_block_lists() {
     let unknown = |name: fn(&mut Rng) -> String| {
         fired(1000, |run, rng| send(run, Nxdomain, 0, A, &(name(rng) + ".example.org")))
     };
-    let floods: [fn(&mut Rng) -> String; 5] = [
+    let floods: [fn(&mut Rng) -> String; 6] = [
+        |rng| "www.".to_owned() + &random(rng, LETTERS, 12),
         |rng| random(rng, HEX, 32),
         |rng| random(rng, LETTERS, 5),
         |rng| rng.u32(..).to_string(),
@@ -163,8 +164,8 @@ fn tunnels_are_told_from_other_long_names() {
     let polls =
         fired(300, |run, rng| send(run, DnsQuery, 0, TXT, &(labels(rng, 1, 8) + "t.example")));
     assert_eq!(polls, ["dns_tunnel"]);
-    for query_type in [A, TXT] {
-        let name = |rng: &mut Rng| labels(rng, 4, 12) + "t.example";
+    for (query_type, tag) in [(A, ""), (TXT, ""), (A, "tag."), (TXT, "_a.")] {
+        let name = |rng: &mut Rng| tag.to_owned() + &labels(rng, 4, 12) + "t.example";
         assert_eq!(
             fired(300, |run, rng| send(run, DnsQuery, 0, query_type, &name(rng))),
             ["dns_tunnel"]

@@ -108,6 +108,19 @@ fn a_service_is_reported_once_a_minute_and_its_outage_is_no_miss() {
 }
 
 #[test]
+fn a_service_that_was_reached_again_is_remembered_through_a_pause() {
+    let after = |visits: &[u64], ms| {
+        let mut talk = Talk::tcp(7000);
+        visits.iter().for_each(|&ms| _ = connect(&mut talk, ms));
+        talk.ends.client_port += 1;
+        contacts(talk.at(ms).flags(UP, SYN)).pop().unwrap()
+    };
+    assert_eq!(after(&[0], 60_000), "missed@61000");
+    assert_eq!(after(&[0, 5_000], 304_000), "lost@305000");
+    assert_eq!(after(&[0, 5_000], 305_000), "missed@306000");
+}
+
+#[test]
 fn only_scores_wait_for_answers_and_refusals() {
     let at_once =
         |script: fn(&mut Talk) -> &mut Talk| contacts_for(false, script(&mut Talk::tcp(7000)));
