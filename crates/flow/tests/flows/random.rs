@@ -118,7 +118,7 @@ fn modelled(config: &Config, limits: Limits, trace: &[Sent], end: Time) -> Vec<S
 
 #[test]
 fn flows_agree_with_the_model_whole_and_sharded() {
-    let cases = std::env::var("SEINE_CASES").map_or(1500, |cases| cases.parse().unwrap());
+    let cases = std::env::var("SEINE_CASES").map_or(2000, |cases| cases.parse().unwrap());
     let mut kinds_seen = BTreeSet::new();
     for seed in 0..cases {
         let rng = &mut Rng::with_seed(seed);

@@ -405,3 +405,15 @@ fn a_start_that_comes_long_after_the_handshake_is_read_alike() {
         assert_eq!(talk.guesses().len(), guesses, "{ms} {is_in_order}");
     }
 }
+
+#[test]
+fn a_syn_that_the_flow_ignores_does_not_hide_the_rest_of_a_start() {
+    for flags in [&[SYN][..], &[FIN | ACK, SYN]] {
+        let mut talk = Talk::tcp(8081);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, "GET");
+        flags.iter().for_each(|&flags| _ = talk.flags(UP, flags));
+        talk.say(UP, " / HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\n\r\n");
+        talk.say(DOWN, "HTTP/1.1 401 No\r\n\r\n");
+        assert_eq!(talk.guesses().len(), 1, "{flags:?}");
+    }
+}

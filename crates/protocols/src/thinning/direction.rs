@@ -37,6 +37,8 @@ enum Extent {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Direction {
     start: Start,
+    /// Whether its SYN came while it was in doubt. The flow may have ignored that SYN.
+    keeps_doubt: bool,
     next_seq: u32,
     /// The bytes since `start` last changed. Where it was missed: those in a row.
     run_bytes: u32,
@@ -96,6 +98,7 @@ impl Direction {
         let (known, extent) = (Sides::NONE, Extent::Nothing);
         Self {
             start: Start::Missed,
+            keeps_doubt: false,
             next_seq: seq,
             run_bytes: 0,
             missing_bytes: 0,
@@ -104,6 +107,10 @@ impl Direction {
             extent,
             until: 0,
         }
+    }
+
+    pub fn awaited(first_seq: u32) -> Self {
+        Self { start: Start::Awaited, ..Self::missed(first_seq) }
     }
 
     /// Whether forgetting it would lose a reader that its ports do not show.
@@ -137,6 +144,7 @@ impl Direction {
         if self.start == Start::Awaited && self.next_seq != first_seq {
             self.become_irregular();
         }
+        self.keeps_doubt |= self.is_in_doubt();
         (self.start, self.next_seq, self.run_bytes) = (Start::Awaited, first_seq, 0);
     }
 
@@ -233,6 +241,10 @@ impl Direction {
             if ahead < 0 || wants_more.has(Service::Tls) || seen.encrypted_ports != [false; 2] {
                 self.become_irregular();
             }
+            return Shipped::All;
+        }
+        if holds_start && self.keeps_doubt {
+            (self.start, self.run_bytes) = (Start::Missed, 0);
             return Shipped::All;
         }
         // Even a start that no probe knows is shipped, so that the flow stops waiting for it.

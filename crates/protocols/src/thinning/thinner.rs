@@ -179,12 +179,12 @@ impl Thinner {
             direction.take(&Seen { is_suspect, ..seen })
         };
         let shipped = if let Some(entry) = self.table.get(key, now) {
+            let old = &entry.direction;
             if is_syn
                 && entry.is_closed
-                && !entry.direction.is_known()
-                && !entry.direction.is_awaited()
+                && !(old.is_known() || old.is_awaited() || old.is_in_doubt())
             {
-                entry.direction = Direction::missed(seq);
+                entry.direction = Direction::awaited(seq);
             }
             entry.is_closed =
                 packet.flags & (tcp::FIN | tcp::RST) != 0 || entry.is_closed && !is_syn;
@@ -195,7 +195,8 @@ impl Thinner {
         {
             return self.keep_of_stranger(packet.payload, &seen);
         } else {
-            let mut direction = Direction::missed(seq);
+            let mut direction =
+                if is_syn { Direction::awaited(seq) } else { Direction::missed(seq) };
             let shipped = take(&mut direction);
             // Downloads that began before this source did need no entry.
             let is_upload = seen.is_some_and(|seen| seen.encrypted_ports[1]);
