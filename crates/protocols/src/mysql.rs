@@ -15,8 +15,8 @@ use crate::{Probe, Service};
 const DEPTH_BYTES: u32 = 8192;
 /// A packet's length and number.
 const HEADER_BYTES: usize = 4;
-/// The server's packets are known by their first byte, and a refusal by its number and its last words.
-const SERVER_HEAD_BYTES: usize = HEADER_BYTES + 252;
+/// The server's packets are known by their first byte, and errors by the two after it.
+const SERVER_HEAD_BYTES: usize = HEADER_BYTES + 3;
 /// The client's capabilities, largest packet, character set and filler. Its user comes next.
 const CLIENT_HEAD_BYTES: usize = HEADER_BYTES + 32;
 const CLIENT_SSL: u64 = 0x800;
@@ -36,8 +36,6 @@ const BAD_HANDSHAKE: u64 = 1043;
 const NETWORK_ERRORS: RangeInclusive<u64> = 1153..=1161;
 /// Access denied, with or without a password, and an account locked after failures.
 const REFUSALS: [u64; 3] = [1045, 1698, 3955];
-/// How the refusal of a health check ends, such as `mysqladmin ping`.
-const NO_PASSWORD: &[u8] = b"(using password: NO)";
 
 pub(crate) type Mysql = StartTls<Handshake>;
 
@@ -84,6 +82,10 @@ enum Stage {
     AfterUser,
     /// The server wants the whole password. A client that leaves now has learned enough.
     ScrambleRefused,
+    /// The client's next byte is the length of its scramble.
+    BeforeScramble,
+    /// No password was sent, as by a health check.
+    EmptyScramble,
 }
 
 impl Handshake {
@@ -97,12 +99,16 @@ impl Handshake {
                 Next::Cleartext
             };
         }
-        let rest = std::mem::take(bytes);
+        let mut rest = std::mem::take(bytes);
         if self.stage == Stage::BeforeUser {
-            extend_user(&mut self.user, until_zero(rest));
-            if rest.contains(&0) {
-                self.stage = Stage::AfterUser;
+            let user = until_zero(rest);
+            extend_user(&mut self.user, user);
+            if let Some(after) = rest.get(user.len() + 1..) {
+                (rest, self.stage) = (after, Stage::BeforeScramble);
             }
+        }
+        if let (Stage::BeforeScramble, [len, ..]) = (self.stage, rest) {
+            self.stage = if *len == 0 { Stage::EmptyScramble } else { Stage::AfterUser };
         }
         Next::Cleartext
     }
@@ -120,8 +126,8 @@ impl Handshake {
         }
         let packet = std::mem::take(&mut self.packet);
         let mut credentials = Credentials::of_user(&self.user[..]);
-        // Later in a login, plugins such as PAM say that of any password.
-        if packet[HEADER_BYTES - 1] == 2 && packet.ends_with(NO_PASSWORD) {
+        // A later verdict follows a second chance to send a password.
+        if self.stage == Stage::EmptyScramble && packet[HEADER_BYTES - 1] == 2 {
             credentials.password = Password::default().digest();
         }
         let (has_user, error) = (self.stage != Stage::BeforeUser, little_endian(&packet, 5..7));
@@ -157,8 +163,8 @@ impl Cleartext for Handshake {
         if !from_client {
             // The verdict may have been in it.
             (self.packet, self.stage) = (Vec::new(), self.stage.min(Stage::AfterUser));
-        } else if self.response.len() == CLIENT_HEAD_BYTES {
-            self.stage = self.stage.max(Stage::AfterUser);
+        } else if self.response.len() == CLIENT_HEAD_BYTES && self.stage != Stage::ScrambleRefused {
+            self.stage = Stage::AfterUser;
         }
     }
 

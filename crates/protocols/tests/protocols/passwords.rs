@@ -81,12 +81,14 @@ fn an_answer_to_a_challenge_has_no_digest() {
 
 #[test]
 fn mysql_shows_only_that_no_password_was_sent() {
-    let refused = |number, used: &str| {
-        let words = format!("#28000Access denied for user 'ann'@'host' (using password: {used})");
-        let refusal = [&[words.len() as u8 + 3, 0, 0, number, 0xff, 0x15, 4], words.as_bytes()];
-        let script = [down(MYSQL_GREETING), mysql_login("ann"), down(refusal.concat())];
-        digests(3306, &script, 1, 40)
-    };
-    assert_eq!(refused(2, "NO"), digests(21, &[up("PASS \r\n"), down("530\r\n")], 1, 40));
-    assert_eq!([refused(2, "YES"), refused(4, "NO")], [[0], [0]]);
+    let empty = digests(21, &[up("PASS \r\n"), down("530\r\n")], 1, 40);
+    for segment_bytes in [7, 20, 100] {
+        let refused = |scramble: &[u8], number| {
+            let refusal = [&[9, 0, 0, number][..], b"\xff\xa2\x06#28000"].concat();
+            let script = [down(MYSQL_GREETING), mysql_login("ann"), up(scramble), down(refusal)];
+            digests(3306, &script, 1, segment_bytes)
+        };
+        assert_eq!(refused(b"\0db\0", 2), empty);
+        assert_eq!([refused(b"\x02\0\0", 2), refused(b"\0", 4)], [[0], [0]]);
+    }
 }
