@@ -32,7 +32,7 @@ mod keeper;
 mod malformed;
 
 pub use actor::vitals::{Vitals, WorkerVitals};
-pub use actor::{Actor, Input, Now, Outbox, Peer};
+pub use actor::{Actor, EARLY, Input, Now, Outbox, Peer};
 pub use client::alert_reader::AlertReader;
 pub use client::operator::Operator;
 pub use client::survey::{Survey, SurveyedKeeper};

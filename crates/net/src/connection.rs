@@ -1,7 +1,7 @@
-//! The part of a connection that sending threads share with the network thread.
+//! The part of a connection that sending threads share with the reactor.
 
-use std::io;
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use bytes::Bytes;
 
@@ -14,8 +14,8 @@ const WRITES_PER_TURN: usize = 4;
 /// Small frames that follow each other this closely are a burst.
 const BURST_GAP: Duration = Duration::from_micros(20);
 const SMALL_FRAME_BYTES: usize = 8 << 10;
-/// A wake-up costs about as much as this many writes, so a longer burst is left to the network
-/// thread, which writes many frames at once.
+/// A wake-up costs about as much as this many writes, so a longer burst is left to the reactor,
+/// which writes many frames at once.
 const MAX_BURST_WRITES: usize = 3;
 
 #[derive(Default)]
@@ -23,17 +23,33 @@ pub struct Connection {
     /// Absent while a dialed connection is down.
     pub session: Option<Session>,
     outbox: Outbox,
-    /// What a write ran into, for the network thread to act on.
+    /// What a write ran into, for the reactor to act on.
     failure: Option<io::Error>,
     last_error: Option<String>,
     last_send: Option<Instant>,
     burst_frames: usize,
+    /// Frames are queued, and the reactor does not know of them.
+    is_held: bool,
 }
 
 impl Connection {
     /// Queues a frame and, if nothing is ahead of it, writes it from the calling thread: most
-    /// frames then cost no wake-up. Returns whether the network thread has to take over.
+    /// frames then cost no wake-up. Returns whether the reactor has to take over.
     pub fn send(&mut self, parts: Vec<Bytes>) -> bool {
+        let is_small = parts.iter().map(Bytes::len).sum::<usize>() < SMALL_FRAME_BYTES;
+        let in_burst = is_small && self.last_send.is_some_and(|at| at.elapsed() < BURST_GAP);
+        self.burst_frames = if in_burst { self.burst_frames + 1 } else { 0 };
+        self.hold(parts);
+        let needs_service = match self.burst_frames < MAX_BURST_WRITES {
+            true => self.release(),
+            false => mem::take(&mut self.is_held),
+        };
+        self.last_send = Some(Instant::now());
+        needs_service
+    }
+
+    /// Only queues a frame. Returns whether it is the first that waits for [`release`](Self::release).
+    pub fn hold(&mut self, parts: Vec<Bytes>) -> bool {
         let length: usize = parts.iter().map(Bytes::len).sum();
         let peer = self.peer().unwrap_or(Role::Keeper);
         if length > crate::max_frame_bytes(Role::Keeper) {
@@ -46,13 +62,13 @@ impl Connection {
         }
         let was_flushed = self.is_flushed();
         self.outbox.push(length as u32, parts);
-        let in_burst =
-            length < SMALL_FRAME_BYTES && self.last_send.is_some_and(|at| at.elapsed() < BURST_GAP);
-        self.burst_frames = if in_burst { self.burst_frames + 1 } else { 0 };
-        let write_now = self.session.is_some() && self.burst_frames < MAX_BURST_WRITES;
-        let needs_service = was_flushed && (!write_now || self.write() == Progress::More);
-        self.last_send = Some(Instant::now());
-        needs_service
+        self.is_held |= was_flushed;
+        was_flushed
+    }
+
+    /// Writes what is held. Returns whether the reactor has to take over.
+    pub fn release(&mut self) -> bool {
+        mem::take(&mut self.is_held) && (self.session.is_none() || self.write() == Progress::More)
     }
 
     /// A failure is kept for [`take_failure`](Self::take_failure), and counts as more to do.

@@ -1,22 +1,24 @@
 //! The handle through which a node or client sends and receives frames.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
-use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
-use std::{io, mem};
+use std::{io, mem, thread};
 
 use bytes::Bytes;
 use mio::net::{TcpListener, TcpStream};
-use mio::{Interest, Poll, Registry, Token, Waker};
+use mio::{Interest, Poll, Token, Waker};
 use parking_lot::{Mutex, RwLock};
 use socket2::{Domain, Socket, Type};
 
 use crate::connection::Connection;
 use crate::greeting::{Greeting, OtherBuild, Refusals};
+use crate::health::CHECK_EARLY;
+use crate::pool::{NEVER, Pool, REACTOR, TaskId};
 use crate::reactor::{FLUSH_TIMEOUT, Reactor};
 use crate::tls::CredentialFile;
 use crate::{ConnectionId, Error, Role};
@@ -27,6 +29,10 @@ const PORT_FREED_WITHIN: Duration = Duration::from_secs(2);
 pub const WAKER: Token = Token(0);
 pub const LISTENER: Token = Token(usize::MAX);
 const LISTEN_BACKLOG: i32 = 4096;
+/// The task that writes the frames of [`Endpoint::send_soon`].
+const RELEASER: TaskId = TaskId::MAX;
+
+thread_local!(static IS_IN_REACTOR: Cell<bool> = const { Cell::new(false) });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Incoming {
@@ -42,8 +48,8 @@ pub enum Incoming {
     },
 }
 
-/// One party's connections, served by one thread. Dropping the last clone flushes them for up to
-/// half a second and closes them.
+/// One party's connections, and the threads that serve them and its tasks. Dropping the last clone
+/// flushes them for up to half a second and closes them.
 #[derive(Clone)]
 pub struct Endpoint(Arc<Owner>);
 
@@ -51,13 +57,12 @@ struct Owner {
     shared: Arc<Shared>,
     local_address: Option<SocketAddr>,
     dialed: Mutex<HashMap<String, ConnectionId>>,
-    thread: ThreadId,
-    /// Disconnects when the thread ends.
+    /// Disconnects when the reactor ends.
     stopped: Mutex<mpsc::Receiver<()>>,
 }
 
 impl Endpoint {
-    /// `deliver` runs on the endpoint's thread and may call [`send`](Self::send). Nothing is read
+    /// `deliver` runs on one of the endpoint's threads and may call [`send`](Self::send). Nothing is read
     /// while it runs, so it should be quick. If it owns a clone, the endpoint never stops.
     pub fn start(
         credential: &Path,
@@ -93,22 +98,25 @@ impl Endpoint {
             requests: Mutex::default(),
             next_id: AtomicU64::new(1),
             waker: Waker::new(poll.registry(), WAKER)?,
-            registry: poll.registry().try_clone()?,
+            held: Mutex::default(),
+            pool: Arc::new(Pool::new(poll.registry().try_clone()?)?),
         });
-        let reactor = Reactor::new(shared.clone(), credential, listener, deliver);
+        let mut reactor = Reactor::new(shared.clone(), credential, listener, deliver);
         let (running, stopped) = mpsc::channel();
-        let thread = thread::Builder::new().name("seine-net".into()).spawn(move || {
-            reactor.run(poll);
-            drop(running);
-        })?;
-        let (thread, stopped) = (thread.thread().id(), Mutex::new(stopped));
-        Ok(Self(Arc::new(Owner {
-            shared,
-            local_address,
-            dialed: Mutex::default(),
-            thread,
-            stopped,
-        })))
+        let react = move || {
+            let _running = &running;
+            IS_IN_REACTOR.set(true);
+            // The last turn leaves it set, since `deliver` is dropped after that.
+            reactor.turn().inspect(|_| IS_IN_REACTOR.set(false))
+        };
+        shared.pool.add(REACTOR, CHECK_EARLY, Box::new(react));
+        let releasing = Arc::downgrade(&shared);
+        let release = move || releasing.upgrade().map(|shared| shared.release_held());
+        let release = move || release().map(|()| Instant::now() + NEVER);
+        shared.pool.add(RELEASER, Duration::ZERO, Box::new(release));
+        shared.pool.provide(1)?;
+        let stopped = Mutex::new(stopped);
+        Ok(Self(Arc::new(Owner { shared, local_address, dialed: Mutex::default(), stopped })))
     }
 
     /// The lasting id of the connection to the keeper at `host:port`. It connects now, and again
@@ -135,6 +143,24 @@ impl Endpoint {
         }
     }
 
+    /// The same from a task. The frame waits until the tasks that are ready have had their turns, or
+    /// for a few milliseconds, and then leaves in one write with all the others for its peer.
+    pub fn send_soon(&self, connection: ConnectionId, parts: Vec<Bytes>) {
+        let shared = &self.0.shared;
+        if shared.find(connection).is_some_and(|found| found.lock().hold(parts)) {
+            let mut held = shared.held.lock();
+            held.push(connection);
+            if held.len() == 1 {
+                shared.pool.wake(RELEASER);
+            }
+        }
+    }
+
+    /// A task that does nothing until it is started.
+    pub fn task(&self) -> Task {
+        Task { pool: self.0.shared.pool.clone(), id: self.0.shared.new_id() }
+    }
+
     pub fn local_address(&self) -> Option<SocketAddr> {
         self.0.local_address
     }
@@ -150,10 +176,42 @@ impl Endpoint {
     }
 }
 
+/// Work that the endpoint's threads do in turns. A turn may block: each task brings a thread, so
+/// it holds up the others for a few milliseconds at most.
+#[derive(Clone)]
+pub struct Task {
+    pool: Arc<Pool>,
+    id: TaskId,
+}
+
+impl Task {
+    /// `turn` returns when it is next due, or `None` to end the task. If a thread is awake anyway,
+    /// it is also called once within `early` before that.
+    pub fn start(
+        &self,
+        early: Duration,
+        turn: impl FnMut() -> Option<Instant> + Send + 'static,
+    ) -> io::Result<()> {
+        self.pool.add(self.id, early, Box::new(turn));
+        // The releaser never blocks.
+        self.pool.provide(self.pool.task_count() - 1)
+    }
+
+    /// Makes a turn due now, or after the one that is running.
+    pub fn wake(&self) {
+        self.pool.wake(self.id);
+    }
+
+    /// Returns once its last turn is over, and what it owned is dropped.
+    pub fn end(&self) {
+        self.pool.remove(self.id);
+    }
+}
+
 impl Drop for Owner {
     fn drop(&mut self) {
         self.shared.ask(Request::Stop);
-        if thread::current().id() != self.thread {
+        if !IS_IN_REACTOR.get() {
             // Not a join: `deliver` may be waiting for the very thread that drops us.
             let _ = self.stopped.get_mut().recv_timeout(FLUSH_TIMEOUT * 4);
         }
@@ -181,7 +239,7 @@ pub enum Request {
     Stop,
 }
 
-/// What callers share with the network thread.
+/// What callers share with the reactor.
 pub struct Shared {
     pub greeting: Arc<Greeting>,
     refusals: Mutex<Refusals>,
@@ -190,7 +248,9 @@ pub struct Shared {
     requests: Mutex<Vec<Request>>,
     next_id: AtomicU64,
     waker: Waker,
-    registry: Registry,
+    /// The connections with frames that wait for the [`RELEASER`].
+    held: Mutex<Vec<ConnectionId>>,
+    pub pool: Arc<Pool>,
 }
 
 impl Shared {
@@ -222,7 +282,7 @@ impl Shared {
     /// Has the socket's events reported under `id`.
     pub fn watch(&self, mut socket: TcpStream, id: ConnectionId) -> io::Result<TcpStream> {
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut socket, Token(id as usize), interest)?;
+        self.pool.registry.register(&mut socket, Token(id as usize), interest)?;
         Ok(socket)
     }
 
@@ -230,10 +290,19 @@ impl Shared {
         self.ask(Request::Serve(id));
     }
 
+    fn release_held(&self) {
+        let held = mem::take(&mut *self.held.lock());
+        for id in held {
+            if self.find(id).is_some_and(|found| found.lock().release()) {
+                self.ask_for_service(id);
+            }
+        }
+    }
+
     fn ask(&self, request: Request) {
         self.requests.lock().push(request);
         if let Err(error) = self.waker.wake() {
-            tracing::error!("cannot wake the network thread: {error}");
+            tracing::error!("cannot wake the reactor: {error}");
         }
     }
 

@@ -17,6 +17,7 @@ mod gate;
 mod greeting;
 mod health;
 mod limits;
+mod pool;
 mod reactor;
 mod session;
 mod socket;
@@ -24,7 +25,7 @@ mod tls;
 
 pub use authority::Authority;
 pub use credential::Credential;
-pub use endpoint::{Endpoint, Incoming};
+pub use endpoint::{Endpoint, Incoming, Task};
 pub use error::Error;
 pub use greeting::{Greeting, OtherBuild};
 pub use limits::{max_frame_bytes, max_queue_bytes};

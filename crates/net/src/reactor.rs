@@ -1,4 +1,4 @@
-//! An endpoint's one thread: it accepts, connects, reads, and finishes what senders could not.
+//! An endpoint's first task: it accepts, connects, reads, and finishes what senders could not.
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
-use mio::{Events, Poll};
 use parking_lot::Mutex;
 
 use crate::connection::Connection;
@@ -26,9 +25,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Read from one connection before the next gets its turn.
 const READ_BYTES: usize = 256 << 10;
 const ACCEPTS_PER_TURN: usize = 32;
-const EVENTS_PER_TURN: usize = 256;
 
-/// What only this thread knows about a connection.
+/// What only the reactor knows about a connection.
 struct Link {
     connection: Arc<Mutex<Connection>>,
     origin: Origin,
@@ -78,6 +76,7 @@ pub struct Reactor {
     ready: Vec<ConnectionId>,
     /// When dialers want to be polled.
     timers: BTreeSet<(Instant, ConnectionId)>,
+    next_check: Instant,
     stop_by: Option<Instant>,
     buffer: Vec<u8>,
     arrivals: Arrivals,
@@ -100,52 +99,48 @@ impl Reactor {
             links: HashMap::new(),
             ready: Vec::new(),
             timers: BTreeSet::new(),
+            next_check: Instant::now(),
             stop_by: None,
             buffer: vec![0; READ_BYTES],
             arrivals: Arrivals::default(),
         }
     }
 
-    pub fn run(mut self, mut poll: Poll) {
-        let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        let mut now = Instant::now();
-        let mut next_check = now;
-        while !self.stop_by.is_some_and(|deadline| now >= deadline || self.links.is_empty()) {
-            let due = self.timers.first().map_or(next_check, |timer| next_check.min(timer.0));
-            let busy = self.may_accept || !self.ready.is_empty();
-            let timeout = if busy { Duration::ZERO } else { due.saturating_duration_since(now) };
-            match poll.poll(&mut events, Some(timeout)) {
-                Ok(()) => {}
-                Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
-                Err(error) => return tracing::error!("the network thread has failed: {error}"),
-            }
-            now = Instant::now();
-            for event in &events {
-                match event.token() {
-                    WAKER => self.take_requests(now),
-                    LISTENER => self.may_accept = true,
-                    token => self.schedule(token.0 as ConnectionId, event.is_read_closed()),
-                }
-            }
-            while let Some(&(_, id)) = self.timers.first().filter(|timer| timer.0 <= now) {
-                self.timers.pop_first();
-                self.schedule(id, false);
-            }
-            for id in mem::take(&mut self.ready) {
-                if let Err(error) = self.serve(id, now) {
-                    self.close(id, &error, now);
-                }
-            }
-            self.accept(now);
-            if now + CHECK_EARLY >= next_check {
-                next_check = now + CHECK_INTERVAL;
-                self.check_links(now);
-                self.arrivals.buffers.free_unused(now);
+    /// Returns when the next turn is due, unless it has stopped.
+    pub fn turn(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        for event in self.shared.pool.take_events(self.is_busy()) {
+            match event.token {
+                WAKER => self.take_requests(now),
+                LISTENER => self.may_accept = true,
+                token => self.schedule(token.0 as ConnectionId, event.is_read_closed),
             }
         }
-        for link in self.links.values() {
-            link.connection.lock().session = None;
+        while let Some(&(_, id)) = self.timers.first().filter(|timer| timer.0 <= now) {
+            self.timers.pop_first();
+            self.schedule(id, false);
         }
+        for id in mem::take(&mut self.ready) {
+            if let Err(error) = self.serve(id, now) {
+                self.close(id, &error, now);
+            }
+        }
+        if now + CHECK_EARLY >= self.next_check {
+            self.next_check = now + CHECK_INTERVAL;
+            self.check_links(now);
+            self.arrivals.buffers.free_unused(now);
+        }
+        self.accept(now);
+        if self.stop_by.is_some_and(|deadline| now >= deadline || self.links.is_empty()) {
+            self.links.values().for_each(|link| link.connection.lock().session = None);
+            return None;
+        }
+        let timer = self.timers.first().map(|timer| timer.0);
+        timer.into_iter().chain([if self.is_busy() { now } else { self.next_check }]).min()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.may_accept || !self.ready.is_empty()
     }
 
     fn take_requests(&mut self, now: Instant) {

@@ -1,14 +1,15 @@
-//! Runs one actor on the calling thread, with real time and real connections.
+//! Runs one actor with real time and real connections: a client's on the calling thread, and a
+//! node's as a task of its endpoint.
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::status::RefusedPeer;
-use seine_cluster::{Actor, Address, Input, Machine, Message, Now, Outbox, Peer};
-use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, OtherBuild};
+use seine_cluster::{Actor, Address, EARLY, Input, Machine, Message, Now, Outbox, Peer};
+use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, OtherBuild, Role, Task};
 
 use crate::inbox::{Inbox, Inputs};
 use crate::silence::why_silent;
@@ -19,6 +20,10 @@ use crate::{Access, Error, program};
 const ALONE_AFTER: Duration = Duration::from_millis(700);
 const CLOCKS_READ_WITHIN: Duration = Duration::from_micros(5);
 const MOST_CLOCK_READS: u32 = 4;
+/// Stands for the connection from a keeper to itself. No real one has this id.
+const OWN_CONNECTION: ConnectionId = 0;
+/// A larger frame is worth a write of its own.
+const MOST_HELD_BYTES: usize = 32 << 10;
 const WARN_EVERY: Duration = Duration::from_secs(5);
 
 pub fn random() -> u64 {
@@ -68,6 +73,11 @@ pub(crate) fn now() -> Now {
 pub(crate) struct Wire {
     endpoint: Endpoint,
     dialed: Arc<RwLock<HashMap<Address, ConnectionId>>>,
+    deliver: Arc<dyn Fn(Input) + Send + Sync>,
+    /// Frames for this keeper need no socket.
+    pub own_address: Option<Address>,
+    /// Whether a task sends through it, so that small frames can wait for each other.
+    holds_frames: bool,
 }
 
 impl Wire {
@@ -79,15 +89,15 @@ impl Wire {
         deliver: impl Fn(Input) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
         let dialed = Arc::new(RwLock::new(HashMap::<Address, ConnectionId>::new()));
-        let known = dialed.clone();
+        let (known, own) = (dialed.clone(), Arc::new(deliver));
+        let deliver = own.clone();
         let greeting = Greeting { build: program::build().into(), name: name.into() };
         let endpoint =
             Endpoint::start(&access.credential_path(), greeting, listen, move |incoming| {
                 match incoming {
-                    Incoming::Frame { connection, role, frame } => match Message::decode(&frame) {
-                        Ok(message) => deliver(Input::Message { connection, role, message }),
-                        Err(error) => tracing::debug!(%error, ?role, "ignored a frame"),
-                    },
+                    Incoming::Frame { connection, role, frame } => {
+                        receive(connection, role, &frame, &*deliver)
+                    }
                     Incoming::Closed { connection } => {
                         let keeper = known
                             .read()
@@ -98,7 +108,11 @@ impl Wire {
                     }
                 }
             })?;
-        Ok(Self { endpoint, dialed })
+        Ok(Self { endpoint, dialed, deliver: own, own_address: None, holds_frames: false })
+    }
+
+    pub fn task(&self) -> Task {
+        self.endpoint.task()
     }
 
     /// The peers that were refused for their build in the last seconds.
@@ -119,22 +133,46 @@ impl Wire {
     }
 }
 
-impl Outbox for Wire {
-    fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
-        let connection = match to {
+fn receive(connection: ConnectionId, role: Role, frame: &Bytes, deliver: &dyn Fn(Input)) {
+    match Message::decode(frame) {
+        Ok(message) => deliver(Input::Message { connection, role, message }),
+        Err(error) => tracing::debug!(%error, ?role, "ignored a frame"),
+    }
+}
+
+impl Wire {
+    fn connection(&self, to: Peer) -> ConnectionId {
+        match to {
             Peer::Caller(connection) => connection,
+            Peer::Keeper(address) if self.own_address.as_ref() == Some(&address) => OWN_CONNECTION,
             Peer::Keeper(address) => {
                 let known = self.dialed.read().get(&address).copied();
-                known.unwrap_or_else(|| {
-                    *self
-                        .dialed
-                        .write()
-                        .entry(address)
-                        .or_insert_with_key(|at| self.endpoint.dial(at))
-                })
+                let dial = |at: &Address| self.endpoint.dial(at);
+                known
+                    .unwrap_or_else(|| *self.dialed.write().entry(address).or_insert_with_key(dial))
             }
-        };
-        self.endpoint.send(connection, parts);
+        }
+    }
+
+    fn pass_on(&self, to: Peer, parts: Vec<Bytes>, may_wait: bool) {
+        match self.connection(to) {
+            OWN_CONNECTION => {
+                receive(OWN_CONNECTION, Role::Keeper, &parts.concat().into(), &*self.deliver)
+            }
+            connection if may_wait => self.endpoint.send_soon(connection, parts),
+            connection => self.endpoint.send(connection, parts),
+        }
+    }
+}
+
+impl Outbox for Wire {
+    fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
+        let is_small = parts.iter().map(Bytes::len).sum::<usize>() <= MOST_HELD_BYTES;
+        self.pass_on(to, parts, self.holds_frames && is_small);
+    }
+
+    fn send_at_once(&mut self, to: Peer, parts: Vec<Bytes>) {
+        self.pass_on(to, parts, false);
     }
 }
 
@@ -176,6 +214,44 @@ impl<A: Actor + ?Sized> Driver<A> {
             Wire::start(access, name, None, move |input| inbox.put(input))?,
             inputs,
         ))
+    }
+
+    /// Leaves the actor to the endpoint's threads. `go_on` follows each turn, and turns are at most
+    /// `limit` apart. The task ends once that returns false.
+    pub(crate) fn spawn(
+        mut self,
+        limit: Duration,
+        mut go_on: impl FnMut(&mut Self) -> bool + Send + 'static,
+    ) -> Task
+    where
+        A: 'static,
+    {
+        let task = self.wire.task();
+        self.inputs.wake_on_input(task.clone());
+        self.wire.holds_frames = true;
+        let turn = move || {
+            let goes_on = self.turn(Duration::ZERO) && go_on(&mut self);
+            goes_on.then(|| Instant::now() + self.due.saturating_sub(uptime()).min(limit))
+        };
+        task.start(EARLY, turn).expect("a node cannot run without threads");
+        task
+    }
+
+    /// The same, and waits until `outcome` gives one.
+    pub(crate) fn run<T: Send + 'static>(
+        self,
+        mut outcome: impl FnMut(&mut Self) -> Option<T> + Send + 'static,
+    ) -> T
+    where
+        A: 'static,
+    {
+        // The endpoint is flushed when this goes, which its own threads could not wait for.
+        let (_wire, (ending, ended)) = (self.wire.clone(), mpsc::channel());
+        let go_on = move |driver: &mut Self| outcome(driver).map(|it| ending.send(it)).is_none();
+        let task = self.spawn(NODE_TURN, go_on);
+        let outcome = ended.recv().expect("the endpoint runs, so input can come");
+        task.end();
+        outcome
     }
 
     /// Makes the next turn start at once, after the actor was changed from outside.
@@ -234,6 +310,9 @@ impl<A: Actor + ?Sized> Driver<A> {
         true
     }
 }
+
+/// How soon a node notices a signal. It is longer than control holds a watch, so it costs no wake-up.
+const NODE_TURN: Duration = Duration::from_millis(500);
 
 /// How soon a loop notices a signal.
 pub(crate) const TURN: Duration = Duration::from_millis(200);

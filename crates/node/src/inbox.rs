@@ -1,12 +1,13 @@
 //! The queue of an actor's input. It is the standard library's channel, which sleeps at once:
 //! actors wake hundreds of times a second, and spinning first costs more than it saves.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use seine_cluster::Input;
+use seine_net::Task;
 
 use crate::driver::uptime;
 
@@ -18,6 +19,8 @@ const INBOX_BYTES: usize = 256 << 20;
 struct Queued {
     inputs: AtomicUsize,
     bytes: AtomicUsize,
+    /// Set if the actor runs as a task, and not on a thread that waits here.
+    task: OnceLock<Task>,
 }
 
 #[derive(Clone)]
@@ -45,11 +48,18 @@ impl Inbox {
             self.queued.bytes.fetch_add(input.body_bytes(), Relaxed);
             // An actor that has stopped needs nothing more.
             let _ = self.sender.send((uptime(), input));
+            if let Some(task) = self.queued.task.get() {
+                task.wake();
+            }
         }
     }
 }
 
 impl Inputs {
+    pub fn wake_on_input(&self, task: Task) {
+        self.queued.task.get_or_init(|| task);
+    }
+
     pub fn len(&self) -> usize {
         self.queued.inputs.load(Relaxed)
     }

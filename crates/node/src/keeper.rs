@@ -1,11 +1,10 @@
-//! A keeper process: one thread for each replica, each with a folder of its own.
+//! A keeper process: one task for each replica, each with a folder of its own.
 
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +15,7 @@ use seine_cluster::{
     MemoryLimit, Message, Port,
 };
 use seine_encryption::{Header, Keyring};
+use seine_net::Task;
 use seine_replica::FileDisk;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,6 @@ use crate::program::build;
 use crate::{Access, files, layouts};
 
 const MAP: &str = "map";
-/// How soon a signal is noticed. It is longer than control holds a watch, so it costs no wake-up.
-const KEEPER_TURN: Duration = Duration::from_millis(350);
 
 /// Whose data a folder holds.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -45,7 +43,7 @@ pub fn run_keeper(
     listen: &str,
     data: &Path,
     memory: MemoryLimit,
-    stop: &AtomicBool,
+    stop: Arc<AtomicBool>,
 ) -> Result<(), Error> {
     let charter = access.charter()?;
     layouts::check_layouts(data)?;
@@ -54,7 +52,7 @@ pub fn run_keeper(
     let (inbox, inputs) = Inbox::new();
     let routes = Routes::default();
     let router = routes.clone();
-    let wire = Wire::start(access, &me.name, Some(listen), move |input| {
+    let mut wire = Wire::start(access, &me.name, Some(listen), move |input| {
         let routes = router.read();
         let group = match &input {
             Input::Message { message: Message { to: Port::Group(group), .. }, .. } => {
@@ -64,18 +62,13 @@ pub fn run_keeper(
         };
         group.unwrap_or(&inbox).put(input);
     })?;
+    wire.own_address = Some(me.address.clone());
     tracing::info!(name = me.name, build = build(), address = &*me.address, "keeper started");
-    let host = ThreadedHost {
-        data: data.into(),
-        keys,
-        wire: wire.clone(),
-        routes,
-        threads: HashMap::new(),
-    };
+    let host =
+        ThreadedHost { data: data.into(), keys, wire: wire.clone(), routes, tasks: HashMap::new() };
     let keeper = Keeper::new(me, charter, access.seeds.clone(), random(), Box::new(host));
-    let mut driver = Driver::new(Box::new(keeper.with_memory(memory)), wire, inputs);
-    while !stop.load(Ordering::Relaxed) && driver.turn(KEEPER_TURN) {}
-    Ok(())
+    let driver = Driver::new(Box::new(keeper.with_memory(memory)), wire, inputs);
+    driver.run(move |_| stop.load(Ordering::Relaxed).then_some(Ok(())))
 }
 
 fn claim(data: &Path, charter: &Charter, me: &KeeperInfo) -> Result<fs::File, Error> {
@@ -119,7 +112,7 @@ struct ThreadedHost {
     keys: Keyring,
     wire: Wire,
     routes: Routes,
-    threads: HashMap<GroupId, JoinHandle<()>>,
+    tasks: HashMap<GroupId, Task>,
 }
 
 impl KeeperHost for ThreadedHost {
@@ -135,10 +128,8 @@ impl KeeperHost for ThreadedHost {
 
     fn start(&mut self, group: GroupId, replica: Box<dyn Actor>) {
         let (inbox, inputs) = Inbox::new();
-        let mut driver = Driver::new(replica, self.wire.clone(), inputs);
-        let run = move || while driver.turn(Duration::from_secs(60)) {};
-        let thread = thread::Builder::new().name(group.to_string()).spawn(run);
-        self.threads.insert(group, thread.expect("a keeper cannot run without threads"));
+        let driver = Driver::new(replica, self.wire.clone(), inputs);
+        self.tasks.insert(group, driver.spawn(Duration::from_secs(60), |_| true));
         self.routes.write().insert(group, inbox);
     }
 
@@ -150,7 +141,7 @@ impl KeeperHost for ThreadedHost {
 
     fn remove(&mut self, group: GroupId) {
         self.routes.write().remove(&group);
-        self.threads.remove(&group).map(JoinHandle::join);
+        self.tasks.remove(&group).inspect(Task::end);
         let folder = self.data.join(group.to_string());
         if folder.exists() {
             let error = fs::remove_dir_all(&folder).err().map(|error| error.to_string());

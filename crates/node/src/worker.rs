@@ -1,33 +1,36 @@
 //! A worker node's process.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use seine_cluster::{Clocks, MemoryLimit, WorkerNode, WorkerOptions};
+use seine_cluster::{Clocks, EARLY, MemoryLimit, WorkerNode, WorkerOptions};
+use seine_net::Task;
 
-use crate::driver::{Driver, TURN, now, random};
+use crate::driver::{Driver, now, random};
 use crate::thread_pool::ThreadPool;
 use crate::{Access, Error};
 
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(30);
+/// Longer than control holds a watch, so only a node that is held up is woken for it.
+const LOOK_EVERY: Duration = Duration::from_millis(320);
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// Lets the watchdog look from a thread of its own, until what this returns is dropped.
-fn keep_watch(driver: &Driver<WorkerNode>) -> mpsc::Sender<()> {
+/// Lets the watchdog look from a task of its own.
+fn keep_watch(driver: &Driver<WorkerNode>) -> Task {
     let (watchdog, mut wire) = (driver.actor.watchdog(), driver.wire.clone());
-    let (keeping, dropped) = mpsc::channel();
-    std::thread::spawn(move || {
-        while dropped.recv_timeout(TURN) == Err(RecvTimeoutError::Timeout) {
-            watchdog.look(now().uptime, cpu_time(), &mut wire);
-        }
-    });
-    keeping
+    let task = wire.task();
+    let look = move || {
+        watchdog.look(now().uptime, cpu_time(), &mut wire);
+        Some(Instant::now() + LOOK_EVERY)
+    };
+    task.start(EARLY, look).expect("a node cannot run without threads");
+    task
 }
 
 /// Runs until `stop` is set and its shards are handed over.
@@ -36,7 +39,7 @@ pub fn run_worker(
     name: String,
     capacity: u32,
     memory: MemoryLimit,
-    stop: &AtomicBool,
+    stop: Arc<AtomicBool>,
 ) -> Result<(), Error> {
     tracing::info!(
         name,
@@ -54,20 +57,22 @@ pub fn run_worker(
     };
     let clocks = Clocks { uptime: || now().uptime, cpu: cpu_time };
     let node = WorkerNode::new(options).with_memory(memory).with_clocks(clocks);
-    let mut driver = Driver::dialing_as(&name, Box::new(node), access)?;
-    let _watch = keep_watch(&driver);
-    while !stop.load(Ordering::Relaxed) && driver.turn(TURN) {
-        driver.warn_of_silence();
-        driver.check_build()?;
-    }
-    tracing::info!("handing over all shards");
-    driver.stop_actor();
-    let began = Instant::now();
-    while !driver.actor.may_stop() && began.elapsed() < HAND_OVER_WITHIN && driver.turn(TURN) {
-        // The cluster has switched to another build, and has nobody to hand anything to.
-        if !driver.refused_by().is_empty() {
-            break;
+    let driver = Driver::dialing_as(&name, Box::new(node), access)?;
+    let (watch, mut stopping_since) = (keep_watch(&driver), None::<Instant>);
+    let outcome = driver.run(move |driver| {
+        if let Some(began) = stopping_since {
+            // A cluster that has switched to another build has nobody to hand anything to.
+            let is_futile = began.elapsed() >= HAND_OVER_WITHIN || !driver.refused_by().is_empty();
+            return (driver.actor.may_stop() || is_futile).then_some(Ok(()));
+        } else if stop.load(Ordering::Relaxed) {
+            tracing::info!("handing over all shards");
+            driver.stop_actor();
+            stopping_since = Some(Instant::now());
+            return None;
         }
-    }
-    Ok(())
+        driver.warn_of_silence();
+        driver.check_build().err().map(Err)
+    });
+    watch.end();
+    outcome
 }

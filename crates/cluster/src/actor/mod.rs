@@ -13,12 +13,23 @@ use crate::actor::vitals::Vitals;
 use crate::message::map::{Address, View};
 use crate::message::wire::Message;
 
+/// A node that is awake anyway drives an actor up to this long before its deadline. Chores that are
+/// done then share that wake-up, and their frames share its writes.
+pub const EARLY: Duration = Duration::from_millis(130);
+
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     /// Monotonic. Every timeout uses this.
     pub uptime: Duration,
     /// May jump. It only labels records and moves a live source's time.
     pub wall: Time,
+}
+
+impl Now {
+    /// Whether to do a chore that is due at this uptime.
+    pub(crate) fn is_near(self, due: Duration) -> bool {
+        due <= self.uptime + EARLY
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +65,11 @@ impl Input {
 /// Frames may be lost, repeated, delayed and reordered.
 pub trait Outbox {
     fn send(&mut self, to: Peer, parts: Vec<Bytes>);
+
+    /// The same before a long wait. Other frames may be held back until the end of the turn.
+    fn send_at_once(&mut self, to: Peer, parts: Vec<Bytes>) {
+        self.send(to, parts);
+    }
 }
 
 pub trait Actor: Send {

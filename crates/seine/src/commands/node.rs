@@ -79,7 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             own.seeds.insert(0, me.address.clone());
             let http = serve(&args, &me.name, Site::keeper(&me.name, own))?;
             let _listed = enter(&args, &me.name, Role::Keeper, &me.address, &http)?;
-            run_keeper(&access, me, &listen, data, memory, &stop)?;
+            run_keeper(&access, me, &listen, data, memory, stop)?;
         }
         Role::Worker => {
             let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let http = serve(&args, &name, Site::worker(&name, access.clone()))?;
             let _listed = enter(&args, &name, Role::Worker, &http, &http)?;
             let capacity = args.workers.map_or(cores, NonZero::get);
-            run_worker(&access, name, capacity, memory, &stop).map_err(follow_upgrade)?;
+            run_worker(&access, name, capacity, memory, stop).map_err(follow_upgrade)?;
         }
         role => {
             let advice =
