@@ -19,7 +19,7 @@ pub enum CompileError {
 
 impl Detector {
     pub fn compile(rules: &RuleSet) -> Result<Self, CompileError> {
-        Self::new(Arc::new(Program::compile(rules)?))
+        Self::new(Program::shared(rules)?)
     }
 
     pub fn new(program: Arc<Program>) -> Result<Self, CompileError> {

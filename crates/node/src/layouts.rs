@@ -25,7 +25,7 @@ struct Record {
 }
 
 fn layout_of(rules: &RuleSet) -> Result<String, String> {
-    let program = Program::compile(rules).map_err(|errors| errors.to_string())?;
+    let program = Program::shared(rules).map_err(|errors| errors.to_string())?;
     Ok(program.stored_layout().into())
 }
 

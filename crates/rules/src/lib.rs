@@ -6,6 +6,7 @@
 //! [`Local`], [`Keyed`] and [`Central`], which together raise the same alerts.
 
 mod analysis;
+mod cache;
 mod check;
 mod code;
 mod constant;

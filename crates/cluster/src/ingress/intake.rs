@@ -80,7 +80,7 @@ impl Intake {
         if !versions.clone().map(|version| &version.number).eq(&self.rules) {
             let mut needs = Needs::default();
             for version in versions.clone() {
-                needs.extend(Program::compile(&version.rules).map_err(other)?.needs());
+                needs.extend(Program::shared(&version.rules).map_err(other)?.needs());
             }
             self.encoder.set_needs(&needs).map_err(other)?;
             self.rules = versions.map(|version| version.number).collect();

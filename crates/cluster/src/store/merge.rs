@@ -217,7 +217,7 @@ impl<T: Tier> Merge<T> {
 }
 
 fn compile(rules: &RuleSet) -> Result<Arc<Program>, Rejection> {
-    Program::compile(rules).map(Arc::new).map_err(|errors| Rejection(errors.to_string()))
+    Program::shared(rules).map_err(|errors| Rejection(errors.to_string()))
 }
 
 /// Implements [`Tier`] for one of the rule runtime's tiers, which share these methods.

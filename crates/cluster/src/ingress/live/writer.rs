@@ -272,7 +272,7 @@ impl Writer {
 fn is_complete(chunk: &Chunk, floor: Time, Holdings { map, known_rules, .. }: &Holdings) -> bool {
     let (Some(first), Some(last)) = (chunk.first, chunk.batch.last) else { return true };
     let needs =
-        |rules: &RuleSet| Program::compile(rules).ok().map(|program| program.needs().clone());
+        |rules: &RuleSet| Program::shared(rules).ok().map(|program| program.needs().clone());
     let covered =
         || chunk.encoding.rules.iter().filter_map(|number| needs(known_rules.get(number)?));
     let from = in_force(&map.rules, first).map_or(0, |(from, _)| from);

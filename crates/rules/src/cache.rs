@@ -1,0 +1,39 @@
+//! The programs that this process compiled last. A keeper's replicas and an ingress's sources all
+//! need the same one, and it takes milliseconds to compile.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use crate::{Diagnostics, Program, RuleSet};
+
+/// The rules in force, the next ones, and those that a replay starts with.
+const KEPT: usize = 4;
+
+/// Oldest first.
+static PROGRAMS: Mutex<VecDeque<(RuleSet, Arc<Program>)>> = Mutex::new(VecDeque::new());
+
+impl Program {
+    /// Like [`compile`](Self::compile), but once in a process. Callers that come together wait
+    /// for the first.
+    pub fn shared(rules: &RuleSet) -> Result<Arc<Self>, Diagnostics> {
+        let mut programs = PROGRAMS.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, program)) = programs.iter().find(|(known, _)| known == rules) {
+            return Ok(program.clone());
+        }
+        let program = Arc::new(Self::compile(rules)?);
+        if programs.len() == KEPT {
+            programs.pop_front();
+        }
+        programs.push_back((rules.clone(), program.clone()));
+        Ok(program)
+    }
+}
+
+#[test]
+fn only_equal_rules_share_a_program() {
+    let (builtin, mut changed) = (RuleSet::builtin(), RuleSet::builtin());
+    changed.settings.push(("address_scan.threshold".into(), "77".into()));
+    let [first, other, again] =
+        [&builtin, &changed, &builtin].map(|it| Program::shared(it).unwrap());
+    assert!(Arc::ptr_eq(&first, &again) && !Arc::ptr_eq(&first, &other));
+}
