@@ -25,13 +25,6 @@ pub struct Now {
     pub wall: Time,
 }
 
-impl Now {
-    /// Whether to do a chore that is due at this uptime.
-    pub(crate) fn is_near(self, due: Duration) -> bool {
-        due <= self.uptime + EARLY
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
     Keeper(Address),

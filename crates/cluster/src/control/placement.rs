@@ -9,6 +9,7 @@ use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, Placement};
 use crate::message::tuning::ms;
+use crate::message::watch::POLL_FOR;
 
 const PLAN_EVERY: Duration = ms(250);
 /// A keeper or a group's leader that is unheard for this long is shown as down.
@@ -79,7 +80,8 @@ impl Placer {
                 context.propose(&command);
             }
         }
-        self.plan_at
+        // Polls give turns often enough, so it needs no wake-up of its own.
+        self.plan_at + POLL_FOR
     }
 
     fn next_move(&self, control: &Control, context: &Context) -> Option<Command> {

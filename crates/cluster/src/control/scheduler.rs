@@ -57,6 +57,8 @@ pub(super) struct Scheduler {
     is_committing: bool,
     assignments: (Option<(u64, u64)>, BTreeMap<NodeId, Assignment>),
     plan_at: Duration,
+    /// While all is settled, plans are made only in turns that come anyway, until this uptime.
+    calm_until: Duration,
 }
 
 impl Scheduler {
@@ -165,7 +167,7 @@ impl Scheduler {
         let (pool, now) = (&control.pool, context.now.uptime);
         self.is_committing = false;
         if now < self.plan_at {
-            return self.plan_at;
+            return self.plan_at.max(self.calm_until);
         }
         self.plan_at = now + PLAN_EVERY;
         let is_strained = self.review(control, pressure, all_groups_led, now);
@@ -218,7 +220,11 @@ impl Scheduler {
         } else {
             self.start_moves(control, tally);
         }
-        self.plan_at.max(now + ms(1))
+        let patience = ms(control.map.shape.tuning.suspect_worker_after_ms);
+        let silences = self.heard.values().map(|heard| heard.silent_since.unwrap_or(now));
+        let suspects_at = silences.min().unwrap_or(now) + patience;
+        self.calm_until = if self.is_settled(control) { suspects_at } else { now };
+        self.plan_at.max(self.calm_until).max(now + ms(1))
     }
 
     /// Looks for nodes that hold the pool back. Says whether balancing again would help.

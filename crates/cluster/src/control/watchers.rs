@@ -7,6 +7,7 @@ use super::Control;
 use super::clock::ClusterTime;
 use super::scheduler::Scheduler;
 use super::sources::SourceTracker;
+use crate::actor::EARLY;
 use crate::group::state_machine::{Caller, Context};
 use crate::message::map::{Clock, Pressure, Unheard};
 use crate::message::tap::{CaptureId, TapNews, TapReport, TimeReading};
@@ -24,6 +25,17 @@ enum Interest {
     Saved,
     Work(NodeId),
     Tap { source: String, capture: CaptureId, writes: bool, knows_time: bool },
+}
+
+impl Interest {
+    /// From then on, a poll without news is answered in any turn, which saves waking for it. The
+    /// keepers hear from each other in every round anyway, and the others get their news in it.
+    fn held_for(&self) -> Duration {
+        match self {
+            Self::Map => POLL_FOR - EARLY,
+            _ => POLL_FOR - EARLY / 2,
+        }
+    }
 }
 
 struct LongPoll {
@@ -99,7 +111,7 @@ impl Watchers {
         };
         let is_due = |poll: &mut LongPoll| {
             poll.seen != mark_of(poll)
-                || poll.since + POLL_FOR <= now
+                || poll.since + poll.interest.held_for() <= now
                 || !std::mem::replace(&mut poll.is_weighed, true) && is_urgent(poll)
         };
         for poll in self.0.extract_if(.., is_due) {

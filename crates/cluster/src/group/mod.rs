@@ -29,8 +29,14 @@ use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Path, Port, Verb};
 
 const REOPEN_AFTER: Duration = ms(1_000);
-/// Longer than a round, so that a busy group sends none.
+/// Longer than a round, so that heartbeats go along with its frames.
 const HEARTBEAT_EVERY: Duration = ms(260);
+
+/// Whether a leader should do a chore that is due at this uptime. It does so in the last turn that
+/// it is sure to have before then, so chores cost no wake-up.
+pub(crate) fn is_near(due: Duration, now: Now) -> bool {
+    due <= now.uptime + HEARTBEAT_EVERY
+}
 
 pub type DiskOpener = Box<dyn FnMut() -> io::Result<Box<dyn Disk>> + Send>;
 

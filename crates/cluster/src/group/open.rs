@@ -9,7 +9,7 @@ use seine_replica::{Committed, Replica};
 use super::background::{Loan, POLL_EVERY};
 use super::snapshots::SnapshotTimer;
 use super::term::Term;
-use super::{NewMachine, ReplicaEnv};
+use super::{NewMachine, ReplicaEnv, is_near};
 use crate::actor::{Now, Outbox, Peer};
 use crate::group::state_machine::{LeaderTag, Rejection, StateMachine};
 use crate::message::control::{Note, Query};
@@ -56,11 +56,13 @@ impl<M: StateMachine> Open<M> {
         if self.presumed_until.take_if(|until| *until <= now.uptime).is_some() {
             self.replica.presume_lost(&[]);
         }
+        let will_sync = self.term.is_some() && !self.replica.is_written();
         self.replica.drive(now.uptime, &mut |member, message| {
             if let Some(address) = env.view.map.address(member) {
                 let kind = Kind::Raft { from: env.keeper };
                 let frame = wire::frame(Port::Group(env.group), kind, message);
-                out.send(Peer::Keeper(address.clone()), frame);
+                let to = Peer::Keeper(address.clone());
+                if will_sync { out.send_at_once(to, frame) } else { out.send(to, frame) }
             }
         })?;
         // Before applying: once deposed, an index may hold another leader's entry.
@@ -193,7 +195,7 @@ impl<M: StateMachine> Open<M> {
                 _ => {}
             }
         }
-        if term.health_at <= now.uptime {
+        if is_near(term.health_at, now) {
             term.health_at = now.uptime + HEALTH_EVERY;
             let note = Note::Health {
                 group: env.group,

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::actor::calls::Calls;
 use crate::actor::{Now, Outbox, Peer};
+use crate::group::is_near;
 use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, View};
 use crate::message::stored::{self, Stored};
@@ -200,10 +201,11 @@ impl Context<'_> {
 pub(crate) struct Notifier {
     last: Option<Note>,
     again_at: Duration,
+    is_repeated: bool,
 }
 
 impl Notifier {
-    const AGAIN_AFTER: Duration = Duration::from_millis(500);
+    const AGAIN_AFTER: Duration = Duration::from_millis(650);
     /// A leader that hands over takes with it what it has heard and not committed. This is just
     /// longer than a batch, so steady traffic causes no repeats.
     const NEWS_AGAIN_AFTER: Duration = Duration::from_millis(230);
@@ -213,7 +215,9 @@ impl Notifier {
             return Duration::MAX;
         }
         let is_news = self.last.as_ref() != Some(&note);
-        if is_news || self.again_at <= context.now.uptime {
+        let may_ride = self.is_repeated && is_near(self.again_at, context.now);
+        if is_news || may_ride || self.again_at <= context.now.uptime {
+            self.is_repeated = !is_news;
             let again_after = if is_news { Self::NEWS_AGAIN_AFTER } else { Self::AGAIN_AFTER };
             let query = wire::pack(&Query::Note(note.clone()));
             context.calls.query(GroupId::Control, query, LeaderTag::Note);

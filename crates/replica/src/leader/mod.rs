@@ -254,10 +254,9 @@ impl Leader {
         if announce {
             self.list_followers(config, consensus, now);
         }
-        let beat_due = self.next_heartbeat(config).is_some_and(|due| now >= due);
         for (&id, follower) in &mut self.followers {
             // Heartbeats that are nearly due go along, to save a wake-up.
-            let beat = announce || beat_due && now >= follower.sent_at + config.heartbeat / 2;
+            let beat = announce || now >= follower.sent_at + config.heartbeat / 2;
             follower.replicate(id, config, consensus, now, beat, send)?;
         }
         if let Some(handover) = self.handover.as_mut().filter(|handover| !handover.invited)

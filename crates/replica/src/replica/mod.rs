@@ -140,6 +140,11 @@ impl Replica {
         Some(self.consensus.propose(false, data))
     }
 
+    /// False while the next `drive` has entries to write and sync.
+    pub fn is_written(&self) -> bool {
+        self.consensus.store().is_written()
+    }
+
     /// When `drive` is next due. It is in the past if there is work to do.
     pub fn deadline(&self) -> Duration {
         if self.has_input || self.consensus.store().saving().is_some() {
