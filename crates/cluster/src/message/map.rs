@@ -219,7 +219,16 @@ impl Map {
         let ids: Vec<_> = charter.founders.iter().map(KeeperInfo::id).collect();
         let replicas = ids.len().min(charter.shape.replicas.into());
         let groups = charter.shape.groups().enumerate().map(|(nth, group)| {
-            let wanted: Vec<_> = ids.iter().cycle().skip(nth).take(replicas).copied().collect();
+            // Where every keeper holds every group, the stages of a path share a leader. What they
+            // tell each other then needs no socket, and their heartbeats go in one write.
+            let first = match group {
+                _ if ids.len() > replicas => nth,
+                GroupId::Journal(number) | GroupId::Partition(number) | GroupId::Vault(number) => {
+                    number.into()
+                }
+                _ => 0,
+            };
+            let wanted: Vec<_> = ids.iter().cycle().skip(first).take(replicas).copied().collect();
             (group, Placement { founders: wanted.clone(), wanted, outgoing: Vec::new(), since: 0 })
         });
         let rules = RulesVersion { number: 1, rules: Arc::new(charter.rules.clone()) };
