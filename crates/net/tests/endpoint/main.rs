@@ -6,3 +6,4 @@ mod common;
 mod credentials;
 mod frames;
 mod strangers;
+mod tasks;
