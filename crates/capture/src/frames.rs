@@ -1,4 +1,4 @@
-use crate::{Buffered, Counters, Frame, ReadError};
+use crate::{Buffered, Counters, Frame, ReadError, Run};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next<'a> {
@@ -17,6 +17,11 @@ pub trait Frames: Send {
     /// The next frames, as far as they are in memory and a hot loop can have them without a call
     /// for each. Those that it does not take stay unread.
     fn buffered(&mut self) -> Option<Buffered<'_>> {
+        None
+    }
+
+    /// The same, for a live capture's ring.
+    fn run(&mut self) -> Option<Run<'_>> {
         None
     }
 
@@ -68,6 +73,16 @@ pub fn offer<S>(
         if let Some(mut buffered) = frames.buffered() {
             while most > 0
                 && let Some(frame) = buffered.next()
+            {
+                if let Some(stop) = take(&frame) {
+                    return Ok(Offered::Stopped(stop));
+                }
+                most -= 1;
+            }
+        }
+        if let Some(mut run) = frames.run() {
+            while most > 0
+                && let Some(frame) = run.next()
             {
                 if let Some(stop) = take(&frame) {
                     return Ok(Offered::Stopped(stop));

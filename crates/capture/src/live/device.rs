@@ -7,7 +7,7 @@ use super::counters::{self, Counters};
 use super::netlink::{Link, Netlink, Statistics};
 use super::offloads::{Merging, Offloads};
 use super::rings::Rings;
-use super::socket::PacketSocket;
+use super::socket::{PacketSocket, Totals};
 use crate::Fault;
 
 /// The name that stands for every interface.
@@ -22,6 +22,31 @@ const QUIET_FOR: Duration = Duration::from_millis(200);
 
 /// Tells the user of a change to an interface.
 pub type Warn = fn(&str);
+
+/// What takes in an interface's frames.
+pub trait Capture {
+    /// Starts to capture from an interface, or from all. Any earlier one must be gone.
+    fn bind(&mut self, link: Option<&Link>) -> io::Result<()>;
+
+    /// Whether the interface that it was last bound to has been deleted.
+    fn is_orphan(&self) -> bool;
+
+    fn totals(&mut self) -> Totals;
+}
+
+impl Capture for Rings {
+    fn bind(&mut self, link: Option<&Link>) -> io::Result<()> {
+        self.bind(link.map_or(0, |link| link.index))
+    }
+
+    fn is_orphan(&self) -> bool {
+        self.is_orphan()
+    }
+
+    fn totals(&mut self) -> Totals {
+        self.totals()
+    }
+}
 
 pub struct Device {
     pub name: String,
@@ -74,13 +99,19 @@ impl Device {
     }
 
     /// Starts the capture.
-    pub fn attach(&mut self, rings: &mut Rings) -> Result<(), Fault> {
+    pub fn attach(&mut self, rings: &mut dyn Capture) -> Result<(), Fault> {
         if self.name == ANY {
-            rings.bind(0)?;
+            rings.bind(None)?;
             return Ok(self.follow_all(rings)?);
         }
         let link = self.netlink.link_named(&self.name)?.ok_or(Fault::NoInterface)?;
         Ok(self.attach_to(link, rings)?)
+    }
+
+    /// Whether it is one interface, whose frames begin with an Ethernet header and show only once.
+    pub fn is_ethernet(&mut self) -> bool {
+        let link = (self.name != ANY).then(|| self.netlink.link_named(&self.name).ok()?).flatten();
+        link.is_some_and(|link| link.hardware == libc::ARPHRD_ETHER)
     }
 
     pub fn is_missing(&self) -> bool {
@@ -88,7 +119,7 @@ impl Device {
     }
 
     /// Catches up with what has happened to the interfaces, and reads their counts.
-    pub fn refresh(&mut self, rings: &mut Rings) -> io::Result<()> {
+    pub fn refresh(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
         let followed =
             if self.name == ANY { self.follow_all(rings) } else { self.follow_one(rings) };
         match followed {
@@ -105,7 +136,7 @@ impl Device {
         Ok(())
     }
 
-    pub fn counters(&self, rings: &mut Rings) -> Counters {
+    pub fn counters(&self, rings: &mut dyn Capture) -> Counters {
         let is_up = self.links.iter().any(Link::has_carrier);
         Counters { kernel_drops: rings.totals().drops, is_up, ..self.counters }
     }
@@ -121,7 +152,7 @@ impl Device {
         }
     }
 
-    fn follow_one(&mut self, rings: &mut Rings) -> io::Result<()> {
+    fn follow_one(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
         if let Some(link) = self.links.pop() {
             self.links.extend(self.netlink.link_at(link.index)?.filter(|_| !rings.is_orphan()));
             if self.is_missing() {
@@ -149,14 +180,14 @@ impl Device {
         Ok(())
     }
 
-    fn attach_to(&mut self, link: Link, rings: &mut Rings) -> io::Result<()> {
+    fn attach_to(&mut self, link: Link, rings: &mut dyn Capture) -> io::Result<()> {
         self.prepare(&link)?;
-        rings.bind(link.index)?;
+        rings.bind(Some(&link))?;
         self.links = vec![link];
         self.start_series(rings)
     }
 
-    fn follow_all(&mut self, rings: &mut Rings) -> io::Result<()> {
+    fn follow_all(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
         let mut links = self.netlink.links()?;
         links.sort_by_key(|link| link.index);
         let is_known = |link: &&Link| {
@@ -185,7 +216,7 @@ impl Device {
         self.promiscuous.make_promiscuous(link.index)
     }
 
-    fn start_series(&mut self, rings: &mut Rings) -> io::Result<()> {
+    fn start_series(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
         let has_dropped_alone = |link: &&Link| {
             let offloads = Offloads { socket: &self.netlink.socket, interface: &link.name };
             offloads.driver().is_ok_and(|driver| driver == DRIVER_WITH_DROPPED_ALONE)

@@ -3,6 +3,7 @@
 mod block;
 mod counters;
 mod device;
+mod hook;
 mod netlink;
 mod offloads;
 mod ring;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use self::block::Cursor;
 pub use self::counters::Counters;
 use self::device::{Device, Warn};
+pub use self::hook::Run;
 use self::ring::Ring;
 pub use self::ring::{HANDOVER_DELAY, RING_BYTES};
 use self::rings::Rings;
@@ -33,7 +35,11 @@ pub fn open_live(
     ring_bytes: u64,
     warn: Warn,
 ) -> Result<Box<dyn Frames>, ReadError> {
-    Ok(Box::new(Live::open(interface, ring_bytes, warn).map_err(|fault| fault.of(interface))?))
+    let open = || match hook::open(Device::find(interface, warn)?, ring_bytes, warn) {
+        Ok(hooked) => Ok(hooked),
+        Err(device) => Ok(Box::new(Live::open(*device, ring_bytes, warn)?) as Box<dyn Frames>),
+    };
+    open().map_err(|fault: Fault| fault.of(interface))
 }
 
 struct Live {
@@ -45,8 +51,7 @@ struct Live {
 }
 
 impl Live {
-    fn open(interface: &str, ring_bytes: u64, warn: Warn) -> Result<Self, Fault> {
-        let mut device = Device::find(interface, warn)?;
+    fn open(mut device: Device, ring_bytes: u64, warn: Warn) -> Result<Self, Fault> {
         let mut rings = Rings::new(ring_bytes, warn);
         device.attach(&mut rings)?;
         Ok(Self { device, rings, cursor: None, refreshed: Instant::now() })

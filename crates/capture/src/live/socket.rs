@@ -40,6 +40,12 @@ impl PacketSocket {
         Ok(Self { socket, totals: Totals::default() })
     }
 
+    /// One that only learns when it [is an orphan](Self::is_orphan), at no cost to any frame.
+    pub fn watching(interface: u32) -> io::Result<Self> {
+        let socket = Self::open()?;
+        socket.bind_protocol(interface, 0).map(|()| socket)
+    }
+
     pub fn start(&self) -> io::Result<()> {
         self.socket.attach_filter(&loopback_once())
     }
@@ -50,9 +56,13 @@ impl PacketSocket {
 
     /// Index 0 means every interface.
     pub fn bind(&self, interface: u32) -> io::Result<()> {
+        self.bind_protocol(interface, libc::ETH_P_ALL as u16)
+    }
+
+    fn bind_protocol(&self, interface: u32, protocol: u16) -> io::Result<()> {
         let address = libc::sockaddr_ll {
             sll_family: libc::AF_PACKET as u16,
-            sll_protocol: (libc::ETH_P_ALL as u16).to_be(),
+            sll_protocol: protocol.to_be(),
             sll_ifindex: interface as c_int,
             sll_hatype: 0,
             sll_pkttype: 0,

@@ -11,11 +11,11 @@ use seine_capture::{Counters, Fault, Frames, Next, Source, Zones, open_live};
 
 use crate::build::*;
 
-fn ip(arguments: &str) -> bool {
+pub fn ip(arguments: &str) -> bool {
     Command::new("ip").args(arguments.split(' ')).status().is_ok_and(|status| status.success())
 }
 
-fn in_own_namespace(test: impl FnOnce() + Send + 'static) {
+pub fn in_own_namespace(test: impl FnOnce() + Send + 'static) {
     let thread = std::thread::spawn(|| {
         // SAFETY: the call takes no pointer, and moves this thread only.
         assert!(unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0 && ip("link set lo up"));
@@ -47,7 +47,7 @@ fn receive(frames: &mut dyn Frames) -> Vec<(u32, Vec<u8>)> {
     panic!("the last packet never came");
 }
 
-fn inject(interface: &std::ffi::CStr, data: &[u8]) {
+pub fn inject(interface: &std::ffi::CStr, data: &[u8]) {
     inject_with(interface, data, false);
 }
 
@@ -72,7 +72,7 @@ fn open(interface: &str) -> Box<dyn Frames> {
     open_live(interface, 16 << 20, |_| {}).unwrap()
 }
 
-fn add_veth() {
+pub fn add_veth() {
     assert!(ip("link add tap up type veth peer name far") && ip("link set far up"));
     // A link takes frames only some time after its carrier has come.
     while !output("ip", "link show far").contains("state UP") {}
@@ -85,7 +85,7 @@ fn output(program: &str, arguments: &str) -> String {
 }
 
 /// An IP packet from one loopback address to another.
-fn datagram(data: &[u8]) -> Vec<u8> {
+pub fn datagram(data: &[u8]) -> Vec<u8> {
     let mut packet = ipv4(17, &udp(1, 2, data));
     (packet[12], packet[16]) = (127, 127);
     packet
@@ -96,7 +96,7 @@ fn send(interface: &std::ffi::CStr, data: &[u8]) {
 }
 
 /// The stamps of the frames that come before the tap falls silent.
-fn drain(frames: &mut dyn Frames) -> Vec<u64> {
+pub fn drain(frames: &mut dyn Frames) -> Vec<u64> {
     let (mut times, mut idle_calls) = (Vec::new(), 0);
     while idle_calls < 20 {
         match frames.next().unwrap() {
@@ -107,7 +107,7 @@ fn drain(frames: &mut dyn Frames) -> Vec<u64> {
     times
 }
 
-fn counters(frames: &mut dyn Frames) -> Counters {
+pub fn counters(frames: &mut dyn Frames) -> Counters {
     frames.counters().unwrap()
 }
 

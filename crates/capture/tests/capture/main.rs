@@ -3,6 +3,7 @@ mod decoding;
 mod files;
 mod fragments;
 mod fuzz;
+mod hook;
 mod live;
 mod pipes;
 mod public;

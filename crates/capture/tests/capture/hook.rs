@@ -1,0 +1,227 @@
+//! The two ways to capture an Ethernet interface: by a program in the kernel, and by a packet socket.
+
+use std::ffi::CStr;
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use seine_capture::{Frame, Frames, Offered, offer, open_live};
+use socket2::{Domain, SockAddr, Socket, Type};
+
+use crate::build::*;
+use crate::live::{add_veth, counters, datagram, drain, in_own_namespace, inject, ip};
+
+const NET_ADMIN: u64 = 1 << 12;
+const NET_RAW: u64 = 1 << 13;
+const BPF: u64 = 1 << 39;
+
+/// Opens `tap` with only these capabilities, and checks which way it has taken.
+fn open_with(capabilities: u64, ring_bytes: u64) -> Box<dyn Frames> {
+    let bound_sockets = || {
+        let table = std::fs::read_to_string("/proc/thread-self/net/packet").unwrap();
+        table.lines().filter(|row| row.split_whitespace().nth(3) == Some("0003")).count()
+    };
+    let open = move || {
+        let (header, low, high) =
+            ([0x2008_0522u32, 0], capabilities as u32, (capabilities >> 32) as u32);
+        // SAFETY: the pointers are to a header and two sets. The call concerns this thread only.
+        assert_eq!(
+            unsafe { libc::syscall(libc::SYS_capset, &header, &[low, low, 0, high, high, 0]) },
+            0
+        );
+        open_live("tap", ring_bytes, |_| {}).unwrap()
+    };
+    let (before, frames) = (bound_sockets(), thread::spawn(open).join().unwrap());
+    assert_eq!(bound_sockets() == before, capabilities & BPF != 0);
+    frames
+}
+
+fn hooked(ring_bytes: u64) -> Box<dyn Frames> {
+    open_with(NET_RAW | NET_ADMIN | BPF, ring_bytes)
+}
+
+fn plain(ring_bytes: u64) -> Box<dyn Frames> {
+    open_with(NET_RAW | NET_ADMIN, ring_bytes)
+}
+
+fn sender(interface: &CStr) -> Socket {
+    let socket = Socket::new(Domain::PACKET, Type::RAW, None).unwrap();
+    // SAFETY: the storage has room for any address, and the name ends in a zero.
+    let address = unsafe {
+        SockAddr::try_init(|storage, len| {
+            let address = &mut *storage.cast::<libc::sockaddr_ll>();
+            address.sll_family = libc::AF_PACKET as u16;
+            address.sll_ifindex = libc::if_nametoindex(interface.as_ptr()) as i32;
+            *len = size_of::<libc::sockaddr_ll>() as u32;
+            Ok(())
+        })
+    };
+    socket.bind(&address.unwrap().1).unwrap();
+    socket
+}
+
+/// Its size, tags and every byte depend on its sender and number, with which it ends.
+fn numbered(sender: u8, number: u32) -> Vec<u8> {
+    let len = number.wrapping_mul(2_654_435_761) as usize % 1400;
+    let fill = Vec::from_iter((0..len).map(|at| (at as u32 ^ number) as u8));
+    let packet = datagram(&join![fill, [sender], number.to_be_bytes()]);
+    match number % 3 {
+        0 => ethernet(0x0800, &packet),
+        1 => ethernet(0x8100, &join![[0xb1, number as u8, 8, 0], packet]),
+        _ => ethernet(0x88a8, &join![[0, 0, 0x81, 0, 0, 7, 8, 0], packet]),
+    }
+}
+
+/// Checks a frame against what was sent, and gives its sender and number.
+fn checked(frame: &Frame) -> (usize, u32) {
+    let [sender, number @ ..] = *frame.data.last_chunk::<5>().unwrap();
+    let number = u32::from_be_bytes(number);
+    assert_eq!(
+        (frame.data, frame.wire_len as usize),
+        (&numbered(sender, number)[..], frame.data.len())
+    );
+    (sender.into(), number)
+}
+
+/// Reads until the tap has been idle a few times.
+fn read(frames: &mut dyn Frames, mut each: impl FnMut(&Frame)) {
+    for _ in 0..4 {
+        let mut take = |frame: &Frame| {
+            each(frame);
+            None::<()>
+        };
+        while offer(frames, 777, &mut take).unwrap() != Offered::Idle {}
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn both_ways_give_the_same_frames_and_do_not_disturb_each_other() {
+    in_own_namespace(|| {
+        add_veth();
+        assert!(ip("link set tap mtu 65000") && ip("link set far mtu 65000"));
+        let mut captures = [hooked(16 << 20), plain(16 << 20), hooked(16 << 20)];
+        let mut sent = Vec::from_iter((0..600).map(|number| numbered(0, number)));
+        sent.extend([vec![2; 14], ethernet(0x0800, &datagram(&[7; 60_000]))]);
+        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+        let began = now();
+        for end in [c"far", c"tap"] {
+            let socket = sender(end);
+            sent.iter().for_each(|frame| (&socket).write_all(frame).unwrap());
+        }
+        let ended = now();
+        let [first, plain, second] = captures.each_mut().map(|frames| {
+            let (mut times, mut read_frames) = (Vec::new(), Vec::new());
+            while times.len() < 2 * sent.len() {
+                read(&mut **frames, |frame| {
+                    times.push(frame.time);
+                    read_frames.push(frame.data.to_vec());
+                });
+            }
+            assert!(read_frames == [&sent[..], &sent].concat());
+            assert!(times.iter().all(|time| (began..=ended).contains(time)));
+            times
+        });
+        assert_eq!(first, second);
+        // The kernel begins to stamp what it receives a moment after it is asked to.
+        assert_eq!(first[sent.len() - 1], plain[sent.len() - 1]);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn senders_that_overrun_a_ring_for_many_laps_spoil_no_frame_and_each_drop_is_counted() {
+    const SENDERS: u8 = 4;
+    const FRAMES_EACH: u32 = 100_000;
+    in_own_namespace(|| {
+        add_veth();
+        let mut frames = hooked(16 << 20);
+        let (mut read_frames, mut lasts) = (0, [None; SENDERS as usize]);
+        let mut note = |frame: &Frame| {
+            let (sender, number) = checked(frame);
+            assert!(lasts[sender].replace(number) < Some(number));
+            read_frames += 1;
+        };
+        thread::scope(|scope| {
+            let send = |id| {
+                let socket = sender(if id == 0 { c"tap" } else { c"far" });
+                (0..FRAMES_EACH)
+                    .for_each(|number| (&socket).write_all(&numbered(id, number)).unwrap());
+            };
+            let senders = Vec::from_iter((0..SENDERS).map(|id| scope.spawn(move || send(id))));
+            while counters(&mut *frames).kernel_drops == 0 {}
+            while !senders.iter().all(|sender| sender.is_finished()) {
+                read(&mut *frames, &mut note);
+            }
+        });
+        read(&mut *frames, &mut note);
+        let sent = u64::from(SENDERS) * u64::from(FRAMES_EACH);
+        let counters = counters(&mut *frames);
+        assert_eq!((read_frames + counters.kernel_drops, counters.seen), (sent, sent));
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_hook_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() {
+    in_own_namespace(|| {
+        add_veth();
+        assert!(ip("link set tap mtu 65000") && ip("link set far mtu 65000"));
+        let (mut frames, socket) = (hooked(256 << 20), sender(c"far"));
+        let (done, sent, mut next) = (AtomicBool::new(false), AtomicU32::new(0), 0);
+        let mut note = |frame: &Frame| {
+            assert_eq!(checked(frame).1, next);
+            next += 1;
+        };
+        // Nothing else shows that the large ring has come.
+        let holds_much = |frames: &mut dyn Frames| {
+            let large = ethernet(0x0800, &datagram(&[0; 60_000]));
+            (0..3000).for_each(|_| (&socket).write_all(&large).unwrap());
+            drain(frames).len() == 3000
+        };
+        let has_moved = (0..30).any(|_| {
+            done.store(false, Relaxed);
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    while !done.load(Relaxed) {
+                        (&socket).write_all(&numbered(0, sent.fetch_add(1, Relaxed))).unwrap();
+                        thread::sleep(Duration::from_micros(10));
+                    }
+                });
+                let reader = scope.spawn(|| (0..25).for_each(|_| read(&mut *frames, &mut note)));
+                let outcome = reader.join();
+                done.store(true, Relaxed);
+                outcome.unwrap();
+            });
+            read(&mut *frames, &mut note);
+            holds_much(&mut *frames)
+        });
+        assert_eq!((has_moved, next), (true, sent.into_inner()));
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_hook_lets_go_of_an_interface_that_leaves_its_namespace() {
+    in_own_namespace(|| {
+        add_veth();
+        let mut frames = hooked(16 << 20);
+        let (tell, told) = std::sync::mpsc::channel();
+        let (finish, finished) = std::sync::mpsc::channel::<()>();
+        let away = thread::spawn(move || {
+            in_own_namespace(move || {
+                // SAFETY: the call takes no pointer.
+                tell.send(unsafe { libc::gettid() }).unwrap();
+                finished.recv().unwrap();
+                assert!(ip("link set tap up"));
+                (0..5).for_each(|_| inject(c"tap", &numbered(0, 0)));
+            });
+        });
+        assert!(ip(&format!("link set tap netns {}", told.recv().unwrap())));
+        assert!(!counters(&mut *frames).is_up);
+        finish.send(()).unwrap();
+        away.join().unwrap();
+        assert_eq!(drain(&mut *frames), []);
+    });
+}
