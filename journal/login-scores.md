@@ -54,6 +54,11 @@ Python's libraries, curl and psql, under TLS 1.2 and 1.3, with and without START
 | honest sessions that looked refused, of 48 | 27 | 0 |
 | refused sessions that were found, of 30 | 30 | 30 |
 
+A later trial with `swaks --pipeline` and Postfix still raised the rule: SMTP accepts a login, a pipelined envelope and a mail with
+replies as long as refusals. A cap on a try's length would have spared only longer mails. So in SMTP a second, different reply with no
+prompt before it shows a login. That gives up sessions which try CRAM-MD5 more than once, or before PLAIN. Forgetting a
+refusal at each prompt would also have spared a monitor that stops after RCPT, but accused ordinary mails again.
+
 A guesser that sends another command between its tries looks logged in. A monitor that logs in by SMTP and leaves looks refused.
 
 ## Other readers
@@ -61,4 +66,6 @@ A guesser that sends another command between its tries looks logged in. A monito
   Of 240 connections to OpenSSH, Dropbear and AsyncSSH, 97 were counted as the servers logged them, and 238 are now.
 - **SIP's 403** to a call may be Asterisk's wrong password or Kamailio's "not relaying". Packets cannot tell, so only REGISTER counts.
 - **MySQL** asks for the whole password when its cache is cold, too. A client that then leaves counts as refused, as its login did fail.
+- **MySQL's health checks** send no password, and count as one stale try. The refusal's "using password: NO" was tried first, but error
+  1698 lacks it. The request's empty scramble says the same in every language.
 - **A refusal by itself** counts only after a whole handshake. A tap that sees only the server's direction loses those verdicts.

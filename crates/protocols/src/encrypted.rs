@@ -48,6 +48,8 @@ pub(crate) struct Limits {
     /// The least that holds credentials, unless the server has prompted for them.
     login_bytes: u32,
     refusal_bytes: RangeInclusive<u32>,
+    /// Whether two refusals in a row are as long as each other, so that another reply shows a login.
+    has_one_refusal: bool,
     /// The most replies of different lengths.
     replies: usize,
     /// In those exchanges, both ways.
@@ -57,21 +59,23 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    pub const SMTP: Self = Self {
+    pub const POP3: Self = Self {
         turns_before_tls: 0,
         opens_with_login: false,
         login_bytes: MIN_ARGUMENT_BYTES,
         refusal_bytes: TEXT_REFUSAL_BYTES,
+        has_one_refusal: false,
         replies: 4,
         bytes: 900,
         server_closes: false,
     };
-    pub const POP3: Self = Self::SMTP;
+    /// The replies to a pipelined mail are as long as refusals. `AUTH CRAM-MD5` holds no credentials.
+    pub const SMTP: Self = Self { has_one_refusal: true, login_bytes: 16, ..Self::POP3 };
     /// Each command has a tag, so CAPABILITY takes up to 18 bytes.
-    pub const IMAP: Self = Self { opens_with_login: true, login_bytes: 19, ..Self::SMTP };
-    pub const FTP: Self = Self { replies: 5, ..Self::SMTP };
+    pub const IMAP: Self = Self { opens_with_login: true, login_bytes: 19, ..Self::POP3 };
+    pub const FTP: Self = Self { replies: 5, ..Self::POP3 };
     pub const POSTGRES: Self =
-        Self { refusal_bytes: 0..=u32::MAX, bytes: 1600, server_closes: true, ..Self::SMTP };
+        Self { refusal_bytes: 0..=u32::MAX, bytes: 1600, server_closes: true, ..Self::POP3 };
     pub const MYSQL: Self = Self { opens_with_login: true, ..Self::POSTGRES };
     /// Network Level Authentication has two or three exchanges. A desktop has dozens.
     pub const RDP: Self = Self {
@@ -230,6 +234,9 @@ impl Encrypted {
             Stage::Leaving => Stage::LoggedIn,
             // The steps of a further try.
             _ if is_prompt(&reply) && (is_try || !is_new) => self.stage,
+            Stage::Refused if limits.has_one_refusal && is_try && is_new && !was_prompted => {
+                Stage::LoggedIn
+            }
             _ if is_try && (has_tickets || limits.refusal_bytes.contains(&text(reply))) => {
                 Stage::Refused
             }

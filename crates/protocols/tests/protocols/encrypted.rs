@@ -70,6 +70,14 @@ fn a_short_session_must_end_in_what_could_be_a_refusal() {
         with(993, &[(30, 410), (30, 70), logout], &["long_session"]);
         // A mail of two bytes.
         with(465, &[ehlo, (33, 37), (24, 14), (23, 14), (6, 37), (7, 37), quit], &["long_session"]);
+        // A pipelined one.
+        with(465, &[ehlo, (29, 37), (62, 65), (21, 37), quit], &["long_session"]);
+        // Refusals by PLAIN twice, by PLAIN and then LOGIN, and by CRAM-MD5.
+        for tries in
+            [&[(29, 62), (33, 62)][..], &[(29, 62), (17, 18), (14, 54)], &[(15, 62), (50, 96)]]
+        {
+            with(465, &[&[ehlo], tries].concat(), &["short_session"]);
+        }
         // No length of a user is taken for the alert that closes a session.
         for user in 7..20 {
             dialogue(995, tls, &[(user, 5), (8, 36), (6, 17)], &["short_session"]);
