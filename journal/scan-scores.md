@@ -63,7 +63,7 @@ An independent script drew 120 variants of each of 42 scenes, with other sizes, 
 | | tried or weighed | chosen |
 |---|---|---|
 | An outage after a pause | Remembering every service for five minutes takes five times the history, mostly for single visits. Taking retries for a sign would triple the threshold for nmap too. | Five minutes for a service that was reached twice. |
-| A peer's usual port is blocked | Ten missed ports were a sign of honest trouble. That cost a scanner nothing, and still named the peer at 75. | A score over all of a client's peer ports, and one for each subnet. The second names a dense sweep beside a swarm. |
+| A peer's usual port is blocked | Ten missed ports are a sign of honest trouble, but that still named the peer at 75. With the new scores in its place, four days of lookalikes raised four false alerts for nearly dead swarms. | Both that sign and a score over all of a client's peer ports, and one for each subnet. The second names a dense sweep beside a swarm. |
 
 ## What scores give up
 - An outage is known only if the client used one of its servers within the last minute, or twice and within five. 0.2.0 remembered subnets for five.

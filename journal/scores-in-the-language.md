@@ -36,3 +36,6 @@ A tunnel has no successes to weigh. We tried three ways to spare a CDN's one-off
 A tunnel whose only new bytes are one label of 52, before a label with an underscore, still sends the packets of a block list's client.
 
 Two runs of two hours with 2,000 lookalike flows a second, 281M frames each, raised no false DNS alert and named every planted attack.
+
+One of four later days missed a planted tunnel of exactly 50 names. By estimate, one name in a million with 48 hex digits agrees with the one
+before it in 14, and so passes for a look-up. A name is now compared with the two before it.

@@ -109,6 +109,16 @@ fn no_number_of_good_look_ups_hides_a_tunnel_but_names_as_short_as_a_hash_do() {
 }
 
 #[test]
+fn data_that_resembles_the_name_before_it_is_still_data() {
+    let mut kept = None;
+    let named = fired(50, |run, rng| {
+        let start = kept.take().unwrap_or_else(|| kept.insert(random(rng, HEX, 16)).clone());
+        send(run, DnsQuery, 0, A, &(start + &random(rng, HEX, 32) + ".t.example"));
+    });
+    assert_eq!(named, ["dns_tunnel"]);
+}
+
+#[test]
 fn generated_domains_are_named_alone_behind_a_nat_and_over_many_resolvers() {
     for (count, servers, mistyped, generated) in
         [(60, 2, 0, 100), (60, 1, 100, 0), (1500, 1, 6, 10), (200, 200, 0, 100)]

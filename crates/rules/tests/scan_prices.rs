@@ -39,18 +39,23 @@ fn price(rule: &str, limit: u32, (successes, failures): (u32, u32)) -> Price<'_>
 const FREE: (u32, u32) = (0, 1);
 const PEER: (u32, u32) = (1, 10);
 
+fn pass_for_a_peer(run: &mut Run, proto: u8) {
+    (5000..5010).for_each(|port| run.send(contact(ContactMissed, proto, server(0), port)));
+}
+
 #[test]
 fn address_scan() {
     for (port, cost) in [(22, (2, 1)), (37_215, PEER)] {
         let outage = contact(EventKind::ContactLost, TCP, server(0), port);
         sweep(price("address_scan", 75, cost), (TCP, port), |run| run.send(outage));
     }
+    sweep(price("address_scan", 75, PEER), (TCP, 37_215), |run| pass_for_a_peer(run, TCP));
 }
 
 #[test]
 fn udp_sweep() {
     sweep(price("udp_sweep", 50, (4, 1)), (UDP, 161), |_| {});
-    sweep(price("udp_sweep", 50, PEER), (UDP, 37_810), |_| {});
+    sweep(price("udp_sweep", 150, PEER), (UDP, 37_810), |run| pass_for_a_peer(run, UDP));
     for (port, limit) in [(53, 50), (123, 150)] {
         let probe =
             |run: &mut Run, nth| run.send(contact(ContactMissed, UDP, host(1 << 20 | nth), port));
