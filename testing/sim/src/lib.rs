@@ -13,6 +13,8 @@ mod garbled;
 mod idle;
 mod interface;
 #[cfg(test)]
+mod large_state;
+#[cfg(test)]
 mod recovery;
 mod rules;
 mod run;
