@@ -45,19 +45,28 @@ impl SnapshotTimer {
     pub fn is_time(&self, env: &ReplicaEnv, is_costly: bool, replica: &mut Replica) -> bool {
         let is_large = self.last_bytes >= LARGE_PIECES * env.piece_bytes();
         let wanted = &env.view.map.groups[&env.group].wanted;
-        // Each replica has an interval of its own, and the preferred leader the longest.
-        let place = wanted.iter().rev().position(|keeper| *keeper == env.keeper).unwrap_or(0);
-        let stagger = self.last_bytes * place as u64 / wanted.len() as u64;
-        let interval_bytes = env.view.map.shape.tuning.snapshot_after_bytes.max(match is_costly {
-            false => 2 * self.last_bytes + stagger,
-            true if is_large => self.last_bytes + stagger / 2,
-            true => 0,
-        });
+        let interval_bytes = self.interval_bytes(env, is_costly);
         let is_due = self.log_bytes >= interval_bytes;
         let may_wait =
             is_due && is_large && wanted.len() > 1 && self.log_bytes / 2 < interval_bytes;
         let may_lead = replica.leader().is_none_or(|leader| leader == env.keeper);
         replica.step_aside(may_wait && may_lead);
         is_due && !(may_wait && (may_lead || replica.is_behind()))
+    }
+
+    /// A snapshot must cost less than the log that it replaces, and a costly machine's log must stay
+    /// short enough to replay after a restart.
+    fn interval_bytes(&self, env: &ReplicaEnv, is_costly: bool) -> u64 {
+        let bytes = match self.last_bytes / env.piece_bytes() {
+            _ if !is_costly => 2 * self.last_bytes,
+            ..LARGE_PIECES => 0,
+            LARGE_PIECES..HUGE_PIECES => self.last_bytes,
+            HUGE_PIECES.. => (self.last_bytes / 4).max(HUGE_PIECES * env.piece_bytes()),
+        };
+        // Each replica has an interval of its own, and the preferred leader the longest.
+        let wanted = &env.view.map.groups[&env.group].wanted;
+        let place = wanted.iter().rev().position(|keeper| *keeper == env.keeper).unwrap_or(0);
+        let stagger = bytes / 2 * place as u64 / wanted.len() as u64;
+        env.view.map.shape.tuning.snapshot_after_bytes.max(bytes + stagger)
     }
 }
