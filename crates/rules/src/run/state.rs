@@ -10,7 +10,7 @@ use crate::wire::Decoder;
 use crate::{Program, StateError};
 
 const FORMAT_VERSION: u8 = 1;
-const SWEEP_EVERY_NS: u64 = SECOND / 4;
+const SWEEP_EVERY_NS: u64 = SECOND;
 
 /// The keys of the alerts that were raised. One stays for its window, and for an hour at least,
 /// so that widening a rule's window cannot raise it again.
