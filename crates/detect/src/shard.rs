@@ -106,10 +106,9 @@ impl Shard {
         }
         let Self { detector, flows, blind, rules, .. } = self;
         let limits = &detector.needs().limits;
-        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.queue(event, out));
+        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.event(event, out));
         flows.advance(&detector.config, span.end, emit);
         self.blind.advance(span.end);
-        self.rules.flush(out);
         self.rules.expire(span.end);
         Ok(())
     }
@@ -133,7 +132,7 @@ impl Shard {
             reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
             merge.set(index, reader.next_stamp());
         }
-        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.queue(event, out));
+        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.event(event, out));
         while let Some(index) = merge.first() {
             let (reader, lane) = (&mut readers[index], &mut lanes[index]);
             let Some(Run { record, hint, .. }) = reader.take_run() else {

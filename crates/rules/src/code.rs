@@ -167,7 +167,6 @@ pub struct Compiled {
     /// How many registers it uses.
     pub registers: usize,
     pub classes: Classes,
-    /// It prepares nothing, so it also serves alerts, which come in the middle of a batch.
     pub general: OnEvent,
     /// The same without what one class of events decides, by the class's index.
     pub specialised: Vec<Option<OnEvent>>,
@@ -181,7 +180,7 @@ pub struct Compiled {
 #[derive(Debug)]
 pub struct OnEvent {
     pub whole: Stage,
-    pub shard: Stage,
+    pub shard: Vec<Op>,
 }
 
 impl Compiled {

@@ -90,10 +90,9 @@ impl Cluster {
             for event in events {
                 let pair = event.endpoints.client.0 ^ event.endpoints.server.0;
                 if stable_hash(SECRET, &pair.to_le_bytes()) % shards == shard {
-                    local.queue(event, &mut routed);
+                    local.event(event, &mut routed);
                 }
             }
-            local.flush(&mut routed);
         }
         routed.sort_by_key(|update| update.1);
         assert!(routed.is_sorted_by(|a, b| a.1 < b.1), "two updates have one order");
@@ -192,8 +191,9 @@ fn sliced_and_sharded_equals_unsliced() {
     assert!(alerts > 50 * seeds().count(), "too few alerts to prove much: {alerts}");
 }
 
+/// The reference prepares its accesses as the store does. A shard encodes each when it runs.
 #[test]
-fn one_shard_with_all_the_tables_equals_the_reference() {
+fn prepared_accesses_equal_unprepared_ones() {
     let all_on_the_shard = |rule: &Rule| {
         let mut layout = Layout::of(rule);
         if !rule.handlers.iter().any(|handler| matches!(handler.trigger, Trigger::Alert(_))) {
@@ -248,7 +248,7 @@ fn forcing_a_central_table_into_partitions_is_noticed() {
 }
 
 #[test]
-fn queued_events_on_prepared_and_specialised_code_equal_single_ones_on_general_code() {
+fn queued_events_on_specialised_code_equal_single_ones_on_general_code() {
     for seed in seeds() {
         let rng = &mut Rng::with_seed(seed);
         let rules = rule_set(&[(); RULES].map(|()| rng.u64(..)), None);

@@ -46,10 +46,10 @@ pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> 
         let gate = tier.and_then(|tier| gates[(tier as usize).checked_sub(1)?].as_ref());
         gate.map_or(&[][..], |gate| &gate.certain)
     };
-    let is_on_event = !matches!(slicer.handler.trigger, Trigger::Alert(_));
     let write = |tier: Option<Tier>, needed: Vec<Value>, decided: &[Option<Word>]| {
         let mut writer = Writer::new(&slicer, tier, known(tier), decided);
-        if is_on_event && (tier > Some(Tier::Shard) || !decided.is_empty()) {
+        // A shard runs one event at a time, and alerts come in the middle of a batch.
+        if tier != Some(Tier::Shard) && !matches!(slicer.handler.trigger, Trigger::Alert(_)) {
             writer.prepare();
         }
         writer.effects();
@@ -64,12 +64,11 @@ pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> 
     let keyed = write(Some(Tier::Keyed), needs(&central).collect(), &[]);
     let on_event = |decided: &[Option<Word>]| {
         let needed = needs(&keyed).chain([route.register]).collect();
-        let shard = write(Some(Tier::Shard), needed, decided);
+        let shard = write(Some(Tier::Shard), needed, decided).code;
         OnEvent { whole: write(None, Vec::new(), decided), shard }
     };
     let (general, classes) = (on_event(&[]), Classes::of_handler(slicer.handler));
-    let by_class =
-        classes.known_by_class(&slicer.handler.graph).into_iter().filter(|_| is_on_event);
+    let by_class = classes.known_by_class(&slicer.handler.graph).into_iter();
     let specialised = by_class.map(|decided| decided.as_deref().map(on_event)).collect();
     let registers = slicer.handler.graph.values().len();
     let event = slicer.handler.trigger.kind();

@@ -2,7 +2,7 @@
 
 use seine_model::{Order, Time};
 
-use super::evaluator::{Evaluator, Part, Scratch};
+use super::evaluator::{Evaluator, Part};
 use super::outbox::Outbox;
 use super::state::Tables;
 use crate::code::{Compiled, Stage};
@@ -21,32 +21,31 @@ pub fn apply(
     stage: impl Fn(&Compiled) -> &Stage,
     mut run: impl FnMut(&mut Evaluator, &mut Outbox, &mut Tables, usize, Option<&Order>),
 ) -> Result<(), StateError> {
-    let mut scratch = Scratch::take();
-    let Scratch { evaluator, outbox, .. } = &mut *scratch;
-    let mut result = Ok(());
-    for (update, (order, bytes)) in updates.iter().enumerate() {
-        let (parts, queries) = (evaluator.parts.len(), evaluator.queries.len());
-        let read = evaluator.prepare(update, order.moment.time, bytes, program, tables, &stage);
-        if read.is_err() {
-            evaluator.parts.truncate(parts);
-            evaluator.queries.truncate(queries);
-            result = read;
+    Evaluator::with(|evaluator, outbox| {
+        let mut result = Ok(());
+        for (update, (order, bytes)) in updates.iter().enumerate() {
+            let (parts, queries) = (evaluator.parts.len(), evaluator.queries.len());
+            let read = evaluator.prepare(update, order.moment.time, bytes, program, tables, &stage);
+            if read.is_err() {
+                evaluator.parts.truncate(parts);
+                evaluator.queries.truncate(queries);
+                result = read;
+            }
+            evaluator.queries.fetch_some(tables);
+            if evaluator.registers.top < BATCH_REGISTERS && update + 1 < updates.len() {
+                continue;
+            }
+            evaluator.queries.fetch_rest(tables);
+            for at in 0..evaluator.parts.len() {
+                let Part { handler, frame, update } = evaluator.parts[at];
+                let ends = evaluator.parts.get(at + 1).is_none_or(|next| next.update != update);
+                evaluator.registers.frame = frame;
+                run(evaluator, outbox, tables, handler, ends.then(|| &updates[update].0));
+            }
+            evaluator.clear();
         }
-        evaluator.queries.fetch_some(tables);
-        if evaluator.registers.top < BATCH_REGISTERS && update + 1 < updates.len() {
-            continue;
-        }
-        evaluator.queries.fetch_rest(tables);
-        for at in 0..evaluator.parts.len() {
-            let Part { handler, frame, update } = evaluator.parts[at];
-            let ends = evaluator.parts.get(at + 1).is_none_or(|next| next.update != update);
-            evaluator.registers.frame = frame;
-            run(evaluator, outbox, tables, handler, ends.then(|| &updates[update].0));
-        }
-        evaluator.clear();
-    }
-    scratch.put_back();
-    result
+        result
+    })
 }
 
 impl Evaluator {

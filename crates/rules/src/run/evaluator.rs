@@ -4,14 +4,13 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::hint::select_unpredictable;
 
-use seine_model::{Addr, Alert, Endpoints, Moment, SECOND, Time};
+use seine_model::{Addr, Alert, Endpoints, SECOND, Time};
 
 use super::outbox::Outbox;
 use super::queries::Queries;
 use super::registers::{Frame, Registers};
 use super::state::{RAISED, Tables};
 use crate::Program;
-use crate::analysis::Classes;
 use crate::code::{Op, RaiseOp, TableOp};
 use crate::graph::{Access, Typed, field};
 use crate::operators::Binary;
@@ -22,30 +21,7 @@ use crate::wire::{Decoder, Texts, Word, int, word};
 
 thread_local! {
     /// One for each thread, not each shard: it stays in the cache, and idle shards hold nothing.
-    static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) };
-}
-
-#[derive(Default)]
-pub struct Scratch {
-    pub evaluator: Evaluator,
-    pub outbox: Outbox,
-    /// Those that wait in a queue.
-    pub events: Vec<(Classes, Moment)>,
-}
-
-impl Scratch {
-    #[inline]
-    pub fn take() -> Box<Self> {
-        SCRATCH.take().unwrap_or_default()
-    }
-
-    #[inline]
-    pub fn put_back(mut self: Box<Self>) {
-        self.evaluator.clear();
-        self.outbox.clear();
-        self.events.clear();
-        SCRATCH.set(Some(self));
-    }
+    static SCRATCH: Cell<Option<Box<(Evaluator, Outbox)>>> = const { Cell::new(None) };
 }
 
 /// Registers and buffers. Nothing in them outlasts a batch.
@@ -68,6 +44,17 @@ pub struct Part {
 }
 
 impl Evaluator {
+    #[inline]
+    pub fn with<T>(work: impl FnOnce(&mut Self, &mut Outbox) -> T) -> T {
+        let mut scratch = SCRATCH.take().unwrap_or_default();
+        let (evaluator, outbox) = &mut *scratch;
+        evaluator.clear();
+        outbox.clear();
+        let result = work(evaluator, outbox);
+        SCRATCH.set(Some(scratch));
+        result
+    }
+
     #[inline]
     pub fn clear(&mut self) {
         self.registers.clear();

@@ -9,17 +9,20 @@ mod batch;
 mod evaluator;
 mod outbox;
 mod queries;
-mod queue;
 mod registers;
 mod state;
+mod whole;
 
 use std::sync::Arc;
 
 use seine_model::{Alert, Event, Order, Time};
 
-use self::queue::{Queue, Turn};
+use self::evaluator::Evaluator;
 pub use self::state::Ignored;
 use self::state::State;
+pub use self::whole::Whole;
+use crate::analysis::Classes;
+use crate::graph::MAX_VALUES;
 use crate::{Program, StateError};
 
 /// Takes the updates for the next tier.
@@ -34,16 +37,9 @@ impl Updates for Vec<(u64, Order, Vec<u8>)> {
     }
 }
 
-/// The unsliced program with all of its state, as one big box would run it.
-pub struct Whole {
-    state: State,
-    queue: Queue,
-}
-
 /// One shard's tier. It allocates nothing until a rule stores something.
 pub struct Local {
     state: State,
-    queue: Queue,
     secret: u64,
 }
 
@@ -57,68 +53,44 @@ pub struct Central {
     state: State,
 }
 
-impl Whole {
-    /// Events must come in order of time.
-    pub fn event(&mut self, event: &Event, out: &mut Vec<Alert>) {
-        self.queue(event, out);
-        self.flush(out);
-    }
-
-    /// The same, but it may wait for later events. Only [`Self::flush`] may end a series of these.
-    pub fn queue(&mut self, event: &Event, out: &mut Vec<Alert>) {
-        if self.queue.push(&mut self.state, event, |code| &code.whole) {
-            self.flush(out);
-        }
-    }
-
-    pub fn flush(&mut self, out: &mut Vec<Alert>) {
-        let State { program, tables, .. } = &mut self.state;
-        self.queue.drain(program, tables, |Turn { evaluator, code, .. }, tables| {
-            evaluator.run(&code.whole.code, program, tables);
-            evaluator.deliver_alerts(program, tables, out);
-        });
-    }
-}
-
 impl Local {
     /// `secret` keys the routes, and must be the same on every shard.
     pub fn new(program: Arc<Program>, secret: u64) -> Self {
-        Self { state: State::new(program), queue: Queue::default(), secret }
+        Self { state: State::new(program), secret }
     }
 
     pub fn load(program: Arc<Program>, secret: u64, bytes: &[u8]) -> Result<Self, StateError> {
-        Ok(Self { state: State::load(program, bytes)?, queue: Queue::default(), secret })
+        Ok(Self { state: State::load(program, bytes)?, secret })
     }
 
-    /// As [`Whole::event`].
+    /// Events must come in order of time.
     pub fn event(&mut self, event: &Event, out: &mut impl Updates) {
-        self.queue(event, out);
-        self.flush(out);
-    }
-
-    /// As [`Whole::queue`].
-    pub fn queue(&mut self, event: &Event, out: &mut impl Updates) {
-        if self.queue.push(&mut self.state, event, |code| &code.shard) {
-            self.flush(out);
-        }
-    }
-
-    pub fn flush(&mut self, out: &mut impl Updates) {
         let State { program, tables, next_order, .. } = &mut self.state;
-        self.queue.drain(program, tables, |turn, tables| {
-            let Turn { evaluator, outbox, index, handler, code, ends } = turn;
-            if evaluator.run(&code.shard.code, program, tables) {
-                let frame = evaluator.registers.current();
-                let update = outbox.routed(&frame, handler.route, handler.in_order);
-                update.add_part(&frame, index, &handler.keyed);
+        let class = Classes::of_event(&event.endpoints);
+        let mut handlers = program.handlers_of(event, class).peekable();
+        if handlers.peek().is_none() {
+            return;
+        }
+        Evaluator::with(|evaluator, outbox| {
+            // Each handler is done before the next starts, so they share a frame.
+            evaluator.registers.begin(event.moment.time, MAX_VALUES);
+            evaluator.registers.current().load_event(event);
+            for index in handlers {
+                let handler = &program.handlers[index];
+                if evaluator.run(&handler.on(class).shard, program, tables) {
+                    let update = outbox.routed(
+                        &evaluator.registers.current(),
+                        handler.route,
+                        handler.in_order,
+                    );
+                    update.add_part(&evaluator.registers.current(), index, &handler.keyed);
+                }
             }
-            let Some(moment) = ends else { return };
             for update in outbox.updates() {
-                let step = if next_order.moment == moment { next_order.step } else { 0 };
-                *next_order = Order { moment, step: step.wrapping_add(1) };
-                out.push(update.route(self.secret), Order { step, moment }, update.bytes());
+                let step = if next_order.moment == event.moment { next_order.step } else { 0 };
+                *next_order = Order { moment: event.moment, step: step.wrapping_add(1) };
+                out.push(update.route(self.secret), Order { step, ..*next_order }, update.bytes());
             }
-            outbox.clear();
         });
     }
 }
@@ -173,20 +145,20 @@ impl Central {
 }
 
 macro_rules! constructors {
-    ($($runtime:ty { $($empty:ident)? }),*) => {$(
+    ($($runtime:ty),*) => {$(
         impl $runtime {
             pub fn new(program: Arc<Program>) -> Self {
-                Self { state: State::new(program), $($empty: <_>::default())? }
+                Self { state: State::new(program) }
             }
 
             /// Reads exactly what `save` wrote. Tables that `program` lacks are dropped.
             pub fn load(program: Arc<Program>, bytes: &[u8]) -> Result<Self, StateError> {
-                Ok(Self { state: State::load(program, bytes)?, $($empty: <_>::default())? })
+                Ok(Self { state: State::load(program, bytes)? })
             }
         }
     )*};
 }
-constructors!(Whole { queue }, Keyed {}, Central {});
+constructors!(Keyed, Central);
 
 macro_rules! upkeep {
     ($($runtime:ty),*) => {$(
