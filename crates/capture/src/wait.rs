@@ -5,9 +5,10 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::thread;
 use std::time::{Duration, Instant};
 
-const LONGEST_WAIT_MS: libc::c_int = 20;
-/// Input that keeps coming wakes its reader at most this often, if its buffer allows.
-const LONGEST_REST: Duration = Duration::from_millis(2);
+const LONGEST_WAIT: Duration = Duration::from_millis(20);
+/// Input that keeps coming wakes its reader at most this often, if its buffer allows. Each waking
+/// costs as much as a hundred frames.
+const LONGEST_REST: Duration = Duration::from_millis(10);
 /// A rest ends before input at this speed would fill the buffer.
 const FASTEST_BYTES_PER_NS: u64 = 4;
 
@@ -29,9 +30,12 @@ impl Waiter {
     /// Whether data, the end or an error has come. If not, the caller must say that it is idle.
     pub fn is_readable(&mut self, fd: BorrowedFd) -> io::Result<bool> {
         let is_readable = if self.has_said_idle {
-            thread::sleep(self.rest.saturating_sub(self.woke.elapsed()));
-            let is_readable = poll(fd, LONGEST_WAIT_MS)?;
-            self.woke = Instant::now();
+            let rest = self.rest.saturating_sub(self.woke.elapsed());
+            thread::sleep(rest);
+            let is_readable = poll(fd, (LONGEST_WAIT - rest).as_millis() as libc::c_int)?;
+            if is_readable {
+                self.woke = Instant::now();
+            }
             is_readable
         } else {
             poll(fd, 0)?

@@ -2,7 +2,7 @@
 
 use libc::{sockaddr_ll, tpacket3_hdr};
 use seine_decode::ether;
-use seine_model::SECOND;
+use seine_model::{SECOND, Time, prefetch};
 
 use super::ring::{HEADROOM_BYTES, block_header};
 use super::sys::read;
@@ -10,6 +10,9 @@ use crate::{Frame, link};
 
 const MAC_ADDRESSES_BYTES: usize = 12;
 const SLL_HEADER_BYTES: usize = 16;
+/// The cache lines of the next record that are loaded while a frame is worked on: the kernel's
+/// header, the frame's headers, and the start of another record if it is short.
+const LINES_AHEAD: usize = 6;
 
 /// How far a block has been read.
 #[derive(Clone, Copy)]
@@ -24,31 +27,41 @@ impl Cursor {
         Some(Self { at: header.offset_to_first_pkt as usize, frames_left: header.num_pkts })
     }
 
-    pub fn is_at_end(&self) -> bool {
-        self.frames_left == 0
+    /// The stamp of the next frame, if there is one.
+    #[inline(always)]
+    pub fn next_stamp(&self, block: &[u8]) -> Option<Time> {
+        // `take` reports a record that lies outside the block.
+        (self.frames_left > 0).then(|| read(block, self.at).map_or(0, |header| stamp(&header)))
     }
 
     /// There must be a frame left. `None` means that the block makes no sense.
-    #[inline]
+    #[inline(always)]
     pub fn take<'a>(&mut self, block: &'a mut [u8]) -> Option<Frame<'a>> {
         let at = self.at;
         self.frames_left -= 1;
         let header: tpacket3_hdr = read(block, at)?;
         let address: sockaddr_ll = read(block, at + size_of::<tpacket3_hdr>())?;
         self.at += header.tp_next_offset as usize;
+        (0..LINES_AHEAD)
+            .for_each(|line| prefetch(block.as_ptr().wrapping_add(self.at + 64 * line)));
 
         let end = usize::from(header.tp_mac) + header.tp_snaplen as usize;
         let record = block.get_mut(at..at + end)?;
         let (link, start) = restore_link(record, &header, &address)?;
         let data = &record[start..];
         Some(Frame {
-            time: u64::from(header.tp_sec) * SECOND + u64::from(header.tp_nsec),
+            time: stamp(&header),
             link,
             data,
             wire_len: header.tp_len.saturating_sub(header.tp_snaplen) + data.len() as u32,
             next_time: None,
         })
     }
+}
+
+#[inline(always)]
+fn stamp(header: &tpacket3_hdr) -> Time {
+    u64::from(header.tp_sec) * SECOND + u64::from(header.tp_nsec)
 }
 
 /// Writes what the kernel took from a frame into the room before it. Returns the link type and

@@ -3,7 +3,9 @@
 mod block;
 mod counters;
 mod device;
+mod fanout;
 mod hook;
+mod merge;
 mod netlink;
 mod offloads;
 mod ring;
@@ -14,11 +16,9 @@ mod sys;
 use std::io;
 use std::time::{Duration, Instant};
 
-use self::block::Cursor;
 pub use self::counters::Counters;
 use self::device::{Device, Warn};
 pub use self::hook::Run;
-use self::ring::Ring;
 pub use self::ring::{HANDOVER_DELAY, RING_BYTES};
 use self::rings::Rings;
 pub use self::rings::default_ring_bytes;
@@ -45,8 +45,6 @@ pub fn open_live(
 struct Live {
     device: Device,
     rings: Rings,
-    /// Set while the ring's current block is ours.
-    cursor: Option<Cursor>,
     refreshed: Instant,
 }
 
@@ -54,47 +52,33 @@ impl Live {
     fn open(mut device: Device, ring_bytes: u64, warn: Warn) -> Result<Self, Fault> {
         let mut rings = Rings::new(ring_bytes, warn);
         device.attach(&mut rings)?;
-        Ok(Self { device, rings, cursor: None, refreshed: Instant::now() })
+        Ok(Self { device, rings, refreshed: Instant::now() })
     }
 
-    /// Moves on to the next block that has frames. Returns false if there is none yet.
+    /// Returns false if no frame can be read yet.
     #[cold]
     fn next_block(&mut self) -> io::Result<bool> {
-        while self.cursor.is_none_or(|cursor| cursor.is_at_end()) {
-            if let Some((_, ring)) = self.cursor.take().zip(self.rings.current()) {
-                ring.release();
-            }
-            if self.device.is_missing() || self.refreshed.elapsed() >= REFRESH_EVERY {
-                self.refresh()?;
-            }
-            if !self.rings.has_block()? {
-                return Ok(false);
-            }
-            self.cursor = self
-                .rings
-                .current()
-                .and_then(Ring::block)
-                .and_then(|block| Cursor::at_start(block));
+        if self.device.is_missing() || self.refreshed.elapsed() >= REFRESH_EVERY {
+            self.refresh()?;
         }
-        Ok(true)
+        self.rings.find_frame()
     }
 
     fn refresh(&mut self) -> io::Result<()> {
         self.refreshed = Instant::now();
-        self.rings.totals();
+        self.rings.follow_rate();
         self.device.refresh(&mut self.rings)
     }
 }
 
 impl Frames for Live {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
-        if self.cursor.is_none_or(|cursor| cursor.is_at_end())
+        if !self.rings.has_frame()
             && !self.next_block().map_err(|error| Fault::Io(error).of(&self.device.name))?
         {
             return Ok(Next::Idle);
         }
-        let place = self.cursor.as_mut().zip(self.rings.current().and_then(Ring::block));
-        let frame = place.and_then(|(cursor, block)| cursor.take(block));
+        let frame = self.rings.take();
         let malformed = || io::Error::other("the kernel's ring holds a malformed frame");
         frame.map(Next::Frame).ok_or_else(|| Fault::Io(malformed()).of(&self.device.name))
     }

@@ -7,9 +7,13 @@ use std::{io, mem, slice};
 
 use libc::{c_int, c_uint};
 use memmap2::{MmapOptions, MmapRaw};
+use seine_model::{SECOND, Time};
 
+use super::block::Cursor;
+use super::merge::Queue;
 use super::socket::PacketSocket;
 use super::sys::read;
+use crate::Frame;
 use crate::wait::Waiter;
 
 /// The kernel hands over a block that is not full after this long, so a stamped frame is readable
@@ -23,14 +27,19 @@ pub const RING_BYTES: std::ops::RangeInclusive<u64> = 1 << 20..=(4 << 30) - BLOC
 pub const HEADROOM_BYTES: usize = 4;
 /// Where a block's header is in the block.
 const BLOCK_HEADER_AT: usize = mem::offset_of!(libc::tpacket_block_desc, hdr);
+/// Where the seconds of its first frame's stamp are, which the nanoseconds follow.
+const FIRST_STAMP_AT: usize =
+    size_of::<libc::tpacket_block_desc>() + mem::offset_of!(libc::tpacket3_hdr, tp_sec);
 
 pub struct Ring {
     pub socket: PacketSocket,
     blocks: MmapRaw,
     /// The offset of the block that is read next.
     current: usize,
-    waiter: Waiter,
-    released_frames: u64,
+    /// Set while that block is ours.
+    cursor: Option<Cursor>,
+    /// No more frames come to it.
+    pub is_retired: bool,
 }
 
 impl Ring {
@@ -50,33 +59,33 @@ impl Ring {
         };
         socket.set(libc::PACKET_RX_RING, &layout)?;
         let blocks = MmapOptions::new().len(blocks * BLOCK_BYTES).map_raw(&socket.socket)?;
-        let waiter = Waiter::new(blocks.len() as u64);
-        Ok(Self { socket, blocks, current: 0, waiter, released_frames: 0 })
+        Ok(Self { socket, blocks, current: 0, cursor: None, is_retired: false })
     }
 
-    /// The current block, if the kernel has handed it over.
-    #[inline]
-    pub fn block(&mut self) -> Option<&mut [u8]> {
-        // SAFETY: the kernel leaves the block alone until `release`, which needs `&mut self`.
-        self.is_ours().then(|| unsafe { slice::from_raw_parts_mut(self.start(), BLOCK_BYTES) })
+    /// Moves on from a block that has been read, to the next if the kernel has handed that over.
+    pub fn open(&mut self) {
+        while self.open_head().is_none()
+            && let Some(block) = self.block()
+        {
+            match self.cursor {
+                None => self.cursor = Cursor::at_start(block),
+                Some(_) => self.release(),
+            }
+        }
     }
 
-    /// Gives the current block back and moves on.
-    pub fn release(&mut self) {
-        let header = self.block().and_then(|block| block_header(block));
-        self.released_frames += header.map_or(0, |header| u64::from(header.num_pkts));
-        self.status().store(libc::TP_STATUS_KERNEL, Ordering::Release);
-        self.current = (self.current + BLOCK_BYTES) % self.blocks.len();
+    /// It must have an [open head](Queue::open_head). `None` means that the block makes no sense.
+    #[inline(always)]
+    pub fn take(&mut self) -> Option<Frame<'_>> {
+        // SAFETY: the kernel leaves the block alone while there is a cursor.
+        let block = unsafe { slice::from_raw_parts_mut(self.start(), BLOCK_BYTES) };
+        self.cursor.as_mut()?.take(block)
     }
 
     /// Whether the current block has come. It waits briefly only if it said no the last time.
-    pub fn has_block(&mut self) -> io::Result<bool> {
-        if self.is_ours() {
-            self.waiter.note_input();
-            return Ok(true);
-        }
-        while self.waiter.is_readable(self.socket.socket.as_fd())? {
-            if self.is_ours() {
+    pub fn has_block(&self, waiter: &mut Waiter) -> io::Result<bool> {
+        while waiter.is_readable(self.socket.socket.as_fd())? {
+            if self.block().is_some() {
                 return Ok(true);
             }
             // A link that went down may come up again, and the capture then goes on by itself.
@@ -88,26 +97,48 @@ impl Ring {
         Ok(false)
     }
 
-    /// Whether every frame that it has taken in has been read.
-    pub fn is_drained(&mut self) -> bool {
-        let totals = self.socket.totals();
-        self.released_frames + totals.drops >= totals.frames
+    /// The current block, if the kernel has handed it over.
+    #[inline(always)]
+    fn block(&self) -> Option<&[u8]> {
+        let is_ours = self.cursor.is_some()
+            || self.word(BLOCK_HEADER_AT).load(Ordering::Acquire) & libc::TP_STATUS_USER != 0;
+        // SAFETY: the kernel leaves the block alone until `release`, which needs `&mut self`.
+        is_ours.then(|| unsafe { slice::from_raw_parts(self.start(), BLOCK_BYTES) })
     }
 
-    #[inline]
+    /// Gives the current block back and moves on.
+    fn release(&mut self) {
+        self.first_stamp().iter().for_each(|part| part.store(0, Ordering::Relaxed));
+        self.word(BLOCK_HEADER_AT).store(libc::TP_STATUS_KERNEL, Ordering::Release);
+        (self.current, self.cursor) = ((self.current + BLOCK_BYTES) % self.blocks.len(), None);
+    }
+
+    /// It is zero until the kernel has put a frame in the block.
+    fn first_stamp(&self) -> [&AtomicU32; 2] {
+        [FIRST_STAMP_AT, FIRST_STAMP_AT + size_of::<u32>()].map(|at| self.word(at))
+    }
+
+    #[inline(always)]
     fn start(&self) -> *mut u8 {
         self.blocks.as_mut_ptr().wrapping_add(self.current)
     }
 
-    #[inline]
-    pub fn is_ours(&self) -> bool {
-        self.status().load(Ordering::Acquire) & libc::TP_STATUS_USER != 0
+    #[inline(always)]
+    fn word(&self, at: usize) -> &AtomicU32 {
+        // SAFETY: each `at` is that of an aligned word in a block's first bytes.
+        unsafe { AtomicU32::from_ptr(self.start().add(at).cast()) }
+    }
+}
+
+impl Queue for Ring {
+    #[inline(always)]
+    fn open_head(&self) -> Option<Time> {
+        self.cursor?.next_stamp(self.block()?)
     }
 
-    #[inline]
-    fn status(&self) -> &AtomicU32 {
-        // SAFETY: the status is the aligned first word of the block's header, inside the mapping.
-        unsafe { AtomicU32::from_ptr(self.start().add(BLOCK_HEADER_AT).cast()) }
+    fn coming_head(&self) -> Option<Time> {
+        let [seconds, nanos] = self.first_stamp().map(|it| Time::from(it.load(Ordering::Relaxed)));
+        (seconds > 0).then_some(seconds * SECOND + nanos)
     }
 }
 

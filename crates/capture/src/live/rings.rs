@@ -1,169 +1,244 @@
-//! The rings of one capture, which follow each other with no gap and no overlap.
-//!
-//! The kernel can take seconds to allocate a large ring, so a capture starts on a small one. The two
-//! sockets form a fanout group, in which each frame goes to exactly one member: to the first, until
-//! the second has its ring. An interface that was deleted and is back gets new rings too.
+//! The rings of one capture, read as one. Each frame is in exactly one of them.
 
-use std::collections::VecDeque;
-use std::sync::mpsc::{Receiver, channel};
-use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use libc::{PACKET_FANOUT, SOL_PACKET};
-use socket2::Socket;
-
 use super::device::Warn;
+use super::fanout::{Fanout, News, Order};
+use super::merge::{Merge, Queue};
 use super::ring::Ring;
 use super::socket::{PacketSocket, Totals};
-use super::sys::{get_option, set_option};
+use crate::Frame;
+use crate::wait::Waiter;
 
-/// Lasts 15 s under light traffic. It is also the size that a larger ring starts with.
-const LEAST_DEFAULT_BYTES: u64 = 96 << 20;
+/// Lasts 15 s under light traffic. A larger ring starts with this size, and no default is less.
+pub const FIRST_RING_BYTES: u64 = 96 << 20;
 /// Lasts 18 s at 50,000 frames of 900 bytes a second, and 12 s if they all have 1,500.
 const MOST_DEFAULT_BYTES: u64 = 1 << 30;
-const WARMED_AT_ONCE_BYTES: u64 = 64 << 20;
-/// A ring that gets no more frames hands over its last block long before so many waits are over.
-const MOST_WAITS_TO_DRAIN: usize = 100;
+/// Frames are spread over lanes from the first rate on, until they have been under the second for
+/// a while. One ring rides out a longer pause than lanes that few cores feed.
+const SPREAD_FROM_PER_S: f64 = 1_200_000.0;
+const GATHER_UNDER_PER_S: f64 = 900_000.0;
+const GATHER_AFTER: Duration = Duration::from_secs(2);
+const RATE_OVER: Duration = Duration::from_millis(80);
 
-/// The size of each of so many rings, unless the user has chosen one. Together they take about a
-/// quarter of the free memory at most, since the kernel can never page them out.
+/// The size of each of so many rings, unless the user has chosen one.
 pub fn default_ring_bytes(rings: usize) -> u64 {
+    (spare_bytes() / rings.max(1) as u64).clamp(FIRST_RING_BYTES, MOST_DEFAULT_BYTES)
+}
+
+/// What rings may take: a quarter of the free memory, since the kernel can never page them out.
+pub fn spare_bytes() -> u64 {
     let available_kib = fs::read_to_string("/proc/meminfo").ok().and_then(|text| {
         text.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse::<u64>().ok()
     });
-    let share = (available_kib.unwrap_or(0) << 10) / 4 / rings.max(1) as u64;
-    share.clamp(LEAST_DEFAULT_BYTES, MOST_DEFAULT_BYTES)
+    (available_kib.unwrap_or(0) << 10) / 4
 }
 
 pub struct Rings {
     bytes: u64,
     warn: Warn,
-    /// The one that is being read is first.
-    open: VecDeque<Ring>,
-    /// Gives the large ring before it gets any frame, and ends once the small one gets no more.
-    growing: Option<(Receiver<Ring>, JoinHandle<()>)>,
+    /// Oldest first.
+    open: Vec<Ring>,
+    merge: Merge,
+    waiter: Waiter,
+    fanout: Option<Fanout>,
+    /// Whether the large ring has yet to take over.
+    is_growing: bool,
+    /// The count of frames at the last look at their rate.
+    counted: (u64, Instant),
+    /// While frames are spread, when they last came fast enough for that.
+    busy_at: Option<Instant>,
     closed: Totals,
 }
 
 impl Rings {
     pub fn new(bytes: u64, warn: Warn) -> Self {
-        Self { bytes, warn, open: VecDeque::new(), growing: None, closed: Totals::default() }
+        Self {
+            bytes,
+            warn,
+            open: Vec::new(),
+            merge: Merge::default(),
+            waiter: Waiter::new(bytes),
+            fanout: None,
+            is_growing: false,
+            counted: (0, Instant::now()),
+            busy_at: None,
+            closed: Totals::default(),
+        }
     }
 
     /// Starts to capture from an interface, or from all for index 0. Any earlier one must be gone.
     pub fn bind(&mut self, interface: u32) -> io::Result<()> {
-        self.finish_growing();
-        while self.open.front_mut().is_some_and(Ring::is_drained) {
-            self.close_first();
-        }
-        let first = Ring::new(PacketSocket::open()?, self.bytes.min(LEAST_DEFAULT_BYTES))?;
+        self.hear_news();
+        self.fanout = None;
+        self.open.iter_mut().for_each(|ring| ring.is_retired = true);
+        let first = Ring::new(PacketSocket::open()?, self.bytes.min(FIRST_RING_BYTES))?;
         first.socket.bind(interface)?;
-        if self.bytes > LEAST_DEFAULT_BYTES {
-            self.grow(&first.socket, interface)?;
-        } else {
-            first.socket.start()?;
-        }
-        self.open.push_back(first);
+        self.fanout = Some(Fanout::start(&first.socket, interface, self.bytes, self.warn)?);
+        (self.is_growing, self.busy_at) = (self.bytes > FIRST_RING_BYTES, None);
+        first.socket.start()?;
+        self.open.push(first);
         Ok(())
     }
 
-    fn grow(&mut self, first: &PacketSocket, interface: u32) -> io::Result<()> {
-        let kind = libc::PACKET_FANOUT_CBPF << 16;
-        first.set(PACKET_FANOUT, &(kind | libc::PACKET_FANOUT_FLAG_UNIQUEID << 16))?;
-        let group = get_option::<u32>(&first.socket, SOL_PACKET, PACKET_FANOUT)? & 0xffff;
-        steer_group(&first.socket, 0)?;
-        let second = PacketSocket::open()?;
-        second.bind(interface)?;
-        second.set(PACKET_FANOUT, &(kind | group))?;
-        second.start()?;
-        first.start()?;
-
-        let (member, (give, taken)) = (second.socket.try_clone()?, channel());
-        let (bytes, warn) = (self.bytes, self.warn);
-        let thread = thread::Builder::new().name("ring".into()).spawn(move || {
-            warm_kernel_memory(bytes);
-            let given = Ring::new(second, bytes).map(|ring| give.send(ring));
-            if let Err(error) = given.and_then(|_| steer_group(&member, 1)) {
-                let [wanted, kept] = [bytes, LEAST_DEFAULT_BYTES].map(|bytes| bytes >> 20);
-                warn(&format!("cannot have a ring of {wanted} MiB, only one of {kept}: {error}"));
-            }
-        })?;
-        self.growing = Some((taken, thread));
-        Ok(())
+    /// Whether there is a frame to [take](Self::take). If not, [`Self::find_frame`] may find one.
+    #[inline(always)]
+    pub fn has_frame(&mut self) -> bool {
+        self.merge.has_frame(&self.open)
     }
 
-    #[inline]
-    pub fn current(&mut self) -> Option<&mut Ring> {
-        self.open.front_mut()
-    }
-
-    /// As [`Ring::has_block`], of the current ring once those that are done with are closed.
-    pub fn has_block(&mut self) -> io::Result<bool> {
-        let mut waits = 0;
-        while let Some(ring) = self.current() {
-            if ring.has_block()? {
+    /// It waits briefly only if it said no the last time.
+    pub fn find_frame(&mut self) -> io::Result<bool> {
+        loop {
+            // First, so that all that is earlier than the open blocks shows in the news and the look.
+            self.open.iter_mut().for_each(Ring::open);
+            self.hear_news();
+            self.close_spent();
+            if self.merge.look(&self.open, Instant::now()) {
+                self.waiter.note_input();
                 return Ok(true);
             }
-            self.take_grown();
-            if !self.open.iter().skip(1).any(Ring::is_ours) {
-                break;
-            }
-            self.finish_growing();
-            waits += 1;
-            if self.open[0].is_drained() || waits > MOST_WAITS_TO_DRAIN {
-                self.close_first();
+            let awaited = self.merge.current.min(self.open.len().saturating_sub(1));
+            match self.open.get(awaited) {
+                Some(ring) if ring.has_block(&mut self.waiter)? => {}
+                _ => return Ok(false),
             }
         }
-        Ok(false)
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self) -> Option<Frame<'_>> {
+        self.open[self.merge.current].take()
     }
 
     /// Whether the interface that it was last bound to has been deleted.
     pub fn is_orphan(&self) -> bool {
-        self.open.back().is_none_or(|ring| ring.socket.is_orphan())
+        self.open.last().is_none_or(|ring| ring.socket.is_orphan())
     }
 
     pub fn totals(&mut self) -> Totals {
-        self.take_grown();
+        self.hear_news();
         self.open.iter_mut().fold(self.closed, |sum, ring| sum + ring.socket.totals())
     }
 
-    fn take_grown(&mut self) {
-        self.open.extend(self.growing.as_ref().and_then(|(taken, _)| taken.try_recv().ok()));
-    }
-
-    fn finish_growing(&mut self) {
-        if let Some((taken, thread)) = self.growing.take() {
-            let _ = thread.join();
-            self.open.extend(taken);
+    /// Spreads or gathers the frames, as their rate calls for.
+    pub fn follow_rate(&mut self) {
+        let ((frames_before, since), frames, now) =
+            (self.counted, self.totals().frames, Instant::now());
+        if now - since < RATE_OVER {
+            return;
+        }
+        self.counted = (frames, now);
+        if self.is_growing || self.open.iter().any(|ring| ring.is_retired) {
+            return;
+        }
+        let was_spread = self.busy_at.is_some();
+        let enough = if was_spread { GATHER_UNDER_PER_S } else { SPREAD_FROM_PER_S };
+        let is_busy = (frames - frames_before) as f64 >= enough * (now - since).as_secs_f64();
+        self.busy_at =
+            is_busy.then_some(now).or(self.busy_at.filter(|&at| now - at < GATHER_AFTER));
+        if self.busy_at.is_some() != was_spread {
+            self.order(Order::Spread(!was_spread));
         }
     }
 
-    fn close_first(&mut self) {
-        if let Some(mut ring) = self.open.pop_front() {
+    fn hear_news(&mut self) {
+        for news in self.fanout.iter().flat_map(|fanout| fanout.news.try_iter()) {
+            match news {
+                News::Ring(ring) => self.open.push(ring),
+                News::Moved => {
+                    self.open.iter_mut().rev().skip(1).for_each(|ring| ring.is_retired = true);
+                    self.is_growing = false;
+                }
+            }
+        }
+    }
+
+    fn close_spent(&mut self) {
+        let is_spent = |ring: &Ring| {
+            ring.is_retired && ring.open_head().or_else(|| ring.coming_head()).is_none()
+        };
+        while self.open.len() > 1
+            && let Some(spent) = self.open.iter().position(is_spent)
+        {
+            let mut ring = self.open.remove(spent);
             self.closed = self.closed + ring.socket.totals();
-            // Closing waits for the kernel, and the next ring has frames to read.
-            let _ = thread::Builder::new().name("ring".into()).spawn(|| drop(ring));
+            self.order(Order::Close(ring));
+        }
+    }
+
+    fn order(&self, order: Order) {
+        if let Some(fanout) = &self.fanout {
+            let _ = fanout.orders.send(order);
         }
     }
 }
 
-/// The kernel may hold its core until a whole ring is allocated, which stalls other processes for
-/// seconds where a virtual machine has yet to touch that memory. So small rings touch it first, and
-/// the large one gets their pages.
-fn warm_kernel_memory(bytes: u64) {
-    let piece = |_| Ring::new(PacketSocket::open().ok()?, WARMED_AT_ONCE_BYTES).ok();
-    let pieces: Vec<_> = (0..bytes / WARMED_AT_ONCE_BYTES).map_while(piece).collect();
-    // Each close waits for the kernel, and the host soon takes free pages back.
-    thread::scope(|scope| {
-        for piece in pieces {
-            let _ = thread::Builder::new().name("ring".into()).spawn_scoped(scope, || drop(piece));
-        }
-    });
-}
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::process::Command;
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::thread;
 
-/// Sends all frames to one member. When it returns, none is on its way to the one before.
-fn steer_group(member: &Socket, to: u32) -> io::Result<()> {
-    let mut only = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: to };
-    let program = libc::sock_fprog { len: 1, filter: &mut only };
-    set_option(member, SOL_PACKET, libc::PACKET_FANOUT_DATA, &program)
+    use super::*;
+
+    /// Sends its count to itself from one core after another. Returns how many it sent.
+    fn count_on_all_cores(done: &AtomicBool) -> usize {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(socket.local_addr().unwrap()).unwrap();
+        let send = |number: u32| {
+            // SAFETY: a set is plain data, and the pointer and length are those of `core`.
+            unsafe {
+                let mut core: libc::cpu_set_t = std::mem::zeroed();
+                libc::CPU_SET(number as usize / 5 % 16, &mut core);
+                libc::sched_setaffinity(0, size_of_val(&core), &core);
+            }
+            socket.send(&number.to_be_bytes()).unwrap();
+            thread::sleep(Duration::from_micros(1));
+        };
+        (0..).take_while(|_| !done.load(Ordering::Relaxed)).map(send).count()
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn frames_are_spread_and_gathered_with_none_lost_repeated_or_overtaken() {
+        // SAFETY: the call takes no pointer, and moves this thread only.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0);
+        assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+        let mut rings = Rings::new(FIRST_RING_BYTES + (1 << 20), |warning| panic!("{warning}"));
+        rings.bind(1).unwrap();
+        let (done, mut read) = (AtomicBool::new(false), 0u32);
+        let mut read_on = |rings: &mut Rings| {
+            while rings.has_frame() || rings.find_frame().unwrap() {
+                assert_eq!(rings.take().unwrap().data.last_chunk(), Some(&read.to_be_bytes()));
+                read += 1;
+            }
+            u64::from(read)
+        };
+        let used = |rings: &mut Rings| {
+            rings.open.iter_mut().map(|ring| ring.socket.totals().frames).filter(|&n| n > 0).count()
+        };
+        let wanted = if thread::available_parallelism().unwrap().get() < 4 { 1 } else { 2 };
+        let sent = thread::scope(|scope| {
+            let sender = scope.spawn(|| count_on_all_cores(&done));
+            let reader = scope.spawn(|| {
+                while rings.is_growing || rings.open.len() > 1 {
+                    read_on(&mut rings);
+                }
+                for spreads in [true, false, true] {
+                    rings.order(Order::Spread(spreads));
+                    let enough = read_on(&mut rings) + 500;
+                    while read_on(&mut rings) < enough || used(&mut rings) < wanted {}
+                }
+            });
+            let outcome = reader.join();
+            done.store(true, Ordering::Relaxed);
+            outcome.unwrap();
+            sender.join().unwrap() as u64
+        });
+        assert!((0..100).any(|_| read_on(&mut rings) == sent));
+        assert_eq!((rings.totals().frames, rings.totals().drops), (sent, 0));
+    }
 }
