@@ -3,9 +3,9 @@
 
 mod ring;
 
-use std::io;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use aya::programs::tc::{SchedClassifierLink, TcAttachOptions};
 use aya::programs::{LinkOrder, SchedClassifier, TcAttachType};
@@ -29,11 +29,21 @@ const LONGEST_COPY: Duration = Duration::from_millis(100);
 
 /// Gives the device back where it cannot be captured this way.
 pub fn open(mut device: Device, bytes: u64, warn: Warn) -> Result<Box<dyn Frames>, Box<Device>> {
-    let hook = device.is_ethernet().then(|| Hook::new(bytes, warn).ok()).flatten();
+    let hook = (may_load() && device.is_ethernet()).then(|| Hook::new(bytes, warn).ok()).flatten();
     match hook.and_then(|mut hook| device.attach(&mut hook).is_ok().then_some(hook)) {
         Some(hook) => Ok(Box::new(Hooked { device, hook, refreshed: Instant::now() })),
         None => Err(device.into()),
     }
+}
+
+/// Trying is not enough, since a service manager's filter may kill the process for that.
+fn may_load() -> bool {
+    const SYS_ADMIN_OR_BPF: u64 = 1 << 21 | 1 << 39;
+
+    let status = fs::read_to_string("/proc/thread-self/status").unwrap_or_default();
+    let effective = status.lines().find_map(|line| line.strip_prefix("CapEff:"));
+    let effective = effective.and_then(|bits| u64::from_str_radix(bits.trim(), 16).ok());
+    effective.is_some_and(|bits| bits & SYS_ADMIN_OR_BPF != 0)
 }
 
 struct Hooked {
