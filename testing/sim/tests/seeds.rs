@@ -113,6 +113,12 @@ fn a_follower_that_leads_without_applying_what_it_logged_is_caught() {
     assert_caught(Bug::SkipBacklog, &[WRONG_ANSWERS, &[Promise::Converges]].concat());
 }
 
+/// A new leader then lacks a span that nobody can make again.
+#[test]
+fn a_checkpoint_after_output_that_is_only_previewed_is_caught() {
+    assert_caught(Bug::TrustPreviews, &[WRONG_ANSWERS, &[Promise::Converges]].concat());
+}
+
 #[test]
 fn a_blind_spot_that_a_shard_forgets_is_caught() {
     assert_caught(Bug::ForgetBlindSpots, &[Promise::SameAlerts]);

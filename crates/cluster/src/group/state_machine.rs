@@ -49,6 +49,12 @@ pub(crate) trait StateMachine: Send + 'static {
         bulk: Bytes,
     ) -> Result<Bytes, Rejection>;
 
+    /// Applies a command on the leader alone, ahead of the log. That is only sound where the state
+    /// is a function of what all commands say, however often and early they come.
+    fn preview(&mut self, _: Self::Command, _bulk: Bytes) -> Result<(), Rejection> {
+        Err(WireError::Malformed.into())
+    }
+
     /// Does a piece of the work that the last command left, so that a long job holds up no
     /// heartbeat. No command is applied until it returns false.
     fn work(&mut self) -> bool {

@@ -27,7 +27,13 @@ pub(crate) struct Report {
     pub spans: Vec<Span>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+impl Report {
+    pub fn end(&self) -> Time {
+        self.spans.iter().map(|span| span.to).max().unwrap_or(0)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub from: Time,
     pub to: Time,

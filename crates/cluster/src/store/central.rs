@@ -53,7 +53,11 @@ impl StateMachine for Central {
 
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
         match command {
-            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
+            Command::Report(report) => {
+                // Its input may have got further by previews, which are not safe.
+                let end = report.end();
+                Ok(pack(&self.merge.take(report, bulk)?.min(end)))
+            }
             Command::Forwarded(offset) => {
                 let done = self.held_before(offset);
                 self.held.drain(..done);
@@ -62,6 +66,10 @@ impl StateMachine for Central {
                 Ok(pack(&()))
             }
         }
+    }
+
+    fn preview(&mut self, command: Command, bulk: Bytes) -> Result<(), Rejection> {
+        self.apply(0, command, bulk).map(drop)
     }
 
     fn work(&mut self) -> bool {
@@ -86,7 +94,7 @@ impl StateMachine for Central {
             let append = Append { offset, saved_at: context.now.wall, alerts };
             context.forward(GroupId::AlertLog, vec![pack(&append)]);
         }
-        releaser.release(context, (saved > 0).then_some(self.offset));
+        releaser.release(context, saved);
         // Until the log has answered, a new leader would take saved alerts for unsaved ones.
         if context.forwarded == 0 && !unsaved.is_empty() {
             return Duration::MAX;

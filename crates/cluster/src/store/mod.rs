@@ -1,12 +1,16 @@
 //! The shared store. Shards report to keyed [`Partition`]s, and those to [`Central`]. Each
 //! applies its updates in the order of one big box, once all its inputs have passed their time.
+//!
+//! A small report is first only previewed, and is committed with those of the next rounds. So a
+//! leader may be ahead of its log. No answer suffers, since every replica comes to the same output
+//! in the end, and the alert log takes each alert once.
 
 mod backlog;
 mod central;
 mod merge;
 mod partition;
 
-use seine_model::Time;
+use std::time::Duration;
 
 pub(crate) use self::central::Central;
 pub(crate) use self::partition::Partition;
@@ -14,20 +18,24 @@ use crate::group::state_machine::Context;
 use crate::message::store::Command;
 use crate::message::tuning::ms;
 
-/// How often a leader has its followers drop forwarded output.
-const RELEASE_EVERY: std::time::Duration = ms(2_000);
+/// How often a leader has its followers drop forwarded output, if there is much of it or little.
+const RELEASE_MUCH_EVERY: Duration = ms(2_000);
+const RELEASE_LITTLE_EVERY: Duration = ms(20_000);
+const MUCH_OUTPUT: usize = 4_096;
 
 /// Spaces out [`Command::Forwarded`], which costs a commit and is never urgent.
 #[derive(Default)]
 pub(crate) struct Releaser {
-    next_at: std::time::Duration,
+    released_at: Option<Duration>,
 }
 
 impl Releaser {
-    fn release(&mut self, context: &mut Context, oldest_held: Option<Time>) {
-        let stale = oldest_held.is_some_and(|oldest| oldest < context.forwarded);
-        if stale && self.next_at <= context.now.uptime {
-            self.next_at = context.now.uptime + RELEASE_EVERY;
+    /// `forwarded` is how many of the held updates or alerts are safe downstream.
+    fn release(&mut self, context: &mut Context, forwarded: usize) {
+        let every = if forwarded < MUCH_OUTPUT { RELEASE_LITTLE_EVERY } else { RELEASE_MUCH_EVERY };
+        let now = context.now.uptime;
+        if forwarded > 0 && self.released_at.is_none_or(|at| at + every <= now) {
+            self.released_at = Some(now);
             context.propose(&Command::Forwarded(context.forwarded));
         }
     }

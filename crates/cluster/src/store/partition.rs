@@ -41,6 +41,14 @@ pub(crate) struct Partition {
     number: u16,
     merge: Merge<Keyed>,
     held: Unforwarded,
+    /// The latest time of any report in the log. Output before it is committed downstream too.
+    logged: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Leader {
+    releaser: Releaser,
+    previewed: Time,
 }
 
 impl Partition {
@@ -49,10 +57,12 @@ impl Partition {
             number,
             merge: Merge::new(shape.shards, &shape.tuning),
             held: Unforwarded::default(),
+            logged: 0,
         }
     }
 
-    fn report_from(&self, from: Time) -> Vec<Bytes> {
+    /// Also returns where the report ends.
+    fn report_from(&self, from: Time) -> (Vec<Bytes>, Time) {
         let (mut to, mut updates, mut last) = (self.merge.applied(), Vec::new(), from);
         let first = self.held.updates.partition_point(|(order, _)| order.moment.time < from);
         for (order, update) in self.held.updates.range(first..) {
@@ -71,14 +81,14 @@ impl Partition {
             tallies: vec![(self.number, self.merge.tally())],
             rules: rules.map(|(from, rules)| (*from, rules.clone())).collect(),
         };
-        vec![pack(&Command::Report(Report { spans: vec![span] })), updates.into()]
+        (vec![pack(&Command::Report(Report { spans: vec![span] })), updates.into()], to)
     }
 }
 
 impl StateMachine for Partition {
     type Command = Command;
     type Query = ();
-    type Leader = Releaser;
+    type Leader = Leader;
 
     const GROUP_COMMIT: bool = true;
     const IS_COSTLY: bool = true;
@@ -93,7 +103,12 @@ impl StateMachine for Partition {
 
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
         match command {
-            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
+            Command::Report(report) => {
+                let end = report.end();
+                let reached = self.merge.take(report, bulk)?;
+                self.logged = self.logged.max(end);
+                Ok(pack(&reached))
+            }
             Command::Forwarded(until) => {
                 let held = &mut self.held;
                 // The central partition may have heard from a leader that was further on.
@@ -106,13 +121,18 @@ impl StateMachine for Partition {
         }
     }
 
+    fn preview(&mut self, command: Command, bulk: Bytes) -> Result<(), Rejection> {
+        let Command::Report(report) = command else { return Err(WireError::Malformed.into()) };
+        self.merge.take(report, bulk).map(drop)
+    }
+
     fn work(&mut self) -> bool {
         self.merge.work(&mut self.held)
     }
 
     fn query(
         &mut self,
-        _: &mut Releaser,
+        _: &mut Leader,
         _: &mut Context,
         _: Caller,
         (): (),
@@ -120,12 +140,20 @@ impl StateMachine for Partition {
         Ok(())
     }
 
-    fn lead(&mut self, releaser: &mut Releaser, context: &mut Context) -> Duration {
-        let from = self.held.from.max(context.forwarded);
-        if from < self.merge.applied() && !context.is_running(LeaderTag::Forward) {
-            context.forward(GroupId::Central, self.report_from(from));
+    fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
+        let (from, applied) = (self.held.from.max(context.forwarded), self.merge.applied());
+        if from < applied && !context.is_running(LeaderTag::Forward) {
+            if from < self.logged || !context.calls.can_preview(GroupId::Central) {
+                context.forward(GroupId::Central, self.report_from(from).0);
+            } else if leader.previewed < applied {
+                let (report, to) = self.report_from(leader.previewed.max(from));
+                context.calls.preview(GroupId::Central, report, context.out);
+                leader.previewed = to;
+            }
         }
-        releaser.release(context, self.held.updates.front().map(|(order, _)| order.moment.time));
+        let is_forwarded = |(order, _): &(Order, _)| order.moment.time < context.forwarded;
+        let forwarded = self.held.updates.partition_point(is_forwarded);
+        leader.releaser.release(context, forwarded);
         Duration::MAX
     }
 
@@ -139,6 +167,7 @@ impl StateMachine for Partition {
         let is_sound = moments.clone().map(|moment| moment.time).is_sorted()
             && moments.all(|moment| moment.cause.time <= moment.time);
         self.held = is_sound.then_some(held).ok_or(WireError::Malformed)?;
+        self.logged = self.merge.applied();
         Ok(())
     }
 }

@@ -282,7 +282,7 @@ impl WorkerNode {
         let mut ran = false;
         if self.reports.is_full(&view.map.shape.tuning) {
             // An acknowledgement may have come, and no later input need follow it.
-            self.reports.send(&mut self.calls);
+            self.send_reports(now, &view, out);
         }
         if let Some(from) = self.time() {
             self.feed.pull(
@@ -297,7 +297,7 @@ impl WorkerNode {
             self.calls.drive(now, out);
             ran = !self.reports.is_full(&view.map.shape.tuning) && self.run_round(&view, from)?;
         }
-        self.reports.send(&mut self.calls);
+        self.send_reports(now, &view, out);
         self.checkpointer.tend(
             now,
             &view,
@@ -306,7 +306,12 @@ impl WorkerNode {
             &self.reports,
             &mut self.calls,
         );
+        self.send_reports(now, &view, out);
         Ok(ran)
+    }
+
+    fn send_reports(&mut self, now: Now, view: &View, out: &mut dyn Outbox) {
+        self.reports.send(now, view, self.checkpointer.awaited_rounds(), &mut self.calls, out);
     }
 
     /// Renews the watch, early if control is waiting for something that has happened.
@@ -396,7 +401,8 @@ impl Actor for WorkerNode {
             self.start_over(now, rejection);
             false
         });
-        let due = self.calls.drive(now, out).min(self.checkpointer.due(now));
+        let due =
+            self.calls.drive(now, out).min(self.checkpointer.due(now)).min(self.reports.due());
         if ran { now.uptime } else { due }
     }
 }
