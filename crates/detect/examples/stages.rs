@@ -1,6 +1,6 @@
 //! Measures what a packet costs between ingress and the store, stage by stage, on one thread.
 //!
-//! `cargo run --release -p seine-detect --example stages -- [SPEC [SHARDS [BATCH_MS [RULES]]]]`
+//! `cargo run --release -p seine-detect --example stages -- [SPEC|FILE [SHARDS [BATCH_MS [RULES]]]]`
 
 use std::error::Error;
 use std::path::Path;
@@ -47,7 +47,7 @@ impl Updates for Totals {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let argument = |n, default: &str| std::env::args().nth(n).unwrap_or(default.into());
-    let spec: Spec = argument(1, "rate=2M,seconds=5").parse()?;
+    let taps = open(&argument(1, "rate=2M,seconds=5"))?;
     let sharder = Sharder::new(1, argument(2, "256").parse()?);
     let interval = argument(3, "200").parse::<Time>()? * SECOND / 1000;
     let rules = RuleSet::load(std::env::args().nth(4).as_deref().map(Path::new), &[])?;
@@ -55,19 +55,20 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     // Taps take turns, so one encoder serves them all, as warm as each of their own would be.
     let mut encoder = Encoder::new(sharder, detector.needs())?;
-    let lanes: Vec<_> = (0..spec.taps).map(|rank| Lane { rank, ..Lane::default() }).collect();
+    let lanes: Vec<_> = (0..taps.len() as u16).map(|rank| Lane { rank, ..Lane::default() }).collect();
     let mut lanes = vec![lanes; sharder.shards().into()];
     let mut totals = Totals::default();
-    for rank in 0..spec.taps {
-        let (mut tap, mut source) = (spec.tap(rank), Source::default());
-        let (mut run, mut batch_end) = (Run::default(), spec.start_time() + interval);
+    let (mut first, mut last) = (Time::MAX, 0);
+    for (rank, mut tap) in (0..).zip(taps) {
+        let (mut source, mut run, mut batch_end) = (Source::default(), Run::default(), 0);
         while let Next::Frame(frame) = tap.next()? {
+            (first, last) = (first.min(frame.time), last.max(frame.time));
             if run.frames.len() == RUN || frame.time >= batch_end {
                 totals.encode(&mut source, &mut encoder, &mut run);
             }
             if frame.time >= batch_end {
                 totals.finish(&mut encoder, &mut lanes, rank);
-                batch_end += interval;
+                batch_end = (frame.time + 1).next_multiple_of(interval);
             }
             run.frames.push((Frame { data: &[], ..frame }, frame.data.len()));
             run.data.extend_from_slice(frame.data);
@@ -78,8 +79,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut shards: Vec<_> = lanes.iter().map(|_| Shard::new(detector.clone(), 1)).collect();
     let started = Instant::now();
-    for start in (spec.start_time()..spec.start_time() + spec.duration()).step_by(interval as usize)
-    {
+    for start in (first - first % interval..=last).step_by(interval as usize) {
         for (shard, lanes) in shards.iter_mut().zip(&mut lanes) {
             shard.run(lanes, start..start + interval, &mut totals)?;
         }
@@ -87,6 +87,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     totals.running = started.elapsed();
     totals.print();
     Ok(())
+}
+
+fn open(input: &str) -> Result<Vec<Box<dyn Frames>>, Box<dyn Error>> {
+    if Path::new(input).exists() {
+        return Ok(vec![seine_capture::open(Path::new(input))?]);
+    }
+    let spec: Spec = input.parse()?;
+    Ok((0..spec.taps).map(|rank| Box::new(spec.tap(rank)) as _).collect())
 }
 
 impl Totals {
