@@ -4,7 +4,7 @@ use bytes::Bytes;
 use seine_model::{Addr, Fragment, Packet, Stamp, Time};
 
 use crate::body::{self, StoredPayload};
-use crate::format::{self, CLASSES, CLASSES_V1, Ends, Fields, SliceError, extra, kind};
+use crate::format::{self, CLASSES, CLASSES_V1, Class, Ends, Fields, SliceError, extra, kind};
 use crate::repeats::{Id, Repeats, Sum};
 
 const PREFETCH_LINES: usize = 16;
@@ -61,6 +61,14 @@ impl Record {
     #[inline]
     pub fn sum(&self) -> Sum {
         Sum::of(self.ends, self.packet.stamp)
+    }
+
+    #[inline(always)]
+    fn set_class(&mut self, class: &Class, kind: u8, tuple_at: usize) {
+        (self.packet.proto, self.packet.flags, self.packet.len) =
+            (class.proto, class.flags, class.has_data.into());
+        let (id, is_bare) = (Id::of(kind | kind::REPEATED, tuple_at), kind & kind::BODY == 0);
+        self.id = select_unpredictable(class.repeats & is_bare, id, Id::default());
     }
 }
 
@@ -122,7 +130,37 @@ impl Cursor {
         head.map(drop)
     }
 
-    /// The same, and gives the record's kind and its bytes after the tuple.
+    /// The short cut for a packet that is no more than its tuple and its class, as most are. It
+    /// reads what [`read`](Self::read) would, or else nothing. `take` is compiled for each family.
+    #[inline(always)]
+    pub fn read_bare(&mut self, take: impl FnOnce(&Record)) -> bool {
+        match self.slice.get(self.place.at) {
+            Some(&kind) if kind & kind::WIDE == 0 => self.read_bare_as(kind & !kind::WIDE, take),
+            Some(&kind) => self.read_bare_as(kind | kind::WIDE, take),
+            None => None,
+        }
+        .is_some()
+    }
+
+    #[inline(always)]
+    fn read_bare_as(&mut self, kind: u8, take: impl FnOnce(&Record)) -> Option<()> {
+        let Place { at, clock, mut tuple_at, head } = self.place;
+        let class = CLASSES.get(usize::from(kind & (kind::CLASS | kind::BODY)))?;
+        (head == Ok(true) && self.version > 1 && kind != kind::NO_PACKET).then_some(())?;
+        let mut fields = Fields { data: &self.slice, at: at + 1 };
+        let packet = Packet { stamp: clock.stamp(), is_header_only: true, ..Packet::default() };
+        let mut record = Record { packet, has_packet: true, ..Record::default() };
+        read_tuple(&mut fields, &mut tuple_at, kind, &mut record.packet)?;
+        let stamp = u64::from_le_bytes(*self.slice.get(fields.at..)?.first_chunk()?);
+        let (clock, width) = clock.after_common_stamp(stamp)?;
+        record.ends = Ends::of(Some(&record.packet));
+        record.set_class(class, kind, tuple_at);
+        self.place = Place { at: fields.at + width, clock, tuple_at, head };
+        take(&record);
+        Some(())
+    }
+
+    /// The same as `read`, and gives the record's kind and its bytes after the tuple.
     pub(crate) fn read_with_tail(
         &mut self,
         record: &mut Record,
@@ -263,14 +301,10 @@ fn read_record(
     let (class, has_body) = (kind & kind::CLASS, kind & kind::BODY != 0);
     packet.is_header_only = !has_body;
     match if version == 1 { &CLASSES_V1 } else { &CLASSES }.get(usize::from(class)) {
-        Some(common) => {
-            (packet.proto, packet.flags, packet.len) =
-                (common.proto, common.flags, common.has_data.into());
-            let id = Id::of(kind | kind::REPEATED, *tuple_at);
-            record.id = select_unpredictable(common.repeats & !has_body, id, Id::default());
-        }
+        Some(common) => record.set_class(common, kind, *tuple_at),
         None => [packet.proto, packet.flags] = fields.array()?,
     }
+    let packet = &mut record.packet;
     if class == kind::WITH_EXTRAS {
         read_extras(fields, packet)?;
     }

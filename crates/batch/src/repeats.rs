@@ -1,6 +1,7 @@
 //! Most frames are repeats: bare ACKs or datagrams that differ from an earlier one of their slice only
 //! in their stamps. They are recognised without being decoded.
 
+use std::hint::select_unpredictable;
 use std::ops::AddAssign;
 
 use seine_model::{Stamp, Time};
@@ -83,12 +84,14 @@ impl Default for Repeats {
 }
 
 impl Repeats {
-    /// Each record must be [forgotten](Self::forget) before another slice is read.
-    #[inline]
-    pub fn expect(&mut self, number: u8, record: &Record) {
-        self.numbers[record.id.slot()] = number;
+    /// Each record must be [forgotten](Self::forget) before another slice is read. Unless it
+    /// `takes_repeats`, none is passed over.
+    #[inline(always)]
+    pub fn expect(&mut self, number: u8, record: &Record, takes_repeats: bool) {
+        let id = select_unpredictable(takes_repeats, record.id, Id::default());
+        self.numbers[id.slot()] = number;
         let at = usize::from(number);
-        (self.ids[at], self.ends[at], self.last_times[at]) = (record.id, record.ends, NEVER);
+        (self.ids[at], self.ends[at], self.last_times[at]) = (id, record.ends, NEVER);
     }
 
     /// Gives the time of the record's last repeat.

@@ -90,10 +90,21 @@ fn pass_repeats(slice: &[u8]) -> Result<(Vec<Run>, Sum), SliceError> {
         (Repeats::default(), Record::default(), Sum::default());
     let mut firsts = Vec::new();
     while !cursor.is_empty() {
-        cursor.read(&mut record)?;
+        let (mut short_cut, mut bare) = (cursor.clone(), None);
+        assert_eq!(short_cut.read_bare(|record| bare = Some(*record)), bare.is_some());
+        if bare.is_some() {
+            cursor.read(&mut record).unwrap();
+            assert_eq!(
+                format!("{:?}", (bare, short_cut.place())),
+                format!("{:?}", (Some(record), cursor.place()))
+            );
+        } else {
+            assert_eq!(format!("{:?}", short_cut.place()), format!("{:?}", cursor.place()));
+            cursor.read(&mut record)?;
+        }
         sum += record.sum();
         if let Ok(number) = firsts.len().try_into() {
-            repeats.expect(number, &record);
+            repeats.expect(number, &record, true);
             firsts.push(record.packet);
         }
         cursor.pass_repeats(&mut repeats, u64::MAX, &mut sum);

@@ -55,7 +55,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     // Taps take turns, so one encoder serves them all, as warm as each of their own would be.
     let mut encoder = Encoder::new(sharder, detector.needs())?;
-    let lanes: Vec<_> = (0..taps.len() as u16).map(|rank| Lane { rank, ..Lane::default() }).collect();
+    let lanes: Vec<_> =
+        (0..taps.len() as u16).map(|rank| Lane { rank, ..Lane::default() }).collect();
     let mut lanes = vec![lanes; sharder.shards().into()];
     let mut totals = Totals::default();
     let (mut first, mut last) = (Time::MAX, 0);

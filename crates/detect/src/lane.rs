@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use seine_batch::{Cursor, Place, Record, Repeats, SliceError, Sum};
-use seine_flow::{CONVERSATION_PACKETS, Config, Flows, Hint};
+use seine_flow::{CONVERSATION_PACKETS, Config, Flows, Head};
 use seine_model::{Stamp, Time, proto};
 
 /// The most runs in a stretch: few enough that they, and their flows, stay in the cache.
@@ -27,6 +27,8 @@ pub(crate) struct LaneReader {
     /// The first `filled` are in use.
     runs: Vec<Run>,
     filled: usize,
+    /// The records of the runs that are more than their heads. Some at the end may be stale.
+    records: Vec<Record>,
     taken: usize,
     /// The runs that have repeats, in order, each with the time of its last.
     repeated: Vec<(u8, Time)>,
@@ -42,8 +44,9 @@ struct Stretch {
 /// A packet that stands for its repeats too.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Run {
-    pub record: Record,
-    pub hint: Hint,
+    pub head: Head,
+    /// Its place among the records, if it has one.
+    pub record: u8,
     /// How many runs its flow has had in the stretch, with this one, or fewer.
     nth: u8,
 }
@@ -52,7 +55,7 @@ impl Run {
     /// A new flow counts its first datagrams, and passing over them would mean going back.
     #[inline]
     fn takes_repeats(&self) -> bool {
-        (self.record.packet.proto != proto::UDP) | (self.nth >= CONVERSATION_PACKETS)
+        (self.head.proto != proto::UDP) | (self.nth >= CONVERSATION_PACKETS)
     }
 }
 
@@ -75,24 +78,24 @@ impl LaneReader {
     #[inline]
     pub fn next_stamp(&self) -> Option<Stamp> {
         match self.runs[..self.filled].get(self.taken) {
-            Some(run) => Some(run.record.packet.stamp),
+            Some(run) => Some(run.head.stamp),
             None => self.stretch.as_ref().map(|stretch| stretch.end),
         }
     }
 
-    /// The next run, unless the stretch has ended.
+    /// The next run and the records, unless the stretch has ended.
     #[inline(always)]
-    pub fn take_run(&mut self) -> Option<&Run> {
+    pub fn take_run(&mut self) -> Option<(&Run, &[Record])> {
         let run = self.runs[..self.filled].get(self.taken)?;
         self.taken += 1;
-        Some(run)
+        Some((run, &self.records))
     }
 
     /// Whether it may leave out packets of this flow, or of any if none is given, when the flow is
     /// steady only `until` this time.
-    pub fn may_have_passed_over(&self, flow: Option<Hint>, until: Time) -> bool {
+    pub fn may_have_passed_over(&self, flow: Option<u64>, until: Time) -> bool {
         self.stretch.as_ref().is_some_and(|stretch| stretch.end.time >= until)
-            && self.repeated_runs().any(|(run, _)| flow.is_none_or(|hint| hint == run.hint))
+            && self.repeated_runs().any(|(run, _)| flow.is_none_or(|hash| hash == run.head.hash()))
     }
 
     /// The runs that were taken and have repeats.
@@ -134,7 +137,7 @@ impl LaneReader {
     /// Applies the repeats of the runs that have ended by `now`.
     fn keep_alive(&self, flows: &mut Flows, config: &Config, now: Time) {
         for (run, last) in self.repeated_runs().filter(|&(_, last)| last <= now) {
-            flows.keep_alive(config, (&run.record.packet, run.hint), last);
+            flows.keep_alive(config, &run.head, last);
         }
     }
 
@@ -157,8 +160,7 @@ impl LaneReader {
             self.repeated.resize(self.filled, (0, 0));
             let mut kept = 0;
             for run in (0..self.filled).map(|run| run as u8) {
-                let last =
-                    repeats.forget(run).filter(|_| self.runs[usize::from(run)].takes_repeats());
+                let last = repeats.forget(run);
                 self.repeated[kept] = (run, last.unwrap_or(0));
                 kept += usize::from(last.is_some());
             }
@@ -177,38 +179,77 @@ impl LaneReader {
         mut repeats: Option<&mut Repeats>,
     ) -> Result<(), SliceError> {
         let (start, mut frames) = (cursor.place(), Sum::default());
-        let mut latest_run = [0u8; MAX_RUNS];
-        while let Some(stamp) = cursor.peek()?
-            && stamp.time < end
-            && self.filled < MAX_RUNS
-        {
-            if self.filled == self.runs.len() {
-                self.runs.resize((2 * self.filled).max(16), Run::default());
+        self.runs.resize_with(MAX_RUNS, Run::default);
+        let runs = self.runs.first_chunk_mut().expect("it was resized");
+        let (mut filling, mut recorded) = (Filling { runs, filled: 0, latest: [0; MAX_RUNS] }, 0);
+        let read = loop {
+            match cursor.peek() {
+                Ok(Some(stamp)) if stamp.time < end && filling.filled < MAX_RUNS => {}
+                other => break other,
             }
-            // Decoded in place: a copy would wait for the many small stores that made it.
-            let (earlier, rest) = self.runs.split_at_mut(self.filled);
-            let run = &mut rest[0];
-            let Run { record, hint, nth } = run;
-            cursor.read(record)?;
-            record.packet.stamp.source = source;
-            frames += record.sum();
-            if record.has_packet {
-                *hint = flows.prefetch(&record.packet);
-                if let Some(repeats) = &mut repeats {
-                    let latest = &mut latest_run[usize::from(hint.byte())];
-                    let before = earlier.get(usize::from(*latest)).filter(|run| run.hint == *hint);
-                    (*nth, *latest) =
-                        (before.map_or(1, |run| run.nth.saturating_add(1)), self.filled as u8);
-                    if run.takes_repeats() {
-                        repeats.expect(self.filled as u8, &run.record);
-                    }
-                    cursor.pass_repeats(repeats, end, &mut frames);
+            let is_bare = cursor.read_bare(
+                #[inline(always)]
+                |record| {
+                    frames += record.sum();
+                    filling.add((record, 0), source, flows, repeats.as_deref_mut());
+                },
+            );
+            if !is_bare {
+                if recorded == self.records.len() {
+                    self.records.push(Record::default());
                 }
-                self.filled += 1;
+                // Decoded in place: a copy would wait for the many small stores that made it.
+                let record = &mut self.records[recorded];
+                if let Err(error) = cursor.read(record) {
+                    break Err(error);
+                }
+                record.packet.stamp.source = source;
+                frames += record.sum();
+                if record.has_packet {
+                    filling.add((record, recorded as u8), source, flows, repeats.as_deref_mut());
+                    recorded += 1;
+                }
             }
-        }
+            if let Some(repeats) = &mut repeats {
+                cursor.pass_repeats(repeats, end, &mut frames);
+            }
+        };
+        self.filled = filling.filled;
+        read?;
         let end = Stamp { source, ..cursor.place().stamp() };
         self.stretch = (frames.frames > 0).then_some(Stretch { start, end, frames });
         Ok(())
+    }
+}
+
+/// The runs of a stretch that is being read.
+struct Filling<'a> {
+    runs: &'a mut [Run; MAX_RUNS],
+    filled: usize,
+    /// By a byte of a flow's hash, the run that may be its latest.
+    latest: [u8; MAX_RUNS],
+}
+
+impl Filling<'_> {
+    #[inline(always)]
+    fn add(
+        &mut self,
+        (record, place): (&Record, u8),
+        source: u16,
+        flows: &Flows,
+        repeats: Option<&mut Repeats>,
+    ) {
+        let (mut head, number) = (flows.prefetch(&record.packet), self.filled as u8);
+        head.stamp.source = source;
+        let latest = std::mem::replace(&mut self.latest[usize::from(head.hash() as u8)], number);
+        let before = &self.runs[usize::from(latest)];
+        let is_same = (before.head.hash() == head.hash()) & (latest < number);
+        let run =
+            Run { head, record: place, nth: (before.nth * u8::from(is_same)).saturating_add(1) };
+        if let Some(repeats) = repeats {
+            repeats.expect(number, record, run.takes_repeats());
+        }
+        self.runs[usize::from(number)] = run;
+        self.filled += 1;
     }
 }

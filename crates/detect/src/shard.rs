@@ -83,6 +83,11 @@ impl Shard {
         self.blind.add(losses.filter_map(within), ranking);
     }
 
+    /// See [`Flows::set_password_key`].
+    pub fn set_password_key(&mut self, key: [u64; 2]) {
+        self.flows.set_password_key(key);
+    }
+
     /// Applies from the next span on.
     pub fn set_detector(&mut self, detector: Arc<Detector>) {
         self.rules.set_program(detector.program().clone());
@@ -133,23 +138,32 @@ impl Shard {
             merge.set(index, reader.next_stamp());
         }
         let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.event(event, out));
+        let is_alone = readers.iter().filter_map(LaneReader::next_stamp).count() == 1;
         while let Some(index) = merge.first() {
             let (reader, lane) = (&mut readers[index], &mut lanes[index]);
-            let Some(Run { record, hint, .. }) = reader.take_run() else {
+            let mut taken = None;
+            while let Some((Run { head, record, .. }, records)) = reader.take_run() {
+                let record = || &records[usize::from(*record)];
+                let (slices, payload) = (&lane.slices, &mut *payload);
+                let payload = move || {
+                    let scratch = payload;
+                    slices[0].payload(record(), scratch)
+                };
+                let rest = (|| record().packet, payload);
+                let steady_until = flows.lazy_packet(config, head, rest, emit);
+                // A fragment does not show its ports, so it may belong to any flow.
+                taken =
+                    Some((steady_until, head.stamp, (!head.is_fragment).then_some(head.hash())));
+                if !is_alone | (steady_until < span.end) {
+                    break;
+                }
+            }
+            let Some((steady_until, now, flow)) = taken else {
                 *applied += reader.finish(flows, config);
                 reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
                 merge.set(index, reader.next_stamp());
                 continue;
             };
-            let packet = &record.packet;
-            let steady_until = flows.lazy_packet(
-                config,
-                (packet, *hint),
-                || lane.slices[0].payload(record, payload),
-                emit,
-            );
-            // A fragment does not show its ports, so it may belong to any flow.
-            let (now, flow) = (packet.stamp, packet.fragment.is_none().then_some(*hint));
             merge.set(index, reader.next_stamp());
             if steady_until < span.end
                 && readers.iter().any(|reader| reader.may_have_passed_over(flow, steady_until))

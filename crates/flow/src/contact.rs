@@ -6,9 +6,10 @@
 //! For rules that keep scores, the timer that finds a silence also reports an answer or a refusal.
 //! They see contacts in the order of their tries, so the misses of a burst do not follow its answers.
 
-use seine_model::{Event, EventData, Packet, proto, tcp};
+use seine_model::{Event, EventData, proto, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
+use crate::head::Head;
 use crate::key::{Key, Side};
 use crate::output::Output;
 
@@ -55,7 +56,7 @@ fn opener(flow: &Flow) -> Side {
 #[inline]
 pub fn packet<K: Key>(
     flow: &mut Flow,
-    (packet, segment): (&Packet, Option<Segment>),
+    (packet, segment): (&Head, Option<Segment>),
     sender: Side,
     output: &mut Output<K, impl FnMut(&Event)>,
 ) {

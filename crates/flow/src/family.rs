@@ -1,8 +1,9 @@
 //! The life of a flow: how it starts, how its attempt is decided, and how it ends.
 
-use seine_model::{Event, EventData, EventKind, Moment, Packet, Time, proto, tcp};
+use seine_model::{Event, EventData, EventKind, Moment, Time, proto, tcp};
 
 use crate::flow::{Flow, Segment, bit, of, serial};
+use crate::head::{Head, Rest};
 use crate::history::History;
 use crate::key::{Key, Seed, Side};
 use crate::output::Output;
@@ -15,14 +16,13 @@ use crate::{Config, Counts, contact};
 const ECHO_REQUEST: u8 = 8;
 const ECHO_REQUEST_V6: u8 = 128;
 
-/// How many timers ahead of the one that fires a flow is prefetched.
-const TIMER_LOOKAHEAD: usize = 16;
-
 /// What the flows of both key sizes share.
 pub struct Common {
     pub seed: Seed,
     /// No timer fires and nothing is swept before this time.
     pub next_upkeep: Time,
+    /// Nothing is prefetched for timers that are due from this time on.
+    pub prefetch_before: Time,
     pub sessions: Sessions,
     pub counts: Counts,
 }
@@ -36,7 +36,13 @@ impl Default for Common {
 impl Common {
     pub fn new(seed: Seed) -> Self {
         let sessions = Sessions::new(seed.password_key());
-        Self { seed, next_upkeep: 0, sessions, counts: Counts::default() }
+        Self {
+            seed,
+            next_upkeep: 0,
+            prefetch_before: Time::MAX,
+            sessions,
+            counts: Counts::default(),
+        }
     }
 
     #[inline]
@@ -53,14 +59,6 @@ pub struct Family<K> {
 }
 
 impl<K: Key> Family<K> {
-    /// Starts loading a packet's flow, and gives its hash.
-    #[inline(always)]
-    pub fn prefetch(&self, common: &Common, packet: &Packet) -> u64 {
-        let hash = K::of(packet).0.hash(&common.seed);
-        self.table.prefetch(hash);
-        hash
-    }
-
     /// Takes a whole packet. Every timer due by its time has fired. Gives what
     /// [`Flows::lazy_packet`](crate::Flows::lazy_packet) does.
     #[inline(always)]
@@ -68,33 +66,33 @@ impl<K: Key> Family<K> {
         &mut self,
         common: &mut Common,
         config: &Config,
-        (packet, hash): (&Packet<'a>, u64),
-        payload: impl FnOnce() -> &'a [u8],
+        (key, packet): (&K, &Head),
+        rest: impl Rest<'a>,
         emit: &mut impl FnMut(&Event),
     ) -> Time {
-        let (key, sender) = K::of(packet);
-        debug_assert_eq!(hash, key.hash(&common.seed), "the hint is another packet's");
-        let now = packet.stamp.time;
-        let spot = self.table.find(&key, hash);
+        debug_assert_eq!(packet.hash, key.hash(&common.seed), "the head is another table's");
+        let (sender, now) = (packet.sender, packet.stamp.time);
+        let spot = self.table.find(key, packet.hash);
 
         // Most packets only keep their flow alive.
         let is_steady =
             |flow: &&mut Flow| (flow.deadline > now) & !may_change(flow, packet, sender);
         let Some(flow) = self.table.flow(spot).filter(is_steady) else {
-            return self.change(common, config, packet, payload, spot, emit);
+            return self.change(common, config, (key, packet), rest, spot, emit);
         };
         flow.deadline = idle_deadline(config, packet, now);
         if config.wants(EventKind::Packet) | !packet.is_header_only {
-            let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
+            let moment = Moment::of_packet(packet.stamp);
+            let output = &mut Output { config, key: *key, moment, emit };
             output.packet(flow, sender, packet.flags, packet.len);
-            read(flow, &mut self.timers, common, (packet, payload), sender, false, output);
+            read(flow, &mut self.timers, common, (packet, rest), false, output);
         }
         flow.deadline
     }
 
     #[inline(always)]
-    pub fn keep_alive(&mut self, config: &Config, (packet, hash): (&Packet, u64), last: Time) {
-        let spot = self.table.find(&K::of(packet).0, hash);
+    pub fn keep_alive(&mut self, config: &Config, (key, packet): (&K, &Head), last: Time) {
+        let spot = self.table.find(key, packet.hash);
         if let Some(flow) = self.table.flow(spot)
             && !flow.has(bit::CLOSED)
         {
@@ -108,12 +106,12 @@ impl<K: Key> Family<K> {
         &mut self,
         common: &mut Common,
         config: &Config,
-        packet: &Packet<'a>,
-        payload: impl FnOnce() -> &'a [u8],
+        (&key, packet): (&K, &Head),
+        rest: impl Rest<'a>,
         spot: Spot,
         emit: &mut impl FnMut(&Event),
     ) -> Time {
-        let ((key, sender), now) = (K::of(packet), packet.stamp.time);
+        let (sender, now) = (packet.sender, packet.stamp.time);
         let output = &mut Output { config, key, moment: Moment::of_packet(packet.stamp), emit };
         let segment = (packet.proto == proto::TCP).then(|| Segment::of(packet.flags));
         let mut old_flow_ends = Time::MAX;
@@ -156,7 +154,7 @@ impl<K: Key> Family<K> {
             // A SYN-ACK that comes first, through a faster tap or by forgery, proves no more.
             if segment == Some(Segment::Syn) && sender == flow.client() && wants_contacts(config) {
                 contact::await_it(flow);
-                wait_for_answer(&mut self.timers, common, flow, packet, config);
+                wait_for_answer(&mut self.timers, common, flow, (key, packet), config);
             }
         }
         output.packet(flow, sender, packet.flags, packet.len);
@@ -199,7 +197,7 @@ impl<K: Key> Family<K> {
         settle(&mut self.timers, flow, had_timer, output);
         // What a RST carries is a diagnostic, and no part of the stream.
         if segment != Some(Segment::Reset) {
-            read(flow, &mut self.timers, common, (packet, payload), sender, was_closed, output);
+            read(flow, &mut self.timers, common, (packet, rest), was_closed, output);
         }
         if packet.flags & (tcp::FIN | tcp::RST) != 0 {
             common.sessions.end(flow, sender, &mut common.counts, output);
@@ -207,21 +205,20 @@ impl<K: Key> Family<K> {
         if contact::counts_packets(flow) { now } else { old_flow_ends.min(flow.deadline) }
     }
 
-    /// Starts loading the flows of the first timers, if they are due before `end`.
-    #[inline]
-    pub fn prefetch_timers(&self, common: &Common, history: &History, end: Time) {
-        for Timer { key, sender, .. } in self.timers.due(end, TIMER_LOOKAHEAD) {
+    /// Starts loading what the next few timers will look up.
+    #[inline(never)]
+    pub fn prefetch_timers(&mut self, common: &Common, history: &History) {
+        self.timers.announce(common.prefetch_before, |Timer { key, sender, .. }| {
             self.table.prefetch(key.hash(&common.seed));
             history.prefetch(&key.endpoints(*sender));
-        }
+        });
     }
 
-    /// Starts loading what a timer a little after the first will look up.
+    /// The same, once most of those have fired.
     #[inline]
-    pub fn prefetch_later(&self, common: &Common, history: &History) {
-        if let Some(Timer { key, sender, .. }) = self.timers.later(TIMER_LOOKAHEAD) {
-            self.table.prefetch(key.hash(&common.seed));
-            history.prefetch(&key.endpoints(*sender));
+    pub fn prefetch_later(&mut self, common: &Common, history: &History) {
+        if self.timers.should_announce() {
+            self.prefetch_timers(common, history);
         }
     }
 
@@ -265,7 +262,7 @@ impl<K: Key> Family<K> {
 
 /// Whether a packet may do more to a flow than move its deadline.
 #[inline(always)]
-fn may_change(flow: &Flow, packet: &Packet, sender: Side) -> bool {
+fn may_change(flow: &Flow, packet: &Head, sender: Side) -> bool {
     let sent = of(sender, bit::SENT);
     let control = if packet.proto == proto::TCP { tcp::SYN | tcp::RST | tcp::FIN } else { 0 };
     let unsettled = bit::PENDING | bit::UNANSWERED | bit::CLOSED;
@@ -300,7 +297,7 @@ fn wants_contacts(config: &Config) -> bool {
 }
 
 #[inline]
-fn idle_deadline(config: &Config, packet: &Packet, now: Time) -> Time {
+fn idle_deadline(config: &Config, packet: &Head, now: Time) -> Time {
     let limits = &config.limits;
     let idle = if packet.proto == proto::TCP { limits.tcp_idle } else { limits.other_idle };
     now.saturating_add(idle)
@@ -323,13 +320,14 @@ fn restarts(flow: &Flow, segment: Option<Segment>, sender: Side) -> bool {
 fn start<K: Key>(
     timers: &mut Timers<K>,
     common: &mut Common,
-    packet: &Packet,
+    packet: &Head,
     segment: Option<Segment>,
     replaced: Option<&Flow>,
     output: &mut Output<K, impl FnMut(&Event)>,
 ) -> Flow {
-    let (config, sender) = (output.config, K::of(packet).1);
-    let by_port = if packet.src_port < packet.dst_port { !sender } else { sender };
+    let (config, sender) = (output.config, packet.sender);
+    let [low_port, high_port] = output.key.ports();
+    let by_port = if low_port == high_port { sender } else { Side::high_if(low_port < high_port) };
     let is_probe = matches!(
         (packet.proto, packet.flags),
         (proto::UDP, _) | (proto::ICMP, ECHO_REQUEST) | (proto::ICMPV6, ECHO_REQUEST_V6)
@@ -365,7 +363,7 @@ fn start<K: Key>(
         contact::inherit(&mut flow, replaced);
     }
     if needs_timer(&flow) {
-        wait_for_answer(timers, common, &flow, packet, config);
+        wait_for_answer(timers, common, &flow, (output.key, packet), config);
     }
     flow
 }
@@ -376,11 +374,11 @@ fn wait_for_answer<K: Key>(
     timers: &mut Timers<K>,
     common: &mut Common,
     flow: &Flow,
-    packet: &Packet,
+    (key, packet): (K, &Head),
     config: &Config,
 ) {
     let purpose = if packet.proto == proto::TCP { Purpose::Attempt } else { Purpose::Probe };
-    let ((key, sender), serial, cause) = (K::of(packet), flow.serial, packet.stamp);
+    let (sender, serial, cause) = (packet.sender, flow.serial, packet.stamp);
     set(timers, common, config.limits.attempt, Timer { key, sender, serial, purpose, cause });
 }
 
@@ -397,23 +395,22 @@ fn decide<K: Key>(
 }
 
 /// Hands a packet to its readers, if it has any.
-#[inline]
+#[inline(always)]
 fn read<'a, K: Key>(
     flow: &mut Flow,
     timers: &mut Timers<K>,
     common: &mut Common,
-    (packet, payload): (&Packet<'a>, impl FnOnce() -> &'a [u8]),
-    sender: Side,
+    (packet, rest): (&Head, impl Rest<'a>),
     was_closed: bool,
     output: &mut Output<K, impl FnMut(&Event)>,
 ) {
-    let config = output.config;
+    let (config, sender) = (output.config, packet.sender);
     if packet.is_header_only {
     } else if packet.proto == proto::UDP {
-        common.sessions.datagram(flow, &Packet { payload: payload(), ..*packet }, sender, output);
+        common.sessions.datagram(flow, &rest.packet(), sender, output);
     } else if packet.proto == proto::TCP
-        && config.readers().may_read(packet)
-        && let Some(Wait { seq, delay }) = common.sessions.segment(flow, (packet, payload), sender, &mut common.counts, output)
+        && config.readers().may_read_segment(packet.flags, packet.len)
+        && let Some(Wait { seq, delay }) = common.sessions.segment(flow, (packet, rest), &mut common.counts, output)
         // If the flow ends at the same time, the timer that was set first wins.
         && !(was_closed && flow.deadline <= packet.stamp.time.saturating_add(delay))
     {

@@ -1,7 +1,9 @@
 use seine_decode::Defragmenter;
 use seine_model::{Event, Moment, Packet, SECOND, Time};
+use seine_protocols::PasswordKey;
 
 use crate::family::{Common, Family};
+use crate::head::{AnyKey, Head, Rest};
 use crate::history::History;
 use crate::key::{Narrow, Seed, Wide};
 use crate::sessions::Sessions;
@@ -9,18 +11,6 @@ use crate::{Config, Counts};
 
 /// How often, in packet time, a share of the table is swept.
 const SWEEP_INTERVAL: Time = SECOND / 4;
-
-/// A packet's hash, from [`Flows::prefetch`]. It holds for that packet in that table.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Hint(u64);
-
-impl Hint {
-    /// Equal for all packets of one flow, and evenly spread.
-    #[inline]
-    pub fn byte(self) -> u8 {
-        self.0 as u8
-    }
-}
 
 /// Every open flow of some address pairs. Packets must come in merge order.
 ///
@@ -44,21 +34,40 @@ impl Flows {
         Self { common: Common::new(seed), history: History::new(seed), ..Self::default() }
     }
 
-    /// Starts loading a packet's flow. It pays most for a few dozen packets in a row, before
-    /// any of them goes to [`Self::packet`].
-    #[inline(always)]
-    pub fn prefetch(&self, packet: &Packet) -> Hint {
-        Hint(match Narrow::fits(packet) {
-            true => self.narrow.prefetch(&self.common, packet),
-            false => self.wide.prefetch(&self.common, packet),
-        })
+    /// Replaces the key of passwords' digests, which otherwise comes from the secret. It is not saved.
+    pub fn set_password_key(&mut self, key: [u64; 2]) {
+        self.common.sessions.key = PasswordKey(key);
     }
 
-    /// Starts loading the flows of the first timers that are due before `end`. It pays when these
-    /// flows have not been used for a while.
-    pub fn prefetch_timers(&self, end: Time) {
-        self.narrow.prefetch_timers(&self.common, &self.history, end);
-        self.wide.prefetch_timers(&self.common, &self.history, end);
+    #[inline(always)]
+    pub fn head(&self, packet: &Packet) -> Head {
+        Head::of(packet, &self.common.seed)
+    }
+
+    /// Starts loading a packet's flow. Each of these waits for its page to be found, so they cost
+    /// least with little work between them.
+    #[inline(always)]
+    pub fn prefetch_head(&self, head: &Head) {
+        match head.key {
+            AnyKey::Narrow(_) => self.narrow.table.prefetch(head.hash),
+            AnyKey::Wide(_) => self.wide.table.prefetch(head.hash),
+        }
+    }
+
+    /// Both of those.
+    #[inline(always)]
+    pub fn prefetch(&self, packet: &Packet) -> Head {
+        let head = self.head(packet);
+        self.prefetch_head(&head);
+        head
+    }
+
+    /// Starts loading the flows of the first timers. From now on, it does so only for timers that
+    /// are due before `end`, since it will then be left alone for a while.
+    pub fn prefetch_timers(&mut self, end: Time) {
+        self.common.prefetch_before = end;
+        self.narrow.prefetch_timers(&self.common, &self.history);
+        self.wide.prefetch_timers(&self.common, &self.history);
     }
 
     /// Fires the timers due by a packet's time, and then takes the packet.
@@ -67,42 +76,41 @@ impl Flows {
         &mut self,
         config: &Config,
         packet: &Packet,
-        hint: Hint,
+        head: Head,
         emit: &mut impl FnMut(&Event),
     ) {
-        self.lazy_packet(config, (packet, hint), || packet.payload, emit);
+        self.lazy_packet(config, &head, (|| *packet, || packet.payload), emit);
     }
 
-    /// The same for a packet whose payload is a stand-in, no longer than the real one. That is asked
-    /// for only if its bytes may matter.
+    /// The same, for a packet of which most often only the head matters.
     ///
     /// Gives a time. Until then, a bare ACK or datagram like one that this packet's flow has had
     /// only keeps the flow alive, unless a later packet of the flow gives an earlier time.
-    #[inline]
+    #[inline(always)]
     pub fn lazy_packet<'a>(
         &mut self,
         config: &Config,
-        (packet, hint): (&Packet<'a>, Hint),
-        payload: impl FnOnce() -> &'a [u8],
+        head: &Head,
+        rest: impl Rest<'a>,
         emit: &mut impl FnMut(&Event),
     ) -> Time {
-        self.now = packet.stamp.time;
+        self.now = head.stamp.time;
         if self.now >= self.common.next_upkeep {
             self.upkeep(config, self.now, emit);
         }
-        match packet.fragment {
-            None => self.whole(config, (packet, hint), payload, emit),
-            Some(_) => self.fragment(config, &Packet { payload: payload(), ..*packet }, emit),
+        match head.is_fragment {
+            false => self.whole(config, head, rest, emit),
+            true => self.fragment(config, &rest.packet(), emit),
         }
     }
 
     /// Takes at once, by the time of the `last`, repeats of a packet that only kept its flow alive.
     /// Later packets may have been taken already.
     #[inline]
-    pub fn keep_alive(&mut self, config: &Config, (packet, hint): (&Packet, Hint), last: Time) {
-        match Narrow::fits(packet) {
-            true => self.narrow.keep_alive(config, (packet, hint.0), last),
-            false => self.wide.keep_alive(config, (packet, hint.0), last),
+    pub fn keep_alive(&mut self, config: &Config, head: &Head, last: Time) {
+        match &head.key {
+            AnyKey::Narrow(key) => self.narrow.keep_alive(config, (key, head), last),
+            AnyKey::Wide(key) => self.wide.keep_alive(config, (key, head), last),
         }
     }
 
@@ -119,9 +127,7 @@ impl Flows {
             return Time::MAX;
         };
         match datagram.packet() {
-            Ok(whole) => {
-                self.whole(config, (&whole, self.prefetch(&whole)), || whole.payload, emit)
-            }
+            Ok(whole) => self.whole(config, &self.head(&whole), (|| whole, || whole.payload), emit),
             Err(_) => {
                 self.common.counts.bad_datagrams += 1;
                 Time::MAX
@@ -133,15 +139,18 @@ impl Flows {
     fn whole<'a>(
         &mut self,
         config: &Config,
-        (packet, hint): (&Packet<'a>, Hint),
-        payload: impl FnOnce() -> &'a [u8],
+        head: &Head,
+        rest: impl Rest<'a>,
         emit: &mut impl FnMut(&Event),
     ) -> Time {
         let emit = &mut |event: &Event| self.history.pass(config, event, emit);
-        if Narrow::fits(packet) {
-            self.narrow.packet(&mut self.common, config, (packet, hint.0), payload, emit)
-        } else {
-            self.wide.packet(&mut self.common, config, (packet, hint.0), payload, emit)
+        match &head.key {
+            AnyKey::Narrow(key) => {
+                self.narrow.packet(&mut self.common, config, (key, head), rest, emit)
+            }
+            AnyKey::Wide(key) => {
+                self.wide.packet(&mut self.common, config, (key, head), rest, emit)
+            }
         }
     }
 
@@ -192,7 +201,7 @@ impl Flows {
         self.wide.sweep(&mut self.common, self.swept_at, elapsed);
         self.history.sweep(self.swept_at, elapsed);
         if self.common.sessions.is_sparse() {
-            let new = Sessions::new(self.common.seed.password_key());
+            let new = Sessions::new(self.common.sessions.key);
             let mut old = std::mem::replace(&mut self.common.sessions, new);
             if !old.is_empty() {
                 for flow in self.narrow.table.flows_mut().chain(self.wide.table.flows_mut()) {

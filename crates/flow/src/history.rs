@@ -44,7 +44,7 @@ impl History {
     }
 
     /// Starts loading what a contact between these ends will look up.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, ends: &Endpoints) {
         let key = service(ends);
         match Narrow::fits(&key) {
@@ -62,24 +62,21 @@ impl History {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     fn admits(&mut self, config: &Config, event: &mut Event) -> bool {
         let (ends, now, limits) = (&event.endpoints, event.moment.time, &config.limits);
         if let EventData::LoginSucceeded { user, routine, .. } = &mut event.data {
             let account = credentials(ends, user, Digest::UNKNOWN);
-            *routine = self.find(&account, now).is_some();
-            if !*routine {
-                self.add(&account, REACHED, now, ROUTINE);
-            }
+            *routine = self.find_or_add(&account, now, Some(REACHED), ROUTINE).is_some();
         }
         match &mut event.data {
             EventData::ContactMade { late, stray, .. } => {
                 let (service, clock) = (service(ends), serial(now, None));
-                let life = limits.contact.saturating_mul(IN_USE);
-                let Some(known) = self.renew(&service, now, life) else {
-                    self.add(&service, REACHED, now, limits.contact);
+                let Some(known) = self.find_or_add(&service, now, Some(REACHED), limits.contact)
+                else {
                     return true;
                 };
+                known.deadline = now.saturating_add(limits.contact.saturating_mul(IN_USE));
                 (*late, *stray) = (known.has(MISSED | STRAY), known.state == STRAY);
                 let since_report = Time::from(clock.wrapping_sub(known.serial)) * (SECOND / 1000);
                 let is_due = *late || since_report >= limits.contact;
@@ -90,14 +87,14 @@ impl History {
                 is_due
             }
             EventData::ContactMissed { stray, repeated, .. } => {
-                let (service, missed) = (service(ends), if *stray { STRAY } else { MISSED });
-                let Some(known) = self.renew(&service, now, limits.contact) else {
-                    // A stray segment to the higher port is a server's, and that port is no service.
-                    if !*stray || ends.server_port <= ends.client_port {
-                        self.add(&service, missed, now, limits.contact);
-                    }
+                // A stray segment to the higher port is a server's, and that port is no service.
+                let is_service = !*stray || ends.server_port <= ends.client_port;
+                let missed = is_service.then_some(if *stray { STRAY } else { MISSED });
+                let Some(known) = self.find_or_add(&service(ends), now, missed, limits.contact)
+                else {
                     return true;
                 };
+                known.deadline = now.saturating_add(limits.contact);
                 match known.state {
                     // Rules may pass over a stray miss, so it does not stand for a real try.
                     STRAY if !*stray => known.state = MISSED,
@@ -114,9 +111,10 @@ impl History {
                 if *password != Digest::UNKNOWN =>
             {
                 let credentials = credentials(ends, user, *password);
-                *repeated = self.renew(&credentials, now, limits.credentials).is_some();
-                if !*repeated {
-                    self.add(&credentials, REACHED, now, limits.credentials);
+                let known = self.find_or_add(&credentials, now, Some(REACHED), limits.credentials);
+                *repeated = known.is_some();
+                if let Some(known) = known {
+                    known.deadline = now.saturating_add(limits.credentials);
                 }
                 true
             }
@@ -124,33 +122,20 @@ impl History {
         }
     }
 
-    /// Has an entry that is still there last for another `life`.
-    fn renew(&mut self, key: &Packet, now: Time, life: Time) -> Option<&mut Flow> {
-        let entry = self.find(key, now)?;
-        entry.deadline = now.saturating_add(life);
-        Some(entry)
-    }
-
-    #[inline]
-    fn find(&mut self, key: &Packet, now: Time) -> Option<&mut Flow> {
-        fn find<'a, K: Key>(table: &'a mut Table<K>, key: K, seed: &Seed) -> Option<&'a mut Flow> {
-            let spot = table.find(&key, key.hash(seed));
-            table.flow(spot)
-        }
-        let entry = match Narrow::fits(key) {
-            true => find(&mut self.narrow, Narrow::of(key).0, &self.seed),
-            false => find(&mut self.wide, Wide::of(key).0, &self.seed),
-        };
-        entry.filter(|entry| entry.deadline > now)
-    }
-
-    fn add(&mut self, key: &Packet, state: u16, now: Time, life: Time) {
+    /// Gives the key's entry. If it has none, it gets one for `life`, if a state is given for that.
+    #[inline(always)]
+    fn find_or_add(
+        &mut self,
+        key: &Packet,
+        now: Time,
+        state: Option<u16>,
+        life: Time,
+    ) -> Option<&mut Flow> {
         let (deadline, serial) = (now.saturating_add(life), serial(now, None));
-        let flow = Flow { state, deadline, serial, reading: 0 };
-        let reaper = &mut Reaper { seed: &self.seed, now, release: |_: &Flow| {} };
+        let new = state.map(|state| Flow { state, deadline, serial, reading: 0 });
         match Narrow::fits(key) {
-            true => self.narrow.add(Slot { key: Narrow::of(key).0, flow }, reaper),
-            false => self.wide.add(Slot { key: Wide::of(key).0, flow }, reaper),
+            true => find_or_add(&mut self.narrow, Narrow::of(key).0, &self.seed, now, new),
+            false => find_or_add(&mut self.wide, Wide::of(key).0, &self.seed, now, new),
         }
     }
 
@@ -165,7 +150,24 @@ impl History {
     }
 }
 
+#[inline(always)]
+fn find_or_add<'a, K: Key>(
+    table: &'a mut Table<K>,
+    key: K,
+    seed: &Seed,
+    now: Time,
+    new: Option<Flow>,
+) -> Option<&'a mut Flow> {
+    let spot = table.find(&key, key.hash(seed));
+    if table.flow(spot).is_some_and(|entry| entry.deadline > now) {
+        return table.flow(spot);
+    }
+    table.insert(Slot { key, flow: new? }, spot, &mut Reaper { seed, now, release: |_: &Flow| {} });
+    None
+}
+
 /// The key of a client and a service. Its two ports always differ, which keeps the direction.
+#[inline(always)]
 fn service(ends: &Endpoints) -> Packet<'static> {
     let &Endpoints { client: src, server: dst, server_port: dst_port, proto, zone, .. } = ends;
     let src_port = u16::from(dst_port == 0);

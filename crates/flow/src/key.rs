@@ -64,7 +64,14 @@ pub trait Key: Copy + Eq + Default {
     /// Takes exactly [`Self::SAVED_BYTES`].
     fn load(bytes: &[u8]) -> Self;
 
-    #[inline]
+    /// The low side's, and the high side's.
+    #[inline(always)]
+    fn ports(&self) -> [u16; 2] {
+        let ends = self.ends();
+        [ends.client_port, ends.server_port]
+    }
+
+    #[inline(always)]
     fn endpoints(&self, client: Side) -> Endpoints {
         match client {
             Side::Low => self.ends(),

@@ -8,6 +8,7 @@ use seine_protocols::{Context, Finding, PasswordKey, Readers, START_WAIT};
 use crate::Counts;
 use crate::duplex::{Duplex, Reading, is_copy};
 use crate::flow::{Flow, bit, of, serial};
+use crate::head::{Head, Rest};
 use crate::key::{Key, Side};
 use crate::output::Output;
 use crate::session::{Session, Wait};
@@ -56,7 +57,7 @@ impl DerefMut for Metered {
 }
 
 pub struct Sessions {
-    key: PasswordKey,
+    pub key: PasswordKey,
     slots: Vec<Option<Box<Metered>>>,
     free: Vec<u32>,
     /// What the sessions themselves hold.
@@ -100,32 +101,35 @@ impl Sessions {
         Context { now: output.moment.time, key: self.key }
     }
 
-    /// Reads a TCP segment without RST that has data or a SYN. Its payload may be a stand-in for the
-    /// real one. Says when to [`Self::give_up`], if it leaves bytes waiting.
+    /// Reads a TCP segment without RST that has data or a SYN. Says when to [`Self::give_up`], if
+    /// it leaves bytes waiting.
     #[inline(always)]
     pub fn segment<'a, K: Key>(
         &mut self,
         flow: &mut Flow,
-        (packet, payload): (&Packet<'a>, impl FnOnce() -> &'a [u8]),
-        sender: Side,
+        (head, rest): (&Head, impl Rest<'a>),
         counts: &mut Counts,
         output: &mut Output<K, impl FnMut(&Event)>,
     ) -> Option<Wait> {
-        let (readers, is_syn) = (output.config.readers(), packet.flags & tcp::SYN != 0);
+        let (readers, is_syn) = (output.config.readers(), head.flags & tcp::SYN != 0);
+        let ((sketch, payload), sender) = (rest.parts(), head.sender);
         if let Some(session) = flow.session().and_then(|index| self.slots[index as usize].as_mut())
             && !is_syn
             && let from_client = sender == client(flow, session)
-            && session.pass_over(output.config, from_client, packet)
+            && session.pass_over(output.config, from_client, &sketch())
         {
             return None;
         }
         let payload = payload();
         // Most segments belong to transfers that nothing reads.
-        let has_port = readers.has_port(packet.src_port) | readers.has_port(packet.dst_port);
-        if flow.has(bit::READ_OUT) && !has_port && !readers.may_know(payload) {
+        let awaits_nothing =
+            flow.has(bit::READ_OUT) | !(flow.has(bit::HAS_SESSION | bit::HAS_SEQ) | is_syn);
+        let [low_port, high_port] = output.key.ports();
+        let has_port = readers.has_port(low_port) | readers.has_port(high_port);
+        if awaits_nothing & !has_port && !readers.may_know(payload) {
             return None;
         }
-        self.read_segment(flow, &Packet { payload, ..*packet }, sender, counts, output)
+        self.read_segment(flow, &Packet { payload, ..sketch() }, sender, counts, output)
     }
 
     #[inline(never)]

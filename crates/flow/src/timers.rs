@@ -11,6 +11,10 @@ use crate::key::Side;
 /// How far from the end of its queue a timer is looked for. In a shard, most answers come sooner.
 const RECENT: usize = 16;
 
+/// How many timers are announced at a time, and how many before the first of them fires.
+const ANNOUNCED: usize = 32;
+const NOTICE: usize = 4;
+
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// Decides an attempt.
@@ -35,6 +39,8 @@ pub struct Timer<K> {
 pub struct Queue<K> {
     pub delay: Time,
     pub timers: VecDeque<Timer<K>>,
+    /// About how many of the first have been announced.
+    announced: usize,
 }
 
 impl<K> Queue<K> {
@@ -57,7 +63,7 @@ impl<K: Copy + Eq> Timers<K> {
         match self.queues.iter_mut().find(|queue| queue.delay == delay) {
             Some(queue) if !queue.timers.is_empty() => return queue.timers.push_back(timer),
             Some(queue) => queue.timers.push_back(timer),
-            None => self.queues.push(Queue { delay, timers: [timer].into() }),
+            None => self.queues.push(Queue { delay, timers: [timer].into(), announced: 0 }),
         }
         self.find_first();
     }
@@ -86,17 +92,18 @@ impl<K: Copy + Eq> Timers<K> {
         self.first.map(|(moment, _)| moment)
     }
 
-    /// The timer that is this many places behind the next one in its queue.
     #[inline]
-    pub fn later(&self, places: usize) -> Option<&Timer<K>> {
-        self.queues[self.first?.1].timers.get(places)
+    pub fn should_announce(&self) -> bool {
+        self.first.is_some_and(|(_, queue)| matches!(self.queues[queue].announced, 0 | NOTICE))
     }
 
     /// Takes the next timer.
     #[inline]
     pub fn pop(&mut self) -> Option<(Moment, Timer<K>)> {
         let (moment, queue) = self.first?;
-        let timer = self.queues[queue].timers.pop_front()?;
+        let Queue { timers, announced, .. } = &mut self.queues[queue];
+        let timer = timers.pop_front()?;
+        *announced = announced.saturating_sub(1);
         self.find_first();
         Some((moment, timer))
     }
@@ -113,15 +120,22 @@ impl<K: Copy + Eq> Timers<K> {
         }
     }
 
-    /// The timers due before `end`, but no more than `most` of each queue.
-    #[inline]
-    pub fn due(&self, end: Time, most: usize) -> impl Iterator<Item = &Timer<K>> {
-        let any = self.first().is_some_and(|first| first.time < end);
-        self.queues.iter().filter(move |_| any).flat_map(move |queue| {
-            let set_before = end.saturating_sub(queue.delay);
-            let timers = queue.timers.iter().take(most);
-            timers.take_while(move |timer| timer.cause.time < set_before)
-        })
+    /// Shows some more of the first timers, if they are due before `end`.
+    #[inline(always)]
+    pub fn announce(&mut self, end: Time, mut show: impl FnMut(&Timer<K>)) {
+        if self.first().is_none_or(|first| first.time >= end) {
+            return;
+        }
+        for Queue { delay, timers, announced } in &mut self.queues {
+            let set_before = end.saturating_sub(*delay);
+            while *announced < NOTICE + ANNOUNCED
+                && let Some(timer) =
+                    timers.get(*announced).filter(|next| next.cause.time < set_before)
+            {
+                show(timer);
+                *announced += 1;
+            }
+        }
     }
 
     /// Gives back the memory of a flood that has passed.

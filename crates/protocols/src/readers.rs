@@ -89,9 +89,14 @@ impl Readers {
     #[inline(always)]
     pub fn may_read(&self, packet: &Packet) -> bool {
         match packet.proto {
-            proto::TCP => self.reads_tcp & ((packet.len > 0) | (packet.flags & tcp::SYN != 0)),
+            proto::TCP => self.may_read_segment(packet.flags, packet.len),
             _ => self.reads_datagram(packet),
         }
+    }
+
+    #[inline(always)]
+    pub fn may_read_segment(&self, flags: u8, len: u32) -> bool {
+        self.reads_tcp & ((len > 0) | (flags & tcp::SYN != 0))
     }
 
     #[inline(always)]

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use seine_capture::{Frames, Zones};
-use seine_flow::{Flows, Hint};
-use seine_model::{Alert, Event, Packet, SECOND, Time};
+use seine_flow::{Flows, Head, Rest};
+use seine_model::{Alert, Event, SECOND, Time};
 use seine_rules::Whole;
 
 pub use self::summary::{Refused, SourceSummary, Summary};
@@ -131,12 +131,11 @@ impl<F: FnMut(Alert)> Reference<F> {
         while let Some(index) = merge.first() {
             let tap = &mut taps[index];
             if tap.has_packet() {
-                loop {
-                    tap.take_packet(|packet, hint| self.packet(packet, hint));
-                    if !(alone && tap.has_packet()) {
-                        break;
-                    }
-                }
+                tap.take_packets(
+                    alone,
+                    #[inline(always)]
+                    |head, rest| self.packet(head, rest),
+                );
             } else if options.stop.load(Ordering::Relaxed) {
                 tap.end();
             } else {
@@ -152,16 +151,16 @@ impl<F: FnMut(Alert)> Reference<F> {
         }
     }
 
-    #[inline]
-    fn packet(&mut self, packet: &Packet, hint: Hint) {
-        if packet.stamp.time >= self.next_chore {
-            self.advance(packet.stamp.time);
+    #[inline(always)]
+    fn packet<'a>(&mut self, head: &Head, rest: impl Rest<'a>) {
+        if head.stamp.time >= self.next_chore {
+            self.advance(head.stamp.time);
         }
         let limits = &self.detector.needs().limits;
         let emit = &mut |event: &Event| {
             self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
         };
-        self.flows.packet(&self.detector.config, packet, hint, emit);
+        self.flows.lazy_packet(&self.detector.config, head, rest, emit);
         if !self.raised.is_empty() {
             self.hand_over();
         }

@@ -3,14 +3,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer};
-use seine_flow::{Flows, Hint};
-use seine_model::{Packet, SECOND, Stamp, TcpHeader, Time};
+use seine_flow::{Flows, Head, Rest};
+use seine_model::{Fragment, Packet, SECOND, Stamp, TcpHeader, Time};
 
 use super::{Options, Progress, SourceSummary};
 use crate::{Detector, Grouper, RefusedRange};
 
 /// How many frames are decoded, and their flows prefetched, before the first is applied.
-const LOOK_AHEAD: usize = 32;
+const LOOK_AHEAD: usize = 64;
 
 /// How far an idle live source's time stays behind the clock. The kernel stamps a frame some
 /// time before it hands it over, and such a frame must not be late.
@@ -40,13 +40,35 @@ pub(super) struct Tap {
 
 /// A packet that has outlived its frame.
 struct Ahead {
-    header: Packet<'static>,
+    head: Head,
+    seq: u32,
+    ttl: u8,
+    fragment: Option<Fragment>,
+    /// Unless it is among the bytes.
+    tcp_header: Option<TcpHeader<'static>>,
     /// The TCP header, and then the payload.
     bytes: Range<usize>,
     /// Whether they are in the tap's `payloads`, or still in its reader's buffer.
     is_copied: bool,
     header_len: u8,
-    hint: Hint,
+}
+
+/// A packet, and the two places where its bytes may be.
+pub(super) struct Taken<'a>(&'a Ahead, &'a [&'a [u8]; 2]);
+
+impl<'a> Rest<'a> for Taken<'a> {
+    #[inline(always)]
+    fn parts(self) -> (impl Fn() -> Packet<'a>, impl FnOnce() -> &'a [u8]) {
+        let Self(ahead, memory) = self;
+        let bytes = &memory[usize::from(ahead.is_copied)][ahead.bytes.clone()];
+        let (raw, payload) = bytes.split_at(ahead.header_len.into());
+        let sketch = move || {
+            let &Ahead { seq, ttl, fragment, .. } = ahead;
+            let tcp_header = ahead.tcp_header.unwrap_or(TcpHeader::Raw(raw));
+            Packet { seq, ttl, tcp_header, payload, fragment, ..ahead.head.packet() }
+        };
+        (sketch, move || payload)
+    }
 }
 
 impl Tap {
@@ -90,33 +112,31 @@ impl Tap {
     #[inline]
     pub fn next_stamp(&self) -> Option<Stamp> {
         if let Some(ahead) = self.ahead.get(self.taken) {
-            return Some(ahead.header.stamp);
+            return Some(ahead.head.stamp);
         }
         let time = self.latest().unwrap_or(0).max(self.clock_time);
         self.frames.is_some().then_some(Stamp { time, source: self.rank, tie: 0 })
     }
 
-    #[inline]
-    pub fn take_packet(&mut self, apply: impl FnOnce(&Packet, Hint)) {
-        let Ahead { header, bytes, is_copied, header_len, hint } = &self.ahead[self.taken];
-        self.taken += 1;
-        let with_payload;
-        let mut packet = header;
-        if !bytes.is_empty() {
-            let memory = match &self.frames {
-                Some(frames) if !is_copied => frames.buffer(),
-                _ => &self.payloads,
-            };
-            let (raw, payload) = memory[bytes.clone()].split_at((*header_len).into());
-            let tcp_header = if raw.is_empty() { header.tcp_header } else { TcpHeader::Raw(raw) };
-            with_payload = Packet { payload, tcp_header, ..*header };
-            packet = &with_payload;
+    /// Takes the next packet, or `all` that are ready.
+    #[inline(always)]
+    pub fn take_packets(&mut self, all: bool, mut apply: impl FnMut(&Head, Taken)) {
+        let memory =
+            [self.frames.as_ref().map_or(&[][..], |frames| frames.buffer()), &self.payloads];
+        let end = if all { self.ahead.len() } else { self.taken + 1 };
+        for ahead in &self.ahead[std::mem::replace(&mut self.taken, end)..end] {
+            apply(&ahead.head, Taken(ahead, &memory));
         }
-        apply(packet, *hint);
     }
 
     /// Replaces the packets taken with the next few. Says whether the source went idle.
     pub fn read_ahead(&mut self, flows: &Flows, progress: &mut Progress) -> bool {
+        let is_idle = self.read_frames(flows, progress);
+        self.ahead.iter().for_each(|ahead| flows.prefetch_head(&ahead.head));
+        is_idle
+    }
+
+    fn read_frames(&mut self, flows: &Flows, progress: &mut Progress) -> bool {
         self.ahead.clear();
         self.payloads.clear();
         self.taken = 0;
@@ -184,14 +204,13 @@ impl Tap {
             #[inline(always)]
             |stamp, packet| {
                 let Some(packet) = packet else { return };
-                let hint = flows.prefetch(&packet);
                 let mut is_read = packet.fragment.is_some();
                 for detector in &self.detectors {
                     is_read |= detector.config.readers().may_read(&packet);
                 }
                 let (raw, tcp_header) = match packet.tcp_header {
-                    TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
-                    TcpHeader::Decoded { .. } => (&[][..], packet.decoded_tcp_header()),
+                    TcpHeader::Raw(raw) => (raw, None),
+                    TcpHeader::Decoded { .. } => (&[][..], Some(packet.decoded_tcp_header())),
                 };
                 // Copying payloads would add a twentieth to the cost of a packet.
                 let (payload, start) = (addresses(packet.payload), self.payloads.len());
@@ -208,14 +227,17 @@ impl Tap {
                     first - buffer.start..payload.end - buffer.start
                 };
                 let stamp = Stamp { source: self.rank, ..stamp };
-                let header =
-                    Packet { stamp, payload: &[], tcp_header, is_header_only: !is_read, ..packet };
+                let head = flows.head(&Packet { stamp, is_header_only: !is_read, ..packet });
+                let (Packet { seq, ttl, fragment, .. }, header_len) = (packet, raw.len() as u8);
                 self.ahead.push(Ahead {
-                    header,
+                    head,
+                    seq,
+                    ttl,
+                    fragment,
+                    tcp_header,
                     bytes,
                     is_copied,
-                    header_len: raw.len() as u8,
-                    hint,
+                    header_len,
                 });
             },
         );

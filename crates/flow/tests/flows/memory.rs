@@ -78,6 +78,25 @@ fn a_session_outlives_a_flood_of_others_whose_memory_comes_back() {
 }
 
 #[test]
+fn a_password_key_outlives_the_sessions_that_it_was_set_for() {
+    let digests = |key: Option<[u64; 2]>| {
+        let (config, mut flows) = (config(&[LoginFailed]), Flows::new(3));
+        key.into_iter().for_each(|key| flows.set_password_key(key));
+        let (mut talk, mut digests) = (Talk::ftp(), Vec::new());
+        talk.guess("ann").at(1_000_000).say(DOWN, "220 ready\r\n").guess("ann");
+        for packet in talk.trace.iter().map(Sent::packet) {
+            flows.packet(&config, &packet, flows.head(&packet), &mut |event| {
+                digests.extend(event.data.field("password").map(|digest| digest.number()));
+            });
+        }
+        assert_eq!(digests, [digests[0]; 2]);
+        digests[0]
+    };
+    assert_ne!(digests(None), digests(Some([1, 2])));
+    assert_ne!(digests(Some([1, 3])), digests(Some([1, 2])));
+}
+
+#[test]
 fn scattered_bytes_cannot_grow_one_flow_without_bound() {
     let (config, mut flows, mut talk) = (config(&[LoginFailed]), Flows::new(4), Talk::ftp());
     for _ in 0..200_000 {

@@ -147,7 +147,7 @@ fn only_bytes_outside_an_http_body_are_asked_for() {
             real.payload
         };
         let emit = &mut |event: &Event| users.push(Seen::of(event).text);
-        flows.lazy_packet(&config, (&packet, flows.prefetch(&packet)), payload, emit);
+        flows.lazy_packet(&config, &flows.head(&packet), (|| packet, payload), emit);
     }
     assert_eq!((asked, users), (vec![0, 0, 2, 3, 5], vec![b"ann".to_vec()]));
 }
