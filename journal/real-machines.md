@@ -97,7 +97,7 @@ included. The short trace is that of 20 Mpps (1.38G packets, 2f83c5b), and the l
 | 60 | 125, 313 | 126, 309 (e30c4b3) | probably ingress: its busiest machine used 1.6 cores for two taps |
 | 200 | 94, 352 | 104, 335 (e30c4b3) | no processor; probably the wait for the slowest of 25 nodes in each round |
 
-![Top rate against workers](../docs/rate-by-workers.svg)
+![Top rate against workers](rate-by-workers.svg)
 
 More workers than the traffic needs cost speed: at 200 they were under a quarter busy. Packets per CPU-second at 200
 against 20 were 92% on the long trace and 84% on the short one. Without ingress, half the total, they were 80% and 73%.
@@ -115,7 +115,7 @@ Two runs went badly.
   would slow the recovery from every machine that takes a leader and workers with it.
 
 ## With 24 keepers
-From here on the large cluster has 24 keepers of 3 cores, 32 journals and 16 partitions. [Performance](../docs/performance.md) has the
+From here on the large cluster has 24 keepers of 3 cores, 32 journals and 16 partitions. [Performance](earlier-figures.md) has the
 figures. Its run at 20 Mpps, its first at 62 and its rescales are from c8304aa, and the rest from 8c2d6f8.
 
 - **The opening is still at the edge.** 40M flows at 62 Mpps took 0.87 s once, and 1.42 s the next time, on other machines.

@@ -2,7 +2,7 @@
 
 ## The problem
 The work for 0.2.0 was allowed a quarter more CPU than 0.1.0 for the whole cluster. **That was missed: it takes 1.5 to 2.2 times as
-much.** [Performance](../docs/performance.md#against-010) has the runs. The other limit, 12 journal bytes a packet with a
+much.** [Performance](earlier-figures.md#against-010) has the runs. The other limit, 12 journal bytes a packet with a
 `tls_hello` rule, is kept at 7.2.
 
 Figures are ns a packet. *Quiet* ones are from a virtual machine with AVX2 that ran nothing else. *Busy* ones are from one with
