@@ -25,7 +25,7 @@ struct frame {
     u32 tc_index;
     // Any program may leave a note here for the next.
     u32 note[5];
-    u32 hash, tc_classid, data, data_end, more_unused[17];
+    u32 more_unused[21];
     u64 tstamp;
 };
 
@@ -77,32 +77,6 @@ static inline __attribute__((always_inline)) u64 stamp(struct frame *frame, u64 
     return now;
 }
 
-#define HEADERS_BYTES 152
-
-// An upper bound: it asks only for the ports, so it also takes frames that a rule can read.
-static inline __attribute__((always_inline)) int is_bulk(struct frame *frame) {
-    u8 *at = (u8 *)(long)frame->data, *end = (u8 *)(long)frame->data_end;
-    if (at + HEADERS_BYTES > end)
-        return 0;
-    u16 kind = at[12] << 8 | at[13];
-    at += 14;
-    if (kind == 0x8100)
-        kind = at[2] << 8 | at[3], at += 4;
-    if (kind == 0x8847) {
-        at += at[2] & 1 ? 4 : 8;
-        kind = at[0] >> 4 == 4 ? 0x0800 : 0x86dd;
-    }
-    u8 protocol;
-    if (kind == 0x0800 && at[0] == 0x45 && !(at[6] & 0x3f) && !at[7])
-        protocol = at[9], at += 20;
-    else if (kind == 0x86dd)
-        protocol = at[6], at += 40;
-    else
-        return 0;
-    u16 from = at[0] << 8 | at[1], to = at[2] << 8 | at[3];
-    return protocol == 6 ? from == 443 : protocol == 17 && from != 53 && to != 53;
-}
-
 // `time` is 0 if the kernel has not stamped the frame.
 static inline __attribute__((always_inline)) int copy(struct frame *frame, u64 time) {
     volatile struct control *control = element(&controls, 0);
@@ -120,8 +94,6 @@ static inline __attribute__((always_inline)) int copy(struct frame *frame, u64 t
     u64 len = frame->len, tag_bytes = frame->vlan_present ? VLAN_TAG_BYTES : 0;
     if (len > MOST_FRAME_BYTES - VLAN_TAG_BYTES)
         len = MOST_FRAME_BYTES - VLAN_TAG_BYTES;
-    if (len > HEADERS_BYTES && is_bulk(frame))
-        len = HEADERS_BYTES;
     u64 lines = (tag_bytes + len + LINE_BYTES - 1) / LINE_BYTES;
     u64 place = __sync_fetch_and_add(&control->head, lines << 32 | 1);
     u32 line = place >> 32, number = place;
