@@ -1,15 +1,18 @@
 //! Captures with an eBPF program at an interface's traffic-control hooks. That spares the kernel
 //! most of what a packet socket costs it, and takes Linux 6.6 and `CAP_BPF`.
 
+mod assembler;
+mod bpf;
+mod program;
 mod ring;
 
+use std::io;
+use std::os::fd::OwnedFd;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
-use aya::programs::tc::{SchedClassifierLink, TcAttachOptions};
-use aya::programs::{LinkOrder, SchedClassifier, TcAttachType};
-
+use self::bpf::Direction;
+use self::program::load;
 use self::ring::Ring;
 pub use self::ring::Run;
 use super::device::{Capture, Device, Warn};
@@ -18,8 +21,7 @@ use super::socket::{PacketSocket, Totals};
 use super::{Counters, HANDOVER_DELAY, REFRESH_EVERY};
 use crate::{Fault, Frames, Next, ReadError};
 
-const PROGRAMS: [(&str, TcAttachType); 2] =
-    [("seine_received", TcAttachType::Ingress), ("seine_sent", TcAttachType::Egress)];
+const DIRECTIONS: [Direction; 2] = [Direction::Received, Direction::Sent];
 /// A large ring can take seconds to allocate, so a capture starts on one of this size.
 const FIRST_RING_BYTES: u64 = 128 << 20;
 /// A rest ends before frames at this speed would fill the ring.
@@ -29,21 +31,13 @@ const LONGEST_COPY: Duration = Duration::from_millis(100);
 
 /// Gives the device back where it cannot be captured this way.
 pub fn open(mut device: Device, bytes: u64, warn: Warn) -> Result<Box<dyn Frames>, Box<Device>> {
-    let hook = (may_load() && device.is_ethernet()).then(|| Hook::new(bytes, warn).ok()).flatten();
+    let hook = (bpf::is_permitted() && device.is_ethernet())
+        .then(|| Hook::new(bytes, warn).ok())
+        .flatten();
     match hook.and_then(|mut hook| device.attach(&mut hook).is_ok().then_some(hook)) {
         Some(hook) => Ok(Box::new(Hooked { device, hook, refreshed: Instant::now() })),
         None => Err(device.into()),
     }
-}
-
-/// Trying is not enough, since a service manager's filter may kill the process for that.
-fn may_load() -> bool {
-    const SYS_ADMIN_OR_BPF: u64 = 1 << 21 | 1 << 39;
-
-    let status = fs::read_to_string("/proc/thread-self/status").unwrap_or_default();
-    let effective = status.lines().find_map(|line| line.strip_prefix("CapEff:"));
-    let effective = effective.and_then(|bits| u64::from_str_radix(bits.trim(), 16).ok());
-    effective.is_some_and(|bits| bits & SYS_ADMIN_OR_BPF != 0)
 }
 
 struct Hooked {
@@ -55,7 +49,7 @@ struct Hooked {
 impl Hooked {
     fn refresh(&mut self) -> io::Result<()> {
         self.refreshed = Instant::now();
-        self.hook.refresh()?;
+        self.hook.refresh();
         self.device.refresh(&mut self.hook)
     }
 }
@@ -81,8 +75,8 @@ impl Frames for Hooked {
 }
 
 struct Hook {
-    /// One for each of [`PROGRAMS`], while the interface is there.
-    links: Vec<SchedClassifierLink>,
+    /// One for each of [`DIRECTIONS`], while the interface is there.
+    links: Vec<OwnedFd>,
     /// Receives nothing, but learns when the interface is deleted or leaves the namespace.
     watcher: Option<PacketSocket>,
     ring: Ring,
@@ -104,7 +98,7 @@ impl Hook {
         Ok(Self {
             links: Vec::new(),
             watcher: None,
-            ring: loaded_ring(first_bytes)?,
+            ring: Ring::new(first_bytes)?,
             growing: None,
             grown: None,
             closed: Totals::default(),
@@ -134,42 +128,35 @@ impl Hook {
         !self.has_said_idle
     }
 
-    fn refresh(&mut self) -> io::Result<()> {
+    fn refresh(&mut self) {
         // The programs would follow their interface into another namespace.
         if self.is_orphan() {
             self.links.clear();
-        } else if self.links.len() < PROGRAMS.len() {
-            return Err(io::Error::other("the capture's program is no longer on the interface"));
         }
         self.grown.iter().chain([&self.ring]).for_each(Ring::follow_leap_seconds);
         let grown = self.growing.take_if(|thread| thread.is_finished());
         match grown.map(|thread| thread.join().expect("a panic aborts")) {
-            Some(Ok(ring)) => return self.move_to(ring),
+            Some(Ok(ring)) => self.move_to(ring),
             Some(Err(error)) => {
                 let kept = FIRST_RING_BYTES >> 20;
                 (self.warn)(&format!("cannot have a ring of over {kept} MiB: {error}"));
             }
             None => {}
         }
-        Ok(())
     }
 
     /// Each frame goes to exactly one of the rings.
-    fn move_to(&mut self, mut ring: Ring) -> io::Result<()> {
-        for (link, (name, _)) in std::mem::take(&mut self.links).into_iter().zip(PROGRAMS) {
-            let program = program(&mut ring, name)?;
-            match program.attach_to_link(link).and_then(|id| program.take_link(id)) {
-                Ok(link) => self.links.push(link),
-                Err(_) if self.is_orphan() => {}
-                Err(error) => return Err(io::Error::other(error)),
-            }
+    fn move_to(&mut self, ring: Ring) {
+        let ring = self.grown.insert(ring);
+        let replace = |(link, direction)| bpf::replace(link, &load(ring, direction)?);
+        if self.links.iter().zip(DIRECTIONS).try_for_each(replace).is_err() {
+            // The device binds it again, and counts what it has missed.
+            (self.links, self.watcher) = (Vec::new(), None);
         }
         // SAFETY: the call takes no pointer. It returns once every program that had begun has ended.
         if unsafe { libc::syscall(libc::SYS_membarrier, libc::MEMBARRIER_CMD_GLOBAL, 0, 0) } < 0 {
             thread::sleep(LONGEST_COPY);
         }
-        self.grown = Some(ring);
-        Ok(())
     }
 }
 
@@ -177,25 +164,17 @@ impl Capture for Hook {
     fn bind(&mut self, link: Option<&Link>) -> io::Result<()> {
         let link = link.filter(|link| link.hardware == libc::ARPHRD_ETHER);
         let link = link.ok_or_else(|| io::Error::other("the interface is not Ethernet"))?;
-        self.links.clear();
-        self.watcher = Some(PacketSocket::watching(link.index)?);
-        for (name, direction) in PROGRAMS {
-            let program = program(self.grown.as_mut().unwrap_or(&mut self.ring), name)?;
-            // Another program could drop or change a frame.
-            let first = TcAttachOptions::TcxOrder(LinkOrder::first());
-            let attached = program.attach_with_options(&link.name, direction, first);
-            match attached.and_then(|id| program.take_link(id)) {
-                Ok(link) => self.links.push(link),
-                Err(_) if self.is_orphan() => {
-                    return Err(io::Error::from_raw_os_error(libc::ENODEV));
-                }
-                Err(error) => return Err(io::Error::other(error)),
-            }
+        (self.links, self.watcher) = (Vec::new(), None);
+        let watcher = PacketSocket::watching(link.index)?;
+        for direction in DIRECTIONS {
+            let program = load(self.grown.as_ref().unwrap_or(&self.ring), direction)?;
+            self.links.push(bpf::attach(&program, link.index, direction)?);
         }
+        self.watcher = Some(watcher);
         if self.bytes > FIRST_RING_BYTES {
             let bytes = std::mem::take(&mut self.bytes);
             let thread = thread::Builder::new().name("ring".into());
-            self.growing = Some(thread.spawn(move || loaded_ring(bytes))?);
+            self.growing = Some(thread.spawn(move || Ring::new(bytes))?);
         }
         Ok(())
     }
@@ -208,17 +187,4 @@ impl Capture for Hook {
         let rings = self.grown.iter().chain([&self.ring]);
         rings.fold(self.closed, |sum, ring| sum + ring.totals())
     }
-}
-
-fn loaded_ring(bytes: u64) -> io::Result<Ring> {
-    let mut ring = Ring::new(bytes)?;
-    for (name, _) in PROGRAMS {
-        program(&mut ring, name)?.load().map_err(io::Error::other)?;
-    }
-    Ok(ring)
-}
-
-fn program<'a>(ring: &'a mut Ring, name: &str) -> io::Result<&'a mut SchedClassifier> {
-    let program = ring.programs.program_mut(name).and_then(|program| program.try_into().ok());
-    program.ok_or_else(|| io::Error::other(format!("the object has no program {name}")))
 }

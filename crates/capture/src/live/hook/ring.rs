@@ -1,42 +1,46 @@
-//! The memory that `copy.c` fills with frames.
+//! The memory that the kernel's program fills with frames.
+//!
+//! Frames lie one after another, each from the start of a cache line, and each has a slot that
+//! describes it. A *place* counts lines in its high half and frames in its low half, so one addition
+//! reserves both.
 
-use std::io;
-use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::{fs, io};
 
-use aya::maps::Map;
-use aya::{Ebpf, EbpfLoader};
-use memmap2::{MmapOptions, MmapRaw};
+use memmap2::MmapRaw;
 use seine_model::{SECOND, Time, prefetch};
 
+use super::bpf::{self, Array};
 use crate::live::socket::Totals;
 use crate::{Frame, link};
 
-const OBJECT: &[u8] = aya::include_bytes_aligned!("copy.o");
-
-// These and the two structures are as in `copy.c`.
-const LINE_BYTES: usize = 64;
-const SEGMENT_LINES: usize = 1 << 16;
-const MOST_FRAME_BYTES: usize = 128 << 10;
+pub const LINE_BYTES: usize = 64;
+/// The verifier limits an element's size, so the lines come in segments.
+pub const SEGMENT_LINES: usize = 1 << 16;
+/// It holds the 64 KiB that offload makes of a frame.
+pub const MOST_FRAME_BYTES: usize = 128 << 10;
+/// A frame that starts in a segment ends in it too, so none is ever split.
 const SEGMENT_BYTES: usize = SEGMENT_LINES * LINE_BYTES + MOST_FRAME_BYTES;
 
+/// The kernel writes one of its cache lines, and the reader another.
 #[repr(C)]
-struct Control {
-    head: AtomicU64,
-    drops: AtomicU64,
-    unused: [u64; 6],
-    tail: AtomicU64,
-    tai_ahead_ns: AtomicU64,
-    /// `room_lines`, `room_frames`, `slot_count`, `segment_count` and `needs_barrier`.
-    settings: [AtomicU32; 5],
+pub struct Control {
+    /// The place of the next frame.
+    pub head: AtomicU64,
+    pub drops: AtomicU64,
+    apart: [u64; 14],
+    /// All before this place has been read.
+    pub tail: AtomicU64,
+    pub tai_ahead_ns: AtomicU64,
 }
 
 #[repr(C)]
-struct Slot {
-    time: AtomicU64,
-    wire_len: AtomicU32,
-    mark: AtomicU32,
+pub struct Slot {
+    pub time: AtomicU64,
+    pub wire_len: AtomicU32,
+    /// Twice the bytes that were copied, plus one on every other lap. It is written last.
+    pub mark: AtomicU32,
 }
 
 /// There is a slot for every so many lines, which is what small frames take.
@@ -90,12 +94,11 @@ impl<'a> Iterator for Run<'a> {
 }
 
 pub struct Ring {
-    /// Its two programs are loaded, and yet to be attached.
-    pub programs: Ebpf,
-    control: MmapRaw,
-    slots: MmapRaw,
-    segments: MmapRaw,
-    segment_count: usize,
+    pub control: Array,
+    pub slots: Array,
+    pub segments: Array,
+    /// It counts as full with this many lines in use.
+    pub room_lines: usize,
     /// The frames that are ours, how many of them have been read, and the place after them.
     run: Vec<Found>,
     read: usize,
@@ -106,41 +109,33 @@ pub struct Ring {
 impl Ring {
     /// Its memory is the next power of two.
     pub fn new(bytes: u64) -> io::Result<Self> {
-        let processors = aya::util::nr_cpus().map_err(|(_, error)| error)?;
-        let margin_lines = (processors + 1) * MOST_FRAME_BYTES / LINE_BYTES;
+        let margin_lines = (possible_processors()? + 1) * MOST_FRAME_BYTES / LINE_BYTES;
         let wanted_lines = bytes as usize / LINE_BYTES;
         let lines = wanted_lines.max(2 * margin_lines).max(SEGMENT_LINES).next_power_of_two();
-        let room_lines = wanted_lines.min(lines - margin_lines);
-        let (slot_count, segment_count) = (lines / LINES_OF_A_SLOT, lines / SEGMENT_LINES);
-
-        let programs = EbpfLoader::new()
-            .map_max_entries("slots", slot_count as u32)
-            .map_max_entries("segments", segment_count as u32)
-            .load(OBJECT)
-            .map_err(io::Error::other)?;
-        let map = |name, bytes| match programs.map(name) {
-            Some(Map::Array(array)) => MmapOptions::new().len(bytes).map_raw(&array.fd().as_fd()),
-            _ => Err(io::Error::other(format!("the program has no array {name}"))),
-        };
         let ring = Self {
-            control: map("controls", size_of::<Control>())?,
-            slots: map("slots", slot_count * size_of::<Slot>())?,
-            segments: map("segments", segment_count * SEGMENT_BYTES)?,
-            programs,
-            segment_count,
+            control: bpf::array(size_of::<Control>(), 1)?,
+            slots: bpf::array(size_of::<Slot>(), lines / LINES_OF_A_SLOT)?,
+            segments: bpf::array(SEGMENT_BYTES, lines / SEGMENT_LINES)?,
+            room_lines: wanted_lines.min(lines - margin_lines),
             run: Vec::with_capacity(RUN_FRAMES),
             read: 0,
             place: 0,
             found_frames: 0,
         };
-        let needs_barrier = usize::from(!cfg!(target_arch = "x86_64"));
-        let room_frames = room_lines / LINES_OF_A_SLOT;
-        let values = [room_lines, room_frames, slot_count, segment_count, needs_barrier];
-        for (setting, value) in ring.control().settings.iter().zip(values) {
-            setting.store(value as u32, Relaxed);
-        }
         ring.follow_leap_seconds();
         Ok(ring)
+    }
+
+    pub fn room_frames(&self) -> usize {
+        self.room_lines / LINES_OF_A_SLOT
+    }
+
+    pub fn slot_count(&self) -> usize {
+        self.slots.memory.len() / size_of::<Slot>()
+    }
+
+    pub fn segment_count(&self) -> usize {
+        self.segments.memory.len() / SEGMENT_BYTES
     }
 
     /// Whether it has a frame to read. If all before have been read, the kernel gets them back.
@@ -152,14 +147,14 @@ impl Ring {
     /// The frames that are ours and unread.
     #[inline]
     pub fn run(&mut self) -> Run<'_> {
-        Run { segments: &self.segments, found: &self.run, read: &mut self.read }
+        Run { segments: &self.segments.memory, found: &self.run, read: &mut self.read }
     }
 
     fn next_run(&mut self) -> bool {
         self.control().tail.store(self.place, Release);
         let mut run = std::mem::take(&mut self.run);
         run.clear();
-        let (slots, mut place) = (self.slots(), self.place);
+        let (slots, segment_count, mut place) = (self.slots(), self.segment_count(), self.place);
         while run.len() < RUN_FRAMES {
             let (line, number) = ((place >> 32) as usize, place as u32 as usize);
             let slot = &slots[number & (slots.len() - 1)];
@@ -167,7 +162,7 @@ impl Ring {
             if (mark & 1 == 0) == (number & slots.len() == 0) {
                 break;
             }
-            let segment = (line / SEGMENT_LINES) & (self.segment_count - 1);
+            let segment = (line / SEGMENT_LINES) & (segment_count - 1);
             let len = (mark >> 1).min(MOST_FRAME_BYTES as u32);
             run.push(Found {
                 time: slot.time.load(Relaxed),
@@ -179,7 +174,10 @@ impl Ring {
         }
         self.found_frames += run.len() as u64;
         (self.run, self.read, self.place) = (run, 0, place);
-        self.run.iter().take(PREFETCHED_FRAMES).for_each(|found| found.prefetch(&self.segments));
+        self.run
+            .iter()
+            .take(PREFETCHED_FRAMES)
+            .for_each(|found| found.prefetch(&self.segments.memory));
         !self.run.is_empty()
     }
 
@@ -204,24 +202,18 @@ impl Ring {
     #[inline]
     fn control(&self) -> &Control {
         // SAFETY: the mapping is aligned and as long as this, and all that changes in it is atomic.
-        unsafe { &*self.control.as_ptr().cast() }
+        unsafe { &*self.control.memory.as_ptr().cast() }
     }
 
     #[inline]
     fn slots(&self) -> &[Slot] {
-        let count = self.slots.len() / size_of::<Slot>();
         // SAFETY: as for `control`.
-        unsafe { std::slice::from_raw_parts(self.slots.as_ptr().cast(), count) }
+        unsafe { std::slice::from_raw_parts(self.slots.memory.as_ptr().cast(), self.slot_count()) }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_object_was_made_from_this_source() {
-        let source = include_bytes!("copy.c");
-        assert!(OBJECT.windows(source.len()).any(|part| part == source), "see the top of copy.c");
-    }
+fn possible_processors() -> io::Result<usize> {
+    let ranges = fs::read_to_string("/sys/devices/system/cpu/possible")?;
+    let last = ranges.trim().rsplit([',', '-']).next().unwrap_or_default();
+    last.parse().map(|last: usize| last + 1).map_err(io::Error::other)
 }
