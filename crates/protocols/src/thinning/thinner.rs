@@ -31,6 +31,8 @@ pub struct Thinner {
     table: Table,
     fragments: Defragmenter,
     memory: Memory,
+    /// Whether it has given up a direction that is read, for want of room.
+    has_overflowed: bool,
     kept: Vec<Range<u32>>,
 }
 
@@ -47,12 +49,14 @@ impl Thinner {
     pub fn new(needs: &Needs, secret: u64) -> Result<Self, Error> {
         let (readers, table) = (Readers::new(needs)?, Table::new(secret));
         let (fragments, memory) = (Defragmenter::default(), Memory::JustLost);
-        Ok(Self { readers, table, fragments, memory, kept: Vec::new() })
+        Ok(Self { readers, table, fragments, memory, has_overflowed: false, kept: Vec::new() })
     }
 
-    /// Says that its source has had no packets before, so that nothing has been forgotten.
+    /// Says that its source had no packets before the first that this was given.
     pub fn begin_source(&mut self) {
-        self.memory = Memory::WholeFrom(0);
+        if !self.has_overflowed {
+            self.memory = Memory::WholeFrom(0);
+        }
     }
 
     /// Remembers at most this many directions, which is fewer than it otherwise would.
@@ -203,7 +207,7 @@ impl Thinner {
             if (is_syn || is_upload || shipped != Shipped::Nothing)
                 && self.table.insert(key, direction, now) == Loss::OfReader
             {
-                self.memory = Memory::JustLost;
+                (self.memory, self.has_overflowed) = (Memory::JustLost, true);
             }
             shipped
         };

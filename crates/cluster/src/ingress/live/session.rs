@@ -93,8 +93,18 @@ impl TapIngress {
             (IngressTag::Append(_), None) => {}
             (IngressTag::Append(number), Some(writer)) => match answer.value()? {
                 Verdict::Accepted => {
+                    let was_empty = writer.outgoing.ledger().progress.last.is_none();
                     writer.outgoing.accept_through(number);
-                    let observed = writer.outgoing.ledger().progress.observed();
+                    let Ledger { progress, tap, .. } = writer.outgoing.ledger();
+                    // Until the journal has its mark, another capture could still come before it.
+                    if was_empty
+                        && tap.as_ref().is_some_and(|mark| mark.capture == self.id)
+                        && !self.spool.has_adopted(|_| true)
+                        && let Capture::Running(recorder) = &mut self.capture
+                    {
+                        recorder.begin_source();
+                    }
+                    let observed = progress.observed();
                     self.settle(now, observed);
                 }
                 Verdict::TooEarly => writer.outgoing.send_again(&mut self.calls),
