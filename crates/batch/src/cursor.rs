@@ -135,22 +135,26 @@ impl Cursor {
     #[inline(always)]
     pub fn read_bare(&mut self, take: impl FnOnce(&Record)) -> bool {
         match self.slice.get(self.place.at) {
-            Some(&kind) if kind & kind::WIDE == 0 => self.read_bare_as(kind & !kind::WIDE, take),
-            Some(&kind) => self.read_bare_as(kind | kind::WIDE, take),
+            Some(&kind) if kind & kind::WIDE == 0 => self.read_bare_as::<false>(kind, take),
+            Some(&kind) => self.read_bare_as::<true>(kind, take),
             None => None,
         }
         .is_some()
     }
 
     #[inline(always)]
-    fn read_bare_as(&mut self, kind: u8, take: impl FnOnce(&Record)) -> Option<()> {
+    fn read_bare_as<const WIDE: bool>(
+        &mut self,
+        kind: u8,
+        take: impl FnOnce(&Record),
+    ) -> Option<()> {
         let Place { at, clock, mut tuple_at, head } = self.place;
         let class = CLASSES.get(usize::from(kind & (kind::CLASS | kind::BODY)))?;
         (head == Ok(true) && self.version > 1 && kind != kind::NO_PACKET).then_some(())?;
         let mut fields = Fields { data: &self.slice, at: at + 1 };
         let packet = Packet { stamp: clock.stamp(), is_header_only: true, ..Packet::default() };
         let mut record = Record { packet, has_packet: true, ..Record::default() };
-        read_tuple(&mut fields, &mut tuple_at, kind, &mut record.packet)?;
+        read_tuple_as::<WIDE>(&mut fields, &mut tuple_at, kind, &mut record.packet)?;
         let stamp = u64::from_le_bytes(*self.slice.get(fields.at..)?.first_chunk()?);
         let (clock, width) = clock.after_common_stamp(stamp)?;
         record.ends = Ends::of(Some(&record.packet));
@@ -316,9 +320,21 @@ fn read_record(
 
 #[inline(always)]
 fn read_tuple(fields: &mut Fields, at: &mut usize, kind: u8, packet: &mut Packet) -> Option<()> {
-    let [wide, repeated, same] =
-        [kind::WIDE, kind::REPEATED, kind::SAME].map(|bit| kind & bit != 0);
-    let tuple_bytes = if wide { format::WIDE_TUPLE_BYTES } else { format::NARROW_TUPLE_BYTES };
+    match kind & kind::WIDE {
+        0 => read_tuple_as::<false>(fields, at, kind, packet),
+        _ => read_tuple_as::<true>(fields, at, kind, packet),
+    }
+}
+
+#[inline(always)]
+fn read_tuple_as<const WIDE: bool>(
+    fields: &mut Fields,
+    at: &mut usize,
+    kind: u8,
+    packet: &mut Packet,
+) -> Option<()> {
+    let [repeated, same] = [kind::REPEATED, kind::SAME].map(|bit| kind & bit != 0);
+    let tuple_bytes = if WIDE { format::WIDE_TUPLE_BYTES } else { format::NARROW_TUPLE_BYTES };
     let distance = select_unpredictable(repeated, usize::from(fields.peek() as u16), 0);
     *at = select_unpredictable(same, *at, fields.at.wrapping_sub(distance));
     let tuple = fields.data.get(*at..)?;
@@ -327,7 +343,7 @@ fn read_tuple(fields: &mut Fields, at: &mut usize, kind: u8, packet: &mut Packet
     // Indexing by direction avoids a branch that would be mispredicted half the time.
     let sender = usize::from(kind & kind::REVERSED != 0);
     let ports: &[u8; 4];
-    if wide {
+    if WIDE {
         let tuple: &[u8; format::WIDE_TUPLE_BYTES] = tuple.first_chunk()?;
         let end = |side: usize| Addr(u128::from_le_bytes(tuple.as_chunks().0[side]));
         (packet.src, packet.dst, ports) = (end(sender), end(1 - sender), tuple.last_chunk()?);

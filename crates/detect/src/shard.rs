@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seine_batch::{Cursor, Repeats, SliceError, Sum};
 use seine_flow::Flows;
-use seine_model::{Event, EventKind, Time};
+use seine_model::{Event, EventKind, Time, prefetch_whole};
 use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +104,10 @@ impl Shard {
         span: Range<Time>,
         out: &mut impl Updates,
     ) -> Result<(), ShardError> {
+        // The shard is cold, so each level of its pointers is asked for at once.
+        prefetch_whole(self);
+        lanes.iter().filter_map(|lane| lane.slices.front()).for_each(prefetch_whole);
+        self.flows.prefetch_roots();
         lanes.iter().filter_map(|lane| lane.slices.front()).for_each(Cursor::prefetch);
         self.flows.prefetch_timers(span.end);
         if lanes.iter().any(|lane| !lane.slices.is_empty()) {

@@ -1,3 +1,5 @@
+use std::hint::select_unpredictable;
+
 use seine_model::Stamp;
 
 /// Says which of several ordered streams comes next: a tournament tree, whose few comparisons
@@ -26,7 +28,12 @@ impl Tournament {
         while node > 1 {
             self.keys[node] = key;
             let rival = self.keys[node ^ 1];
-            key = std::hint::select_unpredictable(rival < key, rival, key);
+            // A choice between 128 bits is compiled to a branch, and one between halves is not.
+            let is_beaten = rival < key;
+            let half = |shift: u32| {
+                select_unpredictable(is_beaten, (rival >> shift) as u64, (key >> shift) as u64)
+            };
+            key = u128::from(half(64)) << 64 | u128::from(half(0));
             node /= 2;
         }
         self.keys[1] = key;

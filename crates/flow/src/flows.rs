@@ -7,10 +7,14 @@ use crate::head::{AnyKey, Head, Rest};
 use crate::history::History;
 use crate::key::{Narrow, Seed, Wide};
 use crate::sessions::Sessions;
+use crate::table::Table;
 use crate::{Config, Counts};
 
-/// How often, in packet time, a share of the table is swept.
-const SWEEP_INTERVAL: Time = SECOND / 4;
+/// How often, in packet time, a share of the table is swept. Each visit to a small table waits for
+/// memory as long as it sweeps, and a large one must not pause for long.
+const SWEEP_INTERVAL: Time = SECOND;
+const LARGE_SWEEP_INTERVAL: Time = SECOND / 4;
+const LARGE_FLOWS: u64 = 1 << 16;
 
 /// Every open flow of some address pairs. Packets must come in merge order.
 ///
@@ -25,6 +29,7 @@ pub struct Flows {
     /// Every timer due before this time has fired.
     pub(crate) now: Time,
     pub(crate) swept_at: Time,
+    pub(crate) next_sweep: Time,
 }
 
 impl Flows {
@@ -62,10 +67,20 @@ impl Flows {
         head
     }
 
+    /// Starts loading what leads to the tables and the timers.
+    pub fn prefetch_roots(&self) {
+        self.narrow.timers.prefetch_root();
+        self.wide.timers.prefetch_root();
+        [&self.narrow.table, &self.history.narrow].into_iter().for_each(Table::prefetch_root);
+        [&self.wide.table, &self.history.wide].into_iter().for_each(Table::prefetch_root);
+    }
+
     /// Starts loading the flows of the first timers. From now on, it does so only for timers that
     /// are due before `end`, since it will then be left alone for a while.
     pub fn prefetch_timers(&mut self, end: Time) {
         self.common.prefetch_before = end;
+        self.narrow.timers.prefetch_first(end);
+        self.wide.timers.prefetch_first(end);
         self.narrow.prefetch_timers(&self.common, &self.history);
         self.wide.prefetch_timers(&self.common, &self.history);
     }
@@ -189,11 +204,14 @@ impl Flows {
         let next_timer = next_timer.min(self.fragments.next_expiry().unwrap_or(Time::MAX));
 
         let elapsed = last.saturating_sub(self.swept_at);
-        if elapsed >= SWEEP_INTERVAL {
+        if last >= self.next_sweep {
             self.swept_at = last;
             self.sweep(elapsed);
+            let is_large = self.open_flows() >= LARGE_FLOWS;
+            self.next_sweep =
+                last.saturating_add(if is_large { LARGE_SWEEP_INTERVAL } else { SWEEP_INTERVAL });
         }
-        self.common.next_upkeep = next_timer.min(self.swept_at.saturating_add(SWEEP_INTERVAL));
+        self.common.next_upkeep = next_timer.min(self.next_sweep);
     }
 
     fn sweep(&mut self, elapsed: Time) {

@@ -108,7 +108,16 @@ impl Flows {
         }
         let fragments = input.value()?;
         match input.bytes {
-            [] => Ok(Self { common, narrow, wide, history, fragments, now, swept_at: now }),
+            [] => Ok(Self {
+                common,
+                narrow,
+                wide,
+                history,
+                fragments,
+                now,
+                swept_at: now,
+                next_sweep: now,
+            }),
             _ => Err(LoadError::Damaged),
         }
     }

@@ -3,7 +3,7 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::{SECOND, Time, prefetch};
+use seine_model::{SECOND, Time, prefetch, prefetch_whole};
 
 use crate::flow::Flow;
 use crate::huge_pages;
@@ -74,6 +74,11 @@ impl<K: Key> Table<K> {
     #[inline]
     fn part_index(&self, hash: u64) -> usize {
         hash as usize & self.parts.len().wrapping_sub(1)
+    }
+
+    #[inline]
+    pub fn prefetch_root(&self) {
+        self.parts.first().into_iter().for_each(prefetch_whole);
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use seine_model::{Moment, Stamp, Time};
+use seine_model::{Moment, Stamp, Time, prefetch, prefetch_whole};
 use serde::{Deserialize, Serialize};
 
 use crate::key::Side;
@@ -14,6 +14,8 @@ const RECENT: usize = 16;
 /// How many timers are announced at a time, and how many before the first of them fires.
 const ANNOUNCED: usize = 32;
 const NOTICE: usize = 4;
+/// How far beyond those the queue itself is prefetched.
+const LOADED_AHEAD: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
@@ -120,6 +122,19 @@ impl<K: Copy + Eq> Timers<K> {
         }
     }
 
+    #[inline]
+    pub fn prefetch_root(&self) {
+        self.queues.iter().for_each(prefetch_whole);
+    }
+
+    /// Starts loading the first timers themselves, if any is due before `end`.
+    #[inline]
+    pub fn prefetch_first(&self, end: Time) {
+        if let Some((_, queue)) = self.first.filter(|(first, _)| first.time < end) {
+            self.queues[queue].timers.iter().take(LOADED_AHEAD).for_each(|timer| prefetch(timer));
+        }
+    }
+
     /// Shows some more of the first timers, if they are due before `end`.
     #[inline(always)]
     pub fn announce(&mut self, end: Time, mut show: impl FnMut(&Timer<K>)) {
@@ -132,6 +147,7 @@ impl<K: Copy + Eq> Timers<K> {
                 && let Some(timer) =
                     timers.get(*announced).filter(|next| next.cause.time < set_before)
             {
+                timers.get(*announced + LOADED_AHEAD).into_iter().for_each(|later| prefetch(later));
                 show(timer);
                 *announced += 1;
             }

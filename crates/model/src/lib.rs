@@ -29,7 +29,7 @@ pub use order::{Moment, Order, SECOND, Stamp, Time};
 pub use packet::{Fragment, Packet, proto, tcp};
 pub use peer::{ConnectionId, Role, UnknownRole};
 pub use plain::{Addresses, Plain};
-pub use prefetch::{prefetch, prefetch_once, prefetch_to_write};
+pub use prefetch::{prefetch, prefetch_once, prefetch_to_write, prefetch_whole};
 pub use segment::{Checksum, TcpHeader};
 pub use varint::{put_varint, take_varint};
 pub use vectors::with_wide_vectors;

@@ -15,6 +15,13 @@ pub fn prefetch<T>(address: *const T) {
     let _ = address;
 }
 
+/// The same for every line of a value.
+#[inline]
+pub fn prefetch_whole<T>(value: &T) {
+    let (start, last) = (std::ptr::from_ref(value).cast::<u8>(), size_of::<T>() - 1);
+    (0..last).step_by(64).chain([last]).for_each(|offset| prefetch(start.wrapping_add(offset)));
+}
+
 /// The same for a line that is read once, and should not push others out of the cache.
 #[inline]
 pub fn prefetch_once<T>(address: *const T) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer};
 use seine_flow::{Flows, Head, Rest};
-use seine_model::{Fragment, Packet, SECOND, Stamp, TcpHeader, Time};
+use seine_model::{Packet, SECOND, Stamp, TcpHeader, Time};
 
 use super::{Options, Progress, SourceSummary};
 use crate::{Detector, Grouper, RefusedRange};
@@ -32,40 +32,52 @@ pub(super) struct Tap {
     grouper: Grouper,
     /// Every detector that may meet a packet.
     detectors: Vec<Arc<Detector>>,
-    ahead: Vec<Ahead>,
+    /// The first `filled` are in use.
+    ahead: Box<[Ahead; LOOK_AHEAD]>,
+    filled: usize,
     taken: usize,
+    /// The packets ahead that have more than an `Ahead` holds, without their bytes.
+    odd: Vec<Packet<'static>>,
     payloads: Vec<u8>,
     summary: SourceSummary,
 }
 
 /// A packet that has outlived its frame.
+#[derive(Clone, Copy, Default)]
 struct Ahead {
     head: Head,
     seq: u32,
     ttl: u8,
-    fragment: Option<Fragment>,
-    /// Unless it is among the bytes.
-    tcp_header: Option<TcpHeader<'static>>,
-    /// The TCP header, and then the payload.
-    bytes: Range<usize>,
+    /// Its place among the odd ones.
+    odd: Option<u8>,
+    /// Where the TCP header is, and then the payload. Of a header alone, they may be nowhere.
+    start: usize,
+    len: usize,
+    header_len: u8,
     /// Whether they are in the tap's `payloads`, or still in its reader's buffer.
     is_copied: bool,
-    header_len: u8,
 }
 
-/// A packet, and the two places where its bytes may be.
-pub(super) struct Taken<'a>(&'a Ahead, &'a [&'a [u8]; 2]);
+/// Where the rest of the packets ahead is.
+pub(super) struct Memory<'a> {
+    /// By whether they are copied.
+    bytes: [&'a [u8]; 2],
+    odd: &'a [Packet<'static>],
+}
+
+pub(super) struct Taken<'a>(&'a Ahead, &'a Memory<'a>);
 
 impl<'a> Rest<'a> for Taken<'a> {
     #[inline(always)]
     fn parts(self) -> (impl Fn() -> Packet<'a>, impl FnOnce() -> &'a [u8]) {
         let Self(ahead, memory) = self;
-        let bytes = &memory[usize::from(ahead.is_copied)][ahead.bytes.clone()];
+        let bytes = &memory.bytes[usize::from(ahead.is_copied)][ahead.start..][..ahead.len];
         let (raw, payload) = bytes.split_at(ahead.header_len.into());
-        let sketch = move || {
-            let &Ahead { seq, ttl, fragment, .. } = ahead;
-            let tcp_header = ahead.tcp_header.unwrap_or(TcpHeader::Raw(raw));
-            Packet { seq, ttl, tcp_header, payload, fragment, ..ahead.head.packet() }
+        let sketch = move || match *ahead {
+            Ahead { odd: Some(odd), .. } => Packet { payload, ..memory.odd[usize::from(odd)] },
+            Ahead { seq, ttl, .. } => {
+                Packet { seq, ttl, tcp_header: TcpHeader::Raw(raw), payload, ..ahead.head.packet() }
+            }
         };
         (sketch, move || payload)
     }
@@ -87,7 +99,9 @@ impl Tap {
             listed,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
             detectors: options.schedule.iter().map(|(_, detector)| detector.clone()).collect(),
-            ahead: Vec::with_capacity(LOOK_AHEAD),
+            ahead: Box::new([Ahead::default(); LOOK_AHEAD]),
+            filled: 0,
+            odd: Vec::new(),
             taken: 0,
             payloads: Vec::new(),
             summary: SourceSummary { name, ..SourceSummary::default() },
@@ -105,13 +119,13 @@ impl Tap {
 
     #[inline]
     pub fn has_packet(&self) -> bool {
-        self.taken < self.ahead.len()
+        self.taken < self.filled
     }
 
     /// The next packet's stamp, or else the least that it can be. `None` after the last.
     #[inline]
     pub fn next_stamp(&self) -> Option<Stamp> {
-        if let Some(ahead) = self.ahead.get(self.taken) {
+        if let Some(ahead) = self.ahead[..self.filled].get(self.taken) {
             return Some(ahead.head.stamp);
         }
         let time = self.latest().unwrap_or(0).max(self.clock_time);
@@ -121,9 +135,9 @@ impl Tap {
     /// Takes the next packet, or `all` that are ready.
     #[inline(always)]
     pub fn take_packets(&mut self, all: bool, mut apply: impl FnMut(&Head, Taken)) {
-        let memory =
-            [self.frames.as_ref().map_or(&[][..], |frames| frames.buffer()), &self.payloads];
-        let end = if all { self.ahead.len() } else { self.taken + 1 };
+        let buffer = self.frames.as_ref().map_or(&[][..], |frames| frames.buffer());
+        let memory = Memory { bytes: [buffer, &self.payloads], odd: &self.odd };
+        let end = if all { self.filled } else { self.taken + 1 };
         for ahead in &self.ahead[std::mem::replace(&mut self.taken, end)..end] {
             apply(&ahead.head, Taken(ahead, &memory));
         }
@@ -132,14 +146,14 @@ impl Tap {
     /// Replaces the packets taken with the next few. Says whether the source went idle.
     pub fn read_ahead(&mut self, flows: &Flows, progress: &mut Progress) -> bool {
         let is_idle = self.read_frames(flows, progress);
-        self.ahead.iter().for_each(|ahead| flows.prefetch_head(&ahead.head));
+        self.ahead[..self.filled].iter().for_each(|ahead| flows.prefetch_head(&ahead.head));
         is_idle
     }
 
     fn read_frames(&mut self, flows: &Flows, progress: &mut Progress) -> bool {
-        self.ahead.clear();
+        self.odd.clear();
         self.payloads.clear();
-        self.taken = 0;
+        (self.filled, self.taken) = (0, 0);
         let Some(mut frames) = self.frames.take() else { return false };
         let (buffer, frames_before) = (addresses(frames.buffer()), progress.frames);
         if let Some(buffered) = frames.buffered() {
@@ -208,37 +222,38 @@ impl Tap {
                 for detector in &self.detectors {
                     is_read |= detector.config.readers().may_read(&packet);
                 }
-                let (raw, tcp_header) = match packet.tcp_header {
-                    TcpHeader::Raw(raw) => (raw, None),
-                    TcpHeader::Decoded { .. } => (&[][..], Some(packet.decoded_tcp_header())),
+                let stamp = Stamp { source: self.rank, ..stamp };
+                let packet = Packet { stamp, is_header_only: !is_read, ..packet };
+                let (raw, odd) = match (packet.tcp_header, packet.fragment) {
+                    (TcpHeader::Raw(raw), None) => (raw, None),
+                    _ => {
+                        let tcp_header = match packet.tcp_header {
+                            TcpHeader::Raw([]) => TcpHeader::default(),
+                            _ => packet.decoded_tcp_header(),
+                        };
+                        self.odd.push(Packet { payload: &[], tcp_header, ..packet });
+                        (&[][..], Some(self.odd.len() as u8 - 1))
+                    }
                 };
                 // Copying payloads would add a twentieth to the cost of a packet.
-                let (payload, start) = (addresses(packet.payload), self.payloads.len());
+                let payload = addresses(packet.payload);
                 let first = payload.start.wrapping_sub(raw.len());
                 let is_whole = raw.is_empty() | (addresses(raw).start == first);
                 let is_copied = !(is_whole & buffer.contains(&first) & (payload.end <= buffer.end));
-                let bytes = if !is_read {
-                    0..0
-                } else if is_copied {
-                    self.payloads.extend_from_slice(raw);
-                    self.payloads.extend_from_slice(packet.payload);
-                    start..self.payloads.len()
-                } else {
-                    first - buffer.start..payload.end - buffer.start
-                };
-                let stamp = Stamp { source: self.rank, ..stamp };
-                let head = flows.head(&Packet { stamp, is_header_only: !is_read, ..packet });
-                let (Packet { seq, ttl, fragment, .. }, header_len) = (packet, raw.len() as u8);
-                self.ahead.push(Ahead {
-                    head,
-                    seq,
-                    ttl,
-                    fragment,
-                    tcp_header,
-                    bytes,
-                    is_copied,
-                    header_len,
-                });
+                let mut start = first.wrapping_sub(buffer.start);
+                if is_copied {
+                    start = self.payloads.len();
+                    if is_read {
+                        self.payloads.extend_from_slice(raw);
+                        self.payloads.extend_from_slice(packet.payload);
+                    }
+                }
+                let ahead = &mut self.ahead[self.filled];
+                self.filled += 1;
+                (ahead.seq, ahead.ttl, ahead.odd) = (packet.seq, packet.ttl, odd);
+                (ahead.start, ahead.len) = (start, raw.len() + packet.payload.len());
+                (ahead.header_len, ahead.is_copied) = (raw.len() as u8, is_copied);
+                ahead.head = flows.head(&packet);
             },
         );
     }

@@ -3,7 +3,7 @@
 //! Most keys are seen once: a spoofed source, a mistyped password. So a key with one item is
 //! stored flat, in 24 bytes for IPv4, and only a second item brings a collection.
 
-use seine_model::{Time, prefetch};
+use seine_model::{Time, prefetch_whole};
 
 use super::Spec;
 use super::counter::{self, Counter};
@@ -222,12 +222,6 @@ impl Entry {
             }
         }
     }
-}
-
-#[inline]
-pub fn prefetch_whole<T>(value: &T) {
-    let (start, last) = (std::ptr::from_ref(value).cast::<u8>(), size_of::<T>() - 1);
-    (0..last).step_by(64).chain([last]).for_each(|offset| prefetch(start.wrapping_add(offset)));
 }
 
 /// Bytes that need no allocation when they are few.

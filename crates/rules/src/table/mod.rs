@@ -17,10 +17,10 @@ mod tests;
 use std::hash::{BuildHasher, Hasher};
 use std::sync::LazyLock;
 
-use seine_model::{SECOND, Time};
+use seine_model::{SECOND, Time, prefetch_whole};
 
 use self::entries::Entries;
-use self::entry::{Entry, Items, Window, prefetch_whole};
+use self::entry::{Entry, Items, Window};
 pub use self::query::{Padded, Query, equal};
 
 /// How many of a set's newest members evidence shows.
