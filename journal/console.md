@@ -33,3 +33,6 @@ Plain modules and no framework, so the binary embeds the source files and `cargo
 
 ## Credentials
 Client certificates from the cluster's authority would need no new secret. But its certificates name no hosts, so no browser would accept the server, and a worker's cannot serve at all. So HTTP takes the operator's own certificate and a file of tokens. Basic authentication makes the browser ask for the token, so there is no login page, cookie or session to get wrong.
+
+## Text from attackers
+User names and domains come from attackers. The page only ever makes text nodes of them, and its content security policy forbids inline script, other origins, and turning any string into markup. It asks for the status once a second, and only while it is in view.

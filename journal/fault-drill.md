@@ -68,3 +68,15 @@ A killed keeper once took 22 s to catch up at only 100 kpps, with leaders changi
 in the handover. Later, two unrelated clusters stalled in the same seconds, and then a bare loop of syncs beside a
 drill stalled with it, for up to 1.8 s a sync. Other work was filling the disk. Three of twelve drills at 2 Mpps broke the
 healthy limit on that machine, and single faults there took up to 7.3 s.
+
+## How each promise is checked
+| Promise | How `seine check` tests it |
+|---|---|
+| The same alerts | Each reader's records equal those of `detect --receipt`, field for field. |
+| Saved once | No key repeats, offsets run from 0 with no hole, all readers see one log, and nothing appears without a quorum. |
+| Applied once | Receipts, journals and workers agree on the count and a checksum, and there is no alert that the reference lacks. |
+| In time | It times every alert. In a replay, a timestamp counts as the moment at which it was due at ingress. |
+| Refusals counted | The receipts, the status and each source's true length agree. |
+
+The drill acts only as an operator could. Before each fault it waits until every replica has caught up. A restarted ingress keeps the
+original schedule, so the time lost to a restart counts as delay.

@@ -49,3 +49,6 @@ in a worker's memory. By the time that anyone reads it, the packets that it repl
 | Start the shard empty | Alerts would be missing. |
 | Keep the checkpoint before it, and the journal since then | Exact, but it doubles the journals and the vaults, and a bug that lasts for two rounds spoils both. |
 | Load each checkpoint before sending it | Exact. But loading takes 20 to 160 ns a flow against 16 for saving, and holds a third copy of the shard in memory. That would put back a size that cannot be saved. |
+
+## The size of a piece
+Checkpoints travel eight pieces of `transfer_piece_bytes` at a time, and a vault takes 16 pieces of state a second.

@@ -61,3 +61,15 @@ It costs locality. Six of the eight tables on workers move to the store: those o
 from 0.0054 to 0.0067 a packet. Fragments show no ports, so they reach another shard than the rest of
 their flow. These traces raised the same alerts all the same, but exactness would need reassembly at
 ingress or a further hop. Pair hashing stays, for that reason above all.
+
+## Beside other designs
+The released code of vNIDS makes a blocking store read and write for each packet, is not atomic, and has no failover.
+
+- **Not a sketch.** A sketch counts in fixed memory and errs near a threshold. Seine's sets and
+  windows are exact, so an alert names its evidence and can be checked against `seine detect`. The
+  price is memory for each live key. A table that is only compared with a threshold keeps no more
+  values for a key than that threshold.
+- **Not trust pooling.** There, independent detectors exchange verdicts and weigh them by
+  reputation. An attack that stays under each one's threshold gives no verdict to pool. Seine's
+  workers belong to one operator, and pool observations instead of verdicts. They also trust each other:
+  Seine survives nodes that fail, not nodes that lie.
