@@ -58,3 +58,14 @@ and unaligned for our own `madvise` to cover a huge page. With glibc's allocator
 The aim was 15 ns at millions of flows. Skewed traffic takes 17 to 21 at 5M flows and 22 to 34 at 40M,
 and even traffic takes up to twice that. What remains is mostly waiting for memory: in the profile the
 prefetching function itself, which does little else, had the largest share.
+
+## What a flow takes
+| A flow | In memory | In a checkpoint |
+|---|---|---|
+| IPv4 | 46 to 80 bytes | 24 bytes |
+| IPv6, or in a zone | 92 to 160 bytes | 52 bytes |
+| IPv4 with an FTP or HTTP reader | about 510 bytes | about 150 bytes |
+
+An answered TCP flow takes about 170 bytes more until each side has sent its first data.
+A service that a client has reached costs as much as a flow, and a set of credentials as much as an
+IPv6 flow. Each attempt or probe also holds a 48-byte timer (IPv6: 72 bytes) for up to a second.

@@ -71,3 +71,25 @@ errors. Naming it needs the headers that those quote, which ingress does not shi
 ## Cost
 Store updates went from 0.0103 to 0.0105 a packet on `rate=2M,seconds=10,cut`. On a busy machine, `seine detect` took
 6.2, 5.9 and 7.0 s of CPU with the rules before, and 6.5, 6.2 and 6.3 s after. So a rise of 5% cannot be ruled out.
+
+## The hosts
+About 2% of the flows come from honest hosts that fail often enough to pass a rule's threshold. They take the
+place of other look-ups and web flows, so the mix stays within a few percent. Each host appears for minutes or
+hours, with its size and its luck drawn from the seed. A higher rate brings more hosts, not busier ones. No host
+has more than twice `lookalikes` flows a second, and a trace under `rate=4k` has none unless it asks for them.
+
+| host | what it does |
+|---|---|
+| NAT address, or a pool of 8 to 63 | Browses with 1 to 6% loss and as many slow answers, and has QUIC, DNS, push, NTP, pings and peers. Two in five see an outage of a service on 8 to 63 addresses. One in five is seen in one direction. |
+| BitTorrent client | Tries 1 to 15 peers a second over TCP and UDP. From 15 to 60% answer. |
+| congested link | Loads pages from up to 32 servers, which each answer after 0.9 to 3.8 s. |
+| server outage | Up to 800 neighbouring clients keep trying one dead server. |
+| resolver | Asks for 2 to 10% mistyped or lapsed domains, and tries each server of the 3 to 15% that are lame. |
+| mail exchanger | Checks each sender's address, domain and attachment against block lists, looks up SPF, DKIM and DMARC, and delivers to servers of which 3 to 15% are gone. |
+| mail users, behind a NAT or on one server | From 2 to 8% mistype up to four times, and a tenth of those give up. Up to 3% have a stale password. |
+| stale password | Is sent every 10 s to 15 minutes for up to 10 hours, in clear or inside TLS, and is then perhaps mended. |
+| failing user database | Refuses 30 to 480 polling clients, and some that come seldom, as if their passwords were wrong. |
+| SSH user or build machine | Offers up to five wrong keys first, on up to 127 servers. |
+| proxy, media gateway, VPN server | Is seen in one direction: TLS to new servers, RTP with RTCP, or replies and keep-alives to users behind a NAT. |
+
+These shares are assumptions about such hosts, not a carrier's measurements.

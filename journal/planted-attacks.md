@@ -43,3 +43,17 @@ The reference matched the plan the first time that the two met, and in every run
 
 A check that never fails proves nothing, so a test moves each of the 19 thresholds. One higher misses
 the rule's campaign, and one lower raises its decoy; for `scan_outbreak`, both mistime its alert.
+
+## What a wave holds
+With `attacks=full`:
+
+- In the first half second, exactly 50 clients scan, for `scan_outbreak`.
+- Every 30 s, a wave begins. For each other built-in rule, it has a campaign at exactly the default
+  threshold and a decoy one short, and a pair for each further count that the rule tests. It also
+  has a scan of 30,000 hosts and FTP guessing spread over 100 servers. A campaign lasts up to 50 s.
+- A wave also has attacks that try to hide, again at the threshold and one short: a sweep from inside a NAT
+  address, one padded with good connections, half-open, forged and ACK scans, sweeps from port 53 and for open
+  resolvers, scans from changing IPv6 addresses, guessing from a /24 and inside TLS, and tunnels with short labels
+  or no domain.
+- Slow guessing lasts from 18 minutes to 8 hours, so only a wave with that much of the trace ahead has it.
+- All the time, `alerts` small campaigns a second.

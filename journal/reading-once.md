@@ -84,3 +84,6 @@ code found. That takes two bursts, and plain empty lines hid it as a higher summ
 pairs of bursts was not enough. So the search also climbs on *rework*: what a last burst costs only because
 those before it were long. With the IMAP fault put back, three seeds gave 107 to 190, against at most 39
 for any reader without it. The dearest packets left are 1,460 empty lines, at 50 to 110 µs.
+
+## A direction that stays silent
+A direction that was waited for in vain is not waited for again until it has sent data.

@@ -41,3 +41,10 @@ wrong one: 136 did, and only 2 of them on lighttpd, probably because the script 
 The rewrite holds one word of a line and no more, so there is no length beyond which padding wins. Apache's
 `stale=true` came only for the right password on an old nonce, so it is no failure. A cluster gave the same
 514 events as `detect` on that capture.
+
+## Two rules in full
+Junk that lies far ahead becomes a gap, after which the real bytes would look old. If they come and the
+server acknowledges them, Seine goes back to them.
+
+`overlap_conflict` is raised when a client's segment overlaps its last one, and either has the same bounds and another sum, or has
+other bounds and differs in having a short TTL or a wrong checksum.

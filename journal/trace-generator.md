@@ -50,3 +50,41 @@ and no gap in 676,000 packets. Wireshark flagged UDP checksums of 0 over IPv6, n
 
 The share on read ports was first dealt out of one pool of slots. At 100 kpps, with 14 slots a route,
 it came to 9.4% instead of 5%. Cleartext transfers now have slots and a rate of their own.
+
+## The mix
+The targets are the published figures of one campus uplink (AGH, 2015). That study counts each
+direction as a flow. Here a flow is both directions, so there are more flows for each packet.
+
+| Property | Target |
+|---|---|
+| Bytes in a packet | 871 |
+| Packets in a flow | 79 |
+| Flows of one packet | 48% |
+| Packets in the largest 0.55% of flows | 86% |
+
+The generator aims at these over a minute or more. A short trace sees only part of each long flow, and `flows=N` makes
+the average flow shorter. `cargo run --release -p seine-trace --example mix -- SPEC` prints what a spec gives.
+
+| share of flows | what they are |
+|---|---|
+| 15%, 5% | SYNs that get no answer, and that are refused |
+| 21% | UDP datagrams and pings that get no answer |
+| 12% | backscatter, keep-alives and late FINs |
+| 20% | DNS through 16 resolvers: 10% NXDOMAIN, 1% over TCP, 1% fragmented |
+| 4% | NTP and answered pings |
+| 17%, 5% | web over TLS or HTTP, and over QUIC. HTTP has browsers' headers, text and binary bodies, a quarter of them chunked |
+| 0.6% | SMTP, IMAP, POP3, FTP, Telnet, HTTP Basic and SSH sessions; 8% of cleartext logins first mistype |
+| about 0.6% | long transfers of 1 to 58 MB: TLS, QUIC, HTTP and calls |
+
+Two million subscribers and two million servers are chosen by Zipf's law. The busiest 64
+subscribers are NAT addresses, with 7% of the subscribers' flows. Of TCP data segments, 0.6% are
+sent twice and up to 0.4% are overtaken. Of web flows, 1% have one direction on no tap.
+
+## Held flows
+`flows=N` opens N more TCP flows and keeps them alive to the end. Opening takes 80% of `rate` for
+1.63 × N / `rate` seconds: at 2 Mpps, 4.1 s for 5M, 8.1 s for 10M and 32.5 s for 40M. Keeping them
+alive then takes about 5%, or 9% for 40M. Other traffic gives way, so the rate stays the same.
+
+One in eight shows its handshake, and the rest are met in mid-stream. One in 256 is always waiting
+for the verdict on an FTP password. Another one in 256 has a hole in its HTTP stream for 4 s at each
+visit.
