@@ -8,7 +8,7 @@ use seine_model::SECOND;
 use super::BEHIND_AFTER;
 use crate::control::pressure::SATURATED;
 use crate::control::{Control, Leader};
-use crate::message::problem::{Problem, ProblemKind as Kind};
+use crate::message::problem::{Problem, ProblemKind as Kind, Severity};
 use crate::message::status::{Memory, Skipped, Status};
 
 /// It bridges the pauses between tries, and ends within the time promised for a recovery.
@@ -24,6 +24,13 @@ pub(super) fn find(
     problems.extend(skips(status.skipped, control.acknowledged));
     problems.extend(refusals(status));
     problems.extend(lateness(status));
+    // A new leader has timed nothing yet, and knows a backlog only by the taps' clock.
+    let waited = leader.delay.present;
+    let is_explained = problems.iter().any(|problem| problem.kind.severity() == Severity::Failing);
+    if leader.gauge.pressure.has_open_tap && waited > 2 * BEHIND_AFTER && !is_explained {
+        let text = format!("alerts are {:.1} s behind the taps", waited.as_secs_f64());
+        problems.push(Kind::AlertsLate.of_cluster(text));
+    }
     let withheld = leader.activity.withheld.as_ref();
     if let Some(events) = withheld.and_then(|count| count.if_grown_within(WITHHELD_SHOWS_FOR, now))
     {

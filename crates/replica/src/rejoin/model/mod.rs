@@ -1,7 +1,7 @@
 //! A model check of the real `Rejoin` and `Rounds`.
 //!
 //! Raft is safe if a promise that a majority made is never forgotten by a majority. So the model is
-//! one promise: member 1 collects votes for a term, or acgroup_statements of an entry, while members
+//! one promise: member 1 collects votes for a term, or acknowledgements of an entry, while members
 //! restart, alone or all at once, with or without their disks. Any message may be lost, and a few
 //! may be held back for any time. The membership is fixed.
 
