@@ -55,8 +55,29 @@ The time that journals hear leaves out what taps have reached, and a lead starts
 - In a loop of over 4,096 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
 - A boot that began and ended within one outage is misdated if its clock was wrong throughout and is right after it.
 
-## Open: the jump in time at a seam
-A whole takeover by a mirror that is 1.3 s late stamps the frames after the seam 1.3 s later. A handshake that straddles the seam then
-looks unanswered, and two honest clients were named. At 0.5 s none was. A blind spot for other taps' handshakes did not help, and one for the
-tap's own tries would hide the scans of the second before. Taking the delay out of the stamps for good would delay every alert by as much.
-The untried way is to spread the jump: let time run at double speed after the seam, until it has met the new capture's.
+## The jump in time at a seam
+A whole takeover by a mirror that is 1.3 s late stamped the frames after the seam 1.3 s later. A handshake that straddled the seam then
+looked unanswered, and two honest clients were named. On the replies' tap of a one-way pair it was every client that fell idle after its
+handshake, 93 in 7 s, for as long as that standby wrote. At 0.5 s none was.
+
+| Option | Verdict |
+|---|---|
+| A blind spot for other taps' handshakes at the seam | Tried, and did not help. |
+| One for the tap's own tries | It would hide the scans of the second before. |
+| Spread the jump, by letting time run faster after the seam | Built first. It mends the seam, but a one-way tap ends up out of step all the same. |
+| Take the delay out of the stamps for good | Exact, but every tap's alerts wait as long, and each chunk is encoded twice. |
+| Take it out, and catch up only on a two-way tap or from under 50 ms | Chosen. |
+
+Time gains a quarter and not the whole, so that an answer within 0.8 s stays within the second. The delay is the median of three
+landmarks, since a mirror that holds one frame back would otherwise shift a tap for good. Nothing new is stored: the distance from a
+ledger's promise to its mark is the delay, so it outlasts a restart. It is lost when time goes on without the source.
+
+A new writer used to let time pass while its own mirror was silent. The old one's last SYN could then time out before its answer had
+reached the late mirror, so it now waits for as long as a landmark may come.
+
+## Choosing a writer: three faults that the sweeps found
+- Each election of control restarted the 11 s wait for a silent writer, which made an alert 18 s late and once stalled a tap for 30 s.
+  The wait now counts from the last settled frame, and only 4 s of it must pass under one leader.
+- A standby that started 7 ms after both ingresses had been stopped took the source, and gave up 2.25 s of frames. It now leaves that
+  time to an ingress on the old interface.
+- A capture counts from 50 ms after its start, so a writer whose first chunk was shorter lost the source to a standby with no landmark.

@@ -12,6 +12,8 @@ pub enum Bug {
     VoteFromOldDisk,
     /// A tap's new writer sends its capture from the start of a chunk.
     SpliceWithoutOverlap,
+    /// A later copy of the mirror takes over with its own times.
+    JumpAtSeam,
     /// An ingress dates frames by its own clock, however wrong.
     TrustOwnClock,
     /// An ingress lets go of frames that the journal has not taken.

@@ -9,7 +9,9 @@ use std::time::Duration;
 use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::{Progress, Standing};
-use crate::message::tap::{CaptureId, OVERLAP, Successor, TapHealth, TapNews, TapReport};
+use crate::message::tap::{
+    CaptureId, FAR, NEAR, OVERLAP, Successor, TapHealth, TapNews, TapReport,
+};
 use crate::message::tuning::ms;
 
 /// An ingress that is unheard for this long is passed over.
@@ -18,6 +20,8 @@ const HEARD_WITHIN: Duration = ms(2_000);
 /// a writer that may only be cut off gets longer.
 const GAP_AFTER: Duration = ms(1_200);
 const GAP_PAST_SILENT_WRITER_AFTER: Duration = ms(11_000);
+/// The part of that which must pass under one leader, since the silence may have been control's.
+const GAP_UNDER_NEW_LEADER_AFTER: Duration = ms(4_000);
 const FORGOTTEN_AFTER: Duration = ms(60_000);
 /// How long the status remembers a clock's error.
 const OFFSET_SHOWS_FOR: Duration = ms(60_000);
@@ -43,6 +47,12 @@ impl Candidate {
     fn resumes_at(&self, time: Time) -> Option<Time> {
         let held = self.report.spans.iter().filter(|span| time < span.end).map(|span| span.start);
         Some(held.chain(self.report.capturing_since).min()?.max(time))
+    }
+
+    /// How long ago the settled frames end, at least.
+    fn unsettled_for(&self, settled: Time) -> Duration {
+        let gap = self.resumes_at(settled).map_or(0, |resumes_at| resumes_at - settled);
+        Duration::from_nanos(gap).saturating_add(self.report.health.spooled_for)
     }
 }
 
@@ -195,13 +205,22 @@ impl Candidates {
         };
         let rank = |candidate: &Candidate| {
             let TapReport { standby, leaving, health, .. } = &candidate.report;
-            let resumes_at = candidate.resumes_at(settled)?;
+            // A capture counts from a little after its start, but a writer's has already gone on.
+            let goes_on = is_writer(candidate) && candidate.is_capturing_at(settled + NEAR);
+            let resumes_at = if goes_on { settled } else { candidate.resumes_at(settled)? };
             let is_fit = !(*leaving || health.link_down) && overlaps(candidate);
             let is_ready = is_fit && candidate.is_capturing_at(settled);
             let newest = candidate.report.capturing_since.filter(|_| is_ready && !standby);
             Some((std::cmp::Reverse(resumes_at), newest, is_fit, is_writer(candidate), !standby))
         };
-        let ranked = self.present(now).filter(may_write).filter_map(|c| Some((rank(c)?, c)));
+        // It would give up the frames that follow the end, and hold time back while it looked.
+        let is_too_soon = |candidate: &Candidate| {
+            source.is_some_and(|source| source.standing == Standing::Ended)
+                && !(overlaps(candidate) || candidate.is_capturing_at(settled))
+                && candidate.unsettled_for(settled) < Duration::from_nanos(FAR)
+        };
+        let able = self.present(now).filter(may_write).filter(|it| !is_too_soon(it));
+        let ranked = able.filter_map(|candidate| Some((rank(candidate)?, candidate)));
         let ((resumes_at, ..), best) = ranked.max_by_key(|(rank, _)| *rank)?;
 
         let Some(source) = source.filter(|source| !source.standing.is_sealed()) else {
@@ -213,7 +232,10 @@ impl Candidates {
             writer.is_none() && !has_left && self.dead_session != Some(source.session);
         let last_heard = last_writer.map_or(opened_at, |it| it.heard_at);
         // After a cut of both, the writer may only be a little slower to return.
+        let is_long_gone =
+            last_writer.is_none() && best.unsettled_for(settled) >= GAP_PAST_SILENT_WRITER_AFTER;
         let (heard_for, silent_for) = match (has_gap, writer_is_silent) {
+            (true, true) if is_long_gone => (HEARD_WITHIN, GAP_UNDER_NEW_LEADER_AFTER),
             (true, true) => (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER),
             (true, false) => (GAP_AFTER, Duration::ZERO),
             (false, true) => (HEARD_WITHIN, HEARD_WITHIN),

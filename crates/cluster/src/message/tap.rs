@@ -13,6 +13,8 @@ pub(crate) const LONGEST_ABSENCE: Time = 600 * SECOND;
 /// A journal takes no batch of a live source that ends further after the keepers' time.
 pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
 
+/// How far apart two rings of one interface can date a frame.
+pub(crate) const NEAR: Time = SECOND / 20;
 /// Two copies of a mirror are at most 2 s apart, and two corrected clocks add a little.
 pub(crate) const FAR: Time = 2 * SECOND + SECOND / 4;
 /// A capture that has run for this long holds every frame that another copy may have just had.

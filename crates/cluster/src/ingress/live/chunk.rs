@@ -167,18 +167,23 @@ impl Chunk {
     }
 
     /// The same frames, later by `shift`.
-    pub fn shifted(self, shift: i64) -> Result<Self, SliceError> {
-        let later = |time: Time| time.saturating_add_signed(shift);
-        let chunks = [self];
-        let frames = Self::unshard(&chunks, chunks[0].encoding.sharder())?;
-        let fates: Vec<_> = frames.times().map(|time| Fate::Accepted(later(time))).collect();
-        let mut chunk = Self::rewrite(&chunks, frames, &fates);
-        let Self { outline, batch, tap: TapBatch { mark, blind_spans, .. }, .. } = &mut chunk;
+    pub fn shifted(&self, shift: i64) -> Result<Self, SliceError> {
+        let mut chunk = self.restamped(|time| time.saturating_add_signed(shift))?;
+        chunk.tap.mark.shift(shift);
+        Ok(chunk)
+    }
+
+    /// The same frames at other times. The mark keeps those of its capture.
+    pub fn restamped(&self, stamp: impl Fn(Time) -> Time) -> Result<Self, SliceError> {
+        let chunks = std::slice::from_ref(self);
+        let frames = Self::unshard(chunks, self.encoding.sharder())?;
+        let fates: Vec<_> = frames.times().map(|time| Fate::Accepted(stamp(time))).collect();
+        let mut chunk = Self::rewrite(chunks, frames, &fates);
+        let Self { outline, batch, tap: TapBatch { blind_spans, .. }, .. } = &mut chunk;
         let spans = blind_spans.iter_mut().flat_map(|span| [&mut span.from_ns, &mut span.until_ns]);
-        mark.shift(shift);
         let times = [&mut outline.from, &mut outline.until];
         let spots = batch.blind_spots.iter_mut().flat_map(|s| [&mut s.from_ns, &mut s.until_ns]);
-        times.into_iter().chain(spans).chain(spots).for_each(|time| *time = later(*time));
+        times.into_iter().chain(spans).chain(spots).for_each(|time| *time = stamp(*time));
         Ok(chunk)
     }
 

@@ -21,6 +21,7 @@ mod recording;
 mod report;
 mod segment;
 mod session;
+mod slew;
 mod spool;
 mod writer;
 
@@ -51,7 +52,7 @@ use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, GroupId, Map, Session, View};
-use crate::message::tap::{CaptureId, OVERLAP, TapNews};
+use crate::message::tap::{CaptureId, NEAR, OVERLAP, TapNews};
 use crate::message::tuning::ms;
 use crate::message::wire::Port;
 #[cfg(feature = "planted-bugs")]
@@ -243,7 +244,7 @@ impl TapIngress {
         let unsettled_from = if self.clock.is_calibrated() { settled } else { 0 };
         if self.spool.oldest_after(unsettled_from).is_some_and(|end| end + WRITE_AFTER <= time_now)
         {
-            self.spool.write_after(unsettled_from.saturating_sub(overlap::NEAR));
+            self.spool.write_after(unsettled_from.saturating_sub(NEAR));
         } else if now.uptime >= self.probe_at {
             self.probe_at = now.uptime + PROBE_DISK_EVERY;
             self.spool.probe();

@@ -8,13 +8,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use seine_batch::{Sharder, SliceError};
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
 use super::chunk::Chunk;
+pub(super) use crate::message::tap::NEAR;
 use crate::message::tap::{FAR, Landmark, OVERLAP, TapMark};
 
-/// How far apart two rings of one interface can date a frame.
-pub(super) const NEAR: Time = SECOND / 20;
 /// Two captures that date their machine's boot this closely give a frame the same time.
 const SAME_CLOCK: u64 = 5_000;
 
@@ -75,6 +74,23 @@ impl Window {
         let mut series = self.chunks.iter().map(|chunk| chunk.tap.mark.count.series);
         let is_shared = series.all(|series| series == mark.count.series);
         is_shared.then(|| boots.map_or(0, |(own, its)| own.at.saturating_sub(its.at)))
+    }
+
+    /// How much later its copy of the mirror is than the mark's. Either can hold one frame up, so
+    /// this is the median of a few.
+    pub fn delay(&self, mark: &TapMark) -> Option<i64> {
+        if self.skew(mark).is_some() {
+            return Some(0);
+        }
+        let delay_of = |landmark: Landmark| {
+            let place = usize::try_from(self.place_of(&landmark, FAR)?).ok()?;
+            let (places, chunk) = self.placed().find(|(places, _)| places.contains(&place))?;
+            let frames = Chunk::unshard(std::slice::from_ref(chunk), Sharder::new(0, 1)).ok()?;
+            frames.times().nth(place - places.start)?.checked_signed_diff(landmark.time)
+        };
+        let mut delays = Vec::from_iter(mark.landmarks().into_iter().filter_map(delay_of).take(3));
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied()
     }
 
     fn on_one_interface(&self, mark: &TapMark, skew: i64) -> Result<Seam, SliceError> {
@@ -145,7 +161,7 @@ impl Window {
         let is_final = !self.grows || !landmarks.iter().any(may_come);
         if is_read {
             self.gap_until(later)
-        } else if is_silent || is_final {
+        } else if is_final {
             Ok(Seam::Unknown { passed: self.span.end.min(later), is_gap: is_final && !is_clear })
         } else {
             Ok(WAIT)

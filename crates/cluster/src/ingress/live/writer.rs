@@ -14,6 +14,7 @@ use seine_rules::{Program, RuleSet};
 
 use super::chunk::{Chunk, Fate, Outline};
 use super::overlap::{Seam, Settled, Window};
+use super::slew::Slew;
 use super::spool::{Run, Spool};
 use crate::actor::Now;
 use crate::ingress::outgoing::Outgoing;
@@ -29,6 +30,8 @@ pub(super) struct Writer {
     mark: TapMark,
     until: Time,
     promised: Time,
+    /// Where the last takeover found the mark, by the time of the capture that went on.
+    seam_at: Time,
     /// The earliest time that the next frame can have.
     floor: Time,
     offered: u64,
@@ -58,6 +61,7 @@ impl Writer {
             mark: ledger.tap.clone().unwrap_or_default(),
             until: progress.observed(),
             promised: progress.promised,
+            seam_at: 0,
             floor: progress.last.map_or(0, |last| last + 1).max(progress.promised),
             offered: ledger.tap.as_ref().map_or(0, |_| ledger.file.mark.frames),
             rules: 0,
@@ -81,7 +85,8 @@ impl Writer {
     pub fn next(&mut self, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
         let TapMark { capture, next_chunk, .. } = self.mark;
         if let Some(chunk) = held.spool.load(capture, next_chunk) {
-            return self.fit(vec![chunk], &[], held).map(Some);
+            let slew = self.slew(self.seam_at.max(self.mark.until), &chunk, held);
+            return self.fit(vec![slew.apply(chunk)?], &[], held).map(Some);
         }
         let (runs, until) = (held.spool.runs(), self.until);
         let covering = runs.iter().filter(|run| run.span().contains(&until));
@@ -124,7 +129,7 @@ impl Writer {
     }
 
     /// Goes over to another capture.
-    fn splice(&self, window: Window, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
+    fn splice(&mut self, window: Window, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
         let seam = match self.mark.next_chunk {
             0 if window.span.start > self.until => Seam::Counted,
             0 => Seam::Whole(window.before(self.until)?),
@@ -156,18 +161,28 @@ impl Writer {
         let places =
             window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
         let settled: Vec<_> = places.map(|place| settled.has(place)).collect();
+        let skew = window.skew(&self.mark);
+        let delay = window.delay(&self.mark).filter(|_| gap.is_none() || skew.is_some());
+        #[cfg(feature = "planted-bugs")]
+        let delay = delay.filter(|_| !Bug::JumpAtSeam.is_planted());
+        self.seam_at = delay.map_or(0, |delay| self.mark.until.saturating_add_signed(delay));
         // What it refused before the seam was the other capture's to count.
-        let skew = window.skew(&self.mark).filter(|_| gap.is_none_or(|gap| gap.frames.is_some()));
-        let (seam_at, mut chunks) =
+        let skew = skew.filter(|_| gap.is_none_or(|gap| gap.frames.is_some()));
+        let (ours_from, mut chunks) =
             (passed.saturating_add_signed(skew.unwrap_or(0)), window.chunks);
-        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= seam_at);
+        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= ours_from);
         earlier.for_each(Chunk::forget_refusals);
-        let mut joined = self.fit(chunks.drain(taken).collect(), &settled, held)?;
+        let slew = self.slew(self.seam_at, &chunks[taken.start], held);
+        let chunks = chunks.drain(taken).map(|it| slew.apply(it)).collect::<Result<_, _>>()?;
+        let mut joined = self.fit(chunks, &settled, held)?;
         // A drop is dated late, so either capture may have left some to the other.
         if gap.is_none() && self.mark.last_drop.or(joined.tap.mark.last_drop).is_some() {
             joined.batch.kernel_drops += joined.count_before().since(self.mark.count).unwrap_or(0);
         }
-        joined.add_gap(gap);
+        joined.add_gap(gap.map(|gap| {
+            let [from_ns, until_ns] = [gap.from_ns, gap.until_ns].map(|time| slew.stamp(time));
+            BlindSpan { from_ns, until_ns, ..gap }
+        }));
         Ok(Some(joined))
     }
 
@@ -186,6 +201,15 @@ impl Writer {
             slices: Bytes::new(),
             hashes: Bytes::new(),
         })
+    }
+
+    /// How to stamp what goes on from the promise, for which `from` is the capture's time.
+    fn slew(&self, from: Time, next: &Chunk, held: &Holdings) -> Slew {
+        let slew = Slew::new(from, self.promised, next.tap.is_one_way == Some(false));
+        // An earlier time may fall under rules that it was no longer encoded for.
+        let earlier = || Chunk { first: next.first.map(|time| slew.stamp(time)), ..next.clone() };
+        let is_usable = slew.sets_back() && is_complete(&earlier(), self.floor, held);
+        if is_usable { slew } else { Slew::default() }
     }
 
     /// Makes one chunk of these, without the frames that are `settled`, and with none too early.
@@ -223,7 +247,7 @@ impl Writer {
         let fates: Vec<_> = frames.times().enumerate().map(fate).collect();
         let mut joined = Chunk::rewrite(&chunks, frames, &fates);
         chunks.pop();
-        for unsettled in chunks.iter().rev().take_while(|chunk| chunk.outline.until > self.until) {
+        for unsettled in chunks.iter().rev().take_while(|it| it.tap.mark.until > self.until) {
             joined.add_losses_of(unsettled);
         }
         Ok(joined)

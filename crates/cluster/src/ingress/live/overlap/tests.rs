@@ -2,6 +2,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use seine_capture::{Counters, Frame, Frames, Next, ReadError};
+use seine_model::SECOND;
 
 use super::*;
 use crate::actor::Now;
