@@ -10,7 +10,7 @@ use crate::check;
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, Source, WARM_UP};
 use crate::site::{Job, Site};
-use crate::traffic::{Repeats, add_repeats};
+use crate::traffic::{Repeats, add_repeats, both_halves};
 use crate::users::TapRecord;
 use crate::world::{LinkFault, Side};
 
@@ -180,6 +180,49 @@ fn takeovers_are_whole_if_a_frame_is_unique_and_list_a_short_gap_if_none_is() {
         let gaps: Vec<_> = receipt.blind_spans.iter().map(|gap| gap.frames).collect();
         assert_eq!(gaps, [None, None], "{delays:?}");
     }
+}
+
+/// The first tap's writer crashes for good beside a standby whose mirror is late.
+fn late_takeovers(taps: usize, delay: Time) -> impl Iterator<Item = Run> {
+    let is_busy_tap =
+        |it: &Source| it.feed == Feed::Live && !it.has_repeats && it.files[0].len() > 2_000;
+    let suits = move |it: &Scenario| it.sources.len() == taps && it.sources.iter().all(is_busy_tap);
+    Scenario::all_long_and_calm(suits).map(move |(mut scenario, rng)| {
+        scenario.sources.iter_mut().for_each(|source| source.mirror_delays = [0, 0]);
+        if let [only] = &mut scenario.sources[..] {
+            only.files[0] = both_halves(&only.files[0]).into();
+        }
+        (scenario.sources[0].has_standby, scenario.sources[0].mirror_delays) = (true, [0, delay]);
+        scenario.fault_level = FaultLevel::OneFault;
+        let mut run = Run::new(Site::new(scenario, rng));
+        run.wait_until(FAULT_AT * 2, |_| None).unwrap();
+        let writer = run.site.the(Job::Feeder(0));
+        run.site.world.kill(writer);
+        run.site.down_until[writer] = Duration::MAX;
+        run
+    })
+}
+
+#[test]
+fn a_late_mirror_stays_in_step_with_the_tap_that_has_the_other_halves() {
+    for delay in [SECOND * 13 / 10, 2 * SECOND] {
+        let run = || late_takeovers(2, delay).next().unwrap();
+        assert!(receipt(run()).1);
+        assert_eq!(Bug::JumpAtSeam.during(|| outcome(run()).0), Some(check::Promise::Innocent));
+    }
+}
+
+#[test]
+fn time_never_jumps_to_a_late_mirror_and_catches_up_where_that_has_both_halves() {
+    let run = late_takeovers(1, 2 * SECOND).next().unwrap();
+    let (record, wire) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].clone());
+    assert!(receipt(run).1);
+    let batches = &record.lock().sources[0].tap.batches;
+    let stamps = batches.values().flat_map(|batch| &batch.frames).map(|(time, _)| *time);
+    let in_order = wire.iter().zip(stamps).filter(|(it, _)| it.frame().time == it.due());
+    let times: Vec<_> = in_order.map(|(it, stamp)| (it.due(), stamp)).collect();
+    assert!(times.is_sorted_by(|a, b| b.1 - a.1 <= (b.0 - a.0) * 5 / 4 + 10));
+    assert_eq!(times.last().map(|(due, stamp)| stamp - due), Some(2 * SECOND));
 }
 
 #[test]

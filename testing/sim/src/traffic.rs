@@ -53,6 +53,16 @@ pub fn capture(
     frames
 }
 
+/// Without the pairs of addresses that show only one side, which make most taps count as one-way.
+#[cfg(test)]
+pub fn both_halves(frames: &[Captured]) -> Vec<Captured> {
+    let source = seine_capture::Source::new(Default::default());
+    let pair = |frame: &Captured| source.peek_pair(&frame.frame());
+    let pairs: std::collections::BTreeSet<_> = frames.iter().filter_map(pair).collect();
+    let is_answered = |it: &&Captured| pair(it).is_some_and(|(a, b)| pairs.contains(&(b, a)));
+    frames.iter().filter(is_answered).cloned().collect()
+}
+
 /// The wire's first few frames come round again and again, as a keepalive or a test loop does.
 pub struct Repeats {
     pub round: usize,

@@ -11,9 +11,9 @@ use seine_rules::RuleSet;
 
 use super::account::{Account, Input};
 use super::{Promise, Violation, reference};
-use crate::scenario::{Feed, Scenario, Source};
+use crate::scenario::{FaultLevel, Feed, Scenario, Source};
 use crate::traffic::Captured;
-use crate::users::Record;
+use crate::users::{Ingested, Record};
 
 const EACH_SILENCE: &str = "
 rule failed { on attempt_failed { alert client, client_port, server, server_port } }
@@ -41,29 +41,18 @@ struct Wire {
     accepted: BTreeSet<Time>,
     /// From the last accepted frame before each loss to the first after it, and each time away.
     losses: Vec<Range<Time>>,
+    /// The accepted frames that the wire carried more than once.
+    repeats: BTreeSet<Time>,
     /// When each TCP pair first acknowledged something, and whether only one side ever showed.
     conversations: Vec<(Time, bool)>,
 }
 
 impl Wire {
     fn of(source: &Source, account: &Account, absences: &[Absence]) -> Self {
-        let fates = match source.feed {
-            Feed::Live => fates_on_tap(&source.files[0], &account.frames),
-            _ => fates_in_file(account),
+        let (accepted, mut losses) = match source.feed {
+            Feed::Live => losses_on_tap(&source.files[0], &account.frames),
+            _ => losses_in_file(account),
         };
-        let accepted: Vec<_> = fates.iter().copied().flatten().collect();
-        let (mut losses, mut before) = (Vec::new(), 0usize);
-        for fate in &fates {
-            if fate.is_none() {
-                let from = before.checked_sub(1).map_or(0, |at| accepted[at]);
-                losses.push(from..accepted.get(before).copied().unwrap_or(Time::MAX));
-            }
-            before += usize::from(fate.is_some());
-        }
-        losses.dedup();
-        if source.feed == Feed::Live {
-            losses.extend(held_up(&source.files[0], &fates));
-        }
         // A tap that was away cannot know that nothing passed. Any frame of that time belies it.
         let uncounted = account.counted.blind_spans.iter().filter(|span| span.frames.is_none());
         let absent =
@@ -76,8 +65,14 @@ impl Wire {
             let inside = span.start + SLACK..span.end.saturating_sub(SLACK);
             !accepted.iter().any(|time| inside.contains(time))
         }));
+        let mut copies = BTreeMap::<_, usize>::new();
+        for frame in source.files[0].iter().filter(|_| source.has_repeats) {
+            *copies.entry(frame.frame().data).or_default() += 1;
+        }
+        let repeats = account.frames.iter().filter(|it| copies.get(it.frame().data) > Some(&1));
         Self {
             accepted: accepted.into_iter().collect(),
+            repeats: repeats.map(Captured::due).collect(),
             losses,
             conversations: conversations(account),
         }
@@ -96,19 +91,31 @@ impl Wire {
     }
 }
 
-/// For each frame on the wire, the time with which it was accepted.
-fn fates_on_tap(wire: &[Captured], accepted: &[Captured]) -> Vec<Option<Time>> {
-    let mut accepted = accepted.iter().map(Captured::frame).peekable();
-    let fate = |sent: &Captured| accepted.next_if(|next| next.data == sent.frame().data);
-    wire.iter().map(fate).map(|frame| Some(frame?.time)).collect()
+/// The times of the accepted frames, and the losses, given the first and the last place among
+/// `offered` frames that each can have had. Those differ only where frames are equal.
+fn losses_among(offered: usize, accepted: &[(Time, [usize; 2])]) -> (Vec<Time>, Vec<Range<Time>>) {
+    let befores = [(0, 0)].into_iter().chain(accepted.iter().map(|it| (it.0, it.1[0] + 1)));
+    let afters = accepted.iter().map(|it| (it.0, it.1[1])).chain([(Time::MAX, offered)]);
+    let apart = befores.zip(afters).filter(|(before, after)| before.1 < after.1);
+    (accepted.iter().map(|it| it.0).collect(), apart.map(|(a, b)| a.0..b.0).collect())
 }
 
-/// The times in which one capture lost frames, which the next then sent late and all at once.
-fn held_up(wire: &[Captured], fates: &[Option<Time>]) -> Vec<Range<Time>> {
-    let in_order = wire.iter().zip(fates).filter(|(sent, _)| sent.frame().time == sent.due());
-    let times: Vec<_> = in_order.filter_map(|(sent, fate)| Some((sent.due(), (*fate)?))).collect();
-    let bunched = times.windows(2).filter(|two| two[0].0 < two[1].0 && two[1].1 <= two[0].1 + 1);
-    bunched.map(|two| two[0].0..two[0].1).collect()
+fn losses_on_tap(wire: &[Captured], accepted: &[Captured]) -> (Vec<Time>, Vec<Range<Time>>) {
+    let is = |frame: &Captured, place: &usize| wire[*place].frame().data == frame.frame().data;
+    let (mut forwards, mut backwards) = (0..wire.len(), 0..wire.len());
+    let firsts = accepted.iter().map_while(|it| forwards.find(|place| is(it, place)));
+    let lasts: Vec<_> =
+        accepted.iter().rev().map_while(|it| backwards.rfind(|place| is(it, place))).collect();
+    let places = firsts.zip(lasts.into_iter().rev()).map(<[usize; 2]>::from);
+    let placed: Vec<_> = accepted.iter().map(Captured::due).zip(places).collect();
+    let (times, mut losses) = losses_among(wire.len(), &placed);
+    // The times in which one capture lost frames, which the next then sent late and all at once.
+    let sent = placed.iter().map(|&(time, [place, _])| (&wire[place], time));
+    let in_order = sent.filter(|(sent, _)| sent.frame().time == sent.due());
+    let both: Vec<_> = in_order.map(|(sent, time)| (sent.due(), time)).collect();
+    let bunched = both.windows(2).filter(|two| two[0].0 < two[1].0 && two[1].1 <= two[0].1 + 1);
+    losses.extend(bunched.map(|two| two[0].0..two[0].1));
+    (times, losses)
 }
 
 fn conversations(account: &Account) -> Vec<(Time, bool)> {
@@ -129,7 +136,7 @@ fn conversations(account: &Account) -> Vec<(Time, bool)> {
 }
 
 /// The account has already been checked against the frames. One with a wrong stamp is no loss.
-fn fates_in_file(account: &Account) -> Vec<Option<Time>> {
+fn losses_in_file(account: &Account) -> (Vec<Time>, Vec<Range<Time>>) {
     let mut source = seine_capture::Source::new(Zones::default());
     let grouper = Grouper::new(account.receipt.group_key.unwrap_or(0));
     let mut ranges = account.receipt.refusals.iter().peekable();
@@ -142,7 +149,10 @@ fn fates_in_file(account: &Account) -> Vec<Option<Time>> {
         });
         Some((!is_refused).then(|| source.accept(&frame, time).0.time))
     };
-    (1..).zip(account.frames.iter().map(Captured::frame)).filter_map(fate).collect()
+    let fates: Vec<_> =
+        (1..).zip(account.frames.iter().map(Captured::frame)).filter_map(fate).collect();
+    let accepted = fates.iter().enumerate().filter_map(|(at, fate)| Some(((*fate)?, [at; 2])));
+    losses_among(fates.len(), &accepted.collect::<Vec<_>>())
 }
 
 pub(super) fn blind_spots_fit_the_losses(
@@ -151,17 +161,15 @@ pub(super) fn blind_spots_fit_the_losses(
     accounts: &[Account],
     receipt: &Receipt,
 ) -> Result<(), Violation> {
-    // Which of several equal frames was lost, the frames alone cannot tell.
-    if scenario.sources.iter().any(|source| source.has_repeats) {
-        return Ok(());
-    }
     let wires: Vec<_> = scenario
         .sources
         .iter()
         .zip(accounts)
         .map(|(s, a)| Wire::of(s, a, &receipt.absences))
         .collect();
-    if wires.iter().all(|wire| wire.losses.is_empty()) && receipt.blind_spots().next().is_none() {
+    let is_whole = wires.iter().all(|wire| wire.losses.is_empty())
+        && scenario.sources.iter().all(|source| source.longest_delay() == 0);
+    if is_whole && receipt.blind_spots().next().is_none() {
         return Ok(());
     }
     let accepted = || accounts.iter().map(Account::input).collect();
@@ -169,8 +177,8 @@ pub(super) fn blind_spots_fit_the_losses(
     let mut unexcused = Receipt { absences: Vec::new(), ..receipt.clone() };
     unexcused.sources.iter_mut().for_each(|source| source.blind_spots.clear());
     only_a_loss_excuses(&wires, &silences(accepted(), unexcused), &seen)?;
-    // Wrong clocks and late mirrors move a try away from its answer.
-    if record.clocks_were_set || scenario.sources.iter().any(|it| it.longest_delay() > 0) {
+    // Wrong clocks move a try away from its answer.
+    if record.clocks_were_set {
         return Ok(());
     }
     no_loss_accuses(scenario, record, (accounts, &wires, receipt), &seen)
@@ -223,19 +231,37 @@ fn no_loss_accuses(
     (accounts, wires, receipt): (&[Account], &[Wire], &Receipt),
     seen: &[Alert],
 ) -> Result<(), Violation> {
-    let whole_from = |start: fn(&Account) -> Time| {
-        let sources = scenario.sources.iter().zip(accounts).map(|(source, account)| {
+    // How late each source's frames may be. A takeover that loses nothing learns its mirror's delay.
+    let delays =
+        scenario.sources.iter().zip(&record.sources).zip(accounts).map(|((it, got), account)| {
+            let stays_in_step = scenario.fault_level != FaultLevel::Storm
+                && it.mirror_delays[0] == 0
+                && account.counted.blind_spans.is_empty()
+                && got.tap.pauses.len() <= 1;
+            if stays_in_step { 0 } else { it.longest_delay() }
+        });
+    let delays: Vec<_> = delays.collect();
+    let skew = delays.iter().copied().max().unwrap_or(0);
+    // Each bit says whether a source is late throughout.
+    let whole_from = |start: fn(&Account) -> Time, late: usize| {
+        let sources = scenario.sources.iter().zip(accounts).zip(0..);
+        let sources = sources.map(|((source, account), bit)| {
             let (is_live, start) = (source.feed == Feed::Live, start(account));
-            let frames = source.files.concat().into_iter().filter(|frame| frame.due() >= start);
-            let frames = frames.map(|frame| if is_live { frame.at(frame.due()) } else { frame });
+            let delay = if late >> bit & 1 == 1 { delays[bit] } else { 0 };
+            let frames = source.files.concat().into_iter().filter(|it| it.due() + delay >= start);
+            let frames = frames.map(|it| if is_live { it.at(it.due() + delay) } else { it });
             (source.name.clone(), frames.collect())
         });
         silences(sources.collect(), Receipt::default())
     };
-    let mut all = whole_from(|_| 0);
-    // A flow that began before its source did can look different seconds later.
-    if scenario.sources.iter().any(|source| source.joins_at.is_some()) {
-        all.extend(whole_from(Account::start));
+    // A mirror that is later than another tap's parts tries from their answers without any fault.
+    let mut all = Vec::new();
+    for late in 0..if skew > 0 { 1 << scenario.sources.len() } else { 1 } {
+        all.extend(whole_from(|_| 0, late));
+        // A flow that began before its source did can look different seconds later.
+        if scenario.sources.iter().any(|source| source.joins_at.is_some()) {
+            all.extend(whole_from(Account::start, late));
+        }
     }
     let mut truth = BTreeMap::<_, BTreeSet<_>>::new();
     for Alert { rule, subject, .. } in all {
@@ -244,11 +270,15 @@ fn no_loss_accuses(
     let is_true = |rules: &[&str], alert: &Alert| {
         rules.iter().any(|rule| truth.get(*rule).is_some_and(|all| all.contains(&alert.subject)))
     };
-    // Before it has begun and once it has been stopped or sealed, a source is not missing.
+    // Before it has begun and once it has been stopped or sealed, a source is not missing. But a
+    // client that goes on is still not named for what a tap would have carried.
     let from = accounts.iter().map(Account::start).max().unwrap_or(0).saturating_add(SECOND);
-    let ends = record.sources.iter().map(|source| source.tap.stopped_at.unwrap_or(source.promised));
-    let is_any_sealed = record.sources.iter().any(|source| source.was_sealed);
-    let until = ends.min().filter(|_| !is_any_sealed).unwrap_or(0);
+    let first_end = |is_meant: fn(Feed) -> bool| {
+        let sources = scenario.sources.iter().zip(&record.sources).filter(|it| is_meant(it.0.feed));
+        let end = |it: &Ingested| it.tap.stopped_at.unwrap_or(it.promised);
+        sources.map(|(_, it)| if it.was_sealed { 0 } else { end(it) }).min().unwrap_or(Time::MAX)
+    };
+    let (until, files_until) = (first_end(|_| true), first_end(|feed| feed != Feed::Live));
     // No sample can show that a tap will carry its first halves while it is away.
     let is_unforeseeable = |alert: &Alert| {
         accounts.iter().zip(wires).any(|(account, wire)| {
@@ -263,12 +293,21 @@ fn no_loss_accuses(
                 })
         })
     };
+    // Nor can a try be matched with a loss on a tap that is further ahead than the manual allows.
+    let is_out_of_step = |alert: &Alert| {
+        let tried_at = wait_of(alert).start;
+        skew > SECOND / 10
+            && wires.iter().any(|wire| wire.has_loss_in(&(tried_at - skew..tried_at)))
+    };
     let is_false = |alert: &&Alert| match alert.rule.as_str() {
-        _ if !(from..until).contains(&alert.time) => false,
+        _ if !(from..files_until).contains(&alert.time) => false,
+        // A SYN that goes round in a loop is no client's try.
+        _ if wires.iter().any(|wire| wire.repeats.contains(&wait_of(alert).start)) => false,
+        "unconfirmed" if alert.time >= until => false,
         // A SYN that its client never follows up is a miss, whether or not it was answered.
         "failed" => !is_true(&["failed", "missed", "refused"], alert),
         "unconfirmed" | "followed_up" => {
-            !is_true(&["unconfirmed"], alert) && !is_unforeseeable(alert)
+            !is_true(&["unconfirmed"], alert) && !is_unforeseeable(alert) && !is_out_of_step(alert)
         }
         _ => false,
     };

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use seine_capture::Refusal;
 use seine_cluster::frame_hash;
-use seine_detect::{BlindSpan, SourceReceipt};
+use seine_detect::{BlindSpan, Reach, SourceReceipt};
 use seine_model::{SECOND, Time};
 
 use super::{Promise, Violation};
@@ -18,6 +18,9 @@ const CLOCK_ERROR: Time = SECOND * 3 / 10;
 
 /// How far apart two copies of a mirror may be, with room for their clocks.
 const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
+
+/// How long a tap may go on shedding once an overload is over.
+const DRAINS_IN: Time = SECOND;
 
 /// Whether a gap is that of a takeover between two machines that shared no unique frame.
 fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
@@ -88,13 +91,26 @@ pub(super) fn accepted_frames(
         // The old writer may come back with the frames, or the count of them, that a takeover has given up.
         let seams = gaps.iter().filter(|gap| is_unprovable(gap, source, tap));
         let given_up: u64 = seams.map(|gap| due_in(gap.from_ns - delay..gap.until_ns)).sum();
-        let is_excused = is_only_late && *refused <= passed + given_up;
+        let is_shed_in_overload = !record.overloaded.is_empty()
+            && receipt.refusals.iter().all(|range| range.reason == Refusal::Overload)
+            && receipt.blind_spots.iter().filter(|it| it.reach != Reach::Handshakes).all(|it| {
+                record.overloaded.start <= it.from_ns
+                    && it.until_ns <= record.overloaded.end + DRAINS_IN
+            });
+        let is_excused = is_only_late && *refused <= passed + given_up || is_shed_in_overload;
         let wire_end = scenario.trace.start_time() + scenario.trace.duration();
-        let others: Vec<_> =
-            blind_spans.iter().filter(|span| !is_unprovable(span, source, tap)).collect();
+        // Once all have been told to stop, no ingress is bound to capture until one has started again.
+        let follows_an_end = |gap: &&BlindSpan| {
+            let is_its = |pause: &(Time, _)| pause.0.abs_diff(gap.from_ns) <= delay;
+            tap.was_deserted && gap.length() <= LONGEST_SEAM && tap.pauses.iter().any(is_its)
+        };
+        let (after_ends, others): (Vec<&BlindSpan>, Vec<&BlindSpan>) = blind_spans
+            .iter()
+            .filter(|gap| !is_unprovable(gap, source, tap))
+            .partition(follows_an_end);
         let are_true_gaps = others.len() <= tap.gaps_after_traffic
             && others.iter().all(|span| span.until_ns > wire_end)
-            && *missed <= given_up;
+            && *missed <= given_up + after_ends.iter().filter_map(|gap| gap.frames).sum::<u64>();
         let is_whole = *kernel_drops == 0
             && (*refused == 0 || is_excused)
             && (are_true_gaps || tap.was_unwatched);
@@ -103,7 +119,7 @@ pub(super) fn accepted_frames(
         let mut in_order = accepted.iter().filter(|(frame, _)| frame.frame().time == frame.due());
         // Frames of one time that two chunks share are set apart by a nanosecond. An earlier copy
         // of the wire that takes over goes on from the end of a later one's chunk.
-        let latest = if delay > 0 { delay + CLOCK_ERROR } else { 0 } + tolerance + 10;
+        let latest = delay + tolerance + 10;
         let is_at = |frame: &Captured, time: Time| {
             (frame.due() - tolerance - 10..=frame.due() + latest).contains(&time)
         };

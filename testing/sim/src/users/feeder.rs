@@ -14,8 +14,8 @@ use seine_model::{SECOND, Time};
 
 use super::ClientEnv;
 use crate::check::Promise;
-use crate::scenario::{Feed, Source};
-use crate::traffic::{File, Pipe};
+use crate::scenario::{FaultLevel, Feed, Source};
+use crate::traffic::{Captured, File, Pipe};
 use crate::world::Program;
 
 const STANDBY_ASKS_EVERY: Duration = Duration::from_millis(200);
@@ -134,7 +134,17 @@ impl Feeder {
         let ingested = &mut self.env.record.lock().sources[self.source];
         let (confirmed_before, fed_until) = (ingested.confirmed_batches, ingested.fed_until);
         let fed_until = fed_until.max(self.env.scenario.trace.start_time());
-        if fed_until + NEXT_FILE_WITHIN <= self.env.true_wall(now) {
+        // In the middle of a file, a tap waits as long as for any source.
+        let is_inside = |file: &Arc<[Captured]>| {
+            let [first, last] = [0, file.len() - 1].map(|at| file[at].due());
+            (first + SECOND / 2..last - SECOND).contains(&fed_until)
+        };
+        let is_mid_file = ingested.promised < fed_until && files.iter().any(is_inside);
+        let patience = match is_mid_file && self.env.scenario.fault_level != FaultLevel::Storm {
+            true => self.env.scenario.charter.shape.tuning.leave_source_after_ms * 1_000_000,
+            false => NEXT_FILE_WITHIN,
+        };
+        if fed_until + patience <= self.env.true_wall(now) {
             ingested.idle_from.get_or_insert(fed_until);
         }
         let ingress = Ingress::new(tap, session, options);

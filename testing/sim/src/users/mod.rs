@@ -6,6 +6,7 @@ mod reader;
 mod tap;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub struct Record {
     pub lost: Option<(Duration, String)>,
     pub wants_rules: bool,
     pub clocks_were_set: bool,
+    /// The packet time in which a shard last took all of its worker's time, which is an overload.
+    pub overloaded: Range<Time>,
     pub keeper_clocks_were_set: bool,
     pub rules: Option<Vec<ScheduledRules>>,
     /// Whether the sources that start together have their sessions.
