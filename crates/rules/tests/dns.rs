@@ -65,6 +65,11 @@ fn mistyped_domains_among_good_ones_raise_nothing() {
 }
 
 #[test]
+fn nor_does_a_resolver_whose_users_miss_a_quarter() {
+    assert_eq!(look_ups(5000, 30, 25, 0), NOTHING);
+}
+
+#[test]
 fn neither_do_missing_policies() {
     let policy = |run: &mut Run, rng: &mut Rng| {
         send(run, Nxdomain, 0, TXT, &format!("_dmarc.{}.com", wordy(rng)));
