@@ -29,6 +29,7 @@ use crate::store::{Central, Partition};
 fn charter() -> Charter {
     let shape = Shape {
         secret: 7,
+        password_key: Some([5, 6]),
         shards: 2,
         journals: 1,
         partitions: 2,
@@ -138,11 +139,11 @@ fn a_reader_learns_no_secret_and_no_nonce() {
         let watch = pack(&control::Query::Watch(Watch { who, map_version: None, seen: 0 }));
         let news = control.call(role, Path::Direct, Verb::Query, watch).ok()?;
         let map = wire::unpack::<News>(&news).unwrap().0.map.unwrap();
-        Some((map.shape.secret, map.sources[&0].writer))
+        Some((map.shape.secret, map.shape.password_key, map.sources[&0].writer))
     };
     let ingress = || Watcher::Ingress(Session { source: 0, number: 0 });
-    assert_eq!(watch(Role::Ingress, ingress()), Some((7, 9)));
-    assert_eq!(watch(Role::Reader, Watcher::Reader), Some((0, 0)));
+    assert_eq!(watch(Role::Ingress, ingress()), Some((7, Some([5, 6]), 9)));
+    assert_eq!(watch(Role::Reader, Watcher::Reader), Some((0, None, 0)));
     assert_eq!(watch(Role::Reader, ingress()), None);
     assert_eq!(watch(Role::Reader, Watcher::Worker(Default::default())), None);
 }

@@ -108,8 +108,10 @@ impl Scenario {
     pub fn draw(rng: &mut Rng) -> Self {
         let (fault_level, seconds) = Self::draw_fault_level_and_length(rng);
         let replicas = pick(rng, &[3, 3, 3, 3, 5]);
+        let secret = rng.u64(..);
         let shape = Shape {
-            secret: rng.u64(..),
+            secret,
+            password_key: secret.is_multiple_of(2).then_some([secret, !secret]),
             shards: pick(rng, &[8, 8, 13, 32]),
             journals: rng.u16(1..=2),
             partitions: pick(rng, &[1, 1, 2, 2, 3]),

@@ -52,6 +52,10 @@ impl fmt::Display for GroupId {
 pub struct Shape {
     /// Keys the hashes that place packets and keys, so that attackers cannot aim them.
     pub secret: u64,
+    /// Keys the digests of passwords. A cluster from before 0.3.0 has none, and goes on deriving it
+    /// from `secret`, since its stored digests must stay comparable.
+    #[serde(default)]
+    pub password_key: Option<[u64; 2]>,
     pub shards: u16,
     pub journals: u16,
     pub partitions: u16,
@@ -80,6 +84,7 @@ impl Shape {
     pub(crate) fn smallest() -> Self {
         Self {
             secret: 0,
+            password_key: None,
             shards: 1,
             journals: 1,
             partitions: 1,
@@ -251,6 +256,7 @@ impl Map {
         let [shards, journals, partitions, vaults] = [1; 4];
         let shape = Shape {
             secret: 0,
+            password_key: None,
             shards,
             journals,
             partitions,
@@ -299,7 +305,7 @@ impl Map {
     /// For a reader, who could aim traffic at one shard with the secret, and number its calls as an
     /// ingress does with a writer's nonce.
     pub(crate) fn redact(&mut self) {
-        self.shape.secret = 0;
+        (self.shape.secret, self.shape.password_key) = (0, None);
         self.sources.values_mut().for_each(|source| source.writer = 0);
     }
 

@@ -78,10 +78,11 @@ impl Slot {
         detector: Arc<Detector>,
         shape: &Shape,
     ) -> Result<Self, ShardError> {
-        let shard = match blob {
+        let mut shard = match blob {
             [] => Shard::new(detector, shape.secret),
             blob => Shard::load(detector, shape.secret, blob)?,
         };
+        shape.password_key.into_iter().for_each(|key| shard.set_password_key(key));
         let (time, tally) = (checkpoint.time, tally(&shard));
         Ok(Self {
             id: checkpoint.shard,

@@ -103,6 +103,7 @@ impl ShapeArgs {
         let one_or = |spread| if keepers > replicas.into() { spread } else { 1 };
         let shape = Shape {
             secret: random(),
+            password_key: Some([random(), random()]),
             shards: self.shards.unwrap_or(256),
             journals: self.journals.unwrap_or(one_or(keepers)),
             partitions: self.partitions.unwrap_or(one_or(Self::spread_partitions(keepers))),
