@@ -27,5 +27,5 @@ The guess before this run was that journal bytes would be the cost, at about 4 n
 came out at 6 a packet, a third of the goal, and the keepers still took 200 ns. See
 [cluster-cpu.md](cluster-cpu.md) for where that went.
 
-Its successor at the end of the first round of work, `8628b7e`, did 1.65 times its packets per CPU-second when paced, and
+A later commit, `8628b7e`, did 1.65 times its packets per CPU-second when paced, and
 1.43 times at full speed. `3366b81` did 2.4 and 2.0 times. [The performance page](earlier-figures.md) has those runs.

@@ -56,3 +56,25 @@ FreeRDP and Hydra, and vsftpd, Postfix, Dovecot, telnetd, Samba, MariaDB, Postgr
 server. The answer of each follows from the password that its client was given. The limits for sessions were checked on
 these same scenes, and none is held out. They are in the tests, where they are also split, thinned, saved, moved to another
 port and damaged. No Windows server was at hand, for SMB or for RDP.
+
+## How commands and replies are read
+- Replies answer commands in order (IMAP: by tag). A 1xx reply, a greeting, and a reply with no
+  command waiting answer nothing. POP3's first `+OK` is its greeting only if the SYN-ACK was seen.
+- Commands are read as the most lenient servers read them: after any white space, with any white
+  space between the words, and with any number of carriage returns at the end.
+- Bodies, chunks, mail messages, POP3 listings and IMAP literals are skipped, whatever they hold.
+  Responses to HEAD, 204, 304 and a successful CONNECT have no body.
+- A flow remembers up to 4,096 logins that await a reply, in at most 1.3 MB. The limit is 2,048 for FTP and POP3,
+  1,024 for IMAP and Redis, 256 for SIP and 64 for SMB. Beyond it, FTP, SMTP and POP3 give later logins
+  no verdict, Redis gives them no user, and the others drop the oldest.
+
+A gap wholly inside a body, chunk or literal of known length is skipped. Any other gap drops all
+unanswered commands, and reading resumes at the next line that starts a known command or a reply.
+The last USER stays. DNS over TCP stops in the gap's direction. TLS stops, and so does SSH unless
+the gap is inside a record of its handshake.
+
+HTTP requests are read as the most lenient of nginx, Apache and BusyBox reads them. Any line between two
+messages starts a request, whatever its method. Lines may end in a bare line feed, headers may be
+folded, and blanks or zeros of any length may pad a method, a header, a length or a chunk's size.
+Credentials with a control character in them count as a try, though perhaps without a user. Nothing
+after a `101 Switching Protocols` is HTTP.

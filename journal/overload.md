@@ -45,7 +45,7 @@ schedule, which moves in steps of 200 ms, accepted 0.3 to 0.9 Mpps. Judging by p
 Alerts were over 5 s late either way. Nothing in ingress can fix that.
 
 ## A starved node
-Two outside runs broke the table of verdicts in opposite ways.
+Two runs on real processes broke the table of verdicts in opposite ways.
 
 - With the only worker running 1 ms in 100, alerts came 18 s late and nothing was refused. Saves came seconds apart, and each
   gap of 2 s counted as a new outage, which started the judgement afresh.

@@ -4,7 +4,7 @@ This replaces the design in `payload-thinning.md`, whose HTTP scan survives in i
 
 ## The problem
 Ingress chose bytes by port, with no state, and the reference thinned too. So equality could not show
-thinning's faults (two padded requests in `shared/verdicts` were misread by both), protocols were unread
+thinning's faults (two padded requests of the test captures were misread by both), protocols were unread
 off their ports, and a `tls_hello` rule shipped every upload: 72 bytes a packet instead of 6.
 
 A source may see one direction only, or part of it, and may be restarted at any packet.
@@ -69,3 +69,10 @@ The first prefilter looked at two bytes, and let 17% of ciphertext through to th
 fourth byte for the text protocols made that 4.7%. On a busy machine, three alternating runs gave 43 to
 63 ns for 0.1.0's parsing and encoding, and 74 to 125 ns for this design as first built, with the new
 encapsulations included. The table's cache miss and two unpredictable branches were the largest parts.
+
+## A source in doubt
+A source remembers a few numbers for each direction of a TCP flow, for at most 917,504 directions.
+
+That memory is never saved. For `flow.tcp_idle` after a restart, or after it has run out of
+room, a source is therefore in doubt about each direction that it meets. It ships everything until 16 KiB have come in
+a row, and from there on whatever HTTP or SSH could need. On TLS's ports it ships only text and the client's first bytes.
