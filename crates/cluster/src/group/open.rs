@@ -212,9 +212,10 @@ impl<M: StateMachine> Open<M> {
     }
 
     fn compact(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
+        self.snapshot_timer.hinted_bytes = self.machine.snapshot_bytes_hint();
         if self.loan.is_none() && self.snapshot_timer.is_time(env, M::IS_COSTLY, &mut self.replica)
         {
-            let bytes = self.snapshot_timer.last_bytes;
+            let bytes = self.snapshot_timer.expected_bytes();
             self.run_job(env, bytes, |machine| Ok(Some(machine.snapshot())))?;
         }
         if self.snapshots.is_empty() || self.loan.is_some() {

@@ -17,23 +17,29 @@ const HUGE_PIECES: u64 = 128;
 
 #[derive(Default)]
 pub(super) struct SnapshotTimer {
-    pub last_bytes: u64,
+    last_bytes: u64,
+    /// What the machine expects of the next. In a flood that is several times the last.
+    pub hinted_bytes: u64,
     log_bytes: u64,
 }
 
 impl SnapshotTimer {
     pub fn after(snapshot: &[u8]) -> Self {
-        Self { last_bytes: snapshot.len() as u64, log_bytes: 0 }
+        Self { last_bytes: snapshot.len() as u64, ..Self::default() }
     }
 
     pub fn count_entry(&mut self, entry: &[u8]) {
         self.log_bytes += entry.len() as u64 + ENTRY_OVERHEAD_BYTES;
     }
 
+    pub fn expected_bytes(&self) -> u64 {
+        self.last_bytes.max(self.hinted_bytes)
+    }
+
     /// How many followers of a costly machine apply all along. While the state is small, any of them
     /// can build it during an election.
     pub fn standbys(&self, env: &ReplicaEnv) -> usize {
-        match self.last_bytes / env.piece_bytes() {
+        match self.expected_bytes() / env.piece_bytes() {
             ..LARGE_PIECES => 0,
             LARGE_PIECES..HUGE_PIECES => 1,
             HUGE_PIECES.. => usize::MAX,
@@ -43,7 +49,7 @@ impl SnapshotTimer {
     /// A large snapshot waits until another member leads and this one has caught up, or else until
     /// the log is twice its usual length.
     pub fn is_time(&self, env: &ReplicaEnv, is_costly: bool, replica: &mut Replica) -> bool {
-        let is_large = self.last_bytes >= LARGE_PIECES * env.piece_bytes();
+        let is_large = self.expected_bytes() >= LARGE_PIECES * env.piece_bytes();
         let wanted = &env.view.map.groups[&env.group].wanted;
         let interval_bytes = self.interval_bytes(env, is_costly);
         let is_due = self.log_bytes >= interval_bytes;

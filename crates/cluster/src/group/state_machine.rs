@@ -80,6 +80,11 @@ pub(crate) trait StateMachine: Send + 'static {
     /// The state, less whatever is read from the log by index.
     fn snapshot(&self) -> Bytes;
 
+    /// A rough size for the next snapshot, where it can differ much from the last.
+    fn snapshot_bytes_hint(&self) -> u64 {
+        0
+    }
+
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection>;
 
     /// The oldest entry that is still read from the log.

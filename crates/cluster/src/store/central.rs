@@ -108,6 +108,10 @@ impl StateMachine for Central {
         self.merge.snapshot(&(self.offset, &self.held))
     }
 
+    fn snapshot_bytes_hint(&self) -> u64 {
+        self.merge.snapshot_bytes_hint()
+    }
+
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         (self.offset, self.held) = self.merge.restore(&snapshot)?;
         Ok(())

@@ -200,6 +200,11 @@ impl<T: Tier> Merge<T> {
         snapshot.into()
     }
 
+    /// The built-in rules' tables save to between a quarter and a third of their memory.
+    pub fn snapshot_bytes_hint(&self) -> u64 {
+        self.tier.as_ref().map_or(0, T::memory_bytes) as u64 / 4
+    }
+
     /// Returns what was `held` with the snapshot.
     pub fn restore<H: Stored>(&mut self, snapshot: &Bytes) -> Result<H, Rejection> {
         let ((inbox, held), saved): ((Inbox, H), _) = stored::load(snapshot)?;

@@ -161,6 +161,10 @@ impl StateMachine for Partition {
         self.merge.snapshot(&self.held)
     }
 
+    fn snapshot_bytes_hint(&self) -> u64 {
+        self.merge.snapshot_bytes_hint()
+    }
+
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         let held: Unforwarded = self.merge.restore(&snapshot)?;
         let mut moments = held.updates.iter().map(|(order, _)| order.moment);
