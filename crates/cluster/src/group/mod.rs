@@ -18,7 +18,7 @@ use seine_replica::{Config, Disk, Replica};
 
 pub use self::background::Background;
 use self::open::Open;
-use self::snapshots::SnapshotTimer;
+use self::snapshots::{QUICK_PIECES, SnapshotTimer};
 use crate::actor::vitals::Vitals;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::group::state_machine::{Rejection, StateMachine};
@@ -105,7 +105,7 @@ impl<M: StateMachine> Group<M> {
         config.heartbeat = HEARTBEAT_EVERY;
         config.segment_bytes = tuning.log_file_bytes;
         config.chunk_bytes = tuning.transfer_piece_bytes as usize;
-        config.quick_bytes = u64::MAX;
+        config.quick_bytes = QUICK_PIECES * tuning.transfer_piece_bytes;
         #[cfg(feature = "planted-bugs")]
         {
             config.skip_backlog = crate::planted::Bug::SkipBacklog.is_planted();

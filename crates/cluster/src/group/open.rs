@@ -73,7 +73,7 @@ impl<M: StateMachine> Open<M> {
         let leader_due = self.lead(env, now, out);
         self.compact(env)?;
         if M::IS_COSTLY {
-            self.replica.want_standbys(0);
+            self.replica.want_standbys(self.snapshot_timer.standbys(env));
         }
         Ok(match self.loan {
             Some(_) => self.replica.deadline().min(now.uptime + POLL_EVERY),
