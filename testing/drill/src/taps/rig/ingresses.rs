@@ -24,6 +24,18 @@ pub(super) const EXIT_WITHIN: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy)]
 pub struct Ingress(usize);
 
+fn forbid_ebpf(command: &mut Command) {
+    const SYS_ADMIN_AND_BPF: [libc::c_ulong; 2] = [21, 39];
+
+    // SAFETY: the calls take no pointer and no lock. A kernel that lacks a capability refuses.
+    unsafe {
+        command.pre_exec(|| {
+            SYS_ADMIN_AND_BPF.iter().for_each(|&each| _ = libc::prctl(libc::PR_CAPBSET_DROP, each));
+            Ok(())
+        });
+    }
+}
+
 impl Rig<'_> {
     /// Starts an ingress for each of two taps, and waits until the cluster has both sources.
     pub fn attach(&mut self, flags: &[&str]) -> Result<[Ingress; 2], Error> {
@@ -52,6 +64,11 @@ impl Rig<'_> {
             command.args(["--ring", SHORT_FORM_RING]);
         }
         cable.lend_clock(command.args(flags).gid(network::group(cable.tap)))?;
+        // Both ways to capture are in every case, and the seed picks which takes over from which.
+        let number = self.ingresses.len() as u32;
+        if (self.plan.seed.rotate_right(number / 2) ^ u64::from(number)) & 1 == 1 {
+            forbid_ebpf(&mut command);
+        }
         self.start_ingress(command)
     }
 
