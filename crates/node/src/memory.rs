@@ -24,7 +24,7 @@ pub fn default_limit(role: Role, local_keepers: Option<usize>) -> MemoryLimit {
 }
 
 /// The machine's memory, or the limit of this process's control group if that is less.
-fn usable_bytes() -> u64 {
+pub fn usable_bytes() -> u64 {
     let system = rustix::system::sysinfo();
     let machine = system.totalram as u64 * u64::from(system.mem_unit);
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();

@@ -22,9 +22,11 @@ const GATHER_UNDER_PER_S: f64 = 900_000.0;
 const GATHER_AFTER: Duration = Duration::from_secs(2);
 const RATE_OVER: Duration = Duration::from_millis(80);
 
-/// The size of each of so many rings, unless the user has chosen one.
-pub fn default_ring_bytes(rings: usize) -> u64 {
-    (spare_bytes() / rings.max(1) as u64).clamp(FIRST_RING_BYTES, MOST_DEFAULT_BYTES)
+/// The size of each of so many rings, unless the user has chosen one. A hook's ring takes a power
+/// of two, which counts against a control group's limit.
+pub fn default_ring_bytes(rings: usize, limit_bytes: u64) -> u64 {
+    let share = spare_bytes().min(limit_bytes / 4) / rings.max(1) as u64;
+    (1 << share.max(1).ilog2()).clamp(FIRST_RING_BYTES, MOST_DEFAULT_BYTES)
 }
 
 /// What rings may take: a quarter of the free memory, since the kernel can never page them out.

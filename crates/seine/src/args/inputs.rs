@@ -64,7 +64,9 @@ impl InputArgs {
     }
 
     pub fn inputs_with(&self, RingArgs { ring }: &RingArgs) -> anyhow::Result<Vec<Input>> {
-        let ring_bytes = ring.unwrap_or_else(|| default_ring_bytes(self.interfaces.len()));
+        let ring_bytes = ring.unwrap_or_else(|| {
+            default_ring_bytes(self.interfaces.len(), seine_node::memory::usable_bytes())
+        });
         let interfaces = self.interfaces.iter().map(|text| Input::interface(text, ring_bytes));
         let mut inputs = interfaces.collect::<anyhow::Result<Vec<_>>>()?;
         for argument in &self.read {
