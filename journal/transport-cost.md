@@ -33,3 +33,6 @@ mio with one thread an endpoint, and rustls's ordinary API on ring.
 aws-lc-rs looks 10 to 25% cheaper a byte on this processor. I kept ring for its smaller build; switching touches only `tls.rs` and the crate's features. rustls now marks its ring provider deprecated for lack of a post-quantum key exchange, which is a second reason to revisit it.
 
 For callers: a lone frame costs as much as 100 KB of payload, so send few frames. An idle endpoint with one connection costs about 130 µs a second, both ends counted.
+
+## The memory of a connection
+A connection holds at most one unfinished incoming frame, its queue plus one frame, and about 256 KiB of encrypted output. Frames for a full queue are dropped. The memory of large frames is kept for 2 s to be used again, 64 MiB at most. A process raises its limit on open files to the hard limit.

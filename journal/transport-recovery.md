@@ -27,3 +27,14 @@ With 128 KiB frames, no option lost a connection at round trips of 0.1, 0.5 or 2
 The last row. Four times a second the network thread reads `TCP_INFO` and counts timeouts in a row, which the kernel already scales to the round trip. A window that is full but whose probes are answered does not count. Each check that sees both retransmissions and progress earns one more timeout, and each clean one takes one back. `TCP_RTO_MAX_MS` needs Linux 6.15, so it cannot be the only mechanism; older kernels get the row above.
 
 Connecting has the same conflict: a short timeout finds a healed path soon, but fails for ever on a slow one. So attempts overlap. A new one starts every 0.4 s, the earlier ones go on for up to 4 s, and the first to connect wins.
+
+## What happens in each fault
+| Fault | What happens |
+|---|---|
+| The path is cut while data is in flight | The connection is closed after three retransmissions in a row go unanswered, under 2 s on a LAN. A path that has been losing packets and still delivering gets up to seven. |
+| The path is cut while idle | The connection is closed after ten unanswered probes, a second apart. |
+| The peer restarts or loses power | The first probe or retransmission that reaches its new kernel ends the connection. |
+| The peer is paused | The connection stays open and its queue waits. |
+| The peer cannot be reached | While there is something to send, a new attempt starts every 0.4 s. Each round resolves the name again and is reported as failed after 4 s. |
+
+Frames flow again by themselves when the path is back. On a lossy link that is quicker with Linux 6.15 or later, which lets Seine cap the time between retransmissions.
