@@ -22,7 +22,8 @@ Settings, with their defaults:
   scan=0 hammer=0 flood=0 elephant=0   Hot keys, each at so many a second
   pair=0                               One address pair's share of new flows
   tiny cut                             Shrink encrypted payloads; leave them out of the capture
-  encap=none                           vlan qinq mpls pppoe ipip gre erspan vxlan geneve gtpu
+  encap=none                           vlan qinq mpls pppoe ipip gre erspan vxlan geneve gtpu mixed
+  carrier                              A carrier's mix: five times the new flows, and encap=mixed
   start=1799063997                     In Unix seconds
 
 Examples:
