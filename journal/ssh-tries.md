@@ -39,18 +39,3 @@ server was built without PAM, so its six scenes with prompts did not run as plan
   handshake and the reader then goes by whose turn it is. One cut of a 44-byte message into 16 and 28
   does not. Going by turns always would fix that, but would count nothing when one direction's tap
   runs ahead of the other.
-
-## What is miscounted
-These cases have the same sizes and times as other traffic, and are miscounted:
-
-| case | effect |
-|---|---|
-| A client asks for the methods of a user with a long name (9 bytes or more, or 13 under some ciphers), and leaves or sends a password no longer than that request. | It counts as one failure. |
-| A password is sent to a server that takes none. | It counts as a failure, though the server logs none. |
-| A library sends a wrong password without asking for the methods, then a longer one, and the server does not delay its refusals. | The first is missed. |
-| A program sends a password where its defaults would ask for a prompt, and the server offers prompts and does not delay its refusals. | That one is missed, unless it is the only try of OpenSSH or AsyncSSH. |
-| OpenSSH offers an Ed25519 key under AES, or for a user of 9 to 16 bytes, and then leaves or sends a password as quickly. | The key counts as a failure. |
-| A server sends its banner together with the success of the first request, and the client leaves at once. | It counts as a failure. |
-| A client pads its passwords to the size of a key. | It gives `key_refused`, and no failures. |
-| A connection ends without FIN or RST. | A try that was held back is missed. |
-| One message is cut into two segments that could each be a message. | A verdict can be missed or wrong. |
