@@ -8,7 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 use seine_cluster::{Clocks, EARLY, MemoryLimit, WorkerNode, WorkerOptions};
 use seine_net::Task;
 
-use crate::driver::{Driver, now, random};
+use crate::driver::{Driver, random, uptime};
 use crate::thread_pool::ThreadPool;
 use crate::{Access, Error};
 
@@ -26,7 +26,7 @@ fn keep_watch(driver: &Driver<WorkerNode>) -> Task {
     let (watchdog, mut wire) = (driver.actor.watchdog(), driver.wire.clone());
     let task = wire.task();
     let look = move || {
-        watchdog.look(now().uptime, cpu_time(), &mut wire);
+        watchdog.look(uptime(), cpu_time(), &mut wire);
         Some(Instant::now() + LOOK_EVERY)
     };
     task.start(EARLY, look).expect("a node cannot run without threads");
@@ -55,7 +55,7 @@ pub fn run_worker(
         nonce: random(),
         executor: Some(Box::new(ThreadPool::default())),
     };
-    let clocks = Clocks { uptime: || now().uptime, cpu: cpu_time };
+    let clocks = Clocks { uptime, cpu: cpu_time };
     let node = WorkerNode::new(options).with_memory(memory).with_clocks(clocks);
     let driver = Driver::dialing_as(&name, Box::new(node), access)?;
     let (watch, mut stopping_since) = (keep_watch(&driver), None::<Instant>);

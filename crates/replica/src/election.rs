@@ -38,9 +38,13 @@ impl ElectionTimer {
         now < self.lease_until
     }
 
-    pub fn heard_leader(&mut self, now: Duration) {
-        self.lease_until = now + self.election;
-        self.wait_in_full(now);
+    /// Should it go silent, members stand in the order of their `rank`. Groups that had one leader
+    /// then get one again, sooner than random timeouts would give it.
+    pub fn heard_leader(&mut self, now: Duration, rank: usize) {
+        (self.lease_until, self.expedite_until) = (now + self.election, now);
+        let turn = self.election / 5;
+        let after_others = turn * rank.min(4) as u32;
+        self.due = self.lease_until + after_others + self.random.random_range(turn / 4..=turn / 2);
     }
 
     pub fn wait_in_full(&mut self, now: Duration) {

@@ -31,15 +31,17 @@ const MAX_UNSENT_PIECES: u64 = 64;
 const BATCHES_PER_COMMIT: u64 = 10;
 /// A larger share of a transfer piece costs more to send twice than to commit at once.
 const PREVIEWS_PER_PIECE: u64 = 8;
-/// By then the next round has begun, or control has said how far alerts are saved.
-const COMMIT_LAST_PREVIEW_AFTER: Duration = ms(400);
+/// Rounds that stop for this long may have done so for a failed keeper, so previews are not trusted.
+const PAUSE: Duration = ms(500);
 
 #[derive(Default)]
 struct Link {
     /// In no command so far, each with its round.
     unsent: VecDeque<(u64, Span, Bytes)>,
-    /// How many of them have been previewed, and when the last was.
-    previewed: (usize, Duration),
+    /// How many of them have been previewed.
+    previewed: usize,
+    /// When the last preview or command left.
+    sent_at: Duration,
     /// The first round of the report that is on its way.
     sending: Option<u64>,
 }
@@ -47,16 +49,13 @@ struct Link {
 impl Link {
     /// When the previews are committed if no further round comes.
     fn due(&self) -> Duration {
-        match self.previewed {
-            (0, _) => Duration::MAX,
-            (_, at) => at + COMMIT_LAST_PREVIEW_AFTER,
-        }
+        if self.previewed > 0 { self.sent_at + PAUSE } else { Duration::MAX }
     }
 
     /// Whether the spans that are new may go as a preview. Alerts that lag behind the last one
     /// may mean that it was lost, here or further on.
     fn may_preview(&self, View { map, clock }: &View) -> bool {
-        let (tuning, (previewed, _)) = (&map.shape.tuning, self.previewed);
+        let (tuning, previewed) = (&map.shape.tuning, self.previewed);
         let period = (tuning.batch_ms * BATCHES_PER_COMMIT).saturating_mul(1_000_000);
         let is_minor = |(_, span, _): &(_, Span, _)| span.from / period == span.to / period;
         let new = || self.unsent.range(previewed..);
@@ -67,8 +66,8 @@ impl Link {
             && previewed < 2 * BATCHES_PER_COMMIT as usize
     }
 
-    fn preview(&mut self, now: Duration) -> Vec<Bytes> {
-        let (previewed, _) = std::mem::replace(&mut self.previewed, (self.unsent.len(), now));
+    fn preview(&mut self) -> Vec<Bytes> {
+        let previewed = std::mem::replace(&mut self.previewed, self.unsent.len());
         report(self.unsent.range(previewed..).cloned())
     }
 
@@ -81,7 +80,7 @@ impl Link {
             bytes += memory_bytes(&span, &updates);
             spans.push((round, span, updates));
         }
-        self.previewed.0 = self.previewed.0.saturating_sub(spans.len());
+        self.previewed = self.previewed.saturating_sub(spans.len());
         (report(spans.into_iter()), bytes)
     }
 }
@@ -110,8 +109,7 @@ impl Reports {
         let oldest = |link: &Link| {
             let unsent = link.unsent.iter().map(|(round, ..)| *round);
             #[cfg(feature = "planted-bugs")]
-            let unsent =
-                unsent.skip(link.previewed.0 * usize::from(Bug::TrustPreviews.is_planted()));
+            let unsent = unsent.skip(link.previewed * usize::from(Bug::TrustPreviews.is_planted()));
             link.sending.into_iter().chain(unsent).next()
         };
         self.links.iter().filter_map(oldest).min().unwrap_or(self.rounds)
@@ -170,14 +168,16 @@ impl Reports {
                 continue;
             };
             let (group, has_news) =
-                (GroupId::Partition(partition), link.previewed.0 < link.unsent.len());
-            let may_wait = if has_news { link.may_preview(view) } else { now.uptime < link.due() };
+                (GroupId::Partition(partition), link.previewed < link.unsent.len());
+            let may_wait =
+                now.uptime < link.sent_at + PAUSE && (!has_news || link.may_preview(view));
             if !may_wait || oldest < needed || !calls.can_preview(group) {
                 let (command, bytes) = link.commit();
-                self.unsent_bytes -= bytes;
+                (self.unsent_bytes, link.sent_at) = (self.unsent_bytes - bytes, now.uptime);
                 calls.command(group, command, WorkerTag::Report { partition });
             } else if has_news {
-                calls.preview(group, link.preview(now.uptime), out);
+                calls.preview(group, link.preview(), out);
+                link.sent_at = now.uptime;
             }
         }
     }

@@ -342,10 +342,15 @@ impl Replica {
         }
     }
 
-    /// Stands for election soon, in the order of preference, which `absent` is left out of.
+    /// Stands for election soon.
     fn expedite(&mut self, absent: Option<MemberId>) {
+        self.election.expedite(self.now, self.rank(absent));
+    }
+
+    /// Its place in the order of preference, which `absent` is left out of.
+    fn rank(&self, absent: Option<MemberId>) -> usize {
         let preferred = if self.wanted.is_empty() { &self.config.founders } else { &self.wanted };
         let ahead = preferred.iter().take_while(|&&id| id != self.config.id);
-        self.election.expedite(self.now, ahead.filter(|&&id| Some(id) != absent).count());
+        ahead.filter(|&&id| Some(id) != absent).count()
     }
 }

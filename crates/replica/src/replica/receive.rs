@@ -114,7 +114,7 @@ impl Replica {
             self.failure = Some(error);
         }
         if is_append && term == self.consensus.term() {
-            self.election.heard_leader(self.now);
+            self.election.heard_leader(self.now, self.rank(Some(from)));
         } else if is_election && self.consensus.term() != term_before {
             // A real election takes two syncs in a row, and a new attempt would spoil it.
             self.election.wait_in_full(self.now);
@@ -133,7 +133,7 @@ impl Replica {
         if term != self.consensus.term() || self.leader() != Some(from) {
             return;
         }
-        self.election.heard_leader(self.now);
+        self.election.heard_leader(self.now, self.rank(Some(from)));
         let index = head.last.index;
         let held =
             self.needs_no_snapshot_through().max(self.consensus.store().saving().unwrap_or(0));
