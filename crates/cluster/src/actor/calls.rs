@@ -185,7 +185,7 @@ impl<T> Calls<T> {
             }
             Response::NotLeader { hint } => {
                 let soon = if hint.is_some() { PROBE_AGAIN_AFTER / 10 } else { PROBE_AGAIN_AFTER };
-                if hint.as_ref() != self.leaders.get(&call.group) {
+                if hint.is_none() || hint.as_ref() != self.leaders.get(&call.group) {
                     call.due = call.due.min(now.uptime + soon);
                 }
                 self.leaders.extend(hint.map(|hint| (call.group, hint)));
