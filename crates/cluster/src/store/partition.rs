@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Releaser;
 use super::merge::{Merge, tier};
+use crate::actor::previews::Previews;
 use crate::group::state_machine::{Caller, Context, LeaderTag, Rejection, StateMachine};
 use crate::message::map::{GroupId, Shape};
 use crate::message::store::{Command, Report, Span, write_update};
@@ -41,14 +42,12 @@ pub(crate) struct Partition {
     number: u16,
     merge: Merge<Keyed>,
     held: Unforwarded,
-    /// The latest time of any report in the log. Output before it is committed downstream too.
-    logged: Time,
 }
 
 #[derive(Default)]
 pub(crate) struct Leader {
     releaser: Releaser,
-    previewed: Time,
+    previews: Previews,
 }
 
 impl Partition {
@@ -57,8 +56,24 @@ impl Partition {
             number,
             merge: Merge::new(shape.shards, &shape.tuning),
             held: Unforwarded::default(),
-            logged: 0,
         }
+    }
+
+    /// Returns whether nothing has to be committed now.
+    fn preview_from(&self, from: Time, previews: &mut Previews, context: &mut Context) -> bool {
+        let (from, to) = (previews.until.unwrap_or(from), self.merge.applied());
+        if from >= to {
+            return context.now.uptime < previews.due();
+        }
+        let new = self.held.updates.iter().rev().take_while(|(order, _)| order.moment.time >= from);
+        let bytes = new.map(|(order, update)| size_of_val(order) + update.len()).sum();
+        let is_allowed = previews.allow(context.now, context.view, from..to, bytes);
+        if is_allowed {
+            let (report, to) = self.report_from(from);
+            context.calls.preview(GroupId::Central, report, context.out);
+            previews.add(context.now, to);
+        }
+        is_allowed
     }
 
     /// Also returns where the report ends.
@@ -103,12 +118,7 @@ impl StateMachine for Partition {
 
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
         match command {
-            Command::Report(report) => {
-                let end = report.end();
-                let reached = self.merge.take(report, bulk)?;
-                self.logged = self.logged.max(end);
-                Ok(pack(&reached))
-            }
+            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
             Command::Forwarded(until) => {
                 let held = &mut self.held;
                 // The central partition may have heard from a leader that was further on.
@@ -122,8 +132,7 @@ impl StateMachine for Partition {
     }
 
     fn preview(&mut self, command: Command, bulk: Bytes) -> Result<(), Rejection> {
-        let Command::Report(report) = command else { return Err(WireError::Malformed.into()) };
-        self.merge.take(report, bulk).map(drop)
+        self.apply(0, command, bulk).map(drop)
     }
 
     fn work(&mut self) -> bool {
@@ -140,21 +149,24 @@ impl StateMachine for Partition {
         Ok(())
     }
 
-    fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
-        let (from, applied) = (self.held.from.max(context.forwarded), self.merge.applied());
-        if from < applied && !context.is_running(LeaderTag::Forward) {
-            if from < self.logged || !context.calls.can_preview(GroupId::Central) {
-                context.forward(GroupId::Central, self.report_from(from).0);
-            } else if leader.previewed < applied {
-                let (report, to) = self.report_from(leader.previewed.max(from));
-                context.calls.preview(GroupId::Central, report, context.out);
-                leader.previewed = to;
-            }
+    fn lead(
+        &mut self,
+        Leader { releaser, previews }: &mut Leader,
+        context: &mut Context,
+    ) -> Duration {
+        let from = self.held.from.max(context.forwarded);
+        if from < self.merge.applied()
+            && !context.is_running(LeaderTag::Forward)
+            && !(context.calls.can_preview(GroupId::Central)
+                && self.preview_from(from, previews, context))
+        {
+            context.forward(GroupId::Central, self.report_from(from).0);
+            previews.commit(context.now);
         }
         let is_forwarded = |(order, _): &(Order, _)| order.moment.time < context.forwarded;
         let forwarded = self.held.updates.partition_point(is_forwarded);
-        leader.releaser.release(context, forwarded);
-        Duration::MAX
+        releaser.release(context, forwarded);
+        previews.due()
     }
 
     fn snapshot(&self) -> Bytes {
@@ -171,7 +183,6 @@ impl StateMachine for Partition {
         let is_sound = moments.clone().map(|moment| moment.time).is_sorted()
             && moments.all(|moment| moment.cause.time <= moment.time);
         self.held = is_sound.then_some(held).ok_or(WireError::Malformed)?;
-        self.logged = self.merge.applied();
         Ok(())
     }
 }

@@ -1,7 +1,4 @@
 //! Keeps each round's updates until their partition has committed them.
-//!
-//! A commit costs three syncs, and only checkpoints need it. So small rounds go to the partition's
-//! leader as previews, and are committed together later, or as soon as anything is amiss.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,10 +11,11 @@ use seine_rules::RuleSet;
 use super::WorkerTag;
 use super::slot::Slot;
 use crate::actor::calls::Calls;
+use crate::actor::previews::Previews;
 use crate::actor::{Now, Outbox};
 use crate::message::map::{GroupId, View};
 use crate::message::store::{Command, Report, Span};
-use crate::message::tuning::{Tuning, ms};
+use crate::message::tuning::Tuning;
 use crate::message::wire::pack;
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
@@ -27,12 +25,6 @@ const REPORT_BYTES: usize = 8 << 20;
 /// With this many transfer pieces of unsent updates, a node runs no more rounds. Its packets wait
 /// in the journals instead, which are on disk.
 const MAX_UNSENT_PIECES: u64 = 64;
-/// Nodes commit whenever packet time passes a multiple of this many batches, so they share a sync.
-const BATCHES_PER_COMMIT: u64 = 10;
-/// A larger share of a transfer piece costs more to send twice than to commit at once.
-const PREVIEWS_PER_PIECE: u64 = 8;
-/// Rounds that stop for this long may have done so for a failed keeper, so previews are not trusted.
-const PAUSE: Duration = ms(500);
 
 #[derive(Default)]
 struct Link {
@@ -40,39 +32,31 @@ struct Link {
     unsent: VecDeque<(u64, Span, Bytes)>,
     /// How many of them have been previewed.
     previewed: usize,
-    /// When the last preview or command left.
-    sent_at: Duration,
+    previews: Previews,
     /// The first round of the report that is on its way.
     sending: Option<u64>,
 }
 
 impl Link {
-    /// When the previews are committed if no further round comes.
-    fn due(&self) -> Duration {
-        if self.previewed > 0 { self.sent_at + PAUSE } else { Duration::MAX }
-    }
-
-    /// Whether the spans that are new may go as a preview. Alerts that lag behind the last one
-    /// may mean that it was lost, here or further on.
-    fn may_preview(&self, View { map, clock }: &View) -> bool {
-        let (tuning, previewed) = (&map.shape.tuning, self.previewed);
-        let period = (tuning.batch_ms * BATCHES_PER_COMMIT).saturating_mul(1_000_000);
-        let is_minor = |(_, span, _): &(_, Span, _)| span.from / period == span.to / period;
-        let new = || self.unsent.range(previewed..);
-        let bytes: usize = new().map(|(_, span, updates)| memory_bytes(span, updates)).sum();
-        self.unsent.range(..previewed).all(|(_, span, _)| span.to <= clock.saved)
-            && new().all(is_minor)
-            && bytes as u64 <= tuning.transfer_piece_bytes / PREVIEWS_PER_PIECE
-            && previewed < 2 * BATCHES_PER_COMMIT as usize
-    }
-
-    fn preview(&mut self) -> Vec<Bytes> {
-        let previewed = std::mem::replace(&mut self.previewed, self.unsent.len());
-        report(self.unsent.range(previewed..).cloned())
+    /// Returns whether nothing has to be committed now.
+    fn preview(&mut self, now: Now, view: &View, send: impl FnOnce(Vec<Bytes>)) -> bool {
+        let new = self.unsent.range(self.previewed..);
+        let Some(from) = new.clone().map(|(_, span, _)| span.from).min() else {
+            return now.uptime < self.previews.due();
+        };
+        let to = new.clone().fold(from, |to, (_, span, _)| to.max(span.to));
+        let bytes = new.clone().map(|(_, span, updates)| memory_bytes(span, updates)).sum();
+        let is_allowed = self.previews.allow(now, view, from..to, bytes);
+        if is_allowed {
+            send(report(new.cloned()));
+            self.previews.add(now, to);
+            self.previewed = self.unsent.len();
+        }
+        is_allowed
     }
 
     /// Takes the oldest spans for a command, and returns it with the memory that they took.
-    fn commit(&mut self) -> (Vec<Bytes>, usize) {
+    fn commit(&mut self, now: Now) -> (Vec<Bytes>, usize) {
         let (mut spans, mut bytes) = (Vec::new(), 0);
         while let Some((round, span, updates)) = self.unsent.pop_front_if(|_| bytes < REPORT_BYTES)
         {
@@ -80,7 +64,8 @@ impl Link {
             bytes += memory_bytes(&span, &updates);
             spans.push((round, span, updates));
         }
-        self.previewed = self.previewed.saturating_sub(spans.len());
+        self.previewed = 0;
+        self.previews.commit(now);
         (report(spans.into_iter()), bytes)
     }
 }
@@ -167,24 +152,18 @@ impl Reports {
             let Some(&(oldest, ..)) = link.unsent.front().filter(|_| link.sending.is_none()) else {
                 continue;
             };
-            let (group, has_news) =
-                (GroupId::Partition(partition), link.previewed < link.unsent.len());
-            let may_wait =
-                now.uptime < link.sent_at + PAUSE && (!has_news || link.may_preview(view));
-            if !may_wait || oldest < needed || !calls.can_preview(group) {
-                let (command, bytes) = link.commit();
-                (self.unsent_bytes, link.sent_at) = (self.unsent_bytes - bytes, now.uptime);
+            let group = GroupId::Partition(partition);
+            let may_wait = oldest >= needed && calls.can_preview(group);
+            if !(may_wait && link.preview(now, view, |report| calls.preview(group, report, out))) {
+                let (command, bytes) = link.commit(now);
+                self.unsent_bytes -= bytes;
                 calls.command(group, command, WorkerTag::Report { partition });
-            } else if has_news {
-                calls.preview(group, link.preview(), out);
-                link.sent_at = now.uptime;
             }
         }
     }
 
     pub fn due(&self) -> Duration {
-        let idle = self.links.iter().filter(|link| link.sending.is_none());
-        idle.map(Link::due).min().unwrap_or(Duration::MAX)
+        self.links.iter().map(|link| link.previews.due()).min().unwrap_or(Duration::MAX)
     }
 
     pub fn acknowledge(&mut self, partition: u16) {
@@ -203,6 +182,7 @@ mod tests {
     use super::*;
     use crate::message::checkpoint::Piece;
     use crate::message::map::{Map, Shape};
+    use crate::message::tuning::ms;
     use crate::message::wire::Port;
 
     #[test]
