@@ -27,7 +27,7 @@ mod watchers;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_model::{ConnectionId, Role};
+use seine_model::{ConnectionId, Role, Time};
 use seine_rules::RuleSet;
 
 pub(crate) use self::state::Control;
@@ -54,6 +54,8 @@ pub(crate) struct Leader {
     builds: builds::BuildReports,
     /// Callers that wait for a status.
     askers: Vec<Caller>,
+    /// The horizon when this leader began. No earlier one can have shown totals beyond it.
+    first_horizon: Option<Time>,
 }
 
 impl Leader {
@@ -66,7 +68,10 @@ impl Leader {
         let has_totals = self.sources.has_heard_saved;
         let informed_at =
             context.since + if has_totals { Self::INFORMED_AFTER } else { Self::TOTALS_AFTER };
+        // A store that also has a new leader is behind until previews have been sent again.
+        let first_horizon = *self.first_horizon.get_or_insert(control.horizon);
         let has_heard = has_totals
+            && self.sources.saved.until >= first_horizon
             && self.sources.has_heard_all_sources(control)
             && self.placer.health.len() == control.map.groups.len();
         if !has_heard && context.now.uptime < informed_at {
