@@ -1,7 +1,5 @@
 //! The allocator. Fresh pages are dear, above all on a virtual machine, so it takes few of them.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -29,32 +27,6 @@ fn start_on_small_pages() {
     let start = (&raw const *first_block).map_addr(|at| at - at % rustix::param::page_size());
     // SAFETY: this advice leaves contents alone, and a kernel that refuses it changes nothing.
     unsafe { libc::madvise(start.cast_mut().cast(), SMALL_BYTES, libc::MADV_NOHUGEPAGE) };
-    allow_huge_pages(!HUGE_PAGES_WERE_OFF.load(Relaxed));
-}
-
-static HUGE_PAGES_WERE_OFF: AtomicBool = AtomicBool::new(false);
-
-/// The heap is made before `main`, and would at once take two huge pages. To zero them was a
-/// quarter of a node's start.
-#[used]
-// SAFETY: the function needs nothing of the runtime, and makes only system calls.
-#[unsafe(link_section = ".preinit_array")]
-static BEFORE_THE_HEAP: extern "C" fn() = {
-    extern "C" fn forbid_huge_pages() {
-        HUGE_PAGES_WERE_OFF.store(!allow_huge_pages(false), Relaxed);
-    }
-    forbid_huge_pages
-};
-
-/// Returns whether they were allowed.
-fn allow_huge_pages(allows: bool) -> bool {
-    // SAFETY: the calls take no pointer, and a kernel that refuses them changes nothing.
-    unsafe {
-        let were_allowed =
-            libc::prctl(libc::PR_GET_THP_DISABLE, 0_usize, 0_usize, 0_usize, 0_usize) <= 0;
-        libc::prctl(libc::PR_SET_THP_DISABLE, usize::from(!allows), 0_usize, 0_usize, 0_usize);
-        were_allowed
-    }
 }
 
 /// Each of many threads has a small heap, which is as sparse. With huge pages, an ingest of 500
@@ -62,7 +34,8 @@ fn allow_huge_pages(allows: bool) -> bool {
 pub fn expect_threads(count: usize) {
     const MANY: usize = 32;
     if count >= MANY {
-        allow_huge_pages(false);
+        // SAFETY: the call takes no pointer, and a kernel that refuses it changes nothing.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize) };
     }
 }
 
