@@ -75,6 +75,17 @@ impl Word {
         true
     }
 
+    /// The short cut for the middle of a header's name. Says whether it took any bytes. It leaves
+    /// the last, so that a stream which comes byte by byte takes the long way.
+    #[inline]
+    fn continue_name(&mut self, bytes: &mut &[u8]) -> bool {
+        let room = self.bytes.iter_mut().skip(self.len.into());
+        let name = bytes[..bytes.len() - 1].iter().take_while(|&&byte| byte > b' ' && byte != b':');
+        let taken = room.zip(name).map(|(place, &byte)| *place = byte).count();
+        (self.len, *bytes) = (self.len + taken as u8, &bytes[taken..]);
+        taken > 0
+    }
+
     fn chunk_size(&self) -> Option<u64> {
         let digits = self.get();
         let is_size = digits.strip_prefix(b"0").unwrap_or(digits).len() <= MAX_CHUNK_DIGITS
@@ -98,6 +109,8 @@ impl Messages {
                 (_, Line::Rest | Line::AfterSize(_)) if byte != b'\n' => {
                     *bytes = &bytes[memchr::memchr(b'\n', bytes).unwrap_or(bytes.len())..];
                 }
+                (Part::Headers, Line::Word)
+                    if self.word.len > 0 && self.word.continue_name(bytes) => {}
                 _ => {
                     *bytes = &bytes[1..];
                     if byte != b'\n' {
@@ -208,10 +221,10 @@ impl Messages {
     fn end_line(&mut self, of_request: bool) -> Option<Head> {
         let (line, word) = (std::mem::take(&mut self.line), std::mem::take(&mut self.word));
         let is_empty = line == Line::Word && word.len == 0;
-        let size = if let Line::AfterSize(size) = line {
-            Some(size)
-        } else {
-            word.chunk_size().filter(|_| line == Line::Word)
+        let size = match line {
+            Line::AfterSize(size) => Some(size),
+            Line::Word => word.chunk_size(),
+            _ => None,
         };
         match (self.part, size) {
             (Part::Start, _) if of_request && !is_empty => _ = self.begin_head(Head::default()),
