@@ -45,6 +45,9 @@ pub struct Slot {
 
 /// There is a slot for every so many lines, which is what small frames take.
 const LINES_OF_A_SLOT: usize = 2;
+/// Both halves of a place wrap within hours. They start this far before that, so every test meets it.
+const BEFORE_WRAP: u32 = 256;
+const FIRST_PLACE: u64 = BEFORE_WRAP.wrapping_neg() as u64 * (1 << 32 | 1);
 /// The most frames that are given back to the kernel at once.
 const RUN_FRAMES: usize = 1024;
 /// A frame's headers start to load this many frames before its turn.
@@ -119,9 +122,13 @@ impl Ring {
             room_lines: wanted_lines.min(lines - margin_lines),
             run: Vec::with_capacity(RUN_FRAMES),
             read: 0,
-            place: 0,
+            place: FIRST_PLACE,
             found_frames: 0,
         };
+        let Control { head, tail, .. } = ring.control();
+        [head, tail].iter().for_each(|place| place.store(FIRST_PLACE, Relaxed));
+        let before_wrap = ring.slots().iter().rev().take(BEFORE_WRAP as usize);
+        before_wrap.for_each(|slot| slot.mark.store(1, Relaxed));
         ring.follow_leap_seconds();
         Ok(ring)
     }
