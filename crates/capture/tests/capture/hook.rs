@@ -113,7 +113,8 @@ fn both_ways_give_the_same_frames_and_do_not_disturb_each_other() {
         let ended = now();
         let [first, plain, second] = captures.each_mut().map(|frames| {
             let (mut times, mut read_frames) = (Vec::new(), Vec::new());
-            while times.len() < 2 * sent.len() {
+            // A packet socket hands over its last block a while later.
+            for _ in 0..10 {
                 read(&mut **frames, |frame| {
                     times.push(frame.time);
                     read_frames.push(frame.data.to_vec());
@@ -150,14 +151,16 @@ fn senders_that_overrun_a_ring_for_many_laps_spoil_no_frame_and_each_drop_is_cou
                     .for_each(|number| (&socket).write_all(&numbered(id, number)).unwrap());
             };
             let senders = Vec::from_iter((0..SENDERS).map(|id| scope.spawn(move || send(id))));
-            while counters(&mut *frames).kernel_drops == 0 {}
-            while !senders.iter().all(|sender| sender.is_finished()) {
+            let are_done = || senders.iter().all(|sender| sender.is_finished());
+            while counters(&mut *frames).kernel_drops == 0 && !are_done() {}
+            while !are_done() {
                 read(&mut *frames, &mut note);
             }
         });
         read(&mut *frames, &mut note);
         let sent = u64::from(SENDERS) * u64::from(FRAMES_EACH);
         let counters = counters(&mut *frames);
+        assert!(counters.kernel_drops > 0);
         assert_eq!((read_frames + counters.kernel_drops, counters.seen), (sent, sent));
     });
 }
