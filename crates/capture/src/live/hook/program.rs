@@ -58,9 +58,6 @@ const SLOT: Register = Register::R9;
 pub fn load(ring: &Ring, direction: Direction) -> io::Result<OwnedFd> {
     let code = &mut Assembler::default();
     code.set(FRAME, R1).set_to_only_element(CONTROL, &ring.control.map);
-    // Upper bounds: every long frame is taken for bulk, and is not even counted.
-    let skips = std::env::var_os("SEINE_SKIP_BULK").is_some();
-    let bulk = skips.then(|| code.load(R1, FRAME, frame::LEN).jump_if(R1, AtLeast, 1000));
     let dropped = drop_if_full(code, ring);
     stamp(code, direction);
     let empty = reserve(code);
@@ -85,7 +82,7 @@ pub fn load(ring: &Ring, direction: Direction) -> io::Result<OwnedFd> {
         true => code.store(SLOT, SLOT_MARK, MARK),
         false => code.atomic(Atomic::Exchange, SLOT, SLOT_MARK, MARK),
     };
-    code.land(bulk).land([dropped, empty, no_slot, no_segment]).set(R0, TCX_NEXT).exit();
+    code.land([dropped, empty, no_slot, no_segment]).set(R0, TCX_NEXT).exit();
     bpf::load(&code.instructions)
 }
 
@@ -127,10 +124,6 @@ fn reserve(code: &mut Assembler) -> Jump {
     const MOST: usize = MOST_FRAME_BYTES - TAG_BYTES;
 
     let empty = code.load(R3, FRAME, frame::LEN).jump_if(R3, Below, 1);
-    if std::env::var_os("SEINE_CUT_BULK").is_some() {
-        let is_short = code.jump_if(R3, Below, 1000);
-        code.set(R3, 152).land([is_short]);
-    }
     let fits = code.jump_if(R3, Below, MOST);
     code.set(R3, MOST).land([fits]).set(PLACE, R3);
     add_tag_bytes(code, PLACE).compute(PLACE, Add, LINE_BYTES - 1);
