@@ -8,7 +8,7 @@ use seine_model::{SECOND, Time};
 
 use super::sources::SourceTracker;
 use super::{Control, total};
-use crate::message::ledger::{Progress, Totals};
+use crate::message::ledger::{Progress, Standing, Totals};
 use crate::message::map::SourceId;
 use crate::message::tuning::ms;
 
@@ -56,10 +56,18 @@ impl Activities {
         for (&source, info) in &control.map.sources {
             let activity = self.sources.entry(source).or_default();
             let progress = sources.latest(control, source);
-            let Totals { refused, kernel_drops, card_drops, .. } = &progress.totals;
-            let refused = |reason| refused.get(&reason).copied().unwrap_or(0);
-            activity.late.read(refused(Refusal::Late), at);
-            activity.shed.read(total([Refusal::Overload, Refusal::NoMemory].map(refused)), at);
+            let Totals { refused, refused_at, kernel_drops, card_drops, .. } = &progress.totals;
+            let is_watched = info.live && progress.standing == Standing::Open;
+            let recent = progress.promised.saturating_sub(SHOWS_FOR.as_nanos() as Time);
+            let read = |counter: &mut Counter, reasons: &[Refusal]| {
+                // A tap's own time tells a new leader whether its refusals are past.
+                let mut times = reasons.iter().filter_map(|reason| refused_at.get(reason));
+                let is_recent = is_watched && times.any(|&time| time > recent);
+                let frames = reasons.iter().filter_map(|reason| refused.get(reason).copied());
+                counter.read(total(frames), at.or(is_recent.then_some(now)));
+            };
+            read(&mut activity.late, &[Refusal::Late]);
+            read(&mut activity.shed, &[Refusal::Overload, Refusal::NoMemory]);
             activity.dropped.read(total([*kernel_drops, *card_drops]), at);
             let health = sources.taps.of(&info.name).and_then(|taps| taps.health(progress, now));
             activity.pauses.is_fault |= health.is_some_and(|(health, _)| health.link_down);

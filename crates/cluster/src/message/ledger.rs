@@ -173,6 +173,9 @@ pub(crate) struct Totals {
     /// The packet time in which frames were lost uncaptured.
     #[serde(default)]
     pub blind: Time,
+    /// What the last batch with each kind of refusal promised.
+    #[serde(default)]
+    pub refused_at: BTreeMap<Refusal, Time>,
 }
 
 impl Totals {
@@ -190,6 +193,7 @@ impl Totals {
         for run in &batch.refusals {
             let refused = self.refused.entry(run.reason).or_default();
             *refused = refused.saturating_add(run.count());
+            self.refused_at.insert(run.reason, batch.promised);
         }
     }
 }

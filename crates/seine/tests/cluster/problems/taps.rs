@@ -172,6 +172,14 @@ fn a_spool_that_fills_or_takes_no_writes_is_named() {
         lab.cluster.start(worker).unwrap();
         lab.status_when("the spool to empty", |status| named(status, "spool_filling").is_none());
         shows(&lab, "frames_refused", "idle");
+
+        // Control's next leader has not seen them happen.
+        let saved = lab.status()["saved_ns"].as_u64().unwrap();
+        lab.status_when("time", |status| status["saved_ns"].as_u64() > Some(saved + 3_000_000_000));
+        let keepers = lab.nodes("keeper");
+        keepers.iter().for_each(|keeper| keeper.kill().unwrap());
+        keepers.iter().for_each(|keeper| _ = lab.cluster.start(keeper).unwrap());
+        shows(&lab, "frames_refused", "idle");
     });
 }
 
