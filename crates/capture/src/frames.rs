@@ -62,8 +62,23 @@ pub enum Offered<S> {
 #[inline(always)]
 pub fn offer<S>(
     frames: &mut dyn Frames,
-    mut most: usize,
+    most: usize,
     mut take: impl FnMut(&Frame) -> Option<S>,
+) -> Result<Offered<S>, ReadError> {
+    offer_with_preview(
+        frames,
+        most,
+        #[inline(always)]
+        |frame, _| take(frame),
+    )
+}
+
+/// The same, and shows beside each frame one that comes a little later, if that is at hand.
+#[inline(always)]
+pub fn offer_with_preview<S>(
+    frames: &mut dyn Frames,
+    mut most: usize,
+    mut take: impl FnMut(&Frame, Option<Frame>) -> Option<S>,
 ) -> Result<Offered<S>, ReadError> {
     let later_files = frames.later_files();
     loop {
@@ -74,7 +89,7 @@ pub fn offer<S>(
             while most > 0
                 && let Some(frame) = buffered.next()
             {
-                if let Some(stop) = take(&frame) {
+                if let Some(stop) = take(&frame, None) {
                     return Ok(Offered::Stopped(stop));
                 }
                 most -= 1;
@@ -84,7 +99,7 @@ pub fn offer<S>(
             while most > 0
                 && let Some(frame) = run.next()
             {
-                if let Some(stop) = take(&frame) {
+                if let Some(stop) = take(&frame, run.preview()) {
                     return Ok(Offered::Stopped(stop));
                 }
                 most -= 1;
@@ -94,7 +109,7 @@ pub fn offer<S>(
             return Ok(Offered::Enough);
         }
         match frames.next()? {
-            Next::Frame(frame) => match take(&frame) {
+            Next::Frame(frame) => match take(&frame, None) {
                 Some(stop) => return Ok(Offered::Stopped(stop)),
                 None => most -= 1,
             },
