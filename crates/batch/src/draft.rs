@@ -118,12 +118,6 @@ impl Drafter {
         self.thinner.begin_source();
     }
 
-    /// See [`Thinner::prefetch`].
-    #[inline(always)]
-    pub fn prefetch(&self, packet: &Packet) {
-        self.thinner.prefetch(packet);
-    }
-
     /// Takes the source's next packet.
     #[inline(always)]
     pub fn draft(&mut self, packet: &Packet, spill: &mut Vec<u8>) -> Draft {

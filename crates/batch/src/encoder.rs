@@ -67,12 +67,6 @@ impl Encoder {
         self.drafter.begin_source();
     }
 
-    /// Says that this packet is a few places ahead. It changes speed only.
-    #[inline(always)]
-    pub fn expect(&self, packet: &Packet) {
-        self.drafter.prefetch(packet);
-    }
-
     /// Adds an accepted frame. Stamps must ascend.
     #[inline(always)]
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {

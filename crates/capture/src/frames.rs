@@ -62,23 +62,8 @@ pub enum Offered<S> {
 #[inline(always)]
 pub fn offer<S>(
     frames: &mut dyn Frames,
-    most: usize,
-    mut take: impl FnMut(&Frame) -> Option<S>,
-) -> Result<Offered<S>, ReadError> {
-    offer_with_preview(
-        frames,
-        most,
-        #[inline(always)]
-        |frame, _| take(frame),
-    )
-}
-
-/// The same, and shows beside each frame one that comes a little later, if that is at hand.
-#[inline(always)]
-pub fn offer_with_preview<S>(
-    frames: &mut dyn Frames,
     mut most: usize,
-    mut take: impl FnMut(&Frame, Option<Frame>) -> Option<S>,
+    mut take: impl FnMut(&Frame) -> Option<S>,
 ) -> Result<Offered<S>, ReadError> {
     let later_files = frames.later_files();
     loop {
@@ -89,7 +74,7 @@ pub fn offer_with_preview<S>(
             while most > 0
                 && let Some(frame) = buffered.next()
             {
-                if let Some(stop) = take(&frame, None) {
+                if let Some(stop) = take(&frame) {
                     return Ok(Offered::Stopped(stop));
                 }
                 most -= 1;
@@ -99,7 +84,7 @@ pub fn offer_with_preview<S>(
             while most > 0
                 && let Some(frame) = run.next()
             {
-                if let Some(stop) = take(&frame, run.preview()) {
+                if let Some(stop) = take(&frame) {
                     return Ok(Offered::Stopped(stop));
                 }
                 most -= 1;
@@ -109,7 +94,7 @@ pub fn offer_with_preview<S>(
             return Ok(Offered::Enough);
         }
         match frames.next()? {
-            Next::Frame(frame) => match take(&frame, None) {
+            Next::Frame(frame) => match take(&frame) {
                 Some(stop) => return Ok(Offered::Stopped(stop)),
                 None => most -= 1,
             },

@@ -14,7 +14,7 @@ mod wait;
 pub use clock::Refusal;
 pub use counts::Counts;
 pub use error::{Fault, ReadError, ResumeError};
-pub use frames::{Frames, Next, Offered, offer, offer_with_preview};
+pub use frames::{Frames, Next, Offered, offer};
 pub use live::{Counters, HANDOVER_DELAY, RING_BYTES, Run, default_ring_bytes, open_live};
 pub use read::{Buffered, allow_mapping, open};
 pub use seine_decode::{Frame, Undecoded, UnknownZones, Zones, link};

@@ -82,17 +82,6 @@ impl Source {
         }
     }
 
-    /// Shows a frame's packet, with no stamp, if it is of a common kind.
-    #[inline(always)]
-    pub fn peek_plain(&self, frame: &Frame, then: impl Fn(&Packet)) {
-        decode::plain(
-            frame,
-            self.zones,
-            #[inline(always)]
-            |plain| then(&plain.packet()),
-        );
-    }
-
     /// The addresses of the packet that a frame holds. For a tunnel's fragment, the outer ones.
     #[inline]
     pub fn peek_pair(&self, frame: &Frame) -> Option<(Addr, Addr)> {

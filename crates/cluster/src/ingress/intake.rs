@@ -117,16 +117,6 @@ impl Intake {
         );
     }
 
-    /// Says that this frame is a few places ahead. It changes speed only.
-    #[inline(always)]
-    pub fn expect(&self, frame: &Frame) {
-        self.source.peek_plain(
-            frame,
-            #[inline(always)]
-            |packet| self.encoder.expect(packet),
-        );
-    }
-
     #[inline]
     pub fn group_of(&self, frame: &Frame) -> Group {
         self.grouper.group(self.source.peek_pair(frame))

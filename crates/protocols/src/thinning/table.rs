@@ -1,7 +1,7 @@
 //! The directions that one source remembers.
 
 use hashbrown::HashTable;
-use seine_model::{Packet, SECOND, Time, folded_multiply, prefetch, split_mix};
+use seine_model::{Packet, SECOND, Time, folded_multiply, split_mix};
 
 use super::direction::Direction;
 
@@ -44,8 +44,6 @@ pub(super) enum Loss {
 pub(super) struct Table {
     secret: [u64; 6],
     entries: HashTable<Entry>,
-    /// The address at which its entries end and its tags begin, as of the last insertion.
-    middle: usize,
     /// How many watched entries have each hash. A count that is full stays so until a sweep.
     watched: Box<[u8; WATCH_COUNTS]>,
     capacity: usize,
@@ -56,14 +54,7 @@ impl Table {
     pub fn new(secret: u64) -> Self {
         let secret = split_mix(!secret);
         let watched = Box::new([0; WATCH_COUNTS]);
-        Self {
-            secret,
-            entries: HashTable::new(),
-            middle: 0,
-            watched,
-            capacity: MAX_DIRECTIONS,
-            swept_at: 0,
-        }
+        Self { secret, entries: HashTable::new(), watched, capacity: MAX_DIRECTIONS, swept_at: 0 }
     }
 
     pub fn limit(&mut self, directions: usize) {
@@ -86,18 +77,6 @@ impl Table {
         let entry = self.entries.find_mut(key, |entry| entry.key == key)?;
         entry.used_at = (now >> TICK_BITS) as u32;
         Some(entry)
-    }
-
-    /// Starts loading where a key is likely to be. It counts on hashbrown's layout, for speed only:
-    /// tags ascend from the middle, and entries descend.
-    #[inline(always)]
-    pub fn prefetch(&self, key: u64) {
-        let place = key as usize & (self.entries.num_buckets() - 1);
-        let entry_end = self.middle.wrapping_sub(place * size_of::<Entry>());
-        for address in [self.middle + place, entry_end.wrapping_sub(1), entry_end.wrapping_sub(65)]
-        {
-            prefetch(address as *const u8);
-        }
     }
 
     /// Says no for most keys that are not watched, without waiting for their entries to load.
@@ -123,9 +102,7 @@ impl Table {
             self.entries.len() >= self.capacity || now.wrapping_sub(self.swept_at) >= SWEEP_TICKS;
         let loss = if is_due { self.sweep(now) } else { Loss::Harmless };
         let entry = Entry { key, used_at: now, is_closed: false, is_watched: false, direction };
-        let placed = self.entries.insert_unique(key, entry, |entry| entry.key);
-        self.middle =
-            std::ptr::from_ref(placed.get()).wrapping_add(placed.bucket_index() + 1).addr();
+        self.entries.insert_unique(key, entry, |entry| entry.key);
         loss
     }
 

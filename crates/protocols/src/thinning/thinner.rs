@@ -71,16 +71,6 @@ impl Thinner {
         Ok(())
     }
 
-    /// Starts loading what a packet that is soon to come will need.
-    #[inline(always)]
-    pub fn prefetch(&self, packet: &Packet) {
-        let has_control = packet.flags & (tcp::SYN | tcp::FIN | tcp::RST) != 0;
-        let has_data = (packet.len > 0) & !self.is_download(packet);
-        let is_looked_up = (packet.proto == proto::TCP) & (has_control | has_data);
-        let key = self.table.key(packet, ports(packet));
-        self.table.prefetch(std::hint::select_unpredictable(is_looked_up, key, 0));
-    }
-
     /// The short cut for nearly all TCP and UDP packets that are not fragments. If it says yes,
     /// [`Self::thin`] would have given `None`, and must not be called.
     #[inline(always)]

@@ -79,19 +79,6 @@ pub struct Run<'a> {
     read: &'a mut usize,
 }
 
-impl<'a> Run<'a> {
-    /// A later frame, whose headers have loaded.
-    #[inline(always)]
-    pub fn preview(&self) -> Option<Frame<'a>> {
-        let &Found { time, at, len, wire_len } =
-            self.found.get(*self.read + PREFETCHED_FRAMES / 4)?;
-        // SAFETY: as in `next`.
-        let data =
-            unsafe { std::slice::from_raw_parts(self.segments.as_ptr().add(at), len as usize) };
-        Some(Frame { time, link: link::ETHERNET, data, wire_len, next_time: None })
-    }
-}
-
 impl<'a> Iterator for Run<'a> {
     type Item = Frame<'a>;
 

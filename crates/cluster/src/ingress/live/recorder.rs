@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use seine_capture::{Counters, Frame, Frames, Offered, offer_with_preview};
+use seine_capture::{Counters, Frame, Frames, Offered, offer};
 use seine_detect::{BlindSpan, BlindSpot, Blindness, Reach};
 use seine_model::{SECOND, Time};
 
@@ -221,14 +221,11 @@ impl Recorder {
             let time = time.unwrap_or_else(|| clock.time_after_jump(frame.time, &possible));
             builder.take(&frame, time, &mut permit);
         }
-        let offered = offer_with_preview(
+        let offered = offer(
             &mut *self.frames,
             FRAMES_AT_ONCE,
             #[inline(always)]
-            |frame, later| {
-                if let Some(later) = later {
-                    builder.intake.expect(&later);
-                }
+            |frame| {
                 // The process may have been paused since `now`, so the next turn must judge it.
                 let Some(time) = clock.plain_time(frame.time, &(builder.floor..=ceiling)) else {
                     return Some(ReadAhead::new(frame));
