@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seine_cluster::Bug;
+use seine_cluster::status::Standing;
 use seine_detect::{BlindSpan, Blindness, SourceReceipt};
 use seine_model::{SECOND, Time};
 
@@ -95,6 +96,18 @@ fn taps_are_whole_through_an_outage_of_any_length() {
         cut_off(&mut run, away, 45);
         // Only the delay breaks a promise, and it is checked last.
         assert_eq!(outcome(run).0, Some(check::Promise::OnTime));
+    }
+}
+
+#[test]
+fn a_tap_that_is_stopped_and_started_again_goes_on_at_once() {
+    for mut run in runs() {
+        let tap = run.site.the(Job::Feeder(0));
+        run.site.world.stop(tap);
+        run.wait_until(FAULT_AT + Duration::from_secs(1), |_| None).unwrap();
+        let status = run.status();
+        assert!(status.sources.iter().all(|it| it.standing == Standing::Open), "{status:?}");
+        assert_eq!(outcome(run), (None, 0));
     }
 }
 

@@ -91,9 +91,11 @@ impl Taps {
 }
 
 impl Candidates {
-    fn hear(&mut self, report: TapReport, connection: ConnectionId, now: Duration) {
+    fn hear(&mut self, mut report: TapReport, connection: ConnectionId, now: Duration) {
         self.dead_session = self.dead_session.max(report.dead_session);
         let known = self.by_capture.remove(&report.capture);
+        // A capture that has ended no longer names its interface.
+        report.series = report.series.or(known.as_ref().and_then(|known| known.report.series));
         let unbroken = known.as_ref().filter(|known| now - known.heard_at < HEARD_WITHIN);
         let heard_since = unbroken.map_or(now, |known| known.heard_since);
         let offset = report.health.clock_offset_ns;

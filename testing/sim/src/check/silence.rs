@@ -176,7 +176,12 @@ pub(super) fn blind_spots_fit_the_losses(
     let seen = silences(accepted(), receipt.clone());
     let mut unexcused = Receipt { absences: Vec::new(), ..receipt.clone() };
     unexcused.sources.iter_mut().for_each(|source| source.blind_spots.clear());
-    only_a_loss_excuses(&wires, &silences(accepted(), unexcused), &seen)?;
+    only_a_loss_excuses(&wires, &silences(accepted(), unexcused), &seen).map_err(|broken| {
+        let (spots, losses) = (receipt.blind_spots(), wires.iter().map(|wire| &wire.losses));
+        let spots = spots.map(|(name, it)| (name, it.from_ns..it.until_ns, it.reach));
+        let (spots, losses) = (Vec::from_iter(spots), Vec::from_iter(losses));
+        Promise::Vigilant.broken(format!("{}; spots {spots:?}; losses {losses:?}", broken.detail))
+    })?;
     // Wrong clocks move a try away from its answer.
     if record.clocks_were_set {
         return Ok(());

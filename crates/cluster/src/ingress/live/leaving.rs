@@ -7,8 +7,7 @@ use seine_model::SECOND;
 use super::writer::Writer;
 use super::{Capture, TapIngress};
 use crate::actor::Now;
-use crate::ingress::Cut;
-use crate::ingress::IngressError;
+use crate::ingress::{Cut, IngressError, IngressTag};
 use crate::message::tap::{OVERLAP, Successor};
 use crate::message::tuning::ms;
 
@@ -93,7 +92,9 @@ impl TapIngress {
             }
             writer.outgoing.is_settled()
         });
+        // A claim that outlived it would open the source again, with nobody to write.
         let is_settled_by_another = self.session.is_none()
+            && !self.calls.any(|tag| *tag == IngressTag::Register)
             && self.news.settled_until.is_some()
             && self.clock.is_calibrated()
             && self.spool.is_listed()
