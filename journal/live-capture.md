@@ -7,7 +7,7 @@ reader says so as soon as it has caught up, and only the next call waits. A scan
 to 6,000 pps, from `detect`, `ingest` and a pipe, of which 1 s is the wait for an answer.
 
 A busy ring would then wake its reader for each block, so a reader rests until 2 ms after it last woke. `detect` made about 100
-voluntary context switches a second up to 1,000 pps, and 480 to 710 at 50,000.
+voluntary context switches a second up to 1,000 pps, and 480 to 710 at 50,000. [The rest is now longer](one-busy-interface.md).
 
 ## The ring
 The kernel retires a block when it is full or its timer runs out, so light traffic uses a block for each period. 512 blocks and 8 ms

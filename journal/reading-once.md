@@ -65,7 +65,7 @@ A new source cannot tell a forged segment from the middle of a flow that is read
 So restarts stay exact. The reference is narrowed in one place: a start that comes after ingress may have
 forgotten its SYN. What is no longer exact is a long, unknown segment of a direction that changes taps
 off its ports, because the reference cannot know the taps. A flood costs its full size during the
-five minutes of doubt, which every live capture starts with.
+five minutes of doubt. Every live capture starts with those, and [a source's first](one-busy-interface.md#doubt-at-a-live-start) ends them early.
 
 A source now reassembles fragments for itself, so that they teach it what whole segments would.
 
