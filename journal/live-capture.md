@@ -1,5 +1,7 @@
 # Reading a live interface
 
+This is about the packet socket. `capture-hook.md` has the way that most taps now take.
+
 ## When to say "idle"
 A reader said that it was idle only after 20 ms of silence, and ingress looked at the clock only then or after 16,384 frames. At a
 steady 1,000 pps that is 16 s, so all frames were late. Reading fewer at once would only have moved the bad range of rates. Now a
