@@ -121,6 +121,20 @@ fn a_reader_cannot_store_bytes_in_the_alert_log() {
 }
 
 #[test]
+fn only_the_store_takes_a_preview_and_only_from_its_reporters() {
+    let mut partition =
+        LoneReplica::new(GroupId::Partition(0), |view| Partition::new(0, &view.map.shape));
+    for role in Role::ALL {
+        let report = pack(&store::Command::Report(Report::default()));
+        partition.send(1, role, Path::Direct, Verb::Preview, report);
+        let is_refused = partition.answer.take().map(|answer| answer.is_err());
+        assert_eq!(is_refused, (role != Role::Worker).then_some(true), "{role}");
+    }
+    let mut log = LoneReplica::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
+    assert!(log.call(Role::Keeper, Path::Direct, Verb::Preview, pack(&Append::default())).is_err());
+}
+
+#[test]
 fn only_a_keeper_can_speak_for_another_role() {
     let mut control = LoneReplica::new(GroupId::Control, |_| Control::new(&charter()));
     let scale = pack(&control::Command::Request(Request::Scale(PoolSize { min: 2, max: 2 })));
