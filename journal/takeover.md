@@ -75,9 +75,13 @@ ledger's promise to its mark is the delay, so it outlasts a restart. It is lost 
 A new writer used to let time pass while its own mirror was silent. The old one's last SYN could then time out before its answer had
 reached the late mirror, so it now waits for as long as a landmark may come.
 
-## Choosing a writer: three faults that the sweeps found
+## What later sweeps found
 - Each election of control restarted the 11 s wait for a silent writer, which made an alert 18 s late and once stalled a tap for 30 s.
   The wait now counts from the last settled frame, and only 4 s of it must pass under one leader.
 - A standby that started 7 ms after both ingresses had been stopped took the source, and gave up 2.25 s of frames. It now leaves that
   time to an ingress on the old interface.
 - A capture counts from 50 ms after its start, so a writer whose first chunk was shorter lost the source to a standby with no landmark.
+- An ingress exited with a claim under way, which reopened the source and held all alerts for 11 s.
+- A ring dropped the last three frames before the mark. The tail then lay three places off, and one of ten equal frames looked swapped
+  and was sent twice. Amid losses, a place with a swap is now no proof.
+- A standby counted its drops of frames that the old writer had delivered. A count that reaches back across a seam is now `null`.

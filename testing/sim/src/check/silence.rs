@@ -61,10 +61,13 @@ impl Wire {
         let away = away.chain(
             absent.map(|absence| absence.from_ns..absence.until_ns).filter(|span| !span.is_empty()),
         );
-        losses.extend(away.filter(|span| {
+        let away = away.filter(|span| {
             let inside = span.start + SLACK..span.end.saturating_sub(SLACK);
             !accepted.iter().any(|time| inside.contains(time))
-        }));
+        });
+        // Like any loss, it lasts until the next frame.
+        let next_frame = |time| accepted.iter().copied().find(|next| *next >= time).unwrap_or(time);
+        losses.extend(away.map(|span| span.start..next_frame(span.end)));
         let mut copies = BTreeMap::<_, usize>::new();
         for frame in source.files[0].iter().filter(|_| source.has_repeats) {
             *copies.entry(frame.frame().data).or_default() += 1;

@@ -77,7 +77,8 @@ pub(super) fn accepted_frames(
         });
     let is_all_counted = read + kernel_drops + in_gaps.sum::<u64>() >= seen - tap.seen_before
         || !is_one_interface && source.ring_frames < usize::MAX;
-    let is_counted_once = read <= seen || source.spool_bytes < 1 << 20 && tap.starts.len() > 1;
+    let is_counted_once =
+        read + kernel_drops <= seen || source.spool_bytes < 1 << 20 && tap.starts.len() > 1;
     Promise::RefusalsCounted.holds(is_counted_once && is_all_counted, detail)?;
 
     if scenario.fault_level != FaultLevel::Storm {

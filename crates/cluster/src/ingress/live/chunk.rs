@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use seine_batch::{Sharder, SliceError, Unsharded};
 use seine_capture::{Frame, Refusal, Zones};
-use seine_detect::{BlindSpan, Grouper, Groups};
+use seine_detect::{BlindSpan, Blindness, Grouper, Groups};
 use seine_model::{GOLDEN_RATIO, Time, folded_multiply};
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +160,24 @@ impl Chunk {
     pub fn forget_refusals(&mut self) {
         (self.offered, self.batch.refusals) = (self.outline.accepted, Vec::new());
         self.batch.blind_spots.clear();
+    }
+
+    /// Another machine has had the frames before this time, so a count that includes them is no count.
+    pub fn forget_losses_before(&mut self, time: Time) {
+        let Self { batch, tap: TapBatch { blind_spans, missed, card_drops, .. }, .. } = self;
+        blind_spans.retain_mut(|span| {
+            if span.from_ns >= time {
+                return true;
+            }
+            let count = match span.cause {
+                Blindness::KernelDrops => &mut batch.kernel_drops,
+                Blindness::CardDrops => &mut *card_drops,
+                Blindness::NoCapture => &mut *missed,
+            };
+            *count = count.saturating_sub(span.frames.take().unwrap_or(0));
+            span.from_ns = time;
+            span.until_ns > time
+        });
     }
 
     pub fn refuse_all(self, reason: Refusal) -> Self {

@@ -115,7 +115,9 @@ impl Window {
             ..=self.frames_before(until.saturating_add(NEAR))?;
         let finer = by_count.filter(|end| skew.unsigned_abs() > SAME_CLOCK && near.contains(end));
         let mut ends = [finer, by_time, by_count].into_iter().flatten();
-        Ok(match ends.find_map(|end| self.settle(end, mark, false)) {
+        let is_lossy = self.has_losses_since(mark, mark.tail_time.saturating_sub(FAR), NEAR);
+        let is_sure = |settled: &Settled| !is_lossy || settled.swapped.is_empty();
+        Ok(match ends.find_map(|end| self.settle(end, mark, false).filter(is_sure)) {
             Some(settled) if settled == Settled::default() => Seam::Counted,
             Some(settled) => Seam::Whole(settled),
             None => self.gap_until(until.saturating_add(NEAR))?,
@@ -181,14 +183,19 @@ impl Window {
         let place = self.place_of(landmark, reach)?;
         let end = usize::try_from(place.checked_add_unsigned(landmark.frames_after)? + 1).ok()?;
         // If frames were lost on the way, the count holds only where the tail bears it out.
-        let since = landmark.time.saturating_sub(reach);
-        let later = || self.chunks.iter().filter(|chunk| chunk.outline.until > since);
-        let is_lossy = mark.last_drop >= Some(landmark.time)
-            || later().any(|it| it.has_lost_frames() || it.tap.mark.last_drop >= Some(since));
+        let is_lossy = self.has_losses_since(mark, landmark.time, reach);
         if is_lossy && landmark.frames_after >= mark.tail.len() as u64 {
             return None;
         }
         self.settle(end, mark, is_lossy)
+    }
+
+    /// Whether either capture may have lost a frame from this time on, which is the mark's.
+    fn has_losses_since(&self, mark: &TapMark, time: Time, reach: Time) -> bool {
+        let since = time.saturating_sub(reach);
+        let mut later = self.chunks.iter().filter(|chunk| chunk.outline.until > since);
+        mark.last_drop >= Some(time)
+            || later.any(|it| it.has_lost_frames() || it.tap.mark.last_drop >= Some(since))
     }
 
     /// `None` unless this capture too saw it just once. It may be before the window.

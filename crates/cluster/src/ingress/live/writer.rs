@@ -32,6 +32,8 @@ pub(super) struct Writer {
     promised: Time,
     /// Where the last takeover found the mark, by the time of the capture that went on.
     seam_at: Time,
+    /// The same, or the end of its gap, if it came from another machine.
+    ours_from: Time,
     /// The earliest time that the next frame can have.
     floor: Time,
     offered: u64,
@@ -62,6 +64,7 @@ impl Writer {
             until: progress.observed(),
             promised: progress.promised,
             seam_at: 0,
+            ours_from: 0,
             floor: progress.last.map_or(0, |last| last + 1).max(progress.promised),
             offered: ledger.tap.as_ref().map_or(0, |_| ledger.file.mark.frames),
             rules: 0,
@@ -84,7 +87,8 @@ impl Writer {
     /// The chunk that goes on from the last, as the journal can take it.
     pub fn next(&mut self, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
         let TapMark { capture, next_chunk, .. } = self.mark;
-        if let Some(chunk) = held.spool.load(capture, next_chunk) {
+        if let Some(mut chunk) = held.spool.load(capture, next_chunk) {
+            chunk.forget_losses_before(self.ours_from);
             let slew = self.slew(self.seam_at.max(self.mark.until), &chunk, held);
             return self.fit(vec![slew.apply(chunk)?], &[], held).map(Some);
         }
@@ -166,12 +170,15 @@ impl Writer {
         #[cfg(feature = "planted-bugs")]
         let delay = delay.filter(|_| !Bug::JumpAtSeam.is_planted());
         self.seam_at = delay.map_or(0, |delay| self.mark.until.saturating_add_signed(delay));
+        let seam_at = if delay.is_some() { self.seam_at } else { passed };
+        self.ours_from = if skew.is_none() { seam_at } else { 0 };
         // What it refused before the seam was the other capture's to count.
         let skew = skew.filter(|_| gap.is_none_or(|gap| gap.frames.is_some()));
-        let (ours_from, mut chunks) =
+        let (refused_from, mut chunks) =
             (passed.saturating_add_signed(skew.unwrap_or(0)), window.chunks);
-        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= ours_from);
+        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= refused_from);
         earlier.for_each(Chunk::forget_refusals);
+        chunks.iter_mut().for_each(|chunk| chunk.forget_losses_before(self.ours_from));
         let slew = self.slew(self.seam_at, &chunks[taken.start], held);
         let chunks = chunks.drain(taken).map(|it| slew.apply(it)).collect::<Result<_, _>>()?;
         let mut joined = self.fit(chunks, &settled, held)?;

@@ -145,6 +145,33 @@ fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
 }
 
 #[test]
+fn equal_frames_are_not_taken_for_swapped_where_a_ring_has_dropped_the_last_ones() {
+    let theirs = wire(MS, |n| if (7_980..7_990).contains(&n) { 7_980 } else { n });
+    let mut ours = theirs.clone();
+    ours.drain(7_997..8_000);
+    let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let mut chunks = capture(&ours, 0, 0..14 * SECOND);
+    let after_the_mark = chunks.iter_mut().find(|it| it.outline.until > EPOCH + MARK_AT);
+    after_the_mark.unwrap().batch.kernel_drops = 3;
+    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
+    let (Seam::Whole(settled) | Seam::Gap(settled, _)) = window.seam(&mark).unwrap() else {
+        panic!("it must go on")
+    };
+    assert!((0..7_997).all(|place| settled.has(place)), "{settled:?}");
+}
+
+#[test]
+fn a_late_copy_is_as_late_as_most_of_its_frames() {
+    let theirs = wire(10 * MS, |n| n);
+    let mut ours = delayed(&theirs, 300 * MS);
+    ours[799].0 += 9 * MS;
+    let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let chunks = capture(&ours, 1, 0..14 * SECOND);
+    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
+    assert_eq!(window.delay(&mark), Some(300 * MS as i64));
+}
+
+#[test]
 fn a_capture_that_began_after_a_frame_does_not_take_its_twin_for_it() {
     let wire = wire(MS, |n| u32::from(n == 7_900 || n == 8_900));
     let (seam, _) = seam(&wire, &wire, 1, MARK_AT + 100 * MS..14 * SECOND);
