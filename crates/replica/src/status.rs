@@ -16,8 +16,6 @@ pub struct Status {
     pub rejoining: bool,
     /// Should be able to lead soon, and has too much to load or apply first.
     pub is_behind: bool,
-    /// Writes the log, and leaves the applying to others.
-    pub only_logs: bool,
     /// The voters whose silence keeps this replica from rejoining.
     pub waiting_for: Vec<MemberId>,
     pub commit_index: u64,

@@ -302,7 +302,6 @@ impl Replica {
             caught_up: members.all().filter(caught_up).collect(),
             rejoining: !self.rejoin.backs(consensus.store().durable()),
             is_behind: self.is_behind(),
-            only_logs: self.only_logs(),
             waiting_for: self.awaited().filter(|_| self.needs_answers()).collect(),
             commit_index: consensus.committed().index,
             last_index: consensus.last().index,
