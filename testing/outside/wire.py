@@ -33,8 +33,8 @@ def tcp(src: str, dst: str, sport: int, dport: int, flags: int, seq: int, ack: i
     return ip(src, dst, 6, struct.pack(">HHIIBBHHH", sport, dport, seq, ack, 0x50, flags, 9999, 0, 0) + data, 0)
 
 
-def udp(src: str, dst: str, dport: int, data: bytes) -> bytes:
-    return ip(src, dst, 17, struct.pack(">HHHH", 40000, dport, 8 + len(data), 0) + data, 0)
+def udp(src: str, dst: str, dport: int, data: bytes, sport: int = 40000) -> bytes:
+    return ip(src, dst, 17, struct.pack(">HHHH", sport, dport, 8 + len(data), 0) + data, 0)
 
 
 def host(first: int, i: int) -> str:
@@ -57,6 +57,7 @@ class Wires:
         self.distort: Callable[[list[bytes]], list[bytes]] = lambda frames: (
             frames
         )  # what a second copy of a mirror does to them
+        self.ports = 1  # that numbered frames come from
         self.sent_until = 0.0
         self.queue: list[tuple[float, int, str, list[bytes]]] = []
         self.lock, self.order, self.number, self.hosts = (
@@ -119,7 +120,13 @@ class Wires:
         self.put(
             tap,
             [
-                udp(client, "127.9.0.1", 7, struct.pack(">Q", 0 if self.repeats else next(self.number)) + bytes(pad))
+                udp(
+                    client,
+                    "127.9.0.1",
+                    7,
+                    struct.pack(">Q", 0 if self.repeats else next(self.number)) + bytes(pad),
+                    40000 + self.random.randrange(self.ports),
+                )
                 for _ in range(count)
             ],
         )
