@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 
 use seine_batch::{Cursor, Place, Record, Repeats, SliceError, Sum};
-use seine_flow::{CONVERSATION_PACKETS, Config, Flows, Head};
-use seine_model::{Stamp, Time, proto};
+use seine_flow::{CONVERSATION_PACKETS, Config, Flows, Head, Rest};
+use seine_model::{Packet, Stamp, Time, proto};
 
 /// The most runs in a stretch: few enough that they, and their flows, stay in the cache.
 const MAX_RUNS: usize = 1 << u8::BITS;
@@ -46,7 +46,7 @@ struct Stretch {
 pub(crate) struct Run {
     pub head: Head,
     /// Its place among the records, if it has one.
-    pub record: u8,
+    record: u8,
     /// How many runs its flow has had in the stretch, with this one, or fewer.
     nth: u8,
 }
@@ -56,6 +56,28 @@ impl Run {
     #[inline]
     fn takes_repeats(&self) -> bool {
         (self.head.proto != proto::UDP) | (self.nth >= CONVERSATION_PACKETS)
+    }
+}
+
+/// Where the rest of a run's packet is.
+pub(crate) struct Stored<'a> {
+    pub run: &'a Run,
+    pub records: &'a [Record],
+    pub lane: &'a Lane,
+    pub scratch: &'a mut Vec<u8>,
+}
+
+impl<'a> Rest<'a> for Stored<'a> {
+    #[inline(always)]
+    fn parts(self) -> (impl Fn() -> Packet<'a>, impl FnOnce() -> &'a [u8]) {
+        let record = &self.records[usize::from(self.run.record)];
+        (
+            || record.packet,
+            move || {
+                let Self { lane, scratch, .. } = self;
+                lane.slices[0].payload(record, scratch)
+            },
+        )
     }
 }
 
@@ -83,12 +105,19 @@ impl LaneReader {
         }
     }
 
-    /// The next run and the records, unless the stretch has ended.
+    /// Takes runs until `apply` gives something for one, or the stretch has ended.
     #[inline(always)]
-    pub fn take_run(&mut self) -> Option<(&Run, &[Record])> {
-        let run = self.runs[..self.filled].get(self.taken)?;
-        self.taken += 1;
-        Some((run, &self.records))
+    pub fn take_runs<T>(
+        &mut self,
+        mut apply: impl FnMut(&Run, &[Record]) -> Option<T>,
+    ) -> Option<(T, &Run)> {
+        let mut runs = self.runs[self.taken..self.filled].iter();
+        let stop = runs.find_map(
+            #[inline(always)]
+            |run| Some((apply(run, &self.records)?, run)),
+        );
+        self.taken = self.filled - runs.len();
+        stop
     }
 
     /// Whether it may leave out packets of this flow, or of any if none is given, when the flow is

@@ -9,7 +9,7 @@ use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::blindness::BlindSpots;
-use crate::lane::{Lane, LaneReader, Run};
+use crate::lane::{Lane, LaneReader, Run, Stored};
 use crate::tournament::Tournament;
 use crate::{Detector, Grouper, Loss, Ranking};
 
@@ -145,29 +145,22 @@ impl Shard {
         let is_alone = readers.iter().filter_map(LaneReader::next_stamp).count() == 1;
         while let Some(index) = merge.first() {
             let (reader, lane) = (&mut readers[index], &mut lanes[index]);
-            let mut taken = None;
-            while let Some((Run { head, record, .. }, records)) = reader.take_run() {
-                let record = || &records[usize::from(*record)];
-                let (slices, payload) = (&lane.slices, &mut *payload);
-                let payload = move || {
-                    let scratch = payload;
-                    slices[0].payload(record(), scratch)
-                };
-                let rest = (|| record().packet, payload);
-                let steady_until = flows.lazy_packet(config, head, rest, emit);
-                // A fragment does not show its ports, so it may belong to any flow.
-                taken =
-                    Some((steady_until, head.stamp, (!head.is_fragment).then_some(head.hash())));
-                if !is_alone | (steady_until < span.end) {
-                    break;
-                }
-            }
-            let Some((steady_until, now, flow)) = taken else {
+            let taken = reader.take_runs(
+                #[inline(always)]
+                |run, records| {
+                    let rest = Stored { run, records, lane, scratch: payload };
+                    let steady_until = flows.lazy_packet(config, &run.head, rest, emit);
+                    (!is_alone | (steady_until < span.end)).then_some(steady_until)
+                },
+            );
+            let Some((steady_until, Run { head, .. })) = taken else {
                 *applied += reader.finish(flows, config);
                 reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
                 merge.set(index, reader.next_stamp());
                 continue;
             };
+            // A fragment does not show its ports, so it may belong to any flow.
+            let (now, flow) = (head.stamp, (!head.is_fragment).then_some(head.hash()));
             merge.set(index, reader.next_stamp());
             if steady_until < span.end
                 && readers.iter().any(|reader| reader.may_have_passed_over(flow, steady_until))

@@ -72,12 +72,12 @@ impl<K: Key> Family<K> {
     ) -> Time {
         debug_assert_eq!(packet.hash, key.hash(&common.seed), "the head is another table's");
         let (sender, now) = (packet.sender, packet.stamp.time);
-        let spot = self.table.find(key, packet.hash);
+        let (spot, flow) = self.table.find_flow(key, packet.hash);
 
         // Most packets only keep their flow alive.
         let is_steady =
             |flow: &&mut Flow| (flow.deadline > now) & !may_change(flow, packet, sender);
-        let Some(flow) = self.table.flow(spot).filter(is_steady) else {
+        let Some(flow) = flow.filter(is_steady) else {
             return self.change(common, config, (key, packet), rest, spot, emit);
         };
         flow.deadline = idle_deadline(config, packet, now);
@@ -92,8 +92,7 @@ impl<K: Key> Family<K> {
 
     #[inline(always)]
     pub fn keep_alive(&mut self, config: &Config, (key, packet): (&K, &Head), last: Time) {
-        let spot = self.table.find(key, packet.hash);
-        if let Some(flow) = self.table.flow(spot)
+        if let (_, Some(flow)) = self.table.find_flow(key, packet.hash)
             && !flow.has(bit::CLOSED)
         {
             flow.deadline = idle_deadline(config, packet, last).max(flow.deadline);
@@ -226,10 +225,10 @@ impl<K: Key> Family<K> {
     pub fn fire(&mut self, common: &mut Common, config: &Config, emit: &mut impl FnMut(&Event)) {
         let Some((moment, timer)) = self.timers.pop() else { return };
         let Timer { key, sender, serial, purpose, .. } = timer;
-        let spot = self.table.find(&key, key.hash(&common.seed));
+        let (_, flow) = self.table.find_flow(&key, key.hash(&common.seed));
         // A flow that is forgotten at this very time is so by a timer set no earlier than this.
         let is_meant = |flow: &&mut Flow| flow.serial == serial && flow.deadline >= moment.time;
-        let Some(flow) = self.table.flow(spot).filter(is_meant) else { return };
+        let Some(flow) = flow.filter(is_meant) else { return };
         let output = &mut Output { config, key, moment, emit };
         let verdict = match purpose {
             Purpose::Hole(seq) => {

@@ -91,9 +91,16 @@ impl<K: Key> Table<K> {
 
     #[inline(always)]
     pub fn find(&mut self, key: &K, hash: u64) -> Spot {
+        self.find_flow(key, hash).0
+    }
+
+    /// Both [`Self::find`] and [`Self::flow`].
+    #[inline(always)]
+    pub fn find_flow(&mut self, key: &K, hash: u64) -> (Spot, Option<&mut Flow>) {
         let part = self.part_index(hash);
-        let Some(held) = self.parts.get_mut(part) else { return Spot { part, at: Err(0) } };
-        Spot { part, at: held.bring_home(key, hash) }
+        let Some(held) = self.parts.get_mut(part) else { return (Spot { part, at: Err(0) }, None) };
+        let at = held.bring_home(key, hash);
+        (Spot { part, at }, at.ok().map(|at| &mut held.slots[at].flow))
     }
 
     /// The flow at a spot, which may be a forgotten one.
