@@ -14,14 +14,40 @@ const MAX_VERB_BYTES: usize = 8;
 /// Telnet's commands, which FTP servers take out.
 const FIRST_TELNET_COMMAND: u8 = 240;
 
-/// Verbs in upper case, and what to make of the argument of each.
-pub(crate) type Grammar = [(&'static str, Kind)];
+pub(crate) struct Grammar {
+    /// In upper case, each with what to make of its argument.
+    pub verbs: &'static [(&'static str, Kind)],
+    /// The [`word`] of each.
+    pub words: &'static [u64],
+}
+
+impl Grammar {
+    /// A line can be two bytes long, so this takes no branch for each verb.
+    fn find(&self, verb: &[u8]) -> Option<usize> {
+        let wanted = Some(word(verb)).filter(|&word| word != 0)?;
+        let matches = self.words.iter().zip(0u8..).map(|(&word, at)| u8::from(word == wanted) * at);
+        let at = usize::from(matches.fold(0, u8::max));
+        (self.verbs.get(at)?.0.as_bytes() == verb).then_some(at)
+    }
+}
+
+/// A verb as a number.
+pub(crate) const fn word(mut verb: &[u8]) -> u64 {
+    let mut word = 0;
+    while let [byte, rest @ ..] = verb {
+        (word, verb) = (word << 8 | *byte as u64, rest);
+    }
+    word
+}
 
 /// Lists verbs, each perhaps with its [`Kind`].
 macro_rules! grammar {
     ($($verb:literal $(: $kind:ident)?),*) => {{
-        use crate::commands::Kind;
-        &[$(($verb, [$(Kind::$kind,)? Kind::Other][0])),*]
+        use crate::commands::{Grammar, Kind, word};
+        &Grammar {
+            verbs: &[$(($verb, [$(Kind::$kind,)? Kind::Other][0])),*],
+            words: &[$(word($verb.as_bytes())),*],
+        }
     }};
 }
 pub(crate) use grammar;
@@ -122,7 +148,7 @@ impl Commands {
         let Self { place, shape, .. } = std::mem::take(self);
         Some(match place {
             Place::Argument { verb, argument, .. } => Command {
-                verb: grammar.get(usize::from(verb)).map_or("", |known| known.0),
+                verb: grammar.verbs.get(usize::from(verb)).map_or("", |known| known.0),
                 argument,
                 shape,
             },
@@ -154,18 +180,17 @@ impl Commands {
 
     fn end_verb(&mut self, grammar: &Grammar) {
         let Place::Verb(verb) = &self.place else { return };
-        let known = grammar.iter().position(|known| known.0.as_bytes() == verb);
-        self.place = known.map_or(Place::Unknown, |index| Place::Argument {
+        self.place = grammar.find(verb).map_or(Place::Unknown, |index| Place::Argument {
             verb: index as u8,
             is_start: true,
-            argument: Argument::new(grammar[index].1),
+            argument: Argument::new(grammar.verbs[index].1),
         });
     }
 
     /// A line that is no command may be a password, so its start is not held.
     fn forget_unknown_verb(&mut self, grammar: &Grammar) {
         if let Place::Verb(verb) = &self.place
-            && !grammar.iter().any(|known| known.0.as_bytes().starts_with(verb))
+            && !grammar.verbs.iter().any(|known| known.0.as_bytes().starts_with(verb))
         {
             self.place = Place::Unknown;
         }
@@ -224,5 +249,16 @@ impl Argument {
 
     pub fn text(&self) -> &[u8] {
         if let Self::Text(text) | Self::FirstWord(text, _) = self { text } else { &[] }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_verb_is_found_only_by_its_own_bytes() {
+        const GRAMMAR: &super::Grammar = grammar!("A", "BC", "STARTTLS");
+        let verbs = ["A", "BC", "STARTTLS", "", "B", "\0A", "\0BC", "BC\0"];
+        let found = verbs.map(|verb| GRAMMAR.find(verb.as_bytes()));
+        assert_eq!(found, [Some(0), Some(1), Some(2), None, None, None, None, None]);
     }
 }
