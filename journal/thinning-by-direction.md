@@ -76,3 +76,6 @@ A source remembers a few numbers for each direction of a TCP flow, for at most 9
 That memory is never saved. For `flow.tcp_idle` after a restart, or after it has run out of
 room, a source is therefore in doubt about each direction that it meets. It ships everything until 16 KiB have come in
 a row, and from there on whatever HTTP or SSH could need. On TLS's ports it ships only text and the client's first bytes.
+
+A SYN does not end that doubt. It once did, and the next segment was then taken for a start that no probe knows, and not shipped. But a flow ignores a second SYN, and
+may still be probing its real start. The random comparison found that only at its 1,578th seed, as a count of holes that was one short.
