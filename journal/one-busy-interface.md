@@ -38,12 +38,13 @@ The eBPF capture came at the same time, and has no lock. So these rings serve on
 | Capture | Frames | Offered | Lost | Ingress, ns a frame |
 |---|---|---|---|---|
 | One packet socket | small | 1.7 Mpps | 0 | 136 |
-| Packet sockets, in a burst of 1 s that includes their allocation | small | 4.1 Mpps | 0 | 493, mostly allocation |
+| Packet sockets, in a burst of 1 s that includes their allocation | small | 4.1 and 4.8 Mpps | 0 | 493 and 174, with the allocation |
 | eBPF | small | 5.6 and 6.8 Mpps | 0 | 80 and 108 |
 | eBPF | a carrier's | 5.3 Mpps | 0 | 173 |
 
 The busy machine offered no more. One reader would end near 12 Mpps of small frames and 6 of a carrier's, so 15 needs the threads that we did not build.
 In a run over several sockets, the 111 alerts equalled those of tcpdump's capture of the same wire, but for one's time.
+A standby took over from a killed writer at 1.6 Mpps with all 6,030,617 frames accepted once: between two such captures, and to and from an eBPF one.
 
 What stays imperfect:
 - The rings come one by one during the first burst, which took 1 to 3 s of CPU on memory that the machine had never touched.
