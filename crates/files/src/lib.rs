@@ -11,10 +11,8 @@ const MAX_SETTINGS_BYTES: u64 = 64 << 20;
 
 /// Reads a file that a user names, which may be a device or a pipe with no end.
 pub fn read(path: &Path, most_bytes: u64) -> io::Result<Vec<u8>> {
-    let (file, mut bytes) = (File::open(path)?, Vec::new());
-    (&file).take(most_bytes).read_to_end(&mut bytes)?;
-    // One more byte in `bytes` would double its memory.
-    if (&file).read(&mut [0])? > 0 {
+    let mut bytes = Vec::new();
+    if File::open(path)?.take(most_bytes + 1).read_to_end(&mut bytes)? as u64 > most_bytes {
         let message = format!("it is larger than {} MiB", most_bytes >> 20);
         return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
     }

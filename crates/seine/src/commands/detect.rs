@@ -85,7 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(exit_code(&summary))
 }
 
-const MAX_RECEIPT_BYTES: u64 = 512 << 20;
+const MAX_RECEIPT_BYTES: u64 = 256 << 20;
 
 fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     let mut options = Options::new(args.rules.compile()?.1);
