@@ -37,6 +37,7 @@ pub enum Test {
     AtLeast = 0x30,
     Unequal = 0x50,
     Below = 0xa0,
+    SignedBelow = 0xc0,
 }
 
 #[derive(Clone, Copy)]

@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use super::assembler::Operation::{Add, And, Or, ShiftLeft, ShiftRight, Subtract, Xor};
 use super::assembler::Register::{self, R0, R1, R2, R3, R4, Stack};
 use super::assembler::Size::{U16, U32, U64};
-use super::assembler::Test::{AtLeast, Below, Equal, Unequal};
+use super::assembler::Test::{AtLeast, Below, Equal, SignedBelow, Unequal};
 use super::assembler::{Assembler, Atomic, Field, Jump};
 use super::bpf::{self, Array, Direction};
 use super::ring::{Control, LINE_BYTES, MOST_FRAME_BYTES, Ring, SEGMENT_LINES, Slot};
@@ -88,16 +88,15 @@ pub fn load(ring: &Ring, direction: Direction) -> io::Result<OwnedFd> {
 
 /// Every processor may find room at once, so the ring has a margin of one frame for each.
 fn drop_if_full(code: &mut Assembler, ring: &Ring) -> Jump {
-    // A plain load would fetch the head's cache line to share it, and `reserve` again to own it.
-    code.load(R2, CONTROL, TAIL).set(R1, 0).atomic(Atomic::Add, CONTROL, HEAD, R1);
-    code.compute(R1, Subtract, R2);
+    code.load(R2, CONTROL, TAIL).load(R1, CONTROL, HEAD).compute(R1, Subtract, R2);
+    let has_older_head = code.jump_if(R1, SignedBelow, 0);
     code.set(R2, R1).compute(R2, ShiftRight, 32);
     let lacks_lines = code.jump_if(R2, AtLeast, ring.room_lines);
     code.compute(R1, ShiftLeft, 32).compute(R1, ShiftRight, 32);
     let has_slot = code.jump_if(R1, Below, ring.room_frames());
     code.land([lacks_lines]).set(R1, 1).atomic(Atomic::Add, CONTROL, DROPS, R1);
     let dropped = code.jump();
-    code.land([has_slot]);
+    code.land([has_older_head, has_slot]);
     dropped
 }
 
