@@ -65,3 +65,9 @@ copy of the probes and a delay in every change of rules.
 lose each frame's stamp and hash, on which idle times and takeovers rest.
 
 A cut ring would last about three times as long through a pause. That is the best reason to try again.
+
+## Open: many cores on one ring
+The cores that receive frames share the ring's head. With 1, 3 and 8 senders at 0.33 Mpps each, a frame cost 206, 358 and 496 ns. Owning the head's
+cache line from the first look changed nothing: 195, 380 and 499, in "Try reading the ring's head with an atomic addition". A ring for each core,
+merged by stamp, is untried. With 12 senders one ring took 3.7 and 3.9 Mpps with no loss. A third run, at 3.1 Mpps, lost a quarter of its frames
+for a reason that we did not find; the machine had half again as much work as cores.
