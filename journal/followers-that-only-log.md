@@ -47,10 +47,13 @@ CPU-seconds against 22.3-23.1. **From about 500 MB in a partition nothing is sav
 | The leader freezes, with 760 to 1,060 MB | | 1.6-2.1 |
 | A follower is frozen for 60 s, through snapshots of 230 MB | | 0.5 |
 | All keepers are killed, with 1,170 MB, soon after their snapshots | | 7.5 |
+| `seine restart` with 1,440 MB, which took 57 s; the disk stalled once for 2.6 s | | 4.5 |
 
 | The same under a flood of 150,000 sources a second, which builds 2.8 GB | Before this work | Its first version |
 |---|---|---|
 | The leader freezes | 1.5, 2.2, 11.4 | 1.9, 2.2, 2.8 |
+
+The old `seine restart` made alerts 65 s late in that run. The new one waited until the traffic had ended, so it gave no figure.
 
 ## What went wrong
 - **The last snapshot is no measure of the state.** In a flood the next was 281 MB after one of 74. The tables' memory now counts too.
@@ -58,6 +61,8 @@ CPU-seconds against 22.3-23.1. **From about 500 MB in a partition nothing is sav
   times as often. That costs disk writes: up to four bytes of snapshot for a byte of log.
 - **Healthy alerts stalled for 2 to 5 s in two batches of runs,** about when snapshots were written. In the second, six clusters shared
   the disk, a probe's own sync took 1.2 s, and those in which all replicas applied stalled alike. Snapshots are not paced to the disk.
+- **A handover for a snapshot still shows under a flood.** The slowest healthy alert took 0.4 to 0.9 s at 60,000 new sources a second, and
+  1.2 s around two of four handovers at 80,000. The cause was not traced.
 - A follower that only logs first reads its log at a failover, so damage there shows later than it did.
 
 ## What is left on the leader
