@@ -49,16 +49,17 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 
 /* The eBPF program describes each frame in a slot, as crates/capture/src/live/hook/ring.rs has it.
- * The lowest bit of `mark` is set on the first lap, clear on the second, and so on. */
+ * It starts BEFORE_WRAP slots before the end. A written `mark` is never 0, nor that of the lap before. */
+enum { BEFORE_WRAP = 256 };
 struct slot { int64_t time; uint32_t wire_len; _Atomic uint32_t mark; };
 
 _Noreturn static void *copy_slots(void *argument) {
     struct ring *ring = argument;
     size_t count = ring->bytes / sizeof(struct slot);
-    for (size_t number = 0;; number++) {
+    for (size_t number = count - BEFORE_WRAP;; number++) {
         struct slot *from = (struct slot *)ring->real + number % count;
         struct slot *to = (struct slot *)ring->copy + number % count;
-        while (from->mark % 2 == number / count % 2) usleep(REST_US);
+        while (from->mark == 0 || from->mark == to->mark) usleep(REST_US);
         to->time = from->time + shared->offset_ns;
         to->wire_len = from->wire_len;
         to->mark = from->mark;
