@@ -115,7 +115,11 @@ impl<'a> Rig<'a> {
 
     /// Starts the traffic, and returns after some healthy seconds of it.
     pub fn send(&mut self) -> Result<(), Error> {
-        self.capture = Some(Capture::start(self.taps(), self.load, &self.plan.program, self.dir)?);
+        // A cluster keeps the built-in rules of the release that made it.
+        let Plan { program, upgrade_from, .. } = self.plan;
+        let maker = upgrade_from.as_ref().filter(|_| self.cluster.program != *program);
+        let reference = maker.unwrap_or(program);
+        self.capture = Some(Capture::start(self.taps(), self.load, reference, self.dir)?);
         self.sender = Some(Sender::start(self.load.schedules(self.plan.seed), &self.cables));
         self.sleep(if self.plan.form == Form::Full { 8.0 } else { 3.0 })
     }
