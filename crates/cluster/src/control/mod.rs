@@ -34,6 +34,7 @@ pub(crate) use self::state::Control;
 use self::watchers::Bulletin;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::control::{Command, Note, Query, Reply, Request};
+use crate::message::ledger::Progress;
 use crate::message::stored::{self, stored};
 use crate::message::watch::{Watch, Watcher};
 use crate::message::wire::{WireError, pack};
@@ -63,9 +64,19 @@ impl Leader {
     /// The totals can take elections in two more groups. `seine status` waits a little longer.
     const TOTALS_AFTER: Duration = Duration::from_millis(4_000);
 
-    /// A new leader first hears from the other groups, or its totals would fall to zero.
-    fn give_status(&mut self, control: &Control, context: &mut Context) -> Duration {
-        let has_totals = self.sources.has_heard_saved;
+    /// A new leader first hears from the other groups, or its totals would fall to zero. It also
+    /// needs the time, or it could not tell that live taps are behind.
+    fn give_status(
+        &mut self,
+        control: &Control,
+        knows_time: bool,
+        context: &mut Context,
+    ) -> Duration {
+        let is_open_tap = |(id, source): (_, &Progress)| {
+            control.map.sources[id].live && !source.standing.is_sealed()
+        };
+        let has_totals = self.sources.has_heard_saved
+            && (knows_time || !control.progress.iter().any(is_open_tap));
         let informed_at =
             context.since + if has_totals { Self::INFORMED_AFTER } else { Self::TOTALS_AFTER };
         // A store that also has a new leader is behind until previews have been sent again.
@@ -200,7 +211,7 @@ impl StateMachine for Control {
         let time = leader.clock.read(self, leader.sources.taps.is_empty(), context);
         let present = time.map_or(self.horizon, |time| time.taps);
         leader.delay.read(self, &leader.sources, context.now.uptime, present);
-        let status_at = leader.give_status(self, context);
+        let status_at = leader.give_status(self, time.is_some(), context);
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, .. } = leader;
         let now = context.now.uptime;
         gauge.read(self, sources, scheduler, scaler, now);
