@@ -10,7 +10,7 @@ use seine_model::Time;
 use seine_trace::{Attacks, Encap, Spec};
 
 use crate::rules;
-use crate::traffic::{Captured, Repeats, add_repeats, capture};
+use crate::traffic::{Captured, Repeats, add_repeats, both_halves, capture};
 use crate::world::up_to;
 
 /// The cluster has this long to form before the first frame is due.
@@ -238,6 +238,9 @@ fn sources(trace: &Spec, fault_level: FaultLevel, is_tight: bool, rng: &mut Rng)
     let grain = pick(rng, &[1, 1_000_000, 50_000_000]);
     let stretch = if common == Feed::File && !is_tight { pick(rng, &[1, 7, 100]) } else { 1 };
     let start = trace.start_time();
+    let is_two_way = common == Feed::Live && trace.seed.is_multiple_of(3);
+    let asymmetric = if is_two_way { 0.0 } else { trace.asymmetric };
+    let trace = &Spec { asymmetric, ..trace.clone() };
     // In bursts, the frames of each 1.3 s come in its first twentieth.
     let squeeze = if common == Feed::Live { pick(rng, &[1, 1, 20]) } else { 1 };
     let burst = |time: Time| time - time % BURSTS_EVERY + time % BURSTS_EVERY / squeeze;
@@ -246,6 +249,9 @@ fn sources(trace: &Spec, fault_level: FaultLevel, is_tight: bool, rng: &mut Rng)
         let feed = if stretch == 1 && rng.u8(..4) == 0 { pick(rng, feeds) } else { common };
         let mut frames = capture(trace.tap(tap), restamp, feed != Feed::Live, rng);
         let (is_live, is_storm) = (feed == Feed::Live, fault_level == FaultLevel::Storm);
+        if is_live && is_two_way {
+            frames = both_halves(&frames);
+        }
         match rng.u8(..8) {
             0 if is_live => frames = frames.into_iter().step_by(100).collect(),
             1 if is_live => drop(frames.drain(frames.len() / 8 + 1..frames.len() * 7 / 8)),

@@ -199,7 +199,10 @@ fn takeovers_are_whole_if_a_frame_is_unique_and_list_a_short_gap_if_none_is() {
 fn late_takeovers(taps: usize, delay: Time) -> impl Iterator<Item = Run> {
     let is_busy_tap =
         |it: &Source| it.feed == Feed::Live && !it.has_repeats && it.files[0].len() > 2_000;
-    let suits = move |it: &Scenario| it.sources.len() == taps && it.sources.iter().all(is_busy_tap);
+    let suits = move |it: &Scenario| {
+        let has_halves = !it.trace.seed.is_multiple_of(3);
+        has_halves && it.sources.len() == taps && it.sources.iter().all(is_busy_tap)
+    };
     Scenario::all_long_and_calm(suits).map(move |(mut scenario, rng)| {
         scenario.sources.iter_mut().for_each(|source| source.mirror_delays = [0, 0]);
         if let [only] = &mut scenario.sources[..] {

@@ -1,12 +1,13 @@
 //! The frames of a run, as they are in files and on wires.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fastrand::Rng;
 use seine_capture::{Frame, Frames, Next, ReadError};
-use seine_model::{SECOND, Time};
+use seine_model::{SECOND, Time, proto, tcp};
 
 use crate::scenario::pick;
 
@@ -53,14 +54,18 @@ pub fn capture(
     frames
 }
 
-/// Without the pairs of addresses that show only one side, which make most taps count as one-way.
-#[cfg(test)]
+/// Keeps only the SYNs of pairs that show one side. The rest of theirs make a tap count as one-way.
 pub fn both_halves(frames: &[Captured]) -> Vec<Captured> {
-    let source = seine_capture::Source::new(Default::default());
-    let pair = |frame: &Captured| source.peek_pair(&frame.frame());
-    let pairs: std::collections::BTreeSet<_> = frames.iter().filter_map(pair).collect();
-    let is_answered = |it: &&Captured| pair(it).is_some_and(|(a, b)| pairs.contains(&(b, a)));
-    frames.iter().filter(is_answered).cloned().collect()
+    let mut source = seine_capture::Source::new(Default::default());
+    let mut head = |it: &Captured| {
+        let packet = source.accept(&it.frame(), it.due()).1?;
+        Some((packet.src, packet.dst, packet.proto == proto::TCP && packet.flags == tcp::SYN))
+    };
+    let heads: Vec<_> = frames.iter().map(&mut head).collect();
+    let pairs: BTreeSet<_> = heads.iter().flatten().map(|&(src, dst, _)| (src, dst)).collect();
+    let stays = |(src, dst, is_syn)| is_syn || pairs.contains(&(dst, src));
+    let kept = frames.iter().zip(heads).filter(|(_, head)| head.is_none_or(stays));
+    kept.map(|(frame, _)| frame.clone()).collect()
 }
 
 /// The wire's first few frames come round again and again, as a keepalive or a test loop does.

@@ -17,7 +17,7 @@ use seine_model::Alert;
 use self::account::{Account, Input};
 use crate::scenario::{FaultLevel, Scenario};
 use crate::traffic::File;
-use crate::users::Record;
+use crate::users::{Ingested, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -181,7 +181,12 @@ pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
 }
 
 fn alerts_are_on_time(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    // Once all its ingresses were stopped, two new captures must first see whether a frame recurs.
+    let is_cold = |it: &Ingested| it.tap.was_deserted && it.tap.series.len() > 1;
     let limit = match scenario.fault_level {
+        FaultLevel::Calm if record.sources.iter().any(is_cold) => {
+            Duration::from_secs(1) + Duration::from_nanos(tap::LONGEST_SEAM)
+        }
         FaultLevel::Calm => Duration::from_secs(1),
         FaultLevel::OneFault => Duration::from_secs(14),
         FaultLevel::Storm => Duration::MAX,

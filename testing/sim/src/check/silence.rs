@@ -41,6 +41,8 @@ struct Wire {
     accepted: BTreeSet<Time>,
     /// From the last accepted frame before each loss to the first after it, and each time away.
     losses: Vec<Range<Time>>,
+    /// When each capture began, which cannot know how long the tap has been silent.
+    starts: Vec<Time>,
     /// The accepted frames that the wire carried more than once.
     repeats: BTreeSet<Time>,
     /// When each TCP pair first acknowledged something, and whether only one side ever showed.
@@ -48,7 +50,11 @@ struct Wire {
 }
 
 impl Wire {
-    fn of(source: &Source, account: &Account, absences: &[Absence]) -> Self {
+    fn of(
+        (source, ingested): (&Source, &Ingested),
+        account: &Account,
+        absences: &[Absence],
+    ) -> Self {
         let (accepted, mut losses) = match source.feed {
             Feed::Live => losses_on_tap(&source.files[0], &account.frames),
             _ => losses_in_file(account),
@@ -75,6 +81,7 @@ impl Wire {
         let repeats = account.frames.iter().filter(|it| copies.get(it.frame().data) > Some(&1));
         Self {
             accepted: accepted.into_iter().collect(),
+            starts: ingested.tap.starts.clone(),
             repeats: repeats.map(Captured::due).collect(),
             losses,
             conversations: conversations(account),
@@ -167,6 +174,7 @@ pub(super) fn blind_spots_fit_the_losses(
     let wires: Vec<_> = scenario
         .sources
         .iter()
+        .zip(&record.sources)
         .zip(accounts)
         .map(|(s, a)| Wire::of(s, a, &receipt.absences))
         .collect();
@@ -219,6 +227,7 @@ fn only_a_loss_excuses(wires: &[Wire], all: &[Alert], seen: &[Alert]) -> Result<
             let pauses = starts.map(|start| start..std::mem::replace(&mut end, start));
             let mut recent = pauses.take_while(|pause| pause.end + SLACK >= wait.start);
             wire.accepted.last() < Some(&wait.end)
+                || wire.starts.iter().any(|at| (wait.start - SECOND..wait.end + SLACK).contains(at))
                 || recent.any(|pause| pause.end - pause.start >= SECOND / 2)
         };
         match alert.rule.as_str() {

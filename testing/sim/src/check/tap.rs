@@ -17,7 +17,7 @@ use crate::users::{Ingested, Record, TapRecord};
 const CLOCK_ERROR: Time = SECOND * 3 / 10;
 
 /// How far apart two copies of a mirror may be, with room for their clocks.
-const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
+pub(super) const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
 
 /// How long a tap may go on shedding once an overload is over.
 const DRAINS_IN: Time = SECOND;

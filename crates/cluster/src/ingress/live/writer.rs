@@ -173,9 +173,10 @@ impl Writer {
         let seam_at = if delay.is_some() { self.seam_at } else { passed };
         self.ours_from = if skew.is_none() { seam_at } else { 0 };
         // What it refused before the seam was the other capture's to count.
-        let skew = skew.filter(|_| gap.is_none_or(|gap| gap.frames.is_some()));
-        let (refused_from, mut chunks) =
-            (passed.saturating_add_signed(skew.unwrap_or(0)), window.chunks);
+        let skew =
+            skew.map(|skew| if gap.is_none_or(|gap| gap.frames.is_some()) { skew } else { 0 });
+        let refused_from = skew.map_or(self.ours_from, |skew| passed.saturating_add_signed(skew));
+        let mut chunks = window.chunks;
         let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= refused_from);
         earlier.for_each(Chunk::forget_refusals);
         chunks.iter_mut().for_each(|chunk| chunk.forget_losses_before(self.ours_from));
@@ -254,7 +255,8 @@ impl Writer {
         let fates: Vec<_> = frames.times().enumerate().map(fate).collect();
         let mut joined = Chunk::rewrite(&chunks, frames, &fates);
         chunks.pop();
-        for unsettled in chunks.iter().rev().take_while(|it| it.tap.mark.until > self.until) {
+        let from = if self.ours_from > 0 { self.ours_from } else { self.until };
+        for unsettled in chunks.iter().rev().take_while(|it| it.tap.mark.until > from) {
             joined.add_losses_of(unsettled);
         }
         Ok(joined)
