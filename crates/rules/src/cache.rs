@@ -2,7 +2,7 @@
 //! need the same one, and it takes milliseconds to compile.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use crate::{Diagnostics, Program, RuleSet};
 
@@ -10,22 +10,29 @@ use crate::{Diagnostics, Program, RuleSet};
 const KEPT: usize = 4;
 
 /// Oldest first.
-static PROGRAMS: Mutex<VecDeque<(RuleSet, Arc<Program>)>> = Mutex::new(VecDeque::new());
+static PROGRAMS: Mutex<VecDeque<(RuleSet, Slot)>> = Mutex::new(VecDeque::new());
+
+/// `None` for rules that do not compile.
+type Slot = Arc<OnceLock<Option<Arc<Program>>>>;
 
 impl Program {
     /// Like [`compile`](Self::compile), but once in a process. Callers that come together wait
     /// for the first.
     pub fn shared(rules: &RuleSet) -> Result<Arc<Self>, Diagnostics> {
         let mut programs = PROGRAMS.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some((_, program)) = programs.iter().find(|(known, _)| known == rules) {
-            return Ok(program.clone());
-        }
-        let program = Arc::new(Self::compile(rules)?);
-        if programs.len() == KEPT {
-            programs.pop_front();
-        }
-        programs.push_back((rules.clone(), program.clone()));
-        Ok(program)
+        let known = programs.iter().find(|(known, _)| known == rules).map(|(_, it)| it.clone());
+        let slot = known.unwrap_or_else(|| {
+            let slot = Slot::default();
+            if programs.len() == KEPT {
+                programs.pop_front();
+            }
+            programs.push_back((rules.clone(), slot.clone()));
+            slot
+        });
+        // Callers with other rules must not wait.
+        drop(programs);
+        let compile = || Self::compile(rules).map(Arc::new);
+        slot.get_or_init(|| compile().ok()).clone().map_or_else(compile, Ok)
     }
 }
 
