@@ -85,3 +85,7 @@ reached the late mirror, so it now waits for as long as a landmark may come.
 - A ring dropped the last three frames before the mark. The tail then lay three places off, and one of ten equal frames looked swapped
   and was sent twice. Amid losses, a place with a swap is now no proof.
 - A standby counted its drops of frames that the old writer had delivered. A count that reaches back across a seam is now `null`.
+- An earlier mirror's refusals between its seam and the old writer's time went uncounted. This showed only once the simulator had
+  two-way taps: the generator's one-sided pairs had made nearly every tap count as one-way.
+- Drops were dated by the start of the turn that counted them, which is too early if the process stalls in between. The next turn now
+  dates them. That is the likeliest cause of three honest clients named on a loaded machine, but it was seen only once.

@@ -23,6 +23,8 @@ use crate::message::tap::{CaptureId, InterfaceCount, LONGEST_ABSENCE, TapBatch, 
 const SLACK: Time = SECOND / 10;
 /// A mirror that has stopped looks like a quiet one. This is known before its last tries time out.
 const SILENT_AFTER: Time = SECOND / 2;
+/// The end of drops that have only just been counted. No shift of the clock brings it near.
+const UNDATED: Time = Time::MAX;
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 32_768;
 /// Frames can wait in the ring for this long before the first is read.
@@ -210,6 +212,7 @@ impl Recorder {
     ) {
         let (builder, time_now) = (&mut self.builder, clock.time_at(now));
         builder.mark.boot = Some(clock.boot());
+        builder.date_drops(time_now);
         if builder.counters_read_at + SLACK <= time_now {
             builder.count(self.frames.counters(), time_now);
         }
@@ -310,6 +313,12 @@ impl Builder {
         self.intake.pass(time);
     }
 
+    fn date_drops(&mut self, time_now: Time) {
+        if let Some(span) = self.drops.back_mut().filter(|span| span.until_ns > UNDATED / 2) {
+            (span.until_ns, self.mark.last_drop) = (time_now, Some(time_now));
+        }
+    }
+
     fn count(&mut self, counters: Option<Counters>, time_now: Time) {
         let (before, since) = (self.counters, self.counters_read_at);
         (self.counters, self.counters_read_at) = (counters.unwrap_or(before), time_now);
@@ -327,7 +336,9 @@ impl Builder {
         };
         let Counters { kernel_drops, missed, card_drops, .. } = self.counters;
         let (missed, card_drops) = (missed - before.missed, card_drops - before.card_drops);
-        self.drops.extend(span(Blindness::KernelDrops, kernel_drops - before.kernel_drops));
+        // The process may have stalled since `time_now`, so the next turn says when they had ended.
+        let drops = span(Blindness::KernelDrops, kernel_drops - before.kernel_drops);
+        self.drops.extend(drops.map(|span| BlindSpan { until_ns: UNDATED, ..span }));
         if kernel_drops > before.kernel_drops {
             self.mark.last_drop = Some(time_now);
         }
