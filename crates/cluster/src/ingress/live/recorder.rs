@@ -417,3 +417,41 @@ impl Builder {
         self.ends_at = next_line(&self.shape, until);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use seine_capture::{Next, ReadError};
+
+    use super::*;
+    use crate::{Machine, Now};
+
+    /// It has dropped one more frame at each look.
+    struct Dropping(Counters);
+
+    impl Frames for Dropping {
+        fn next(&mut self) -> Result<Next<'_>, ReadError> {
+            Ok(Next::Idle)
+        }
+
+        fn counters(&mut self) -> Option<Counters> {
+            let counters = self.0;
+            self.0.kernel_drops += 1;
+            Some(counters)
+        }
+    }
+
+    #[test]
+    fn a_drop_may_be_as_late_as_the_turn_after_the_one_that_counted_it() {
+        let (start, wall) = (Duration::ZERO, 1_700_000_000 * SECOND);
+        let mut clock = TapClock::new(Now { uptime: start, wall }, Machine::default());
+        let frames = Box::new(Dropping(Counters::default()));
+        let mut recorder =
+            Recorder::new(1, frames, &Map::guessed(), &clock, (start, start)).unwrap();
+        for now in (1..=3).map(Duration::from_secs) {
+            recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
+        }
+        let spans = recorder.take_chunks().into_iter().flat_map(|chunk| chunk.tap.blind_spans);
+        let times: Vec<_> = spans.map(|span| (span.from_ns - wall, span.until_ns - wall)).collect();
+        assert_eq!(times, [(0, 2 * SECOND)]);
+    }
+}
