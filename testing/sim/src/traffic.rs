@@ -27,6 +27,11 @@ impl Captured {
         self.head.next_time.unwrap_or(self.head.time)
     }
 
+    /// On a wire, whether [`add_repeats`] has put it there.
+    pub fn is_looped(&self) -> bool {
+        self.head.next_time.is_none()
+    }
+
     pub fn at(&self, time: Time) -> Self {
         Self { head: Frame { time, next_time: None, ..self.head }, data: self.data.clone() }
     }

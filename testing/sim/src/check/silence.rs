@@ -43,7 +43,7 @@ struct Wire {
     losses: Vec<Range<Time>>,
     /// When each capture began, which cannot know how long the tap has been silent.
     starts: Vec<Time>,
-    /// The accepted frames that the wire carried more than once.
+    /// The accepted frames that go round in a loop.
     repeats: BTreeSet<Time>,
     /// When each TCP pair first acknowledged something, and whether only one side ever showed.
     conversations: Vec<(Time, bool)>,
@@ -74,11 +74,9 @@ impl Wire {
         // Like any loss, it lasts until the next frame.
         let next_frame = |time| accepted.iter().copied().find(|next| *next >= time).unwrap_or(time);
         losses.extend(away.map(|span| span.start..next_frame(span.end)));
-        let mut copies = BTreeMap::<_, usize>::new();
-        for frame in source.files[0].iter().filter(|_| source.has_repeats) {
-            *copies.entry(frame.frame().data).or_default() += 1;
-        }
-        let repeats = account.frames.iter().filter(|it| copies.get(it.frame().data) > Some(&1));
+        let looped = source.files[0].iter().filter(|it| source.has_repeats && it.is_looped());
+        let looped: BTreeSet<_> = looped.map(|it| it.frame().data).collect();
+        let repeats = account.frames.iter().filter(|it| looped.contains(it.frame().data));
         Self {
             accepted: accepted.into_iter().collect(),
             starts: ingested.tap.starts.clone(),

@@ -82,10 +82,12 @@ pub(super) fn accepted_frames(
     Promise::RefusalsCounted.holds(is_counted_once && is_all_counted, detail)?;
 
     if scenario.fault_level != FaultLevel::Storm {
+        let tolerance = if record.clocks_were_set { CLOCK_ERROR } else { 0 };
         // Time goes on without a source that was ended, for at least a second. And frames that
         // were encoded without the settings may lack bytes.
         let passed = tap.pauses.iter().map(|&(from, until)| {
-            due_in(from.saturating_sub(delay)..until.unwrap_or(0).max(from + SECOND + 1))
+            let until = until.unwrap_or(0).max(from + SECOND + 1);
+            due_in(from.saturating_sub(delay + tolerance)..until + tolerance)
         });
         let is_only_late = receipt.refusals.iter().all(|range| range.reason == Refusal::Late);
         let passed = if tap.was_deserted { passed.sum() } else { 0 };
@@ -116,7 +118,6 @@ pub(super) fn accepted_frames(
             && (*refused == 0 || is_excused)
             && (are_true_gaps || tap.was_unwatched);
         Promise::Whole.holds(is_whole, detail)?;
-        let tolerance = if record.clocks_were_set { CLOCK_ERROR } else { 0 };
         let mut in_order = accepted.iter().filter(|(frame, _)| frame.frame().time == frame.due());
         // Frames of one time that two chunks share are set apart by a nanosecond. An earlier copy
         // of the wire that takes over goes on from the end of a later one's chunk.

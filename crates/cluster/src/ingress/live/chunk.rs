@@ -162,7 +162,7 @@ impl Chunk {
         self.batch.blind_spots.clear();
     }
 
-    /// Another machine has had the frames before this time, so a count that includes them is no count.
+    /// Another capture has had the frames before this time, so a count that includes them is no count.
     pub fn forget_losses_before(&mut self, time: Time) {
         let Self { batch, tap: TapBatch { blind_spans, missed, card_drops, .. }, .. } = self;
         blind_spans.retain_mut(|span| {

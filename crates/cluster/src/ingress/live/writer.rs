@@ -32,7 +32,7 @@ pub(super) struct Writer {
     promised: Time,
     /// Where the last takeover found the mark, by the time of the capture that went on.
     seam_at: Time,
-    /// The same, or the end of its gap, if it came from another machine.
+    /// From when that capture's losses are the source's.
     ours_from: Time,
     /// The earliest time that the next frame can have.
     floor: Time,
@@ -170,14 +170,14 @@ impl Writer {
         #[cfg(feature = "planted-bugs")]
         let delay = delay.filter(|_| !Bug::JumpAtSeam.is_planted());
         self.seam_at = delay.map_or(0, |delay| self.mark.until.saturating_add_signed(delay));
-        let seam_at = if delay.is_some() { self.seam_at } else { passed };
-        self.ours_from = if skew.is_none() { seam_at } else { 0 };
+        self.ours_from = match skew {
+            Some(_) if gap.is_some_and(|gap| gap.frames.is_none()) => passed,
+            Some(skew) => passed.saturating_add_signed(skew),
+            None => delay.map_or(passed, |_| self.seam_at),
+        };
         // What it refused before the seam was the other capture's to count.
-        let skew =
-            skew.map(|skew| if gap.is_none_or(|gap| gap.frames.is_some()) { skew } else { 0 });
-        let refused_from = skew.map_or(self.ours_from, |skew| passed.saturating_add_signed(skew));
         let mut chunks = window.chunks;
-        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= refused_from);
+        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= self.ours_from);
         earlier.for_each(Chunk::forget_refusals);
         chunks.iter_mut().for_each(|chunk| chunk.forget_losses_before(self.ours_from));
         let slew = self.slew(self.seam_at, &chunks[taken.start], held);
@@ -255,8 +255,7 @@ impl Writer {
         let fates: Vec<_> = frames.times().enumerate().map(fate).collect();
         let mut joined = Chunk::rewrite(&chunks, frames, &fates);
         chunks.pop();
-        let from = if self.ours_from > 0 { self.ours_from } else { self.until };
-        for unsettled in chunks.iter().rev().take_while(|it| it.tap.mark.until > from) {
+        for unsettled in chunks.iter().rev().take_while(|it| it.tap.mark.until > self.ours_from) {
             joined.add_losses_of(unsettled);
         }
         Ok(joined)
