@@ -57,8 +57,10 @@ pub(super) fn accepted_frames(
     }
 
     let SourceReceipt { refused, kernel_drops, missed, blind_spans, .. } = &receipt;
-    let detail =
-        || format!("{} of {} frames were sent, but {receipt:?}", accepted.len(), wire.len());
+    let detail = || {
+        let (sent, all, before) = (accepted.len(), wire.len(), tap.seen_before);
+        format!("{sent} of {all} frames were sent, {before} came too early, but {receipt:?}")
+    };
     Promise::AppliedOnce.holds(receipt.accepted == accepted.len() as u64, detail)?;
     let (read, seen) = (receipt.accepted + refused + missed, wire.len() as u64);
     // No counter spans two machines, so there a takeover amid losses can miscount them.

@@ -166,7 +166,12 @@ impl Recorder {
     }
 
     pub fn take_chunks(&mut self) -> Vec<Chunk> {
-        std::mem::take(&mut self.builder.done)
+        let mut chunks = std::mem::take(&mut self.builder.done);
+        // A successor must learn of drops that the next reading of the counters has yet to list.
+        if !chunks.is_empty() && self.frames.kernel_drops() > self.builder.counters.kernel_drops {
+            chunks.iter_mut().for_each(|it| it.tap.mark.last_drop = Some(it.outline.until));
+        }
+        chunks
     }
 
     /// Says that the source has had no frame before this capture's, which lets it ship less.
