@@ -71,3 +71,12 @@ The merge by order takes 105, and checking a report 14. The central partition is
 
 - Huge pages from 16 MiB of heap on, in place of 256: keepers took 207-280 ns a packet against 203-220, and 99-146 against 77-95.
 - A flat sort in place of the merge's tournament might save 4 ns a packet. It would need a second path for long backlogs, and was not built.
+
+## Backlogs and handovers
+Each member reports its *backlog*: the bytes of log that it has yet to apply, and an eighth of any snapshot that it must
+load or is making. A follower that should apply is not caught up while its backlog is over 16 MiB. The lead is only handed
+to a member with next to none, and a member that is elected while it is behind hands over at once.
+
+A follower makes and loads large snapshots on another thread, and goes on logging. A leader whose snapshot is 16 MiB or more
+first hands over. It stands still for the snapshot only if it is alone, or if nobody can take over before its log has doubled.
+These sizes are multiples of `transfer_piece_bytes`.

@@ -35,3 +35,15 @@ A limit for each node let sixteen nodes put over 3M flows through one vault. A l
 enough, because a wave counted as done when its owner changed, and the next then queued behind its loading.
 The last row was kept. In its 1.48 s run the step to 200 was unfinished after 5 s, when the run ended. The cause
 was not found; stalls of the shared disk had that effect on runs with no move in them.
+
+## When shards move
+A lost node's shards go where there is most
+room, and no others move. Apart from that, shards move only in these cases.
+
+| Case | What happens |
+|---|---|
+| For 1.5 s, a node is 70% busy and 1.5 times as busy as the others. | It gives up shards until that ends. After five minutes, the next change of the pool gives it a full share again. |
+| That node has a hot shard, which is one with 16 times the median's packets. | The hot shard stays, and the others leave. |
+| A node is heard, but stands still for 4 s while the others advance. | Its shards go to the others, it gets none for 30 s, and `seine status` names it. |
+
+A rescale moves shards in waves of at most 200,000 flows for each node.

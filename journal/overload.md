@@ -68,3 +68,16 @@ These are single runs on a busy machine, and the 5 kpps run before had a long st
   stall longer than any recovery is always left out.
 - **The price:** a surge that saturates only the store is refused after about 7 s instead of 3. Ingress cannot tell it from a surge
   beside a starved keeper, and no frame may be lost to one fault.
+
+## The rule as it stands
+Ingress refuses only while the cluster is up and loses ground. A failover, a pause or an outage is one stall, which the journal
+and the [spool](../docs/live-taps.md#the-spool) absorb. So ingress leaves the longest stall out, and looks at the pace at which
+alerts were saved in the rest of the time. It refuses once a new frame's alerts would be too late at that pace.
+
+| What else ingress sees | The pace is judged over | Too late is |
+|---|---|---|
+| Traffic is 25% over any rate held so far, and a worker node, journal or ingress is saturated. | 0.6 to 1.2 s | 0.3 to 0.45 s behind now |
+| No shards are moving, and the pool is not growing. | 6 s | 4 s |
+| Anything | 3 s | 12 s |
+
+After a longer stall, the pace is judged over as long as that took, up to 30 s.

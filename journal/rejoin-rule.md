@@ -160,3 +160,21 @@ disks, and a simulator seed lost two batches. Both times we narrowed the faults 
 The model again lets any minority of disks be old, and the storms again roll a disk back while another is damaged. The
 blackout that one disk does not return from stays in the simulator, now for three replicas too, and ends with an empty
 keeper or with `presume-lost`. One scenario plays every pair of old, empty and corrupt disks against a leader that is paused or down.
+
+## The rule's details
+The floor is never below an entry that an answerer knows to be committed. The member then adopts the
+highest term, casts no vote in it, and backs no candidate whose log ends below the floor, itself
+included. The voters are those of the newest committed membership that any answer names. The member
+also asks anyone who writes to it, so it finds a group whose founders have left.
+
+A vote or an acknowledgement from before a restart must not count after it, because the disk may have forgotten it.
+*Rounds* see to that. Every message says how many
+starts of others its sender has seen. When that or the sender's nonce changes, the receiver begins a
+new round and forgets all votes and acknowledgements. Only those that echo its current round count.
+
+No wait lets a member do without a silent voter otherwise. Three of five disks commit an entry. If one of the three is away and
+the other two are old, the four that are left look just like four that never had it.
+
+A member that waits names the silent ones in `Status::waiting_for`. A member also counts as silent if it once answered
+with a longer log, and has since ignored requests for the `election` time. In a group of one, corruption gives `Error::Lost` and leaves the files
+alone, but in the last writes it looks like a torn tail, and an old or empty disk looks valid.
