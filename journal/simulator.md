@@ -144,3 +144,54 @@ The last took 564 s, and 53 ms of CPU a seed. It covered 12 days of virtual time
 packets, 16 million refused ones and 8.0 million alerts. The slowest alert took 0.84 s when calm and
 10.0 s through one fault. No seed of any sweep gave a wrong, missing or repeated alert in a run that
 converged.
+
+## What a seed draws
+| part | range |
+|---|---|
+| keepers | 3 or 5 replicas, sometimes one more founder, and up to 2 spares |
+| shape | 8 to 32 shards, 1 or 2 journals and vaults, 1 to 3 partitions, 2 to 4 worker nodes |
+| tuning | so small that a few seconds see checkpoints, trims, snapshots and a lack of credit; sometimes a low memory limit, or a short alert log |
+| traffic | 3 to 7 s (one run in 20: 20 s) of generated traffic with attacks, about 2,700 frames on 1 to 3 taps; stamps that tie, go back, jump ahead or are stretched 100 times |
+| sources | files at full speed, paced, shedding and live; split into files with `--more`, or rotated in a directory that loses old files between runs; some join late |
+| rules | some built-in files with low thresholds and short windows, some of `examples/rules`, and up to three random rules with tables of every kind and key |
+
+A third of a storm's faults follow the one before within 200 ms, and a quarter of the storms cut the power once more after the cluster has converged.
+
+## Faults and operations
+| kind | what is done |
+|---|---|
+| processes | A keeper, leader, worker node, ingress or reader is killed, paused, starved of processor time, or loses power. A keeper can lose it between two disk operations. One shard takes seconds, on whichever node has it. All keepers, or all machines, lose it at once. |
+| network | One process, a random set or one link is cut off, one way or both. Frames vanish, or all arrive at the end. Links delay, lose, repeat and reorder frames, and reset connections. |
+| disks | Syncs take up to 3 s. A disk fills up and tears a write. Power loss tears what was not synced. Bits flip, in use or at rest. A disk is wiped or rolled back, also just when the other keepers with the newest entries are cut off. |
+| keepers | One is destroyed while a spare joins. After a storm it returns empty, or is presumed lost. That also happens when all lose power. |
+| ingress | A standby takes over. A second writer takes the source, sometimes with an earlier file. A source is sealed under its writer. |
+| live taps | Traffic is steady, sparse, in bursts or silent. A third of them have both halves of each conversation on one tap. Some or all frames repeat. One machine's mirror is up to 2 s late. A successor starts beside the writer or on another machine. Rings overflow. A spool is tiny, takes no writes, is damaged, loses its key, loses its end with the power, or was recorded by a wrong clock. |
+| operations | Rescales, SIGTERM to worker nodes and ingress, rule changes, keepers added and retired, wall clocks that jump by up to two hours. |
+| bad requests | Real frames are sent to keepers again: cut short, or with a reader's credential and changed bytes. A reader asks to ingest, seal, scale, retire or change rules. |
+
+At most a minority of the keepers have a damaged disk at any time. A disk counts as damaged until
+the status shows every group whole again.
+
+## The checkers of live taps
+| checker | holds |
+|---|---|
+| `Whole` | Through one fault, a live tap loses no frame that some ingress captured, and its frames keep their true times or their mirror's. It may shed only while a shard takes all of a worker's time. At any fault level, what it sent is in the wire's order with no frame twice, and the counts add up to the wire's outside its listed gaps. A gap needs machines that share no unique frame, or a time with no ingress on duty. |
+| `Innocent` | With the receipts, no try goes unanswered that the whole trace shows answered and followed up. Each reading of the drop counters may fake eight, and a tap may lose answers before it has shown that it is one-way. A late mirror may part tries from other taps' answers, unless it took over whole. Runs with wrong clocks or a sealed file are left out. |
+| `Vigilant` | Each event that a blind spot withholds is near a frame that was really lost, or a time in which a tap was away. For a SYN with no follow-up, that must be on its own tap. |
+
+## Which checker catches which bug
+| bug | caught by |
+|---|---|
+| a partition keeps overlapping updates | `SameAlerts` |
+| a replica acknowledges before its sync | `SavedOnce` and the other checkers of answers |
+| a journal is trimmed before its checkpoints | `Converges`: workers find the gap and stop |
+| a follower leads without applying what it has logged | `Converges` and the checkers of answers |
+| a checkpoint is saved while its output is only previewed | `Converges` and the checkers of answers |
+| a keeper votes from an old disk | mostly `Converges`, and sometimes `SavedOnce` |
+| a tap's new writer does not look for the old one's last frames | `AppliedOnce` |
+| a late mirror takes over with its own times | `Innocent` |
+| an ingress trusts its own clock | the journal, which takes none of its batches early |
+| an ingress lets go of frames that it has not sent | `Whole` |
+| a shard heeds a blind spot only in the round in which it begins | `SameAlerts` |
+| an ingress does not say when it refused frames | `Innocent` |
+| every batch counts as blind | `Vigilant` |

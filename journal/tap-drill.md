@@ -98,3 +98,43 @@ its sender reached only 1.79 Mpps, and 1.81 on all 32 cores.
 ## Real clocks
 Three machines, with the wall clock of one really set: 2 s ahead, then an hour ahead and an hour back for 2 s each. Then the other
 tap's writer was killed, with its standby on that machine. All 90,000 frames counted once, all 750 scanners alerted, and no monitor did.
+
+## The traffic and the cases
+**The traffic** is IPv4, with every address moved into 127.0.0.0/8. The two directions of each flow pass different taps.
+
+| Part | What it is | When |
+|---|---|---|
+| Rounds | A scanner whose probes alternate between the taps, and then a benign monitor, which looks like a scanner if its answers are lost or a second late. The two repeat, at whatever rate the case needs. | Always |
+| Generated | The [generator's](../docs/traces.md) traffic and planted attacks. Encrypted payloads are 6 bytes, except in the cases of whole frames. | From 4 kpps, up to 400 kpps of it |
+| Trains | 8,192 long UDP transfers, which the kernel cuts into datagrams before the veth. Sent one by one, 2 million frames a second would take more than eight cores. | The other 1.6 Mpps of the top rate |
+
+**The independent capture** is always tcpdump's. One of over 1 GiB is piped into `seine detect` and never stored.
+
+**Both [ways to capture](../docs/input.md#how-frames-are-captured)** are in each case, because one of every two ingresses may not use eBPF.
+
+**A wrong clock** belongs to one ingress. libfaketime shifts its wall clock, and the sender shifts the kernel's stamps on
+its frames with `SO_TXTIME`. tcpdump then captures the sending end, which has the true times. The machine's own clock is
+never set. No stamp can be from before the machine started, so on a fresh one `clock-jumps-back` jumps less than an hour.
+
+`--jobs`
+says how many cases run side by side, but one of 200 kpps or more runs alone. On under four cores, cases start
+2 s apart, and most ingresses of the short form get `--ring 96MiB`.
+
+A case must be *whole*, with no frame refused or lost, unless the table says
+otherwise. Those marked * have no short form.
+
+| Cases | Full form |
+|---|---|
+| `steady-1`, `steady-400`\*, `steady-2k`, `steady-12k`\*, `steady-100k`\*, `gigabit`\*, `top-rate`\*, `bursts`, `pipe`, `idle-standby` | No fault, from 1 pps to 2 Mpps |
+| `keepers-away`, `workers-away`, `taps-cut-off` | 10 minutes at 2 Mpps |
+| `lone-tap-cut-off`, `spool-outlives-crash`, `four-of-five-return`, `two-of-three-return` | Other outages, at 50 kpps |
+| `spool-full` | Refused as `overload`, and only once the spool is full. The alerts are those of `detect --receipt`. |
+| `ingress-cut-off`, `ingress-paused`, `ingress-paused-large-ring`\*, `paused-with-standby` | One ingress is away for up to 12 s |
+| `handover`, `handover-with-standby`, `handover-in-outage`, `restart-with-standby`, `reload` | Planned restarts |
+| `upgrade`, `upgrade-by-hand`, `upgrade-cluster-only` | `--upgrade-from` names the binary that they begin with, which is also their reference. By default it is the same program under another build's name. |
+| `crash-with-standby`, `crash-at-gigabit`\*, `crash-in-outage`, `standby-clock-ahead`, `standby-clock-behind` | SIGKILL, and a restart after the shipped unit's `RestartSec` |
+| `crash-alone`, `starved` | Frames are lost, and all are counted. Alerts outside the blind span are the reference's. |
+| `clock-ahead`, `clock-behind`, `clock-hour-ahead`, `clock-jumps-ahead`, `clock-jumps-back`, `capture-from-tomorrow` | The offset is measured, corrected and named |
+| `interface-down`, `tap-silent`, `no-live-tap`, `keeper-disk-full`, `worker-dead`, `slow-tap` | The status tells the truth |
+| `medley`\* | 150 s of crashes, handovers, pauses, cuts and outages, drawn by `--seed`, with a standby for each tap |
+| `source-late` | A tap that was left behind is refused as `late`, and named |
