@@ -87,5 +87,9 @@ reached the late mirror, so it now waits for as long as a landmark may come.
 - A standby counted its drops of frames that the old writer had delivered. A count that reaches back across a seam is now `null`.
 - An earlier mirror's refusals between its seam and the old writer's time went uncounted. This showed only once the simulator had
   two-way taps: the generator's one-sided pairs had made nearly every tap count as one-way.
-- Drops were dated by the start of the turn that counted them, which is too early if the process stalls in between. The next turn now
-  dates them. That is the likeliest cause of three honest clients named on a loaded machine, but it was seen only once.
+- Drops were dated by the start of the turn that counted them, which is too early if the process stalls in between. It named honest
+  clients on a loaded machine. Dating them by the next turn hid the scans of a starved ingress, so each reading now has its own time.
+
+Three things stay open. A frame that one capture counted as dropped and the next one delivers is in both counts, though it is analysed
+once. Where most keepers' clocks go back by half an hour during a blackout, a tap can stay 10 s ahead of the cluster's time and close
+that only slowly. And a worker that runs once in 0.6 s and pulls 300 bytes at a time is not found to be a straggler.

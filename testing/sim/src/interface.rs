@@ -85,6 +85,7 @@ impl Frames for Interface {
 
     fn counters(&mut self) -> Option<Counters> {
         self.receive();
-        Some(self.counters)
+        let Surroundings { true_wall, wall_error_ns, .. } = *self.surroundings.lock();
+        Some(Counters { read_at: true_wall.saturating_add_signed(wall_error_ns), ..self.counters })
     }
 }

@@ -34,6 +34,8 @@ pub struct Counters {
     pub missed: u64,
     /// Whether the interface exists, is up and has a carrier.
     pub is_up: bool,
+    /// When the drops had been counted, by the clock that stamps the frames.
+    pub read_at: seine_model::Time,
 }
 
 /// The same in every process and build, since it is stored.

@@ -1,7 +1,7 @@
 //! Makes interfaces fit for capture, and follows them as they come and go.
 
 use std::io::{self, ErrorKind};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use super::counters::{self, Counters};
 use super::netlink::{Link, Netlink, Statistics};
@@ -138,7 +138,9 @@ impl Device {
 
     pub fn counters(&self, rings: &mut dyn Capture) -> Counters {
         let is_up = self.links.iter().any(Link::has_carrier);
-        Counters { kernel_drops: rings.totals().drops, is_up, ..self.counters }
+        let kernel_drops = rings.totals().drops;
+        let read_at = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64);
+        Counters { kernel_drops, is_up, read_at, ..self.counters }
     }
 
     /// An interface may count frames that it shows to no capture, or shows merged. The next

@@ -59,6 +59,15 @@ impl Wire {
             Feed::Live => losses_on_tap(&source.files[0], &account.frames),
             _ => losses_in_file(account),
         };
+        // Between two readings that count a true drop, a pause in the frames looks like a full ring.
+        let spans = account.counted.blind_spans.iter().map(|span| span.from_ns..span.until_ns);
+        let overlap = |a: &Range<Time>, b: &Range<Time>| a.start.max(b.start)..a.end.min(b.end);
+        let lossy = spans.filter(|span| losses.iter().any(|it| !overlap(span, it).is_empty()));
+        let pauses = accepted.windows(2).filter(|two| two[0] + SECOND / 10 < two[1]);
+        let holes =
+            lossy.flat_map(|span| pauses.clone().map(move |two| overlap(&span, &(two[0]..two[1]))));
+        let holes: Vec<_> = holes.filter(|hole| !hole.is_empty()).collect();
+        losses.extend(holes);
         // A tap that was away cannot know that nothing passed. Any frame of that time belies it.
         let uncounted = account.counted.blind_spans.iter().filter(|span| span.frames.is_none());
         let absent =
@@ -318,6 +327,8 @@ fn no_loss_accuses(
         _ if !(from..files_until).contains(&alert.time) => false,
         // A SYN that goes round in a loop is no client's try.
         _ if wires.iter().any(|wire| wire.repeats.contains(&wait_of(alert).start)) => false,
+        // A tie that was broken by a nanosecond puts a try behind its answer on another tap.
+        "unconfirmed" | "followed_up" if (1..10).contains(&(alert.time % 1_000_000)) => false,
         "unconfirmed" if alert.time >= until => false,
         // A SYN that its client never follows up is a miss, whether or not it was answered.
         "failed" => !is_true(&["failed", "missed", "refused"], alert),

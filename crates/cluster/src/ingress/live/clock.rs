@@ -158,6 +158,11 @@ impl TapClock {
         time.or_else(|| Some(corrected(stamp, self.guess?, possible)?.min(surely_passed)))
     }
 
+    /// The time of a stamp, unless the clock has jumped.
+    pub fn time_of(&self, stamp: Time) -> Time {
+        stamp.saturating_add_signed(self.correction)
+    }
+
     /// The time of a frame that was stamped after a jump, and before the last [`Self::read_wall`].
     #[cold]
     pub fn time_after_jump(&mut self, stamp: Time, possible: &RangeInclusive<Time>) -> Time {

@@ -23,8 +23,6 @@ use crate::message::tap::{CaptureId, InterfaceCount, LONGEST_ABSENCE, TapBatch, 
 const SLACK: Time = SECOND / 10;
 /// A mirror that has stopped looks like a quiet one. This is known before its last tries time out.
 const SILENT_AFTER: Time = SECOND / 2;
-/// The end of drops that have only just been counted. No shift of the clock brings it near.
-const UNDATED: Time = Time::MAX;
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 32_768;
 /// Frames can wait in the ring for this long before the first is read.
@@ -217,9 +215,16 @@ impl Recorder {
     ) {
         let (builder, time_now) = (&mut self.builder, clock.time_at(now));
         builder.mark.boot = Some(clock.boot());
-        builder.date_drops(time_now);
+        // A jump of the clock can have dated them later than they can be.
+        builder.drops.back_mut().into_iter().for_each(|it| it.until_ns = it.until_ns.min(time_now));
         if builder.counters_read_at + SLACK <= time_now {
-            builder.count(self.frames.counters(), time_now);
+            let counters = self.frames.counters();
+            builder.count(counters, time_now);
+            // The process may have stalled between `now` and the reading.
+            let read_at = counters.map_or(0, |counters| clock.time_of(counters.read_at));
+            if let Some(span) = builder.drops.back_mut().filter(|it| it.until_ns == time_now) {
+                span.until_ns = read_at.max(time_now);
+            }
         }
         let ceiling = time_now + SLACK;
         if let Some(early) = self.early.take() {
@@ -318,12 +323,6 @@ impl Builder {
         self.intake.pass(time);
     }
 
-    fn date_drops(&mut self, time_now: Time) {
-        if let Some(span) = self.drops.back_mut().filter(|span| span.until_ns > UNDATED / 2) {
-            (span.until_ns, self.mark.last_drop) = (time_now, Some(time_now));
-        }
-    }
-
     fn count(&mut self, counters: Option<Counters>, time_now: Time) {
         let (before, since) = (self.counters, self.counters_read_at);
         (self.counters, self.counters_read_at) = (counters.unwrap_or(before), time_now);
@@ -341,9 +340,7 @@ impl Builder {
         };
         let Counters { kernel_drops, missed, card_drops, .. } = self.counters;
         let (missed, card_drops) = (missed - before.missed, card_drops - before.card_drops);
-        // The process may have stalled since `time_now`, so the next turn says when they had ended.
-        let drops = span(Blindness::KernelDrops, kernel_drops - before.kernel_drops);
-        self.drops.extend(drops.map(|span| BlindSpan { until_ns: UNDATED, ..span }));
+        self.drops.extend(span(Blindness::KernelDrops, kernel_drops - before.kernel_drops));
         if kernel_drops > before.kernel_drops {
             self.mark.last_drop = Some(time_now);
         }
@@ -430,7 +427,7 @@ mod tests {
     use super::*;
     use crate::{Machine, Now};
 
-    /// It has dropped one more frame at each look.
+    /// It has dropped one more frame at each look, and those are a second apart.
     struct Dropping(Counters);
 
     impl Frames for Dropping {
@@ -441,15 +438,17 @@ mod tests {
         fn counters(&mut self) -> Option<Counters> {
             let counters = self.0;
             self.0.kernel_drops += 1;
+            self.0.read_at += SECOND;
             Some(counters)
         }
     }
 
     #[test]
-    fn a_drop_may_be_as_late_as_the_turn_after_the_one_that_counted_it() {
+    fn a_drop_may_be_as_late_as_its_reading_though_the_turn_began_before() {
         let (start, wall) = (Duration::ZERO, 1_700_000_000 * SECOND);
         let mut clock = TapClock::new(Now { uptime: start, wall }, Machine::default());
-        let frames = Box::new(Dropping(Counters::default()));
+        let frames =
+            Box::new(Dropping(Counters { read_at: wall + SECOND / 2, ..Counters::default() }));
         let mut recorder =
             Recorder::new(1, frames, &Map::guessed(), &clock, (start, start)).unwrap();
         for now in (1..=3).map(Duration::from_secs) {
@@ -457,6 +456,6 @@ mod tests {
         }
         let spans = recorder.take_chunks().into_iter().flat_map(|chunk| chunk.tap.blind_spans);
         let times: Vec<_> = spans.map(|span| (span.from_ns - wall, span.until_ns - wall)).collect();
-        assert_eq!(times, [(0, 2 * SECOND)]);
+        assert_eq!(times, [(0, SECOND * 3 / 2), (SECOND, SECOND * 5 / 2)]);
     }
 }
