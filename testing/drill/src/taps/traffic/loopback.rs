@@ -7,6 +7,7 @@ const IPV4: [u8; 2] = [0x08, 0];
 const VLANS: [[u8; 2]; 2] = [[0x81, 0], [0x88, 0xa8]];
 const MPLS: [u8; 2] = [0x88, 0x47];
 const ICMP: u8 = 1;
+const TCP: u8 = 6;
 /// The ICMP types that quote another packet's header.
 const ICMP_ERRORS: [u8; 5] = [3, 4, 5, 11, 12];
 const DNS_PORT: [u8; 2] = [0, 53];
@@ -27,14 +28,30 @@ pub fn confine(frame: &mut [u8]) -> Option<usize> {
 
 fn confine_packet(packet: &mut [u8]) -> Option<()> {
     let (header, payload) = packet.split_first_chunk_mut::<20>().filter(|(ip, _)| ip[0] == 0x45)?;
+    let before = *header;
     header[12..].as_chunks_mut().0.iter_mut().for_each(confine_address);
     set_checksum(header);
+    let is_first_fragment = u16::from_be_bytes([header[6], header[7]]) << 3 == 0;
+    if let Some(checksum) =
+        payload.get_mut(16..18).filter(|_| header[9] == TCP && is_first_fragment)
+    {
+        adjust_checksum(checksum, &before[12..], &header[12..]);
+    }
     if header[9] == ICMP && ICMP_ERRORS.contains(payload.first()?) {
         confine_packet(payload.get_mut(8..)?)?;
     } else if payload.starts_with(&DNS_PORT) {
         confine_dns_answers(payload);
     }
     Some(())
+}
+
+/// As in RFC 1624. A wrong checksum would put the segment in doubt, which costs more to ship.
+fn adjust_checksum(checksum: &mut [u8], old: &[u8], new: &[u8]) {
+    let sum = |bytes: &[u8], flip: u16| -> u32 {
+        bytes.as_chunks().0.iter().map(|&word| u32::from(u16::from_be_bytes(word) ^ flip)).sum()
+    };
+    let total = sum(checksum, !0) + sum(old, !0) + sum(new, 0);
+    checksum.copy_from_slice(&(!((total % 0xffff) as u16)).to_be_bytes());
 }
 
 /// Hosts that shared a /24 still do.
@@ -80,6 +97,16 @@ mod tests {
             assert!(!packet.windows(3).any(|bytes| bytes == [192, 0, 2]), "{packet:?}");
             assert_eq!((&packet[12..15], packet[15], packet[19]), (&packet[16..19], 1, 9));
         }
+    }
+
+    #[test]
+    fn a_tcp_checksum_stays_as_right_as_it_was() {
+        let sum = |packet: &[u8]| {
+            let words = packet[12..].as_chunks().0.iter();
+            words.map(|&word| u32::from(u16::from_be_bytes(word))).sum::<u32>() % 0xffff
+        };
+        let before = packet(TCP, &[7; 24]);
+        assert_eq!(sum(&confined(IPV4, &before).unwrap()), sum(&before));
     }
 
     #[test]
