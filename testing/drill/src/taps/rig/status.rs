@@ -101,6 +101,7 @@ impl Rig<'_> {
     ) -> Result<T, Error> {
         let healthy = Metrics::scrape(&self.cluster)?;
         let outcome = harm(self)?;
+        self.sleep(0.5)?; // a keeper serves one sample for 0.4 s
         let harmed = Metrics::scrape(&self.cluster)?;
         let before = healthy.alerts(&healthy, self.dir)?;
         let new: BTreeSet<_> = &harmed.alerts(&healthy, self.dir)? - &before;
