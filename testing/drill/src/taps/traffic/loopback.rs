@@ -50,8 +50,11 @@ fn adjust_checksum(checksum: &mut [u8], old: &[u8], new: &[u8]) {
     let sum = |bytes: &[u8], flip: u16| -> u32 {
         bytes.as_chunks().0.iter().map(|&word| u32::from(u16::from_be_bytes(word) ^ flip)).sum()
     };
-    let total = sum(checksum, !0) + sum(old, !0) + sum(new, 0);
-    checksum.copy_from_slice(&(!((total % 0xffff) as u16)).to_be_bytes());
+    // Zero says that the sender left it to its card, as the generator does.
+    if checksum != [0, 0] {
+        let total = sum(checksum, !0) + sum(old, !0) + sum(new, 0);
+        checksum.copy_from_slice(&(!((total % 0xffff) as u16)).to_be_bytes());
+    }
 }
 
 /// Hosts that shared a /24 still do.
@@ -107,6 +110,7 @@ mod tests {
         };
         let before = packet(TCP, &[7; 24]);
         assert_eq!(sum(&confined(IPV4, &before).unwrap()), sum(&before));
+        assert_eq!(confined(IPV4, &packet(TCP, &[0; 24])).unwrap()[20..], [0; 24]);
     }
 
     #[test]
