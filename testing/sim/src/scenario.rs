@@ -59,6 +59,10 @@ pub struct Source {
 }
 
 impl Source {
+    pub fn shortest_delay(&self) -> Time {
+        self.mirror_delays[0].min(self.mirror_delays[1])
+    }
+
     pub fn longest_delay(&self) -> Time {
         self.mirror_delays[0].max(self.mirror_delays[1])
     }

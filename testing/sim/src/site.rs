@@ -167,6 +167,8 @@ impl Site {
                 let is_leaving =
                     |&id: &ProcessId| tap.leaving.contains(&self.world.processes[id].name);
                 tap.was_deserted |= running.iter().all(is_leaving);
+                let now = self.scenario.epoch() + self.world.now.as_nanos() as u64;
+                tap.deserted_at = tap.deserted_at.or(tap.was_deserted.then_some(now));
                 tap.was_unwatched |= running.is_empty();
             }
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use seine_cluster::status::Status;
 use seine_detect::{Detector, Options, Receipt, Reference, ScheduledRules};
-use seine_model::Alert;
+use seine_model::{Alert, SECOND, Time};
 
 use self::account::{Account, Input};
 use crate::scenario::{FaultLevel, Scenario};
@@ -171,26 +171,37 @@ fn alerts_equal_the_references(record: &Record, expected: Vec<Alert>) -> Result<
         .holds(saved.is_empty() && unread == 0, || format!("extra: {:?}", saved.values().next()))
 }
 
-/// From when an alert's timestamp was due at ingress to when a reader first had it.
+/// Each alert's timestamp, and how long it was from when that was due until a reader first had it.
+fn delays(scenario: &Scenario, record: &Record) -> impl Iterator<Item = (Time, Duration)> {
+    record.alerts.values().map(|(saved, read_at)| {
+        let due = Duration::from_nanos(saved.alert.time.saturating_sub(scenario.epoch()));
+        (saved.alert.time, read_at.saturating_sub(due))
+    })
+}
+
 pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
-    let delays = record.alerts.values().map(|(saved, read_at)| {
-        read_at
-            .saturating_sub(Duration::from_nanos(saved.alert.time.saturating_sub(scenario.epoch())))
-    });
-    delays.max().unwrap_or_default()
+    delays(scenario, record).map(|(_, delay)| delay).max().unwrap_or_default()
 }
 
 fn alerts_are_on_time(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     // Once all its ingresses were stopped, two new captures must first see whether a frame recurs.
-    let is_cold = |it: &Ingested| it.tap.was_deserted && it.tap.series.len() > 1;
-    let limit = match scenario.fault_level {
-        FaultLevel::Calm if record.sources.iter().any(is_cold) => {
-            Duration::from_secs(1) + Duration::from_nanos(tap::LONGEST_SEAM)
+    let cold_span = |Ingested { tap, .. }: &Ingested| {
+        let stop = tap.deserted_at.filter(|_| tap.series.len() > 1)?;
+        let last_start = tap.starts.iter().copied().fold(stop, Time::max);
+        // An alert of the last second may still have been on its way.
+        Some(stop - SECOND..last_start + tap::LONGEST_SEAM)
+    };
+    let cold: Vec<_> = record.sources.iter().filter_map(cold_span).collect();
+    let limit = |time: Time| match scenario.fault_level {
+        FaultLevel::Calm if cold.iter().any(|span| span.contains(&time)) => {
+            Duration::from_nanos(SECOND + tap::LONGEST_SEAM)
         }
         FaultLevel::Calm => Duration::from_secs(1),
         FaultLevel::OneFault => Duration::from_secs(14),
         FaultLevel::Storm => Duration::MAX,
     };
-    let slowest = slowest_alert(scenario, record);
-    Promise::OnTime.holds(slowest <= limit, || format!("an alert took {slowest:.3?}"))
+    let late = delays(scenario, record).filter(|&(time, delay)| delay > limit(time));
+    let slowest = late.map(|(_, delay)| delay).max();
+    Promise::OnTime
+        .holds(slowest.is_none(), || format!("an alert took {:.3?}", slowest.unwrap_or_default()))
 }

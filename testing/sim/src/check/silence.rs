@@ -41,8 +41,6 @@ struct Wire {
     accepted: BTreeSet<Time>,
     /// From the last accepted frame before each loss to the first after it, and each time away.
     losses: Vec<Range<Time>>,
-    /// When each capture began, which cannot know how long the tap has been silent.
-    starts: Vec<Time>,
     /// The accepted frames that go round in a loop.
     repeats: BTreeSet<Time>,
     /// When each TCP pair first acknowledged something, and whether only one side ever showed.
@@ -50,11 +48,7 @@ struct Wire {
 }
 
 impl Wire {
-    fn of(
-        (source, ingested): (&Source, &Ingested),
-        account: &Account,
-        absences: &[Absence],
-    ) -> Self {
+    fn of(source: &Source, account: &Account, absences: &[Absence]) -> Self {
         let (accepted, mut losses) = match source.feed {
             Feed::Live => losses_on_tap(&source.files[0], &account.frames),
             _ => losses_in_file(account),
@@ -80,15 +74,12 @@ impl Wire {
             let inside = span.start + SLACK..span.end.saturating_sub(SLACK);
             !accepted.iter().any(|time| inside.contains(time))
         });
-        // Like any loss, it lasts until the next frame.
-        let next_frame = |time| accepted.iter().copied().find(|next| *next >= time).unwrap_or(time);
-        losses.extend(away.map(|span| span.start..next_frame(span.end)));
+        losses.extend(away);
         let looped = source.files[0].iter().filter(|it| source.has_repeats && it.is_looped());
         let looped: BTreeSet<_> = looped.map(|it| it.frame().data).collect();
         let repeats = account.frames.iter().filter(|it| looped.contains(it.frame().data));
         Self {
             accepted: accepted.into_iter().collect(),
-            starts: ingested.tap.starts.clone(),
             repeats: repeats.map(Captured::due).collect(),
             losses,
             conversations: conversations(account),
@@ -181,7 +172,6 @@ pub(super) fn blind_spots_fit_the_losses(
     let wires: Vec<_> = scenario
         .sources
         .iter()
-        .zip(&record.sources)
         .zip(accounts)
         .map(|(s, a)| Wire::of(s, a, &receipt.absences))
         .collect();
@@ -234,7 +224,6 @@ fn only_a_loss_excuses(wires: &[Wire], all: &[Alert], seen: &[Alert]) -> Result<
             let pauses = starts.map(|start| start..std::mem::replace(&mut end, start));
             let mut recent = pauses.take_while(|pause| pause.end + SLACK >= wait.start);
             wire.accepted.last() < Some(&wait.end)
-                || wire.starts.iter().any(|at| (wait.start - SECOND..wait.end + SLACK).contains(at))
                 || recent.any(|pause| pause.end - pause.start >= SECOND / 2)
         };
         match alert.rule.as_str() {
@@ -320,15 +309,20 @@ fn no_loss_accuses(
     // Nor can a try be matched with a loss on a tap that is further ahead than the manual allows.
     let is_out_of_step = |alert: &Alert| {
         let tried_at = wait_of(alert).start;
-        skew > SECOND / 10
-            && wires.iter().any(|wire| wire.has_loss_in(&(tried_at - skew..tried_at)))
+        let is_carrier = |wire: &Wire| wire.accepted.contains(&tried_at);
+        let own_delays = wires.iter().zip(&delays).filter(|(wire, _)| is_carrier(wire));
+        let own_delay = own_delays.map(|(_, delay)| *delay).max().unwrap_or(0);
+        wires.iter().zip(&scenario.sources).any(|(wire, source)| {
+            let ahead = own_delay.saturating_sub(source.shortest_delay());
+            !is_carrier(wire)
+                && ahead > SECOND / 10
+                && wire.has_loss_in(&(tried_at - ahead..tried_at))
+        })
     };
     let is_false = |alert: &&Alert| match alert.rule.as_str() {
         _ if !(from..files_until).contains(&alert.time) => false,
         // A SYN that goes round in a loop is no client's try.
         _ if wires.iter().any(|wire| wire.repeats.contains(&wait_of(alert).start)) => false,
-        // A tie that was broken by a nanosecond puts a try behind its answer on another tap.
-        "unconfirmed" | "followed_up" if (1..10).contains(&(alert.time % 1_000_000)) => false,
         "unconfirmed" if alert.time >= until => false,
         // A SYN that its client never follows up is a miss, whether or not it was answered.
         "failed" => !is_true(&["failed", "missed", "refused"], alert),

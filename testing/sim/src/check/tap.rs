@@ -28,9 +28,7 @@ fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
     for frame in source.files[0].iter() {
         sightings.entry(frame_hash(&frame.frame())).or_default().push(frame.due());
     }
-    // After a stop of all, the capture that goes on may have begun just after the other's last chunk.
-    let begun_by = gap.from_ns + if tap.was_deserted { CLOCK_ERROR } else { 0 };
-    let both_ran = tap.starts.iter().copied().filter(|&start| start <= begun_by).max();
+    let both_ran = tap.starts.iter().copied().filter(|&start| start <= gap.from_ns).max();
     let shared = both_ran.unwrap_or(0)..gap.from_ns.saturating_sub(source.longest_delay());
     let is_landmark = |times: &Vec<Time>| times.len() == 1 && shared.contains(&times[0]);
     tap.series.len() > 1
@@ -81,11 +79,8 @@ pub(super) fn accepted_frames(
         });
     let is_all_counted = read + kernel_drops + in_gaps.sum::<u64>() >= seen - tap.seen_before
         || !is_one_interface && source.ring_frames < usize::MAX;
-    // A frame that one capture has counted as dropped may still come from the next, late.
-    let made_up = accepted.iter().filter(|(frame, time)| *time > frame.due() + delay + 10).count();
-    let lost = kernel_drops.saturating_sub(made_up as u64);
     let is_counted_once =
-        read + lost <= seen || source.spool_bytes < 1 << 20 && tap.starts.len() > 1;
+        read + kernel_drops <= seen || source.spool_bytes < 1 << 20 && tap.starts.len() > 1;
     Promise::RefusalsCounted.holds(is_counted_once && is_all_counted, detail)?;
 
     if scenario.fault_level != FaultLevel::Storm {

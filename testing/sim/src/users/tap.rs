@@ -44,6 +44,8 @@ pub struct TapRecord {
     pub was_unwatched: bool,
     /// Whether all that ran had been told to stop, so that one of them was right to end the source.
     pub was_deserted: bool,
+    /// When that first was so.
+    pub deserted_at: Option<Time>,
     /// The ingresses that were told to stop before the traffic had ended, until they start again.
     pub leaving: BTreeSet<Address>,
     /// How often one began after the traffic, with no other running.
