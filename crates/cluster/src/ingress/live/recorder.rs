@@ -425,7 +425,8 @@ mod tests {
     use seine_capture::{Next, ReadError};
 
     use super::*;
-    use crate::{Machine, Now};
+    use crate::actor::Now;
+    use crate::ingress::live::clock::Machine;
 
     /// It has dropped one more frame at each look, and those are a second apart.
     struct Dropping(Counters);
