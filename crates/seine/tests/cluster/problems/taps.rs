@@ -168,7 +168,11 @@ fn a_spool_that_fills_or_takes_no_writes_is_named() {
             cable.send(2_000);
             status["sources"][0]["spool_bytes"].as_u64() >= Some(64 << 10)
         });
-        cable.send(2_000);
+        // A spool that has just reached its limit can still take one burst.
+        for _ in 0..10 {
+            cable.send(2_000);
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
         lab.cluster.start(worker).unwrap();
         lab.status_when("the spool to empty", |status| named(status, "spool_filling").is_none());
         shows(&lab, "frames_refused", "idle");
