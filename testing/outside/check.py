@@ -12,34 +12,31 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import cases
+import cases  # noqa: F401 (registers them)
 import judge
+from registry import CASES, PLAIN, SOCKET
 from rig import Rig, Setup
 
 PROGRAMS = "curl dig dnsmasq ethtool gcc hydra ip mount nft nmap setpriv tcpdump timeout unshare".split()
-ON_SOCKET = ":socket"
 
 
-def inside(name: str, setup: Setup) -> None:
+def inside(label: str, setup: Setup) -> None:
     rig = Rig(setup)
-    getattr(cases, name)(rig)
+    CASES[label](rig)
     Path("record.json").write_text(json.dumps(rig.finish()))
     os._exit(0)
 
 
 def run(args: argparse.Namespace, series: Path, number: int, label: str) -> bool:
-    name = label.removesuffix(ON_SOCKET)
-    version = cases.EARLIER_RELEASE.get(name)
-    release = dict(args.release).get(version, "")
-    if version and not release:
-        print(f"skipped {label}: it needs --release {version} BINARY", flush=True)
+    name, _, variant = label.partition(":")
+    release = dict(args.release).get(variant, "")
+    if variant not in (PLAIN, SOCKET) and not release:
+        print(f"skipped {label}: it needs --release {variant} BINARY", flush=True)
         return True
     folder = series / f"{number}-{label.replace(':', '-')}"
     folder.mkdir()
     seed = time.time_ns() % 10**6 if args.seed is None else args.seed
-    setup = Setup(
-        str(series / "seine"), release and os.path.abspath(release), seed, label.endswith(ON_SOCKET), args.age
-    )
+    setup = Setup(str(series / "seine"), release and os.path.abspath(release), variant, seed, args.age)
     # The process namespace ends every process of the case, and only those, when the case ends.
     with open(folder / "case.txt", "w") as log:
         sp.run(
@@ -52,7 +49,7 @@ def run(args: argparse.Namespace, series: Path, number: int, label: str) -> bool
                 sys.executable,
                 os.path.abspath(__file__),
                 "--inside",
-                name,
+                label,
                 json.dumps(setup),
             ],
             cwd=folder,
@@ -78,23 +75,25 @@ def run(args: argparse.Namespace, series: Path, number: int, label: str) -> bool
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
-    parser.add_argument(
-        "cases", nargs="*", help=f"default: all but `aged`; CASE{ON_SOCKET} captures with a packet socket"
-    )
+    parser.add_argument("cases", nargs="*", help="default: all but `aged`")
     parser.add_argument(
         "--release",
         nargs=2,
         action="append",
         default=[],
         metavar=("VERSION", "BINARY"),
-        help="an earlier release to upgrade from: 0.1.0 or 0.2.0",
+        help="an earlier release to upgrade from, such as 0.3.0",
     )
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="cases at a time")
     parser.add_argument("--seed", type=int, help="default: a new one for each case")
     parser.add_argument("--age", type=int, default=1260, help="the seconds that `aged` runs")
+    parser.add_argument("--list", action="store_true", help="print the cases, and run none")
     args = parser.parse_intermixed_args()
-    labels = args.cases or [c.__name__ for c in cases.ALL] + [c.__name__ + ON_SOCKET for c in cases.ALSO_ON_SOCKET]
-    if unknown := [c for c in labels if not hasattr(cases, c.removesuffix(ON_SOCKET))]:
+    labels = args.cases or [label for label in CASES if label != "aged"]
+    if args.list:
+        print(*labels, sep="\n")
+        return
+    if unknown := [c for c in labels if c not in CASES]:
         parser.error(f"no such case: {', '.join(unknown)}")
     if os.geteuid():
         parser.error("it needs root")

@@ -64,6 +64,8 @@ def judge(r: Record) -> tuple[list[str], str]:
             )
         if losses[tap] and tap not in may_lose:
             bad.append(f"loss: {tap} lost {losses[tap]} {[s.get(k) for k in LOSSES]} {s.get('blind_spans')}")
+        if losses[tap] < r["must_lose"].get(tap, 0):
+            bad.append(f"harness: {tap} lost only {losses[tap]} frames")
         for rule in ("tally_worker", "tally_store"):
             tallies = [(c, n, counted.get(rule + c)) for c, (t, n) in r["blocks"].items() if t == tap]
             report(f"twice {rule} {tap}", [t for t in tallies if (t[2] or 0) > t[1]])

@@ -16,15 +16,20 @@ from typing import Any, NamedTuple
 from wire import Wires
 
 HERE = Path(__file__).parent
+ONE_WAY = "east:east out:ret"
 WITHOUT_EBPF = ["setpriv", "--bounding-set", "-bpf,-sys_admin"]
 
 
 class Setup(NamedTuple):
     binary: str
     release: str  # The earlier binary that a case upgrades from.
+    variant: str
     seed: int
-    on_socket: bool
     age: int
+
+    @property
+    def on_socket(self) -> bool:
+        return self.variant == "socket"
 
 
 class Rig:
@@ -36,7 +41,8 @@ class Rig:
         self.polls: list[dict[str, Any]] = []
         self.seen: list[tuple[float, Any]] = []
         self.notes: list[str] = []
-        self.has_spools = True  # 0.1.0 has neither a spool nor --ring.
+        self.must_lose: dict[str, int] = {}  # The frames that each tap must lack, by the sender's count.
+        self.has_spools = setup.variant != "0.1.0"  # 0.1.0 has neither a spool nor --ring.
         self.poll_every, self.stamps_fall_behind = 1.0, False
         self.shifted, self.reference, self.polling, self.skews = False, setup.binary, True, set[str]()
 
@@ -293,6 +299,7 @@ class Rig:
             seen=self.seen,
             status=status,
             notes=self.notes,
+            must_lose=self.must_lose,
             stamps_fall_behind=self.stamps_fall_behind,
             saved=lines(self.cli("alerts").stdout),
             reference=lines(reference),

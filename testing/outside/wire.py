@@ -171,6 +171,11 @@ class Wires:
             self.put(out, [ip(c, s, 1, struct.pack(">BBHHH", 8, 0, 0, 7, 1), 0) for s in servers])
             self.put(back, [ip(s, c, 1, struct.pack(">BBHHH", 0, 0, 0, 7, 1), 0) for s in servers], 0.02)
 
+    def crowd(self, out: str, back: str, seconds: float) -> None:
+        for _ in range(int(seconds / 0.02)):
+            self.honest(out, back)
+            time.sleep(0.02)
+
     def steady(self) -> None:
         due = block_due = 0.0
         while self.running:
