@@ -12,11 +12,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
-use crate::message::stored::{self, v2};
+use crate::message::stored::{self, v2, v3};
 use crate::message::tap::CaptureId;
 
 /// The first byte of each record.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 
@@ -40,17 +40,20 @@ pub trait SpoolDisk: Send {
     fn try_lock(&mut self, name: &str) -> io::Result<bool>;
 }
 
-/// A record, with its shape in format 1. It is converted as [`stored`] says.
+/// A record, with its shapes in formats 1 and 2. It is converted as [`stored`] says.
 pub(super) trait Spooled: DeserializeOwned {
     type V1: Serialize + DeserializeOwned;
+    type V2: Serialize + DeserializeOwned;
 }
 
 impl Spooled for Outline {
     type V1 = v2::Outline;
+    type V2 = v3::Outline;
 }
 
 impl Spooled for Chunk {
     type V1 = v2::Chunk;
+    type V2 = v3::Chunk;
 }
 
 pub(super) struct Segment {
@@ -152,15 +155,18 @@ impl Segment {
         let mut record = disk.read(&self.name, at.offset, at.len)?;
         match &*self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)? {
             [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
-            [1, packed @ ..] => {
-                let old: T::V1 = postcard::from_bytes(packed).map_err(|_| damaged())?;
-                stored::by_name(&old).map_err(io::Error::other)
-            }
+            [1, packed @ ..] => convert::<T::V1, T>(packed),
+            [2, packed @ ..] => convert::<T::V2, T>(packed),
             _ => {
                 Err(io::Error::other("it is in a format that this version of Seine does not read"))
             }
         }
     }
+}
+
+fn convert<Old: Serialize + DeserializeOwned, T: Spooled>(packed: &[u8]) -> io::Result<T> {
+    let old: Old = postcard::from_bytes(packed).map_err(|_| damaged())?;
+    stored::by_name(&old).map_err(io::Error::other)
 }
 
 /// A small file that is written whole.

@@ -24,6 +24,7 @@ macro_rules! shapes {
 
 pub(crate) mod v1;
 pub(crate) mod v2;
+pub(crate) mod v3;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -34,9 +35,10 @@ use crate::message::{alert_log, checkpoint, control, journal, ledger, map, store
 
 /// A value that outlives the build that wrote it.
 pub(crate) trait Stored: DeserializeOwned {
-    /// Its shapes in formats 1 and 2.
+    /// Its shapes in formats 1 to 3.
     type V1: Serialize + DeserializeOwned;
     type V2: Serialize + DeserializeOwned;
+    type V3: Serialize + DeserializeOwned;
 }
 
 /// Returns the value and the bytes that follow it.
@@ -44,6 +46,7 @@ pub(crate) fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&v1::FORMAT) => convert::<T::V1, T>(v1::FORMAT, bytes),
         Some(&v2::FORMAT) => convert::<T::V2, T>(v2::FORMAT, bytes),
+        Some(&v3::FORMAT) => convert::<T::V3, T>(v3::FORMAT, bytes),
         _ => wire::unpack(bytes),
     }
 }
@@ -76,6 +79,7 @@ macro_rules! stored {
         impl $crate::message::stored::Stored for $present {
             type V1 = $crate::message::stored::v1::$shape;
             type V2 = $crate::message::stored::v2::$shape;
+            type V3 = $crate::message::stored::v3::$shape;
         }
     )*};
 }
@@ -95,22 +99,25 @@ stored! {
 impl Stored for u64 {
     type V1 = u64;
     type V2 = u64;
+    type V3 = u64;
 }
 
 impl<T: Stored> Stored for Vec<T> {
     type V1 = Vec<T::V1>;
     type V2 = Vec<T::V2>;
+    type V3 = Vec<T::V3>;
 }
 
 impl<A: Stored, B: Stored> Stored for (A, B) {
     type V1 = (A::V1, B::V1);
     type V2 = (A::V2, B::V2);
+    type V3 = (A::V3, B::V3);
 }
 
 /// Panics unless whatever can be read in a frozen shape can also be read as the present type.
 #[cfg(test)]
 pub(crate) fn assert_converts<T: Stored>() {
-    [v1::FORMAT, v2::FORMAT].into_iter().for_each(assert_converts_from::<T>);
+    [v1::FORMAT, v2::FORMAT, v3::FORMAT].into_iter().for_each(assert_converts_from::<T>);
 }
 
 #[cfg(test)]
@@ -178,6 +185,6 @@ mod tests {
     #[test]
     fn a_message_of_format_1_and_data_of_a_later_format_are_refused() {
         assert!(matches!(wire::unpack::<u64>(&vec![1, 7].into()), Err(WireError::Format(1))));
-        assert!(matches!(load::<u64>(&vec![4, 7].into()), Err(WireError::Format(4))));
+        assert!(matches!(load::<u64>(&vec![5, 7].into()), Err(WireError::Format(5))));
     }
 }

@@ -72,7 +72,7 @@ shapes! {
 
 // Journals.
 pub(crate) type Ledgers = BTreeMap<SourceId, Ledger>;
-type Groups = [u64; 4];
+pub(super) type Groups = [u64; 4];
 shapes! {
     enum JournalCommand {
         Open { source: SourceId, session: u64, start: Time },

@@ -37,6 +37,12 @@ const V2: Release = Release {
     rest: "-r east=captures/east-3.pcap -r west=captures/west-2.pcap -r north=captures/north-2.pcap",
     frames: (12_802, 1),
 };
+const V3: Release = Release {
+    format: 3,
+    rest: "-r east=captures/east-3.pcap -r west=captures/west-2.pcap -r north=captures/north-2.pcap \
+           -r south=captures/south-2.pcap",
+    frames: (37_323, 1),
+};
 
 struct Sample {
     release: &'static Release,
@@ -109,7 +115,8 @@ impl Sample {
             taps.map(|source| source[field].as_u64().unwrap()).sum()
         };
         assert_eq!((total("accepted"), total("refused")), frames);
-        assert!(status["named_problems"].to_string().contains("rules_outdated"), "{status}");
+        let is_outdated = status["named_problems"].to_string().contains("rules_outdated");
+        assert!(is_outdated || self.release.format == 3, "{status}");
     }
 
     fn assert_no_node_logged_an_error(&self) {
@@ -207,6 +214,11 @@ fn a_killed_cluster_of_0_2_0_finishes_the_attack() {
 }
 
 #[test]
+fn a_killed_cluster_of_0_3_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V3, "--set guess_succeeded.threshold=2", 1);
+}
+
+#[test]
 fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V1);
 }
@@ -216,17 +228,25 @@ fn a_stopped_cluster_of_0_2_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V2);
 }
 
+fn send_the_spool(release: &'static Release, frames: u64) {
+    let sample = Sample::unpack(release, "spooled");
+    let lab = &sample.lab;
+    let _ingress = lab.spawn("ingest -i idle --ring 16MiB");
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    lab.seine("up").exits(0);
+    lab.status_when("the present", |status| status["saved_ns"].as_u64() > Some(now));
+    sample.assert_outcome((frames, 0));
+    sample.assert_no_node_logged_an_error();
+}
+
 #[test]
 #[ignore = "needs root"]
 fn the_spool_of_0_2_0_is_sent_whole() {
-    in_own_network(|| {
-        let sample = Sample::unpack(&V2, "spooled");
-        let lab = &sample.lab;
-        let _ingress = lab.spawn("ingest -i idle --ring 16MiB");
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
-        lab.seine("up").exits(0);
-        lab.status_when("the present", |status| status["saved_ns"].as_u64() > Some(now));
-        sample.assert_outcome((2_515, 0));
-        sample.assert_no_node_logged_an_error();
-    });
+    in_own_network(|| send_the_spool(&V2, 2_515));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_spool_of_0_3_0_is_sent_whole() {
+    in_own_network(|| send_the_spool(&V3, 6_739));
 }
