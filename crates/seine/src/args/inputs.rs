@@ -159,6 +159,14 @@ impl Input {
         }
     }
 
+    /// What it is generated from, if it is.
+    pub fn spec(&self) -> Option<&Spec> {
+        match &self.origin {
+            Origin::Generator(spec) => Some(spec),
+            _ => None,
+        }
+    }
+
     fn is_standard_input(&self) -> bool {
         matches!(&self.origin, Origin::Path(path) if path.as_os_str() == "-")
     }

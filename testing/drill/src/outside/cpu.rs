@@ -1,4 +1,4 @@
-//! Processor time, user and system together, as the kernel counts it.
+//! Processor time, user and system together, and disk writes, as the kernel counts them.
 
 use std::fs;
 use std::path::Path;
@@ -36,4 +36,12 @@ fn times<const N: usize>(words: &str, first: usize) -> Result<[Duration; N], &'s
         words.split_whitespace().skip(first).take(N).map_while(|word| word.parse::<f64>().ok());
     let times = Vec::from_iter(ticks.map(|ticks| Duration::from_secs_f64(ticks / per_second)));
     times.try_into().or(Err("it holds no processor times"))
+}
+
+/// The bytes that it has sent to disks.
+pub fn process_writes(pid: u32) -> Result<u64, Error> {
+    let path = Path::new("/proc").join(pid.to_string()).join("io");
+    let counts = fs::read_to_string(&path).at(&path)?;
+    let count = counts.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
+    count.ok_or("it has no count of writes").at(&path)
 }

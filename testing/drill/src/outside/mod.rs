@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 pub use self::build::another_build;
-pub use self::cpu::{machine_cpu, process_cpu};
+pub use self::cpu::{machine_cpu, process_cpu, process_writes};
 pub use self::process::{Ended, LOOK_EVERY, Process, signal, sleep, wait_for, within};
 use crate::error::{At, Error};
 use crate::record::read_json;

@@ -1,6 +1,7 @@
 //! Puts frames on the cables when they are due.
 
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::thread::JoinHandleExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -42,6 +43,21 @@ impl Sender {
             thread::spawn(move || send(schedule, &cables, began, &stop))
         };
         Self { threads: schedules.into_iter().map(spawn).collect(), stop, began_s: unix_now() }
+    }
+
+    /// What its threads have used so far. They must all still be sending.
+    pub fn cpu(&self) -> Result<Duration, Error> {
+        let of_thread = |thread: &JoinHandle<_>| {
+            let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+            // SAFETY: the thread has not been joined, and the pointers are to values of those types.
+            let is_read = unsafe {
+                libc::pthread_getcpuclockid(thread.as_pthread_t(), &mut clock) == 0
+                    && libc::clock_gettime(clock, &mut time) == 0
+            };
+            is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+        };
+        let used: Option<Duration> = self.threads.iter().map(of_thread).sum();
+        used.ok_or_else(|| Error::Other("the source ended too early for one of the senders".into()))
     }
 
     pub fn stop(&mut self) -> Result<Sent, Error> {

@@ -12,8 +12,14 @@ const TCP: u8 = 6;
 const ICMP_ERRORS: [u8; 5] = [3, 4, 5, 11, 12];
 const DNS_PORT: [u8; 2] = [0, 53];
 
-/// Returns where its IPv4 header is. A frame without one must not be sent.
-pub fn confine(frame: &mut [u8]) -> Option<usize> {
+/// Returns where its IPv4 header is. A frame without one must not be sent. Each `layer` has
+/// addresses of its own.
+pub fn confine(frame: &mut [u8], layer: u32) -> Option<usize> {
+    let at = find_ip(frame)?;
+    confine_packet(&mut frame[at..], layer).map(|()| at)
+}
+
+pub fn find_ip(frame: &[u8]) -> Option<usize> {
     let mut at = ETHERNET_BYTES;
     while VLANS.contains(frame.get(..at)?.last_chunk()?) {
         at += 4;
@@ -23,13 +29,13 @@ pub fn confine(frame: &mut [u8]) -> Option<usize> {
     } else if !frame[..at].ends_with(&IPV4) {
         return None;
     }
-    confine_packet(&mut frame[at..]).map(|()| at)
+    Some(at)
 }
 
-fn confine_packet(packet: &mut [u8]) -> Option<()> {
+fn confine_packet(packet: &mut [u8], layer: u32) -> Option<()> {
     let (header, payload) = packet.split_first_chunk_mut::<20>().filter(|(ip, _)| ip[0] == 0x45)?;
     let before = *header;
-    header[12..].as_chunks_mut().0.iter_mut().for_each(confine_address);
+    header[12..].as_chunks_mut().0.iter_mut().for_each(|address| confine_address(address, layer));
     set_checksum(header);
     let is_first_fragment = u16::from_be_bytes([header[6], header[7]]) << 3 == 0;
     if let Some(checksum) =
@@ -38,7 +44,7 @@ fn confine_packet(packet: &mut [u8]) -> Option<()> {
         adjust_checksum(checksum, &before[12..], &header[12..]);
     }
     if header[9] == ICMP && ICMP_ERRORS.contains(payload.first()?) {
-        confine_packet(payload.get_mut(8..)?)?;
+        confine_packet(payload.get_mut(8..)?, layer)?;
     } else if payload.starts_with(&DNS_PORT) {
         confine_dns_answers(payload);
     }
@@ -58,9 +64,9 @@ fn adjust_checksum(checksum: &mut [u8], old: &[u8], new: &[u8]) {
 }
 
 /// Hosts that shared a /24 still do.
-fn confine_address(address: &mut [u8; 4]) {
-    let [high, low, ..] =
-        (u32::from_be_bytes(*address) >> 8).wrapping_mul(0x9e37_79b1).to_be_bytes();
+fn confine_address(address: &mut [u8; 4], layer: u32) {
+    let network = (u32::from_be_bytes(*address) >> 8) ^ layer.wrapping_mul(0x85eb_ca6b);
+    let [high, low, ..] = network.wrapping_mul(0x9e37_79b1).to_be_bytes();
     *address = [127, high, low, address[3]];
 }
 
@@ -88,7 +94,7 @@ mod tests {
 
     fn confined(ether_type: [u8; 2], packet: &[u8]) -> Option<Vec<u8>> {
         let mut frame = [&[2; 12][..], &ether_type, packet].concat();
-        confine(&mut frame).map(|at| frame.split_off(at))
+        confine(&mut frame, 0).map(|at| frame.split_off(at))
     }
 
     #[test]

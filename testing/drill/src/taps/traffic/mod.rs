@@ -1,5 +1,6 @@
 //! The frames to send, and when each is due.
 
+mod lanes;
 mod loopback;
 mod packet;
 mod recording;
@@ -9,7 +10,8 @@ mod trains;
 use seine_capture::{Frames, Next};
 use seine_trace::{Attacks, Spec};
 
-use self::recording::Lane;
+use self::lanes::Lane;
+pub use self::lanes::deal;
 pub use self::recording::Recording;
 use self::rounds::Rounds;
 pub use self::rounds::{is_brief_scanner, is_monitor};
@@ -125,7 +127,7 @@ enum Stream {
         tap: Option<usize>,
     },
     Trains(Trains),
-    Recorded(Lane),
+    Dealt(Lane),
     Generated {
         frames: Box<dyn Frames>,
         tap: usize,
@@ -144,12 +146,12 @@ impl Stream {
                 }
             },
             Self::Trains(trains) => trains.fill(due),
-            Self::Recorded(lane) => lane.fill(due),
+            Self::Dealt(lane) => lane.fill(due),
             Self::Generated { frames, tap, start } => loop {
                 let Ok(Next::Frame(frame)) = frames.next() else { return due.at_ns = u64::MAX };
                 (due.at_ns, due.tap) = (frame.time - *start, *tap);
                 frame.data.clone_into(&mut due.bytes);
-                if loopback::confine(&mut due.bytes).is_some() {
+                if loopback::confine(&mut due.bytes, 0).is_some() {
                     return;
                 }
             },
