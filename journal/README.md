@@ -1,0 +1,102 @@
+# The design journal
+Each file is one decision: the problem, every option that was tried with its numbers, and the choice. Figures are those of the commit that the file
+names. [Performance](../docs/performance.md) has today's. A file whose design was replaced says so in its first line.
+
+## Measuring
+- [The baseline](baseline.md)
+- [Figures of 0.1.0 and 0.2.0](earlier-figures.md)
+- [Where the cluster's CPU goes](cluster-cpu.md)
+- [What a cluster costs before the first packet](fixed-costs.md)
+- [Winning back speed after 0.1.0](winning-back-speed.md)
+- [Runs on real machines](real-machines.md)
+- [Making a trace cheaply, one tap at a time](trace-generator.md)
+- [What to share, and which hash](sharing.md)
+
+## Capture
+- [Reading a live interface](live-capture.md)
+- [Capturing without a packet socket](capture-hook.md)
+- [One busy interface, and what a live frame costs](one-busy-interface.md)
+- [Reading captures: copy or map](reading-captures.md)
+- [Skimming a file out of order](skimming.md)
+- [Headers that do not say what they carry](encapsulations.md)
+
+## Ingress
+- [The journal's encoding, and reading it back](batch-encoding.md)
+- [Which payload bytes to ship](payload-thinning.md)
+- [Thinning that changes no answer, on any port](thinning-by-direction.md)
+- [State before sharding: outer fragments and SSH marks](state-before-sharding.md)
+- [Knowing a file again](file-identity.md)
+- [Live taps: one mechanism for outages, standbys, restarts and clocks](live-ingress.md)
+- [Takeovers: prove the place, or list a gap](takeover.md)
+- [Files and pipes beside live taps](idle-sources.md)
+- [Telling overload from a fault](overload.md)
+- [Blind spots: no verdict rests on a frame that was lost](blind-spots.md)
+
+## Journal, replication and transport
+- [How much of the Raft library to use](raft-library.md)
+- [Letting a voter return with a disk that it cannot trust](rejoin-rule.md)
+- [Seeing and acting without a quorum](without-a-quorum.md)
+- [Writing the log for the least CPU](log-writes.md)
+- [What a frame costs](transport-cost.md)
+- [Getting traffic to flow again after a partition](transport-recovery.md)
+- [What keepers spend](keeper-cpu.md)
+- [Who says how far the merge has come](horizon.md)
+- [Keeping passwords off the disks](encryption-at-rest.md)
+- [Why alerts were late](late-alerts.md)
+
+## Flows and workers
+- [The flow table](flow-table.md)
+- [Forgetting flows exactly, without a timer for each](flow-expiry.md)
+- [A flow's identity](flow-identity.md)
+- [A forged RST and SYN in mid-session](forged-syn.md)
+- [Junk, urgent bytes and lenient servers](segments-in-doubt.md)
+- [Reading a stream once, at a bounded price](reading-once.md)
+- [What a packet costs a worker](worker-cpu.md)
+- [Workers on a carrier's mix, and the reference's loop](cold-shards.md)
+- [The reference: how it merges, and how fast it is](reference-speed.md)
+- [Shards belong to nodes, and workers share them](workers-and-shards.md)
+- [Shards that are large or slow](large-and-slow-shards.md)
+- [Moving shards while a pool is behind](moving-under-load.md)
+- [Sizing the pool, and moving its shards](following-the-traffic.md)
+- [Keeping a memory limit without evicting](memory-limits.md)
+
+## Protocols and verdicts
+- [One registration for a protocol, and one declaration for an event](protocol-registry.md)
+- [Reading logins as real servers do](login-protocols.md)
+- [Counting SSH tries from sizes](ssh-tries.md)
+- [SSH against a matrix of real clients and servers](ssh-matrix.md)
+- [Weighing failures against successes](verdict-rules.md)
+- [Scans as running scores](scan-scores.md)
+- [Login rules as running scores, and verdicts that the packets support](login-scores.md)
+- [Honest hosts in the generator, and what they found in the rules](honest-hosts.md)
+
+## Rules and the store
+- [Where rule state lives, and how handlers are sliced](rule-placement.md)
+- [How rule tables are stored](rule-tables.md)
+- [The evaluator, and reading files](evaluator-and-files.md)
+- [Scores, shared definitions, and the DNS rules](scores-in-the-language.md)
+- [The zone in every key](zones-in-keys.md)
+- [What `rules apply` builds on](changing-rules.md)
+- [Two store tiers instead of a stage for each hop](store-tiers.md)
+- [What a store update costs](store-cpu.md)
+- [Hot keys, and the other hard cases](hot-keys.md)
+- [Followers that only log](followers-that-only-log.md)
+
+## Alerts and operations
+- [One search, in the alert log](alert-search.md)
+- [Where a forwarder goes on after a crash](forwarding-alerts.md)
+- [A console and metrics that cost nothing while nobody looks](console.md)
+- [A status that tells the truth](named-problems.md)
+- [The config file is the flags](config-file.md)
+- [Upgrades that cannot corrupt](upgrades.md)
+
+## Checking
+- [The simulator](simulator.md)
+- [Fuzzing the parsers](fuzzing.md)
+- [Testing faults on real processes](fault-drill.md)
+- [Checking live taps from outside](tap-drill.md)
+- [A list of right answers that does not come from the detector](planted-attacks.md)
+- [Checking detection against a second reading](independent-detection-check.md)
+- [Reading the code against what it relies on](spec-review.md)
+- [The final check, from outside](final-check.md)
+- [What the checks of 0.3.0 still find](open-faults.md)
