@@ -109,6 +109,28 @@ impl Trace {
         self
     }
 
+    /// Lets the server say of each datagram that passes `is_told` that its port is closed.
+    fn close_ports(&mut self, ttl: u8, is_told: impl Fn(usize) -> bool) -> &mut Self {
+        for nth in (0..self.packets.len()).filter(|&nth| is_told(nth)) {
+            let Packet { stamp, src, dst, dst_port, .. } = self.packets[nth];
+            let (target, mut quote) = (dst.0.to_be_bytes(), vec![0; if self.v6 { 44 } else { 24 }]);
+            let (proto, flags) = if self.v6 { (proto::ICMPV6, 1) } else { (proto::ICMP, 3) };
+            if self.v6 {
+                quote.splice(24..40, target);
+                (quote[6], quote[7]) = (proto::UDP, ttl);
+            } else {
+                quote.splice(16..20, target[12..].to_vec());
+                (quote[0], quote[8], quote[9]) = (0x45, ttl, proto::UDP);
+            }
+            *quote.last_chunk_mut().unwrap() = dst_port.to_be_bytes();
+            let stamp =
+                Stamp { time: stamp.time + 20 * MS, tie: self.packets.len() as u32, ..stamp };
+            let head = Packet { stamp, src: dst, dst: src, proto, flags, ..Packet::default() };
+            self.packets.push(Packet { len: quote.len() as u32, payload: quote.leak(), ..head });
+        }
+        self
+    }
+
     /// HTTPS for two minutes from some addresses to popular servers, with a share of dead ones.
     fn browse(
         &mut self,
@@ -452,5 +474,42 @@ fn answers_before_a_scan_excuse_none_of_it() {
         let mut trace = trace.clone();
         trace.play((5000, 0..5), 0, to(GOOD, 0)).play((25, 5..6), 0, to(REFUSED, 1));
         trace.names(trace.client(0), port);
+    }
+}
+
+#[test]
+fn closed_ports_show_a_udp_scan_of_any_ports_but_no_traceroute_and_no_late_replies() {
+    for trace in Trace::several() {
+        let probes = |from, first: u16| {
+            let mut trace = trace.clone();
+            trace.play((300, 0..30), from, |trace, nth| {
+                ((trace.client(0), trace.server(0), first + 7 * nth as u16), DATAGRAM)
+            });
+            trace
+        };
+        for (from, first) in [(61_234, 33_434), (0, 50_000), (4444, 5000)] {
+            let as_linux = |nth| nth < 6 || nth % 10 == 0;
+            probes(from, first).close_ports(45, as_linux).names(trace.client(0), (from, first));
+        }
+        probes(0, 33_434).close_ports(1, |_| true).is_quiet();
+        probes(0, 33_434).close_ports(45, |nth| nth < 2).is_quiet();
+        probes(53, 40_000).close_ports(45, |_| true).is_quiet();
+    }
+}
+
+#[test]
+fn a_monitor_is_quiet_when_hosts_that_it_has_reached_go_dark() {
+    let [up, down]: [Script; 2] =
+        [(proto::ICMP, &[(0, UP, PING), (9, DOWN, 0)]), (proto::ICMP, &[(0, UP, PING)])];
+    for (trace, period) in Trace::several().zip([90, 300, 600, 600]) {
+        for (good, dead) in [(up, down), (GOOD, REFUSED)] {
+            let mut trace = trace.clone();
+            for round in 0..8 {
+                trace.play((300, round * period..round * period + 4), 0, |trace, nth| {
+                    ((trace.client(0), trace.server(nth), 22), if round == 0 { good } else { dead })
+                });
+            }
+            trace.is_quiet();
+        }
     }
 }

@@ -1,12 +1,6 @@
 use seine_model::{EventKind, EventSet, Limits, Needs};
 use seine_protocols::{Error, Readers};
 
-/// The history needs all events of a group to judge any of them.
-const GROUPS: [&[EventKind]; 2] = [
-    &[EventKind::ContactMade, EventKind::ContactMissed, EventKind::ContactLost],
-    &[EventKind::LoginFailed, EventKind::LoginSucceeded],
-];
-
 /// What one rule set asks of flows.
 #[derive(Debug)]
 pub struct Config {
@@ -23,15 +17,11 @@ pub struct Config {
 
 impl Config {
     pub fn new(needs: &Needs) -> Result<Self, Error> {
-        let (handled, mut needs) =
-            (needs.events.iter().copied().collect::<EventSet>(), needs.clone());
-        let groups = GROUPS.into_iter().filter(|group| group.iter().any(|&kind| handled.has(kind)));
-        needs.events.extend(groups.flatten());
         Ok(Self {
-            handled,
-            events: needs.events.iter().copied().collect(),
+            handled: needs.events.iter().copied().collect(),
+            events: needs.tracked_events().collect(),
             needs: needs.clone(),
-            readers: Readers::new(&needs)?,
+            readers: Readers::new(needs)?,
             lengths: needs.lengths,
             delays_contacts: needs.scores,
             limits: needs.limits,

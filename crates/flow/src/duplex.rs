@@ -275,11 +275,10 @@ impl Duplex {
         self.conversation.is_done() && !self.awaits_start(false) && !self.awaits_start(true)
     }
 
-    /// The memory that it holds beyond its own size.
+    /// The memory of the bytes that wait behind holes.
     #[inline]
-    pub fn memory_bytes(&self) -> usize {
-        let streams: usize = self.directions.iter().map(|each| each.stream.memory_bytes()).sum();
-        streams + self.conversation.memory_bytes()
+    pub fn buffered_bytes(&self) -> usize {
+        self.directions.iter().map(|each| each.stream.memory_bytes()).sum()
     }
 
     pub fn is_sound(&self) -> bool {

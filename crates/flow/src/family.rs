@@ -407,8 +407,11 @@ fn read<'a, K: Key>(
     if packet.is_header_only {
     } else if packet.proto == proto::UDP {
         common.sessions.datagram(flow, &rest.packet(), sender, output);
-    } else if packet.proto == proto::TCP
-        && config.readers().may_read_segment(packet.flags, packet.len)
+    } else if packet.proto != proto::TCP {
+        if let Some(notice) = config.readers().notice(&rest.packet()) {
+            output.event(flow, !sender, notice);
+        }
+    } else if config.readers().may_read_segment(packet.flags, packet.len)
         && let Some(Wait { seq, delay }) = common.sessions.segment(flow, (packet, rest), &mut common.counts, output)
         // If the flow ends at the same time, the timer that was set first wins.
         && !(was_closed && flow.deadline <= packet.stamp.time.saturating_add(delay))

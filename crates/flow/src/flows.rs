@@ -218,6 +218,7 @@ impl Flows {
         self.narrow.sweep(&mut self.common, self.swept_at, elapsed);
         self.wide.sweep(&mut self.common, self.swept_at, elapsed);
         self.history.sweep(self.swept_at, elapsed);
+        self.common.sessions.recount();
         if self.common.sessions.is_sparse() {
             let new = Sessions::new(self.common.sessions.key);
             let mut old = std::mem::replace(&mut self.common.sessions, new);

@@ -5,7 +5,7 @@
 //! table of its own, and the store an update for each connection.
 
 use seine_model::{
-    Digest, Endpoints, Event, EventData, GOLDEN_RATIO, Packet, SECOND, Time, folded_multiply,
+    Digest, Endpoints, Event, EventData, GOLDEN_RATIO, Packet, SECOND, Time, folded_multiply, proto,
 };
 
 use crate::Config;
@@ -18,9 +18,9 @@ const CREDENTIALS: u8 = u8::MAX;
 /// For this long after a login, further ones to the same account are routine.
 const ROUTINE: Time = 300 * SECOND;
 
-/// A service that a client has come back to is remembered this many times longer, so that its
-/// outage is known after a pause. Most are visited once, and would only take memory.
-const IN_USE: Time = 5;
+/// A service that was reached is remembered for ten times `contact` after its last use, so that its
+/// outage is known after a pause. That use may be almost `contact` later than its last report.
+const KNOWN_FOR: Time = 11;
 
 /// What a client last found at a service. Every entry of credentials has the first.
 const REACHED: u16 = 1;
@@ -29,6 +29,10 @@ const LOST: u16 = 2;
 const MISSED: u16 = 4;
 /// Missed, though only by stray segments.
 const STRAY: u16 = 8;
+/// Not tried yet, and the server has asked for a connection there: a miss is no fault of the client.
+const ANNOUNCED: u16 = 16;
+/// Not missed yet, and the server has said that it is closed.
+const CLOSED: u16 = 32;
 
 /// Each entry is kept as a flow would be, with the time of its last report as its serial.
 #[derive(Default)]
@@ -64,29 +68,24 @@ impl History {
 
     #[inline(never)]
     fn admits(&mut self, config: &Config, event: &mut Event) -> bool {
-        let (ends, now, limits) = (&event.endpoints, event.moment.time, &config.limits);
+        let (ends, limits) = (&event.endpoints, &config.limits);
+        let now = event.moment.time - event.moment.time % (SECOND / 1000);
         if let EventData::LoginSucceeded { user, routine, .. } = &mut event.data {
             let account = credentials(ends, user, Digest::UNKNOWN);
             *routine = self.find_or_add(&account, now, Some(REACHED), ROUTINE).is_some();
         }
         match &mut event.data {
             EventData::ContactMade { late, stray, .. } => {
-                let (service, clock) = (service(ends), serial(now, None));
-                let Some(known) = self.find_or_add(&service, now, Some(REACHED), limits.contact)
-                else {
+                let (service, life) = (service(ends), limits.contact.saturating_mul(KNOWN_FOR));
+                let Some(known) = self.find_or_add(&service, now, Some(REACHED), life) else {
                     return true;
                 };
-                known.deadline = now.saturating_add(limits.contact.saturating_mul(IN_USE));
                 (*late, *stray) = (known.has(MISSED | STRAY), known.state == STRAY);
-                let since_report = Time::from(clock.wrapping_sub(known.serial)) * (SECOND / 1000);
-                let is_due = *late || since_report >= limits.contact;
+                let is_due = renew(known, now, limits.contact);
                 known.state = REACHED;
-                if is_due {
-                    known.serial = clock;
-                }
                 is_due
             }
-            EventData::ContactMissed { stray, repeated, .. } => {
+            EventData::ContactMissed { stray, refused, repeated, .. } => {
                 // A stray segment to the higher port is a server's, and that port is no service.
                 let is_service = !*stray || ends.server_port <= ends.client_port;
                 let missed = is_service.then_some(if *stray { STRAY } else { MISSED });
@@ -94,16 +93,33 @@ impl History {
                 else {
                     return true;
                 };
-                known.deadline = now.saturating_add(limits.contact);
                 match known.state {
+                    CLOSED => (known.state, *refused) = (MISSED, true),
                     // Rules may pass over a stray miss, so it does not stand for a real try.
                     STRAY if !*stray => known.state = MISSED,
                     STRAY | MISSED => *repeated = true,
-                    REACHED if !*stray => {
-                        (known.state, event.data) = (LOST, EventData::ContactLost {})
+                    REACHED | LOST if !*stray => {
+                        renew(known, now, limits.contact);
+                        event.data = EventData::ContactLost {};
+                        return std::mem::replace(&mut known.state, LOST) == REACHED;
                     }
                     _ => return false,
                 }
+                known.deadline = now.saturating_add(limits.contact);
+                true
+            }
+            &mut EventData::PortAnnounced { from_client, port } => {
+                let mut ends = Endpoints { server_port: port, ..*ends };
+                if from_client {
+                    std::mem::swap(&mut ends.client, &mut ends.server);
+                }
+                self.find_or_add(&service(&ends), now, Some(ANNOUNCED), limits.contact);
+                true
+            }
+            &mut EventData::PortClosed { port } => {
+                let ends = Endpoints { server_port: port, proto: proto::UDP, ..*ends };
+                let life = limits.attempt.saturating_add(limits.linger);
+                self.find_or_add(&service(&ends), now, Some(CLOSED), life);
                 true
             }
             EventData::LoginFailed { user, password, repeated, .. }
@@ -148,6 +164,18 @@ impl History {
     pub fn memory_bytes(&self) -> usize {
         self.narrow.memory_bytes() + self.wide.memory_bytes()
     }
+}
+
+/// Notes a use of a service that is known to be there, unless one was noted within `contact`.
+fn renew(known: &mut Flow, now: Time, contact: Time) -> bool {
+    let clock = serial(now, None);
+    let since_report = Time::from(clock.wrapping_sub(known.serial)) * (SECOND / 1000);
+    let is_due = !known.has(REACHED | LOST) || since_report >= contact;
+    if is_due {
+        known.deadline = now.saturating_add(contact.saturating_mul(KNOWN_FOR));
+        known.serial = clock;
+    }
+    is_due
 }
 
 #[inline(always)]

@@ -353,10 +353,10 @@ impl Session {
         self.is_open && self.duplex.is_done()
     }
 
-    /// The memory that it holds beyond its own size.
+    /// The memory of the bytes that wait to be read.
     #[inline]
-    pub fn memory_bytes(&self) -> usize {
-        self.duplex.memory_bytes() + self.held.memory_bytes()
+    pub fn buffered_bytes(&self) -> usize {
+        self.duplex.buffered_bytes() + self.held.memory_bytes()
     }
 
     pub fn is_sound(&self) -> bool {

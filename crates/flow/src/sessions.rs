@@ -13,31 +13,36 @@ use crate::key::{Key, Side};
 use crate::output::Output;
 use crate::session::{Session, Wait};
 
-/// Counting a session's memory takes time in proportion to it, so a large one is counted only
-/// once in as many packets as it has bytes over this.
-const BYTES_COUNTED_PER_PACKET: u32 = 2048;
+/// Counting what readers hold takes time in proportion to it, so from this size on it is done once
+/// a second, and not for each packet.
+const LARGE_READER_BYTES: u32 = 2048;
 
 /// A session, and its memory as last counted.
 struct Metered {
     session: Session,
-    bytes: u32,
-    packets_since: u32,
+    buffered_bytes: u32,
+    reader_bytes: u32,
+    /// Whether its readers have had a packet since they were counted.
+    is_stale: bool,
 }
 
 impl Metered {
     fn new(session: Session) -> Self {
-        Self { bytes: session.memory_bytes() as u32, packets_since: 0, session }
+        let mut new = Self { session, buffered_bytes: 0, reader_bytes: 0, is_stale: false };
+        new.count(true);
+        new
     }
 
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes as usize
+        size_of::<Self>() + self.buffered_bytes as usize + self.reader_bytes as usize
     }
 
     #[inline]
-    fn count_if_due(&mut self) {
-        self.packets_since += 1;
-        if self.packets_since > self.bytes / BYTES_COUNTED_PER_PACKET {
-            (self.bytes, self.packets_since) = (self.session.memory_bytes() as u32, 0);
+    fn count(&mut self, is_thorough: bool) {
+        self.buffered_bytes = self.session.buffered_bytes() as u32;
+        self.is_stale = !is_thorough && self.reader_bytes >= LARGE_READER_BYTES;
+        if !self.is_stale {
+            self.reader_bytes = self.session.duplex.conversation.memory_bytes() as u32;
         }
     }
 }
@@ -60,13 +65,15 @@ pub struct Sessions {
     pub key: PasswordKey,
     slots: Vec<Option<Box<Metered>>>,
     free: Vec<u32>,
+    /// The slots whose counts have gone stale.
+    stale: Vec<u32>,
     /// What the sessions themselves hold.
     held_bytes: usize,
 }
 
 impl Sessions {
     pub fn new(key: PasswordKey) -> Self {
-        Self { key, slots: Vec::new(), free: Vec::new(), held_bytes: 0 }
+        Self { key, slots: Vec::new(), free: Vec::new(), stale: Vec::new(), held_bytes: 0 }
     }
 
     /// Reads a UDP datagram. Only a protocol that relates it to others needs a session.
@@ -283,11 +290,15 @@ impl Sessions {
         has_port: bool,
         change: impl FnOnce(&mut Flow, &mut Session) -> T,
     ) -> Option<T> {
-        let session = self.slots[flow.session()? as usize].as_mut()?;
-        let outcome = change(flow, session);
+        let index = flow.session()?;
+        let session = self.slots[index as usize].as_mut()?;
+        let (outcome, was_stale) = (change(flow, session), session.is_stale);
         self.held_bytes -= session.bytes();
-        session.count_if_due();
+        session.count(false);
         self.held_bytes += session.bytes();
+        if session.is_stale && !was_stale {
+            self.stale.push(index);
+        }
         if session.is_done() {
             let server_seq = session.duplex.next_seq(false).unwrap_or(0);
             self.release(flow);
@@ -336,6 +347,16 @@ impl Sessions {
         {
             self.held_bytes -= session.bytes();
             self.free.push(index);
+        }
+    }
+
+    /// Brings every count up to date.
+    pub fn recount(&mut self) {
+        for index in std::mem::take(&mut self.stale) {
+            let Some(session) = &mut self.slots[index as usize] else { continue };
+            self.held_bytes -= session.bytes();
+            session.count(true);
+            self.held_bytes += session.bytes();
         }
     }
 

@@ -25,7 +25,7 @@ declare_events! {
     }
     ContactMissed "contact_missed" "a try comes to nothing, at a service that the client has not just reached" {
         stray: bool = "if it was a TCP segment with no handshake",
-        refused: bool = "if a RST ended it",
+        refused: bool = "if a RST ended it, or the server said that the port is closed",
         followed_up: bool = "if the client sent an ACK, though no answer was seen",
         repeated: bool = "if the client has just missed this service",
     }
@@ -81,6 +81,11 @@ declare_events! {
 
     ContactLost "contact_lost" "a service that the client has just reached stops answering it" {}
     OverlapConflict "overlap_conflict" "a client sends two copies of some TCP bytes that disagree" {}
+    PortAnnounced "port_announced" "one end of an FTP session names the TCP port on which it awaits the other" {
+        from_client: bool,
+        port: u16,
+    }
+    PortClosed "port_closed" "a server says by ICMP that a UDP port is closed, unless to a traceroute" { port: u16 }
 }
 
 impl EventData<'_> {

@@ -18,7 +18,7 @@ pub struct Limits {
     pub attempt: Time,
     /// How long a datagram's fragments are kept.
     pub fragments: Time,
-    /// How long it is remembered that a client has reached a service.
+    /// How long it is remembered that a client has missed a service, and how often a reached one is reported.
     pub contact: Time,
     /// How long it is remembered that a client has sent a server some credentials.
     pub credentials: Time,

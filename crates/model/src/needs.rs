@@ -2,6 +2,15 @@ use std::collections::BTreeSet;
 
 use crate::{EventKind, Limits};
 
+/// The history of a pair needs all events of a group to judge any of them.
+const GROUPS: [&[EventKind]; 2] = {
+    use EventKind::*;
+    [
+        &[ContactMade, ContactMissed, ContactLost, PortAnnounced, PortClosed],
+        &[LoginFailed, LoginSucceeded],
+    ]
+};
+
 /// What a rule set can read. Flows compute no more, and ingress ships no more.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Needs {
@@ -15,6 +24,12 @@ pub struct Needs {
 }
 
 impl Needs {
+    /// Its events, and those that bear on them. Some may come twice.
+    pub fn tracked_events(&self) -> impl Iterator<Item = EventKind> {
+        let is_needed = |group: &&[EventKind]| group.iter().any(|kind| self.events.contains(kind));
+        self.events.iter().chain(GROUPS.into_iter().filter(is_needed).flatten()).copied()
+    }
+
     /// Whether what is shipped for these needs holds all that the others can read.
     pub fn covers(&self, other: &Self) -> bool {
         let mut both = self.clone();

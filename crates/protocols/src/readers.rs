@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use seine_model::{EventSet, Limits, Needs, Packet, Pattern, proto, tcp};
+use seine_model::{EventData, EventKind, EventSet, Limits, Needs, Packet, Pattern, proto, tcp};
 
 use crate::patterns::{Error, Patterns};
 use crate::protocol::{Datagram, Segment};
 use crate::registry::Sides;
 use crate::signature::{Prefilter, probe};
 use crate::thinning::Kept;
+use crate::unreachable::{QUOTE_BYTES, closed_port};
 use crate::{Context, Conversation, Finding, Probe, Service};
 
 /// The readers that one rule set needs.
@@ -50,7 +51,7 @@ impl PortSet {
 impl Readers {
     pub fn new(needs: &Needs) -> Result<Self, Error> {
         let matches = needs.patterns.iter().map(Pattern::kind);
-        let wanted: EventSet = needs.events.iter().copied().chain(matches).collect();
+        let wanted: EventSet = needs.tracked_events().chain(matches).collect();
         let (mut services, mut on_port) = (Sides::NONE, BTreeMap::<u16, Sides>::new());
         for &service in Service::ALL {
             let registration = service.registration();
@@ -106,8 +107,19 @@ impl Readers {
 
     #[inline(always)]
     pub(crate) fn reads_datagram(&self, packet: &Packet) -> bool {
-        packet.proto == proto::UDP
-            && (self.searches_datagram(packet) | !self.services_of_datagram(packet).is_empty())
+        match packet.proto {
+            proto::UDP => {
+                self.searches_datagram(packet) | !self.services_of_datagram(packet).is_empty()
+            }
+            _ => self.notice(packet).is_some(),
+        }
+    }
+
+    /// Reads a packet that is neither TCP nor UDP. Its receiver is the event's client.
+    #[inline]
+    pub fn notice(&self, packet: &Packet) -> Option<EventData<'static>> {
+        let port = closed_port(packet).filter(|_| self.wanted.has(EventKind::PortClosed))?;
+        Some(EventData::PortClosed { port })
     }
 
     #[inline(always)]
@@ -191,7 +203,9 @@ impl Readers {
     }
 
     pub(crate) fn keep_of_datagram(&self, packet: &Packet, kept: &mut Kept) {
-        if self.searches_datagram(packet) {
+        if packet.proto != proto::UDP {
+            return kept.add(0..QUOTE_BYTES);
+        } else if self.searches_datagram(packet) {
             return kept.all();
         }
         let services = self.services_of_datagram(packet).services();

@@ -313,6 +313,27 @@ fn a_ds_lite_home_is_known_by_its_end_of_the_tunnel() {
 }
 
 #[test]
+fn a_private_client_of_a_public_server_is_a_home_and_its_checksum_is_that_of_the_wire() {
+    let (public, home, office) = ([198, 51, 100, 1], [192, 168, 1, 2], [10, 0, 0, 5]);
+    for (src, dst, homes) in
+        [(home, public, [true, false]), (public, office, [false; 2]), (home, office, [false; 2])]
+    {
+        let mut ip = inner();
+        ip[12..20].copy_from_slice(&[src, dst].concat());
+        let checksums = Vec::from_iter((0..=u16::MAX).map(|field| {
+            ip[36..38].copy_from_slice(&field.to_be_bytes());
+            let (tunnel, mut source) = (ipv6(4, &ip), Source::new(Zones::None));
+            let plain = accept(&mut source, 1, &ip).unwrap().checksum();
+            let packet = accept(&mut source, 1, &tunnel).unwrap();
+            assert_eq!([packet.src == CLIENT_V6, packet.dst == SERVER_V6], homes);
+            assert_eq!(packet.checksum(), plain);
+            plain
+        }));
+        assert!(checksums.contains(&seine_model::Checksum::Right));
+    }
+}
+
+#[test]
 fn all_of_a_gre_key_is_a_zone_unless_it_can_be_nvgres() {
     let zone = |key: u32| {
         let ip = outer_ipv4(

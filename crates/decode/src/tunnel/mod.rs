@@ -6,7 +6,9 @@ mod gre;
 mod l2tp;
 mod udp;
 
-use seine_model::{Addr, Packet, proto};
+use std::net::{IpAddr, Ipv4Addr};
+
+use seine_model::{Addr, Packet, TcpHeader, proto};
 
 use super::link_layer::{self, ether};
 use super::{Rest, guess, ip, transport};
@@ -24,6 +26,10 @@ const L2TP: u8 = 115;
 const MPLS_IN_IP: u8 = 137;
 const ETHERNET_IN_IP: u8 = 143;
 const NSH_IN_IP: u8 = 145;
+
+const ECHO_REPLY: u8 = 0;
+const ECHO_REQUEST: u8 = 8;
+const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 const L2TP_PORT: u16 = 1701;
 const GTP_U_PORT: u16 = 2152;
@@ -80,16 +86,19 @@ pub fn innermost<'a>(
     zones: Zones,
     depth: &mut u8,
 ) -> Result<Packet<'a>, Undecoded> {
+    let mut softwire = None;
     while packet.fragment.is_none() {
         packet = transport::parse(packet)?;
         let Some(inner) = open(&packet, zones) else { break };
+        let is_softwire = packet.proto == IPV4_IN_IP && !packet.src.is_v4();
+        softwire = is_softwire.then_some([packet.src, packet.dst]);
         *depth += 1;
         if *depth > MAX_DEPTH {
             return Err(Undecoded::TunnelsTooDeep);
         }
         packet = inner?;
     }
-    Ok(packet)
+    Ok(softwire.map_or(packet, |ends| name_home(packet, ends)))
 }
 
 /// What a packet carries, if it is a tunnel. A port or protocol number is not enough for that:
@@ -99,25 +108,36 @@ fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<Packet<'a>, Undec
     let mut rest = Rest::of(outer);
     let kind = skip_header(outer, &mut rest, zones).ok()?;
     match link_layer::skip_links(kind, &mut rest, zones).ok()? {
-        ether::IPV4 | ether::IPV6 => ip::parse(rest).ok().map(|inner| Ok(name_home(inner, outer))),
+        ether::IPV4 | ether::IPV6 => ip::parse(rest).ok().map(Ok),
         ether::ARP | ether::LLDP => Some(Err(NotIp)),
         _ => None,
     }
 }
 
-/// Every DS-Lite home sends from 192.0.0.0/29 (RFC 7335), so only its end of the tunnel
-/// tells it from the others.
-#[inline(always)]
-fn name_home<'a>(mut inner: Packet<'a>, outer: &Packet) -> Packet<'a> {
-    let is_shared = |address: Addr| address.0 & !7 == Addr::v4(0xc000_0000).0;
-    if outer.proto == IPV4_IN_IP && !outer.src.is_v4() {
-        for (address, end) in [(&mut inner.src, outer.src), (&mut inner.dst, outer.dst)] {
-            if is_shared(*address) {
-                *address = end;
-            }
-        }
+/// DS-Lite homes all use the same few addresses, so only a home's end of the tunnel tells it from the
+/// others. A home has an address from RFC 7335, or else is the private client of a public server.
+#[inline(never)]
+fn name_home(mut packet: Packet, [src_end, dst_end]: [Addr; 2]) -> Packet {
+    let wire_sum = packet.address_sum();
+    let (IpAddr::V4(src), IpAddr::V4(dst)) = (packet.src.into(), packet.dst.into()) else {
+        return packet;
+    };
+    let serves = |port: u16, other_port: u16| port < other_port.min(FIRST_EPHEMERAL_PORT);
+    let is_icmp = |kind| (packet.proto, packet.flags) == (proto::ICMP, kind);
+    let is_shared = |address: Ipv4Addr| matches!(address.octets(), [192, 0, 0, 2..8]);
+    let is_home = |own: Ipv4Addr, other: Ipv4Addr, is_server: bool| {
+        is_shared(own) || own.is_private() && !other.is_private() && !is_shared(other) && !is_server
+    };
+    let (src_port, dst_port) = (packet.src_port, packet.dst_port);
+    if is_home(src, dst, serves(src_port, dst_port) || is_icmp(ECHO_REPLY)) {
+        packet.src = src_end;
+    } else if is_home(dst, src, serves(dst_port, src_port) || is_icmp(ECHO_REQUEST)) {
+        packet.dst = dst_end;
     }
-    inner
+    if let TcpHeader::Raw(raw @ [_, ..]) = packet.tcp_header {
+        packet.tcp_header = TcpHeader::Readdressed { raw, wire_sum };
+    }
+    packet
 }
 
 /// Returns the EtherType of what follows the tunnel's own header.

@@ -99,25 +99,68 @@ fn a_service_is_reported_once_a_minute_and_its_outage_is_no_miss() {
     let again = tcp(|t| [0, 30_000, 59_999, 60_000, 90_000].into_iter().fold(t, connect));
     assert_eq!(again, ["made answered@1000", "made answered@61000"]);
     let outage = tcp(|talk| {
-        [50_000, 100_000, 160_000].into_iter().fold(connect(talk, 0), |talk, ms| {
+        [50_000, 600_000, 1_259_999, 1_920_000].into_iter().fold(connect(talk, 0), |talk, ms| {
             talk.ends.client_port += 1;
             talk.at(ms).flags(UP, SYN)
         })
     });
-    assert_eq!(outage, ["made answered@1000", "lost@51000", "missed@161000"]);
+    assert_eq!(outage, ["made answered@1000", "lost@51000", "missed@1921000"]);
 }
 
 #[test]
-fn a_service_that_was_reached_again_is_remembered_through_a_pause() {
+fn a_service_is_remembered_for_ten_minutes_after_its_last_use() {
     let after = |visits: &[u64], ms| {
         let mut talk = Talk::tcp(7000);
         visits.iter().for_each(|&ms| _ = connect(&mut talk, ms));
         talk.ends.client_port += 1;
         contacts(talk.at(ms).flags(UP, SYN)).pop().unwrap()
     };
-    assert_eq!(after(&[0], 60_000), "missed@61000");
-    assert_eq!(after(&[0, 5_000], 304_000), "lost@305000");
-    assert_eq!(after(&[0, 5_000], 305_000), "missed@306000");
+    assert_eq!(after(&[0], 659_999), "lost@660999");
+    assert_eq!(after(&[0, 59_999], 660_000), "missed@661000");
+    assert_eq!(after(&[0, 60_000], 660_000), "lost@661000");
+}
+
+#[test]
+fn a_miss_at_a_port_that_its_owner_has_announced_is_none() {
+    for (up, line) in [
+        (DOWN, "227 Entering Passive Mode (192,0,2,1,181,83).\r\n"),
+        (DOWN, "227 =192, 0, 2, 1, 181, 83\r\n"),
+        (DOWN, "229 Entering Extended Passive Mode (|||46419|)\r\n"),
+        (UP, "PORT 192,0,2,9,181,83\r\n"),
+        (UP, "eprt |2|2001:db8::1|46419|\r\n"),
+    ] {
+        let after = |tries_up: bool, port: u16, answers: bool| {
+            let mut talk = Talk::ftp();
+            talk.say(up, line).at(2000);
+            (talk.ends.client_port, talk.ends.server_port) =
+                if tries_up { (20, port) } else { (port, 20) };
+            talk.flags(tries_up, SYN);
+            if answers {
+                talk.flags(!tries_up, SYN | ACK).flags(tries_up, ACK);
+            }
+            contacts(&talk).split_off(1)
+        };
+        assert_eq!(after(!up, 46_419, false), [""; 0], "{line}");
+        assert_eq!(after(!up, 46_419, true), ["made answered@3000"], "{line}");
+        assert_eq!(after(!up, 46_420, false), ["missed@3000"], "another port: {line}");
+        assert_eq!(after(up, 46_419, false), ["missed@3000"], "nobody invites itself: {line}");
+    }
+}
+
+#[test]
+fn a_datagram_is_refused_if_its_target_says_that_the_port_is_closed() {
+    let told = |ttl: u8, target: u8, port: u16| {
+        let mut talk = Talk::new(proto::UDP, 50_000);
+        talk.flags(UP, 0);
+        (talk.ends.proto, talk.ends.client_port, talk.ends.server_port) = (proto::ICMP, 0, 0);
+        let ip = [0x45, 0, 0, 28, 0, 0, 0, 0, ttl, 17, 0, 0, 192, 0, 2, 9, 192, 0, 2, target];
+        let quote = [&ip[..], &40_000u16.to_be_bytes(), &port.to_be_bytes(), &[9; 99]].concat();
+        contacts(talk.at(20).send(DOWN, 3, 0, &quote))
+    };
+    assert_eq!(told(50, 1, 50_000), ["missed refused@1000"]);
+    for (ttl, target, port) in [(2, 1, 50_000), (50, 2, 50_000), (50, 1, 50_001)] {
+        assert_eq!(told(ttl, target, port), ["missed@1000"]);
+    }
 }
 
 #[test]

@@ -76,7 +76,7 @@ impl Sent {
     pub fn tcp_fields(&mut self) -> (&mut u32, &mut u16, &mut Checksum) {
         match &mut self.header.tcp_header {
             TcpHeader::Decoded { ack, urgent, checksum, .. } => (ack, urgent, checksum),
-            TcpHeader::Raw(_) => unreachable!("a talk's headers are decoded"),
+            _ => unreachable!("a talk's headers are decoded"),
         }
     }
 

@@ -159,3 +159,21 @@ fn short_lines_that_wait_for_replies_take_little_more_than_their_size() {
         assert!(flows.memory_bytes() < 10 * 4000, "{port} {line:?}: {}", flows.memory_bytes());
     }
 }
+
+#[test]
+fn what_a_session_has_freed_is_not_counted() {
+    let config = config(&[LoginFailed]);
+    let cost = |talk: &Talk, until| {
+        let mut flows = Flows::new(1);
+        replay(&mut flows, &config, talk, 1, 0);
+        flows.advance(&config, until, &mut |_| {});
+        flows.memory_bytes()
+    };
+    let (mut buffered, mut pipelined) = (Talk::ftp(), Talk::ftp());
+    let hole = buffered.skip(UP, 1);
+    buffered.say(UP, "x".repeat(60_000));
+    pipelined.say(UP, "USER ann\r\nPASS x\r\n".repeat(1000));
+    assert!(cost(&buffered, 1) > 50_000 && cost(&pipelined, 1) > 50_000);
+    assert!(cost(buffered.send(UP, ACK, hole, b"x"), 1) < 5000);
+    assert!(cost(pipelined.say(DOWN, "331 go on\r\n530 no\r\n".repeat(1000)), 2 * SECOND) < 5000);
+}

@@ -1,24 +1,25 @@
 //! FTP logins.
 
+mod ports;
 pub(crate) mod v1;
 
-use seine_model::Digest;
+use seine_model::{Digest, EventData, EventKind};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
-use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
+use crate::encrypted::Limits;
 use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
-use crate::replies::{self, Replies};
+use crate::replies::{self, Replies, Reply};
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::waiting::Waiting;
 use crate::{Probe, Service};
 
 const GRAMMAR: &Grammar = grammar!(
-    "USER": Text, "PASS": Password, "AUTH", "ACCT", "CWD", "CDUP", "SMNT", "QUIT", "REIN", "PORT",
+    "USER": Text, "PASS": Password, "AUTH", "ACCT", "CWD", "CDUP", "SMNT", "QUIT", "REIN", "PORT": Text,
     "PASV", "TYPE", "STRU", "MODE", "RETR", "STOR", "STOU", "APPE", "ALLO", "REST", "RNFR", "RNTO",
     "ABOR", "DELE", "RMD", "MKD", "PWD", "LIST", "NLST", "SITE", "SYST", "STAT", "HELP", "NOOP",
-    "FEAT", "OPTS", "ADAT", "PBSZ", "PROT", "CCC", "MIC", "CONF", "ENC", "EPRT", "EPSV", "LPRT",
+    "FEAT", "OPTS", "ADAT", "PBSZ", "PROT", "CCC", "MIC", "CONF", "ENC", "EPRT": Text, "EPSV", "LPRT",
     "LPSV", "LANG", "MDTM", "SIZE", "MLST", "MLSD", "HOST", "CLNT", "MFMT", "XCUP", "XCWD", "XMKD",
     "XPWD", "XRMD"
 );
@@ -31,7 +32,13 @@ pub(crate) type Ftp = StartTls<Control>;
 impl Ftp {
     pub const REGISTRATION: Registration = Registration {
         name: "ftp",
-        events: LOGINS_AND_SESSIONS,
+        events: &[
+            EventKind::LoginFailed,
+            EventKind::LoginSucceeded,
+            EventKind::ShortSession,
+            EventKind::LongSession,
+            EventKind::PortAnnounced,
+        ],
         tcp: Some(Tcp { ports: &[21], probe, is_text: true, ..Tcp::DEFAULT }),
         udp: None,
     };
@@ -73,10 +80,15 @@ enum Sent {
 }
 
 impl Control {
-    fn command(&mut self, Command { verb, argument, shape }: Command) {
+    fn command(&mut self, Command { verb, argument, shape }: Command, emit: Emit) {
         self.lost &= verb.is_empty();
         if self.lost {
             return;
+        }
+        match verb {
+            "PORT" => announce(ports::of_list(argument.text()), true, emit),
+            "EPRT" => announce(ports::of_fields(argument.text()), true, emit),
+            _ => {}
         }
         if let (Shape::Empty, Some(Sent::Empty(lines))) = (shape, self.waiting.back_mut()) {
             return *lines = lines.saturating_add(1);
@@ -89,7 +101,13 @@ impl Control {
         });
     }
 
-    fn reply(&mut self, code: u64, emit: Emit) -> Next {
+    fn reply(&mut self, reply: &Reply, emit: Emit) -> Next {
+        let code = reply.code;
+        match code {
+            227 => announce(ports::of_list(reply.text()), false, emit),
+            229 => announce(ports::of_fields(reply.text()), false, emit),
+            _ => {}
+        }
         while code != 500 && matches!(self.waiting.front(), Some(Sent::Empty(_) | Sent::EmptyV2)) {
             self.waiting.pop();
         }
@@ -122,6 +140,12 @@ impl Control {
     }
 }
 
+fn announce(port: Option<u16>, from_client: bool, emit: Emit) {
+    if let Some(port) = port {
+        emit(Finding { data: EventData::PortAnnounced { from_client, port }, from_client });
+    }
+}
+
 impl Cleartext for Control {
     const SERVICE: Service = Service::Ftp;
     const LIMITS: Limits = Limits::FTP;
@@ -131,10 +155,10 @@ impl Cleartext for Control {
             return self
                 .replies
                 .next(bytes)
-                .map_or(Next::Cleartext, |reply| self.reply(reply.code, emit));
+                .map_or(Next::Cleartext, |reply| self.reply(&reply, emit));
         }
         if let Some(command) = self.commands.next(bytes, GRAMMAR, context.key, None) {
-            self.command(command);
+            self.command(command, emit);
         }
         Next::Cleartext
     }

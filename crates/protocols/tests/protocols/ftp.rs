@@ -68,8 +68,9 @@ fn a_false_ssh_banner_hides_nothing() {
 #[test]
 fn only_what_rules_need_is_read() {
     let only = |kind| Readers::new(&Needs { events: [kind].into(), ..Needs::default() }).unwrap();
-    let script = [up("PASS a\r\nPASS b\r\n"), down("530 no\r\n230 in\r\n")];
+    let script = [up("PASS a\r\nEPSV\r\n"), down("230 in\r\n229 (|||7|)\r\n")];
     check_with(&only(EventKind::LoginSucceeded), 21, &script, &["+"]);
+    check_with(&only(EventKind::ContactMissed), 21, &script, &["port_announced"]);
     assert!(only(EventKind::Nxdomain).open(21).is_done());
     assert!(!only(EventKind::AttemptFailed).may_read(&segment(21, true, b"PASS a\r\n")));
 }

@@ -52,7 +52,7 @@ impl Scene {
             }
         };
         let found = self.connections.iter().flat_map(read);
-        found.filter(|name| !name.starts_with("hello")).collect()
+        found.filter(|name| !name.starts_with("hello") && name != "port_announced").collect()
     }
 }
 
