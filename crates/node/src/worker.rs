@@ -55,7 +55,7 @@ pub fn run_worker(
         nonce: random(),
         executor: Some(Box::new(ThreadPool::default())),
     };
-    let clocks = Clocks { uptime, cpu: cpu_time };
+    let clocks = Clocks { uptime, cpu: cpu_time, applied: |_, _| () };
     let node = WorkerNode::new(options).with_memory(memory).with_clocks(clocks);
     let driver = Driver::dialing_as(&name, Box::new(node), access)?;
     let (watch, mut stopping_since) = (keep_watch(&driver), None::<Instant>);

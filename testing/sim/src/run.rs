@@ -27,7 +27,12 @@ pub struct Run {
 impl Run {
     pub fn of_seed(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
-        Self::new(Site::new(Scenario::draw(&mut rng), rng))
+        let draw = if seed % 100 == 25 && seed >> 40 == 1 {
+            Scenario::draw_overloaded
+        } else {
+            Scenario::draw
+        };
+        Self::new(Site::new(draw(&mut rng), rng))
     }
 
     pub fn new(site: Site) -> Self {
@@ -65,6 +70,7 @@ impl Run {
     fn agenda(&mut self) -> Vec<(Duration, Vec<Action>)> {
         let (scenario, rng) = (&self.site.scenario, &mut self.site.world.rng);
         let faults = match scenario.fault_level {
+            _ if scenario.overload.is_some() => return Vec::new(),
             FaultLevel::Calm => 0,
             FaultLevel::OneFault => 1,
             FaultLevel::Storm => rng.usize(2..2 * scenario.trace.seconds as usize + 2),

@@ -10,6 +10,7 @@ use seine_model::Time;
 use seine_trace::{Attacks, Encap, Spec};
 
 use crate::rules;
+use crate::slow_shard::{Overload, billed};
 use crate::traffic::{Captured, Repeats, add_repeats, both_halves, capture};
 use crate::world::up_to;
 
@@ -59,10 +60,6 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn shortest_delay(&self) -> Time {
-        self.mirror_delays[0].min(self.mirror_delays[1])
-    }
-
     pub fn longest_delay(&self) -> Time {
         self.mirror_delays[0].max(self.mirror_delays[1])
     }
@@ -85,8 +82,10 @@ pub struct Scenario {
     pub sources: Vec<Source>,
     pub latency: Duration,
     pub sync_time: Duration,
-    /// What worker nodes read between shards. No seed draws one that moves.
+    /// What worker nodes read between shards.
     pub worker_clock: fn() -> Duration,
+    /// It is then the run's only fault.
+    pub overload: Option<Overload>,
 }
 
 pub fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -153,6 +152,47 @@ impl Scenario {
             latency: Duration::from_micros(pick(rng, &[50, 300, 2_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 1_000, 8_000])),
             worker_clock: Duration::default,
+            overload: None,
+        }
+    }
+
+    /// Sources that cannot wait bring several times what the workers can take, for so long that
+    /// alerts stay timely only if frames are refused. The traffic then goes on at the same rate.
+    pub fn draw_overloaded(rng: &mut Rng) -> Self {
+        let mut scenario = Self::draw(rng);
+        let Self { charter, trace, .. } = &mut scenario;
+        (trace.rate, trace.seconds, trace.taps) =
+            (rng.u64(2_000..3_000), 55.0, rng.u8(1..=2).into());
+        (charter.shape.tuning, charter.workers) =
+            (Tuning::default(), Some(PoolSize { min: 2, max: 2 }));
+        let feed = pick(rng, &[Feed::Live, Feed::Live, Feed::Shedding]);
+        let source = |tap| Source {
+            name: format!("tap{tap}"),
+            feed,
+            joins_at: None,
+            files: vec![capture(trace.tap(tap), |time| time, feed != Feed::Live, rng).into()],
+            rotates: false,
+            has_standby: feed == Feed::Live && rng.bool(),
+            has_repeats: false,
+            mirror_delays: [0; 2],
+            ring_frames: usize::MAX,
+            spool_bytes: 1 << 30,
+        };
+        let sources: Vec<_> = (0..trace.taps).map(source).collect();
+        let frames: usize = sources.iter().map(|source| source.files[0].len()).sum();
+        let for_each_node = frames as f64 / trace.seconds / 2.0;
+        let packet_cost = Duration::from_secs_f64(pick(rng, &[1.5, 2.0, 3.0]) / for_each_node);
+        let from = 2 * WARM_UP + up_to(Duration::from_secs(3), rng);
+        let overload = Some(Overload { span: from..from + Duration::from_secs(45), packet_cost });
+        let (fault_level, worker_nodes) = (FaultLevel::OneFault, vec![1; 2]);
+        Self {
+            fault_level,
+            worker_nodes,
+            memory: None,
+            sources,
+            overload,
+            worker_clock: billed,
+            ..scenario
         }
     }
 
@@ -179,6 +219,11 @@ impl Scenario {
     /// The true wall clock at the start of the run.
     pub fn epoch(&self) -> Time {
         self.trace.start_time() - WARM_UP.as_nanos() as Time
+    }
+
+    /// The true wall clock so far into the run.
+    pub fn wall(&self, time: Duration) -> Time {
+        self.epoch() + time.as_nanos() as Time
     }
 
     pub fn is_short_of_memory(&self) -> bool {
@@ -329,6 +374,7 @@ impl fmt::Display for Scenario {
             )?;
             writeln!(f, "repeats {has_repeats}, spool of {spool_bytes} bytes")?;
         }
+        self.overload.iter().try_for_each(|overload| writeln!(f, "{overload:.3?}"))?;
         write!(f, "{:?}; {:?}", self.memory, charter.shape)
     }
 }

@@ -9,7 +9,7 @@ use seine_cluster::{Claim, Clocks, Keeper, Request, WorkerNode, WorkerOptions};
 use seine_model::Role;
 
 use crate::scenario::{self, Feed, Scenario, WARM_UP};
-use crate::slow_shard::{SlowShard, WatchedWorker};
+use crate::slow_shard::{SlowShard, WatchedWorker, bill_packets};
 use crate::users::{
     Administrator, AlertPrinter, ClientEnv, Feeder, Ingested, Record, Startup, TapFeeder,
     TapMachine,
@@ -53,6 +53,10 @@ impl Site {
         let record = Record {
             requests: [Request::Register { sources, writer: 1 }].into(),
             sources: scenario.sources.iter().map(|_| Ingested::default()).collect(),
+            overloaded: scenario
+                .overload
+                .as_ref()
+                .map_or(0..0, |it| scenario.wall(it.span.start)..scenario.wall(it.span.end)),
             ..Record::default()
         };
         let scenario = Arc::new(scenario);
@@ -167,8 +171,6 @@ impl Site {
                 let is_leaving =
                     |&id: &ProcessId| tap.leaving.contains(&self.world.processes[id].name);
                 tap.was_deserted |= running.iter().all(is_leaving);
-                let now = self.scenario.epoch() + self.world.now.as_nanos() as u64;
-                tap.deserted_at = tap.deserted_at.or(tap.was_deserted.then_some(now));
                 tap.was_unwatched |= running.is_empty();
             }
         }
@@ -212,10 +214,20 @@ impl Site {
             Job::Worker(number) => {
                 let (name, capacity) = (env.name.to_string(), self.scenario.worker_nodes[number]);
                 let options = WorkerOptions { name, capacity, seeds, nonce, executor: None };
-                let clocks = Clocks { uptime: self.scenario.worker_clock, cpu: Duration::default };
+                let clocks = Clocks {
+                    uptime: self.scenario.worker_clock,
+                    cpu: Duration::default,
+                    applied: bill_packets,
+                };
                 let node = WorkerNode::new(options).with_clocks(clocks);
                 let node = memory.into_iter().fold(node, WorkerNode::with_memory);
-                Box::new(WatchedWorker::new(node, self.slow_shard.clone(), self.world.now))
+                let overload = self.scenario.overload.clone().unwrap_or_default();
+                Box::new(WatchedWorker::new(
+                    node,
+                    self.slow_shard.clone(),
+                    overload,
+                    self.world.now,
+                ))
             }
             Job::Feeder(source) if self.scenario.sources[source].feed == Feed::Live => {
                 let machine = self.tap_machine(id).expect("a tap's machines have spools");

@@ -1,5 +1,8 @@
-//! A worker node that one shard can hold up for seconds, while its watchdog's thread goes on.
+//! A worker node whose packets can cost time, and that one shard can hold up for seconds while its
+//! watchdog's thread goes on.
 
+use std::cell::Cell;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,10 +22,32 @@ pub struct SlowShard {
     pub until: Duration,
 }
 
+/// A time in which the workers can take only a share of the traffic.
+#[derive(Clone, Debug, Default)]
+pub struct Overload {
+    pub span: Range<Duration>,
+    pub packet_cost: Duration,
+}
+
+thread_local! {
+    static PACKET_COST: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The last shard that the present turn ran, and what all its packets have cost.
+    static BILL: Cell<(u16, Duration)> = const { Cell::new((0, Duration::ZERO)) };
+}
+
+pub fn bill_packets(shard: u16, packets: u64) {
+    BILL.set((shard, billed() + PACKET_COST.get() * packets as u32));
+}
+
+pub fn billed() -> Duration {
+    BILL.get().1
+}
+
 pub struct WatchedWorker {
     node: WorkerNode,
     watchdog: Watchdog,
     fault: Arc<Mutex<SlowShard>>,
+    overload: Overload,
     started: Duration,
     /// The shard that holds it up, and until what uptime.
     stall: Option<(u16, Duration)>,
@@ -31,11 +56,17 @@ pub struct WatchedWorker {
 }
 
 impl WatchedWorker {
-    pub fn new(node: WorkerNode, fault: Arc<Mutex<SlowShard>>, started: Duration) -> Self {
+    pub fn new(
+        node: WorkerNode,
+        fault: Arc<Mutex<SlowShard>>,
+        overload: Overload,
+        started: Duration,
+    ) -> Self {
         Self {
             watchdog: node.watchdog(),
             node,
             fault,
+            overload,
             started,
             stall: None,
             look_at: Duration::ZERO,
@@ -55,9 +86,14 @@ impl Actor for WatchedWorker {
         }
         if self.stall.is_none() {
             self.unread.drain(..).for_each(|input| self.node.handle(now, input, out));
+            let time = self.started + now.uptime;
+            PACKET_COST.set(self.overload.packet_cost * self.overload.span.contains(&time).into());
             let due = self.node.drive(now, out);
-            let SlowShard { shard, turn, until } = *self.fault.lock();
-            let left = until.saturating_sub(self.started + now.uptime);
+            let (shard, turn, until) = match (BILL.take(), *self.fault.lock()) {
+                ((_, Duration::ZERO), SlowShard { shard, turn, until }) => (shard, turn, until),
+                ((shard, cost), _) => (shard, cost, self.overload.span.end),
+            };
+            let left = until.saturating_sub(time);
             if left.is_zero() || !self.node.has_loaded(shard) {
                 return due;
             }

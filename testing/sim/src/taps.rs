@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use seine_cluster::Bug;
 use seine_cluster::status::Standing;
+use seine_cluster::{Bug, Request};
 use seine_detect::{BlindSpan, Blindness, SourceReceipt};
 use seine_model::{SECOND, Time};
+use seine_rules::RuleSet;
 
 use crate::check;
 use crate::run::Run;
@@ -288,4 +289,55 @@ fn no_batch_passes_the_keepers_clocks_even_from_an_ingress_that_trusts_its_own()
     let (status, wall) = (run.status(), run.site.world.wall());
     let furthest = status.sources.iter().map(|source| source.end_ns).max().unwrap();
     assert!(furthest < wall + 2 * SECOND, "{} ns ahead", furthest - wall);
+}
+
+/// One tap with a wire that never pauses, in a run that may lose frames.
+fn steady_tap(adjust: impl FnOnce(&mut Scenario)) -> Run {
+    let is_steady = |it: &Source| {
+        let has_no_pause = it.files[0].is_sorted_by(|a, b| b.due() - a.due() < SECOND / 2);
+        it.feed == Feed::Live && !it.has_repeats && it.files[0].len() > 3_000 && has_no_pause
+    };
+    let (mut scenario, rng) = Scenario::long_and_calm(|it| is_steady(&it.sources[0]));
+    scenario.fault_level = FaultLevel::Storm;
+    (scenario.sources[0].has_standby, scenario.sources[0].mirror_delays) = (false, [0, 0]);
+    adjust(&mut scenario);
+    let mut run = Run::new(Site::new(scenario, rng));
+    run.wait_until(FAULT_AT, |_| None).unwrap();
+    run
+}
+
+#[test]
+fn frames_that_were_thinned_for_older_rules_never_give_a_wrong_answer() {
+    let only = |events: &str| {
+        let text = format!("rule only {{ on {events} {{ alert client, client_port }} }}");
+        RuleSet::from_files(vec![("only.seine".into(), text)])
+    };
+    let mut run = steady_tap(|scenario| scenario.charter.rules = only("attempt_failed"));
+    let tap = run.site.the(Job::Feeder(0));
+    run.site.down_until[tap] = FAULT_AT + Duration::from_secs(4);
+    run.site.world.stop(tap);
+    run.wait_until(FAULT_AT + Duration::from_secs(3), |_| None).unwrap();
+    let reading = only("tls_hello, dns_query, login_failed");
+    run.site.record.lock().requests.push_back(Request::SetRules(reading));
+    cut_off(&mut run, |job| job == Job::Feeder(0), 10);
+    let (receipt, _) = receipt(run);
+    assert!(receipt.accepted > receipt.refused, "{receipt:?}");
+}
+
+#[test]
+fn what_a_standby_dropped_before_its_takeover_is_not_counted_against_the_source() {
+    for (delay, wakes_after_ms) in [(0, 0), (0, 3_500), (SECOND / 3, 700), (SECOND / 3, 3_500)] {
+        let mut run = steady_tap(|scenario| {
+            let source = &mut scenario.sources[0];
+            (source.has_standby, source.mirror_delays, source.ring_frames) =
+                (true, [0, delay], 200);
+        });
+        let (writer, dies_at) = (run.site.the(Job::Feeder(0)), FAULT_AT * 3);
+        run.site.world.processes[writer + 1].paused_until =
+            dies_at + Duration::from_millis(wakes_after_ms);
+        run.wait_until(dies_at, |_| None).unwrap();
+        run.site.world.kill(writer);
+        run.site.down_until[writer] = Duration::MAX;
+        assert!(!receipt(run).1 || wakes_after_ms == 0, "the ring has not overflowed");
+    }
 }

@@ -34,7 +34,10 @@ pub(super) fn run_shards(
 ) -> Result<(), String> {
     let has_time = meter.time_round();
     let run = |slot: &mut Slot| {
-        meter.time_shard(slot.id, || slot.run(round)).map_err(|error| error.to_string())
+        let before = slot.tally.packets;
+        meter.time_shard(slot.id, || slot.run(round)).map_err(|error| error.to_string())?;
+        (meter.clocks.applied)(slot.id, slot.tally.packets - before);
+        Ok(())
     };
     let Some(executor) = executor else {
         return slots.iter_mut().take_while(|_| has_time()).try_for_each(|slot| run(slot));

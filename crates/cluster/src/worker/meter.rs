@@ -27,6 +27,8 @@ pub struct Clocks {
     pub uptime: fn() -> Duration,
     /// The processor time that the process has used.
     pub cpu: fn() -> Duration,
+    /// Is told of a shard's packets as they are applied, so that they can move a simulated clock.
+    pub applied: fn(ShardId, u64),
 }
 
 pub(super) struct Meter {
@@ -56,7 +58,11 @@ pub(super) struct Meter {
 impl Meter {
     pub fn new() -> Self {
         Self {
-            clocks: Clocks { uptime: Duration::default, cpu: Duration::default },
+            clocks: Clocks {
+                uptime: Duration::default,
+                cpu: Duration::default,
+                applied: |_, _| (),
+            },
             watchdog: Watchdog::default(),
             slow_shard: None,
             loading: None,

@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use seine_cluster::status::Status;
 use seine_detect::{Detector, Options, Receipt, Reference, ScheduledRules};
-use seine_model::{Alert, SECOND, Time};
+use seine_model::Alert;
 
 use self::account::{Account, Input};
 use crate::scenario::{FaultLevel, Scenario};
+use crate::slow_shard::Overload;
 use crate::traffic::File;
-use crate::users::{Ingested, Record};
+use crate::users::Record;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -68,6 +69,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let accounts = sources.map(|source| Account::settle(scenario, record, source));
     let accounts = accounts.collect::<Result<Vec<_>, _>>()?;
     refusals_are_counted(&accounts, status)?;
+    only_overload_is_shed(scenario, record, &accounts)?;
     each_alert_is_saved_once(scenario, record, status)?;
     let sources = accounts.iter().map(|account| account.receipt.clone()).collect();
     let receipt = Receipt { sources, absences: status.absences.clone(), ..Receipt::default() };
@@ -97,6 +99,25 @@ fn refusals_are_counted(accounts: &[Account], status: &Status) -> Result<(), Vio
     let agrees = packets.refused_by_reason == by_reason
         && packets.offered == accounts.iter().map(|account| account.receipt.offered).sum::<u64>();
     Promise::RefusalsCounted.holds(agrees, || format!("{by_reason:?} but {packets:?}"))
+}
+
+/// Where the overload is known, the workers' time must go to packets, and none is refused outside it.
+fn only_overload_is_shed(
+    scenario: &Scenario,
+    record: &Record,
+    accounts: &[Account],
+) -> Result<(), Violation> {
+    let Some(Overload { span, packet_cost }) = &scenario.overload else { return Ok(()) };
+    let stray = accounts.iter().find(|account| !tap::is_shed_in_overload(&account.counted, record));
+    Promise::Whole
+        .holds(stray.is_none(), || format!("{:?}", stray.map(|it| &it.counted.blind_spots)))?;
+    let frames = accounts.iter().flat_map(|account| silence::losses_in_file(account).0);
+    let taken = frames.filter(|time| record.overloaded.contains(time)).count();
+    let room =
+        (span.end - span.start).div_duration_f64(*packet_cost) * scenario.worker_nodes.len() as f64;
+    Promise::Whole.holds(taken as f64 >= room / 2.0, || {
+        format!("{taken} frames were taken, with room for {room:.0}")
+    })
 }
 
 fn each_packet_is_applied_once(accounts: &[Account], status: &Status) -> Result<(), Violation> {
@@ -171,37 +192,21 @@ fn alerts_equal_the_references(record: &Record, expected: Vec<Alert>) -> Result<
         .holds(saved.is_empty() && unread == 0, || format!("extra: {:?}", saved.values().next()))
 }
 
-/// Each alert's timestamp, and how long it was from when that was due until a reader first had it.
-fn delays(scenario: &Scenario, record: &Record) -> impl Iterator<Item = (Time, Duration)> {
-    record.alerts.values().map(|(saved, read_at)| {
-        let due = Duration::from_nanos(saved.alert.time.saturating_sub(scenario.epoch()));
-        (saved.alert.time, read_at.saturating_sub(due))
-    })
-}
-
+/// From when an alert's timestamp was due at ingress to when a reader first had it.
 pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
-    delays(scenario, record).map(|(_, delay)| delay).max().unwrap_or_default()
+    let delays = record.alerts.values().map(|(saved, read_at)| {
+        let due = Duration::from_nanos(saved.alert.time.saturating_sub(scenario.epoch()));
+        read_at.saturating_sub(due)
+    });
+    delays.max().unwrap_or_default()
 }
 
 fn alerts_are_on_time(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
-    // Once all its ingresses were stopped, two new captures must first see whether a frame recurs.
-    let cold_span = |Ingested { tap, .. }: &Ingested| {
-        let stop = tap.deserted_at.filter(|_| tap.series.len() > 1)?;
-        let last_start = tap.starts.iter().copied().fold(stop, Time::max);
-        // An alert of the last second may still have been on its way.
-        Some(stop - SECOND..last_start + tap::LONGEST_SEAM)
-    };
-    let cold: Vec<_> = record.sources.iter().filter_map(cold_span).collect();
-    let limit = |time: Time| match scenario.fault_level {
-        FaultLevel::Calm if cold.iter().any(|span| span.contains(&time)) => {
-            Duration::from_nanos(SECOND + tap::LONGEST_SEAM)
-        }
+    let limit = match scenario.fault_level {
         FaultLevel::Calm => Duration::from_secs(1),
         FaultLevel::OneFault => Duration::from_secs(14),
         FaultLevel::Storm => Duration::MAX,
     };
-    let late = delays(scenario, record).filter(|&(time, delay)| delay > limit(time));
-    let slowest = late.map(|(_, delay)| delay).max();
-    Promise::OnTime
-        .holds(slowest.is_none(), || format!("an alert took {:.3?}", slowest.unwrap_or_default()))
+    let slowest = slowest_alert(scenario, record);
+    Promise::OnTime.holds(slowest <= limit, || format!("an alert took {slowest:.3?}"))
 }

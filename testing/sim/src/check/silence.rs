@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use seine_capture::Zones;
-use seine_detect::{Absence, Blindness, Grouper, Reach, Receipt, ScheduledRules};
+use seine_detect::{Blindness, Grouper, Reach, Receipt, ScheduledRules};
 use seine_model::{Alert, Packet, SECOND, Time, proto, tcp};
 use seine_rules::RuleSet;
 
@@ -45,10 +45,12 @@ struct Wire {
     repeats: BTreeSet<Time>,
     /// When each TCP pair first acknowledged something, and whether only one side ever showed.
     conversations: Vec<(Time, bool)>,
+    /// Whether its last frame was given a time after the end of the wire.
+    leads: bool,
 }
 
 impl Wire {
-    fn of(source: &Source, account: &Account, absences: &[Absence]) -> Self {
+    fn of(source: &Source, account: &Account, away: Vec<Range<Time>>) -> Self {
         let (accepted, mut losses) = match source.feed {
             Feed::Live => losses_on_tap(&source.files[0], &account.frames),
             _ => losses_in_file(account),
@@ -62,23 +64,19 @@ impl Wire {
             lossy.flat_map(|span| pauses.clone().map(move |two| overlap(&span, &(two[0]..two[1]))));
         let holes: Vec<_> = holes.filter(|hole| !hole.is_empty()).collect();
         losses.extend(holes);
-        // A tap that was away cannot know that nothing passed. Any frame of that time belies it.
-        let uncounted = account.counted.blind_spans.iter().filter(|span| span.frames.is_none());
-        let absent =
-            absences.iter().filter(|a| a.source == source.name && a.reach != Reach::Handshakes);
-        let away = uncounted.map(|span| span.from_ns..span.until_ns);
-        let away = away.chain(
-            absent.map(|absence| absence.from_ns..absence.until_ns).filter(|span| !span.is_empty()),
-        );
-        let away = away.filter(|span| {
-            let inside = span.start + SLACK..span.end.saturating_sub(SLACK);
-            !accepted.iter().any(|time| inside.contains(time))
-        });
-        losses.extend(away);
+        // A tap that was away cannot know that nothing passed, unless its frames of that time came.
+        for span in away {
+            let inside = accepted.iter().copied().filter(|time| span.contains(time));
+            let edges: Vec<_> = [span.start].into_iter().chain(inside).chain([span.end]).collect();
+            let parts = edges.windows(2).map(|two| two[0]..two[1]);
+            losses.extend(parts.filter(|part| edges.len() == 2 || part.end - part.start > SLACK));
+        }
         let looped = source.files[0].iter().filter(|it| source.has_repeats && it.is_looped());
         let looped: BTreeSet<_> = looped.map(|it| it.frame().data).collect();
         let repeats = account.frames.iter().filter(|it| looped.contains(it.frame().data));
+        let end = source.files[0].last().map_or(0, Captured::due) + source.longest_delay();
         Self {
+            leads: source.feed == Feed::Live && accepted.last() > Some(&(end + SLACK)),
             accepted: accepted.into_iter().collect(),
             repeats: repeats.map(Captured::due).collect(),
             losses,
@@ -99,6 +97,17 @@ impl Wire {
     }
 }
 
+/// When a tap was stopped, between two writers, or long out of touch, by the run's own record.
+fn times_away(scenario: &Scenario, ingested: &Ingested) -> Vec<Range<Time>> {
+    let patience = scenario.charter.shape.tuning.leave_source_after_ms * 1_000_000;
+    let unheard = ingested.heard.windows(2).filter_map(|two| {
+        let [(from, writer), (until, next)] = [two[0], two[1]];
+        (writer != next || until - from + SLACK > patience).then_some(from..until)
+    });
+    let stops = ingested.tap.pauses.iter();
+    unheard.chain(stops.map(|&(from, until)| from..until.unwrap_or(Time::MAX).max(from))).collect()
+}
+
 /// The times of the accepted frames, and the losses, given the first and the last place among
 /// `offered` frames that each can have had. Those differ only where frames are equal.
 fn losses_among(offered: usize, accepted: &[(Time, [usize; 2])]) -> (Vec<Time>, Vec<Range<Time>>) {
@@ -117,6 +126,9 @@ fn losses_on_tap(wire: &[Captured], accepted: &[Captured]) -> (Vec<Time>, Vec<Ra
     let places = firsts.zip(lasts.into_iter().rev()).map(<[usize; 2]>::from);
     let placed: Vec<_> = accepted.iter().map(Captured::due).zip(places).collect();
     let (times, mut losses) = losses_among(wire.len(), &placed);
+    // A frame with a wrong stamp would misdate the loss beside it.
+    let by_wire: Vec<_> = placed.iter().map(|&(_, at)| (wire[at[0]].due(), at)).collect();
+    losses.extend(losses_among(wire.len(), &by_wire).1);
     // The times in which one capture lost frames, which the next then sent late and all at once.
     let sent = placed.iter().map(|&(time, [place, _])| (&wire[place], time));
     let in_order = sent.filter(|(sent, _)| sent.frame().time == sent.due());
@@ -144,7 +156,7 @@ fn conversations(account: &Account) -> Vec<(Time, bool)> {
 }
 
 /// The account has already been checked against the frames. One with a wrong stamp is no loss.
-fn losses_in_file(account: &Account) -> (Vec<Time>, Vec<Range<Time>>) {
+pub(super) fn losses_in_file(account: &Account) -> (Vec<Time>, Vec<Range<Time>>) {
     let mut source = seine_capture::Source::new(Zones::default());
     let grouper = Grouper::new(account.receipt.group_key.unwrap_or(0));
     let mut ranges = account.receipt.refusals.iter().peekable();
@@ -169,12 +181,12 @@ pub(super) fn blind_spots_fit_the_losses(
     accounts: &[Account],
     receipt: &Receipt,
 ) -> Result<(), Violation> {
-    let wires: Vec<_> = scenario
-        .sources
-        .iter()
-        .zip(accounts)
-        .map(|(s, a)| Wire::of(s, a, &receipt.absences))
-        .collect();
+    let wire = |((source, ingested), account): ((&Source, _), _)| {
+        let away = (source.feed == Feed::Live).then(|| times_away(scenario, ingested));
+        Wire::of(source, account, away.unwrap_or_default())
+    };
+    let wires: Vec<_> =
+        scenario.sources.iter().zip(&record.sources).zip(accounts).map(wire).collect();
     let is_whole = wires.iter().all(|wire| wire.losses.is_empty())
         && scenario.sources.iter().all(|source| source.longest_delay() == 0);
     if is_whole && receipt.blind_spots().next().is_none() {
@@ -190,8 +202,9 @@ pub(super) fn blind_spots_fit_the_losses(
         let (spots, losses) = (Vec::from_iter(spots), Vec::from_iter(losses));
         Promise::Vigilant.broken(format!("{}; spots {spots:?}; losses {losses:?}", broken.detail))
     })?;
-    // Wrong clocks move a try away from its answer.
-    if record.clocks_were_set {
+    // Wrong clocks move a try away from its answer. So does a file that is read before its time,
+    // once it has drawn a tap's time ahead of the wire.
+    if record.clocks_were_set || scenario.has_unpaced_file() && wires.iter().any(|it| it.leads) {
         return Ok(());
     }
     no_loss_accuses(scenario, record, (accounts, &wires, receipt), &seen)
@@ -256,24 +269,29 @@ fn no_loss_accuses(
     let delays: Vec<_> = delays.collect();
     let skew = delays.iter().copied().max().unwrap_or(0);
     // Each bit says whether a source is late throughout.
-    let whole_from = |start: fn(&Account) -> Time, late: usize| {
+    let whole_from = |start: fn(&Account) -> Time, stamp: fn(&Captured) -> Time, late: usize| {
         let sources = scenario.sources.iter().zip(accounts).zip(0..);
         let sources = sources.map(|((source, account), bit)| {
             let (is_live, start) = (source.feed == Feed::Live, start(account));
             let delay = if late >> bit & 1 == 1 { delays[bit] } else { 0 };
             let frames = source.files.concat().into_iter().filter(|it| it.due() + delay >= start);
-            let frames = frames.map(|it| if is_live { it.at(it.due() + delay) } else { it });
+            let frames = frames.map(|it| if is_live { it.at(stamp(&it) + delay) } else { it });
             (source.name.clone(), frames.collect())
         });
         silences(sources.collect(), Receipt::default())
     };
-    // A mirror that is later than another tap's parts tries from their answers without any fault.
     let mut all = Vec::new();
+    // A stamp that is too early parts a try from its answer without any fault.
+    let taps = scenario.sources.iter().filter(|source| source.feed == Feed::Live);
+    if taps.flat_map(|tap| tap.files[0].iter()).any(|it| it.frame().time != it.due()) {
+        all.extend(whole_from(|_| 0, |it| it.frame().time, 0));
+    }
+    // So does a mirror that is later than another tap's.
     for late in 0..if skew > 0 { 1 << scenario.sources.len() } else { 1 } {
-        all.extend(whole_from(|_| 0, late));
+        all.extend(whole_from(|_| 0, Captured::due, late));
         // A flow that began before its source did can look different seconds later.
         if scenario.sources.iter().any(|source| source.joins_at.is_some()) {
-            all.extend(whole_from(Account::start, late));
+            all.extend(whole_from(Account::start, Captured::due, late));
         }
     }
     let mut truth = BTreeMap::<_, BTreeSet<_>>::new();
@@ -306,19 +324,6 @@ fn no_loss_accuses(
                 })
         })
     };
-    // Nor can a try be matched with a loss on a tap that is further ahead than the manual allows.
-    let is_out_of_step = |alert: &Alert| {
-        let tried_at = wait_of(alert).start;
-        let is_carrier = |wire: &Wire| wire.accepted.contains(&tried_at);
-        let own_delays = wires.iter().zip(&delays).filter(|(wire, _)| is_carrier(wire));
-        let own_delay = own_delays.map(|(_, delay)| *delay).max().unwrap_or(0);
-        wires.iter().zip(&scenario.sources).any(|(wire, source)| {
-            let ahead = own_delay.saturating_sub(source.shortest_delay());
-            !is_carrier(wire)
-                && ahead > SECOND / 10
-                && wire.has_loss_in(&(tried_at - ahead..tried_at))
-        })
-    };
     let is_false = |alert: &&Alert| match alert.rule.as_str() {
         _ if !(from..files_until).contains(&alert.time) => false,
         // A SYN that goes round in a loop is no client's try.
@@ -327,7 +332,7 @@ fn no_loss_accuses(
         // A SYN that its client never follows up is a miss, whether or not it was answered.
         "failed" => !is_true(&["failed", "missed", "refused"], alert),
         "unconfirmed" | "followed_up" => {
-            !is_true(&["unconfirmed"], alert) && !is_unforeseeable(alert) && !is_out_of_step(alert)
+            !is_true(&["unconfirmed"], alert) && !is_unforeseeable(alert)
         }
         _ => false,
     };

@@ -17,10 +17,10 @@ use crate::users::{Ingested, Record, TapRecord};
 const CLOCK_ERROR: Time = SECOND * 3 / 10;
 
 /// How far apart two copies of a mirror may be, with room for their clocks.
-pub(super) const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
+const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
 
 /// How long a tap may go on shedding once an overload is over.
-const DRAINS_IN: Time = SECOND;
+const DRAINS_IN: Time = 5 * SECOND;
 
 /// Whether a gap is that of a takeover between two machines that shared no unique frame.
 fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
@@ -35,6 +35,13 @@ fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
         && gap.frames.is_none()
         && gap.length() <= LONGEST_SEAM
         && !sightings.values().any(is_landmark)
+}
+
+/// Whether a source's blind spots all lie in the run's overload, or just after it.
+pub(super) fn is_shed_in_overload(receipt: &SourceReceipt, record: &Record) -> bool {
+    let Range { start, end } = record.overloaded;
+    let mut spots = receipt.blind_spots.iter().filter(|it| it.reach != Reach::Handshakes);
+    start < end && spots.all(|it| start <= it.from_ns && it.until_ns <= end + DRAINS_IN)
 }
 
 /// Returns the accepted frames, each with the time that ingress gave it, and the receipt.
@@ -85,24 +92,16 @@ pub(super) fn accepted_frames(
 
     if scenario.fault_level != FaultLevel::Storm {
         let tolerance = if record.clocks_were_set { CLOCK_ERROR } else { 0 };
-        // Time goes on without a source that was ended, for at least a second. And frames that
-        // were encoded without the settings may lack bytes.
+        // Time goes on without a source that was ended, for at least a second.
         let passed = tap.pauses.iter().map(|&(from, until)| {
             let until = until.unwrap_or(0).max(from + SECOND + 1);
             due_in(from.saturating_sub(delay + tolerance)..until + tolerance)
         });
         let is_only_late = receipt.refusals.iter().all(|range| range.reason == Refusal::Late);
         let passed = if tap.was_deserted { passed.sum() } else { 0 };
-        // The old writer may come back with the frames, or the count of them, that a takeover has given up.
-        let seams = gaps.iter().filter(|gap| is_unprovable(gap, source, tap));
-        let given_up: u64 = seams.map(|gap| due_in(gap.from_ns - delay..gap.until_ns)).sum();
-        let is_shed_in_overload = !record.overloaded.is_empty()
-            && receipt.refusals.iter().all(|range| range.reason == Refusal::Overload)
-            && receipt.blind_spots.iter().filter(|it| it.reach != Reach::Handshakes).all(|it| {
-                record.overloaded.start <= it.from_ns
-                    && it.until_ns <= record.overloaded.end + DRAINS_IN
-            });
-        let is_excused = is_only_late && *refused <= passed + given_up || is_shed_in_overload;
+        let is_excused = is_only_late && *refused <= passed
+            || receipt.refusals.iter().all(|range| range.reason == Refusal::Overload)
+                && is_shed_in_overload(&receipt, record);
         let wire_end = scenario.trace.start_time() + scenario.trace.duration();
         // Once all have been told to stop, no ingress is bound to capture until one has started again.
         let follows_an_end = |gap: &&BlindSpan| {
@@ -115,7 +114,7 @@ pub(super) fn accepted_frames(
             .partition(follows_an_end);
         let are_true_gaps = others.len() <= tap.gaps_after_traffic
             && others.iter().all(|span| span.until_ns > wire_end)
-            && *missed <= given_up + after_ends.iter().filter_map(|gap| gap.frames).sum::<u64>();
+            && *missed <= after_ends.iter().filter_map(|gap| gap.frames).sum::<u64>();
         let is_whole = *kernel_drops == 0
             && (*refused == 0 || is_excused)
             && (are_true_gaps || tap.was_unwatched);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use seine_cluster::Request;
 use seine_cluster::status::Status;
-use seine_model::{SECOND, Time};
+use seine_model::SECOND;
 use seine_rules::RuleSet;
 
 use crate::scenario::{FaultLevel, pick};
@@ -153,8 +153,8 @@ impl Nemesis {
         let shard = site.world.rng.u16(..site.scenario.charter.shape.shards);
         let turn = Duration::from_millis(pick(&mut site.world.rng, &[100, 1_000, 7_000]));
         let until = self.soon(site);
-        let wall = |time: Duration| site.scenario.epoch() + time.as_nanos() as Time;
-        site.record.lock().overloaded = wall(site.world.now)..wall(until);
+        site.record.lock().overloaded =
+            site.scenario.wall(site.world.now)..site.scenario.wall(until);
         *site.slow_shard.lock() = SlowShard { shard, turn, until };
         Some(format!("shard {shard} takes {turn:?} a turn until {until:.3?}"))
     }

@@ -35,7 +35,7 @@ pub struct Record {
     pub lost: Option<(Duration, String)>,
     pub wants_rules: bool,
     pub clocks_were_set: bool,
-    /// The packet time in which a shard last took all of its worker's time, which is an overload.
+    /// The packet time in which the workers could not keep up.
     pub overloaded: Range<Time>,
     pub keeper_clocks_were_set: bool,
     pub rules: Option<Vec<ScheduledRules>>,
@@ -71,6 +71,8 @@ pub struct Ingested {
     /// Where it stood when it was first left without an ingress for long.
     pub idle_from: Option<Time>,
     pub confirmed_batches: u64,
+    /// The true times at which a writer learnt of more of those, each with the writer's nonce.
+    pub heard: Vec<(Time, u64)>,
     /// When the last file or capture ended, unless it has been opened again.
     pub finished_at: Option<Duration>,
 }
@@ -101,7 +103,7 @@ impl ClientEnv {
     }
 
     fn true_wall(&self, now: Now) -> Time {
-        self.scenario.epoch() + self.time(now).as_nanos() as Time
+        self.scenario.wall(self.time(now))
     }
 
     fn tell(&self, now: Now, news: String) {
@@ -117,8 +119,11 @@ impl ClientEnv {
                 format!("of {before} batches, {batches} are left"),
             );
         }
-        let confirmed = &mut self.record.lock().sources[source].confirmed_batches;
-        *confirmed = batches.unwrap_or(0).max(*confirmed);
+        let ingested = &mut self.record.lock().sources[source];
+        if let Some(batches) = batches.filter(|batches| *batches > ingested.confirmed_batches) {
+            ingested.confirmed_batches = batches;
+            ingested.heard.push((self.true_wall(now), self.nonce));
+        }
     }
 
     fn complain(&self, now: Now, promise: Promise, detail: String) {

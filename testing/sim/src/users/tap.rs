@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seine_cluster::{
     Actor, Address, IngressError, Input, Machine, Now, Outbox, Phase, Shipment, SourceIngress,
-    SpoolDisk, TapIngress, TapOptions,
+    TapIngress, TapOptions,
 };
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
@@ -16,7 +16,6 @@ use seine_model::{SECOND, Time};
 use super::ClientEnv;
 use crate::check::Promise;
 use crate::interface::{Interface, Surroundings};
-use crate::scenario::WARM_UP;
 use crate::world::{Program, SpoolFolder, SpoolState};
 
 /// How long a read of a quiet interface blocks.
@@ -37,15 +36,12 @@ pub struct TapRecord {
     pub series: BTreeSet<u64>,
     /// When each ingress began.
     pub starts: Vec<Time>,
-    /// From each time at which an ingress ended the source, or began without the cluster's
-    /// settings, to when the next batch was sent.
+    /// From each time at which an ingress ended the source, to when the next sent a batch.
     pub pauses: Vec<(Time, Option<Time>)>,
     /// Whether there was a moment in which no ingress ran.
     pub was_unwatched: bool,
     /// Whether all that ran had been told to stop, so that one of them was right to end the source.
     pub was_deserted: bool,
-    /// When that first was so.
-    pub deserted_at: Option<Time>,
     /// The ingresses that were told to stop before the traffic had ended, until they start again.
     pub leaving: BTreeSet<Address>,
     /// How often one began after the traffic, with no other running.
@@ -139,13 +135,8 @@ impl TapFeeder {
                 ingested.finished_at = None;
             }
         };
-        let mut spool = Box::new(SpoolFolder::open(machine.spool.clone()));
+        let spool = Box::new(SpoolFolder::open(machine.spool.clone()));
         let keys = Keyring::from(Key::derive(b"sim", "ingress"));
-        let map = spool.read("map", 0, usize::MAX).unwrap_or_default();
-        let has_settings = matches!(keys.decrypt_file("map", &map), Ok(Some(_)));
-        if !has_settings && env.started > WARM_UP {
-            env.record.lock().sources[number].tap.pauses.push((env.true_wall(now), None));
-        }
         let ingress = TapIngress::new(options, (spool, keys), || Ok((Box::new(interface), now)));
         env.tell(now, format!("captures{}", if self.standby { " as a standby" } else { "" }));
         ingress.expect("the spool can be listed").with_observer(observe)
