@@ -1,4 +1,4 @@
-//! How likely a client's segment is to reach the server, and to be accepted there.
+//! How likely a segment is to reach its receiver, and to be accepted there.
 
 use seine_model::{Checksum, Packet};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,16 @@ impl Credit {
     pub fn of(packet: &Packet, checksum: Checksum, has_sound_ack: bool) -> Self {
         let ttl = if packet.has_short_ttl() { packet.ttl } else { Packet::AMPLE_TTL };
         Self { ttl, checksum, has_sound_ack }
+    }
+
+    /// A server has no reason to send junk, and a capture on it shows its checksums unfinished.
+    pub fn of_reply(checksum: Checksum) -> Self {
+        if checksum == Checksum::Wrong { Self { checksum, ..Self::AMPLE } } else { Self::AMPLE }
+    }
+
+    /// Whether its receiver takes it, if it gets that far.
+    pub fn is_acceptable(self) -> bool {
+        self.has_sound_ack && self.checksum != Checksum::Wrong
     }
 
     /// Whether it is worse than `other` in some way. Junk needs only one flaw.

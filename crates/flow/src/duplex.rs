@@ -165,6 +165,15 @@ impl Duplex {
         self.conversation.depth(readers, from_client) > 0 || self.awaits_start(from_client)
     }
 
+    /// Whether every tap ships the client's segments. One that junk alone has made a dialogue looks
+    /// like a mere transfer to the others.
+    pub fn has_all_copies(&self, readers: &Readers) -> bool {
+        let Self { conversation, directions: [_, client], .. } = self;
+        conversation.is_searched(readers)
+            || conversation.is_dialogue(true)
+                && (client.start == Start::AtSyn || conversation.is_dialogue(false))
+    }
+
     /// Whether a segment joins its stream. Ingress need not ship any other, unless a probe knows it.
     #[inline]
     fn follows(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {

@@ -19,6 +19,8 @@ pub enum Reason {
     InGap,
     /// It is doubtful, and overlaps a copy that has won. Its rest is junk unless the server takes it.
     Outdone,
+    /// It is the server's, and the client may ask for it again.
+    Damaged,
 }
 
 /// What is known of a segment with data, beside its bytes.

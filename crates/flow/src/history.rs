@@ -8,6 +8,8 @@ use seine_model::{
     Digest, Endpoints, Event, EventData, GOLDEN_RATIO, Packet, SECOND, Time, folded_multiply, proto,
 };
 
+use seine_protocols::Service;
+
 use crate::Config;
 use crate::flow::{Flow, serial};
 use crate::key::{Key, Narrow, Seed, Wide};
@@ -15,6 +17,8 @@ use crate::table::{Reaper, Slot, Table};
 
 /// In the place of a protocol, in the key of some credentials. No event has it.
 const CREDENTIALS: u8 = u8::MAX;
+/// In the place of a password, in the key of an account that has let its client in. Digests are odd.
+const LET_IN: Digest = Digest(2);
 /// For this long after a login, further ones to the same account are routine.
 const ROUTINE: Time = 300 * SECOND;
 
@@ -121,6 +125,18 @@ impl History {
                 let life = limits.attempt.saturating_add(limits.linger);
                 self.find_or_add(&service(&ends), now, Some(CLOSED), life);
                 true
+            }
+            // SIP forbids a wrong password, and a call that the right one does not allow.
+            EventData::LoginSucceeded { service, user, .. } if *service == Service::Sip.into() => {
+                let (account, life) = (credentials(ends, user, LET_IN), 2 * limits.credentials);
+                if let Some(known) = self.find_or_add(&account, now, Some(REACHED), life) {
+                    known.deadline = now.saturating_add(life);
+                }
+                true
+            }
+            EventData::LoginFailed { user, repeated: is_in_doubt @ true, .. } => {
+                *is_in_doubt = false;
+                self.find_or_add(&credentials(ends, user, LET_IN), now, None, 0).is_none()
             }
             EventData::LoginFailed { user, password, repeated, .. }
             | EventData::LoginSucceeded { user, password, repeated, .. }

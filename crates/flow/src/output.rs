@@ -12,6 +12,11 @@ fn has_shaken_hands(flow: &Flow) -> bool {
         && !contact::is_awaited(flow)
 }
 
+/// Whether taps see only the server. It sends no data before the client has acknowledged its SYN-ACK.
+pub fn has_only_replies(flow: &Flow) -> bool {
+    flow.has(bit::BEGAN_WITH_SYN_ACK) && !flow.has(of(flow.client(), bit::SENT))
+}
+
 /// Where the events of one flow at one moment go.
 pub struct Output<'a, K, E> {
     pub config: &'a Config,
@@ -25,9 +30,9 @@ impl<K: Key, E: FnMut(&Event)> Output<'_, K, E> {
     #[inline(always)]
     pub fn event(&mut self, flow: &mut Flow, client: Side, mut data: EventData) {
         if let Some(spoofable) = data.spoofable() {
-            // A verdict needs its request, or a handshake that proves the client's address.
+            // A verdict needs its request, or a handshake.
             let is_unasked = std::mem::replace(spoofable, !has_shaken_hands(flow));
-            if is_unasked && *spoofable {
+            if is_unasked && *spoofable && !has_only_replies(flow) {
                 return;
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Time stamps cannot order two taps, and a tap cannot tell whether a flawed segment will be accepted.
 //! Acknowledgements settle both. So a segment of a dialogue is [held](crate::held) while it
-//! acknowledges bytes that have not been seen, and a client's flawed one until the server speaks.
+//! acknowledges bytes that have not been seen, and a flawed one until its receiver speaks.
 
 use seine_model::{Checksum, EventData, Packet, Time, tcp};
 use seine_protocols::{Finding, Readers};
@@ -31,7 +31,7 @@ pub struct Session {
     is_silent: [bool; 2],
     /// Whether a FIN or a RST has overtaken segments that are held.
     is_ending: bool,
-    /// The least with which the client's segments are known to arrive.
+    /// The least with which segments are known to arrive.
     trusted: Credit,
     /// The sequence number of the client's next urgent byte.
     urgent_seq: Option<u32>,
@@ -96,10 +96,13 @@ impl Session {
         self.is_silent[usize::from(from_client)] = false;
         let limits = &reading.config.limits;
         let header = self.appraise(from_client, packet, reading);
+        if !self.replace_copies(&header, packet.payload) {
+            return None;
+        }
         let wait = match self.reason_to_hold(&header, packet.payload, reading) {
             Some(reason) => {
                 // Verdicts come from the server, so only its wait is worth keeping short.
-                let is_next = !from_client
+                let is_next = reason == Reason::Early && !from_client
                     && self.shown_to(from_client).is_some_and(|end| distance(end, header.seq) <= 0);
                 self.held.push(Segment { header, reason, captured: packet.payload.into() });
                 let delay = if is_next { limits.attempt.min(limits.hole) } else { limits.hole };
@@ -114,7 +117,6 @@ impl Session {
         wait
     }
 
-    /// Weighs a segment, and drops the held copies of it that it outranks.
     fn appraise(&mut self, from_client: bool, packet: &Packet, reading: &mut Reading) -> Header {
         // A journal of version 1 gives 0 for every acknowledgement.
         let ack = packet.ack().filter(|&ack| ack != 0);
@@ -122,7 +124,7 @@ impl Session {
         let header =
             Header { from_client, seq, len, ack, urgent: None, credit: Credit::AMPLE, time };
         if !from_client {
-            return header;
+            return Header { credit: Credit::of_reply(packet.checksum()), ..header };
         }
         let readers = reading.config.readers();
         let behind = ack.zip(self.shown_to(false)).map(|(ack, end)| distance(ack, end));
@@ -146,13 +148,32 @@ impl Session {
             && header.overlaps(old.seq, old.len)
             && (old.is_proven || new.is_proven)
             && old.disagrees_with(new)
+            && self.duplex.has_all_copies(readers)
         {
             (reading.found)(Finding { data: EventData::OverlapConflict {}, from_client });
         }
-        self.held.take_all(|Segment { header: old, .. }| {
-            old.from_client && old.overlaps(seq, len) && credit.outranks(old.credit)
-        });
         header
+    }
+
+    /// Drops the held copies of a segment that it outranks, or says that it is junk itself. The
+    /// server takes the first copy to arrive, and a decoy is the one without credentials.
+    fn replace_copies(&mut self, new: &Header, bytes: &[u8]) -> bool {
+        let is_outranked = |Segment { header: old, .. }: &Segment| {
+            old.from_client == new.from_client
+                && old.overlaps(new.seq, new.len)
+                && new.credit.outranks(old.credit)
+        };
+        let holds_try = |bytes| self.duplex.conversation.holds_try(bytes);
+        let is_decoy = self.held.iter().find(|old| is_outranked(old)).is_some_and(|old| {
+            (old.header.seq, old.header.len) == (new.seq, new.len)
+                && old.header.credit.is_acceptable()
+                && holds_try(&old.captured)
+                && !holds_try(bytes)
+        });
+        if !is_decoy {
+            self.held.take_all(is_outranked);
+        }
+        !is_decoy
     }
 
     /// An urgent pointer may lie beyond its segment, where only one that is beyond doubt is believed.
@@ -183,7 +204,9 @@ impl Session {
         let reason = if ahead + i64::from(header.len) <= 0 {
             self.duplex.gap.filter(|gap| from_client && gap.holds(header.seq))?;
             Reason::InGap
-        } else if credit.falls_short_of(self.trusted) && self.is_awaited(readers, false) {
+        } else if !from_client && self.is_damaged(readers, credit) {
+            Reason::Damaged
+        } else if from_client && credit.falls_short_of(self.trusted) && self.is_awaited(readers, false) {
             let is_outdone_by = |Segment { header: other, .. }: &Segment| {
                 other.from_client
                     && other.overlaps(header.seq, header.len)
@@ -204,6 +227,13 @@ impl Session {
             return None;
         }
         is_dialogue.then_some(reason)
+    }
+
+    /// Of a server's segment. Where the client's are flawed too, the mirror is at fault.
+    fn is_damaged(&self, readers: &Readers, credit: Credit) -> bool {
+        credit.falls_short_of(self.trusted)
+            && !self.latest.is_some_and(|latest| latest.is_flawed)
+            && self.is_awaited(readers, true)
     }
 
     /// Where the last bytes that a direction has shown end.
@@ -284,7 +314,7 @@ impl Session {
         };
         for segment in self.held.take_all(comes_first) {
             let is_taken = ack.is_none() || is_acknowledged(segment.header.end().wrapping_sub(1));
-            if is_taken && self.duplex.stream(true).ahead(segment.header.end()) > 0 {
+            if is_taken && self.duplex.stream(!from_client).ahead(segment.header.end()) > 0 {
                 self.trusted = self.trusted.least(segment.header.credit.with_sound_ack());
             }
             self.release(segment, is_taken, reading);

@@ -10,7 +10,7 @@ use crate::duplex::{Duplex, Reading, is_copy};
 use crate::flow::{Flow, bit, of, serial};
 use crate::head::{Head, Rest};
 use crate::key::{Key, Side};
-use crate::output::Output;
+use crate::output::{Output, has_only_replies};
 use crate::session::{Session, Wait};
 
 /// Counting what readers hold takes time in proportion to it, so from this size on it is done once
@@ -85,7 +85,7 @@ impl Sessions {
         sender: Side,
         output: &mut Output<K, impl FnMut(&Event)>,
     ) {
-        let (readers, context) = (output.config.readers(), self.context(output));
+        let (readers, context) = (output.config.readers(), self.context(flow, output));
         let mut found = |flow: &mut Flow, Finding { data, from_client }: Finding| {
             output.event(flow, if from_client { sender } else { !sender }, data);
         };
@@ -104,8 +104,8 @@ impl Sessions {
         }
     }
 
-    fn context<K, E>(&self, output: &Output<K, E>) -> Context {
-        Context { now: output.moment.time, key: self.key }
+    fn context<K, E>(&self, flow: &Flow, output: &Output<K, E>) -> Context {
+        Context { now: output.moment.time, key: self.key, is_one_way: has_only_replies(flow) }
     }
 
     /// Reads a TCP segment without RST that has data or a SYN. Says when to [`Self::give_up`], if
@@ -274,7 +274,7 @@ impl Sessions {
         output: &mut Output<K, impl FnMut(&Event)>,
         read: impl FnOnce(&mut Session, bool, &mut Reading) -> T,
     ) -> Option<T> {
-        let (config, context) = (output.config, self.context(output));
+        let (config, context) = (output.config, self.context(flow, output));
         self.change(flow, has_port(flow, output), |flow, session| {
             let client = client(flow, session);
             let found = &mut |finding: Finding| output.event(flow, client, finding.data);

@@ -86,6 +86,12 @@ declare_events! {
         port: u16,
     }
     PortClosed "port_closed" "a server says by ICMP that a UDP port is closed, unless to a traceroute" { port: u16 }
+    LoginRedirected "login_redirected" "an HTTP server answers credentials with a redirect" {
+        service: ServiceId,
+        user: &'a [u8] = "or `\"\"`",
+        password: Digest,
+        spoofable: bool,
+    }
 }
 
 impl EventData<'_> {
@@ -95,6 +101,7 @@ impl EventData<'_> {
         match self {
             Self::LoginFailed { spoofable, .. }
             | Self::LoginSucceeded { spoofable, .. }
+            | Self::LoginRedirected { spoofable, .. }
             | Self::KeyRefused { spoofable, .. }
             | Self::ShortSession { spoofable, .. } => Some(spoofable),
             _ => None,

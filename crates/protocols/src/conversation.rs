@@ -260,6 +260,15 @@ impl Conversation {
         is_known
     }
 
+    /// Whether a client's segment, read by itself, would ask one of its readers for a verdict.
+    pub fn holds_try(&self, bytes: &[u8]) -> bool {
+        self.readers.iter().filter(|each| each.left[1] as usize >= bytes.len()).any(|each| {
+            let mut reader = Reader::new(each.reader.service());
+            reader.get_mut().data(true, bytes, Context::default(), &mut |_| {});
+            reader.get().has_try()
+        })
+    }
+
     pub fn is_searched(&self, readers: &Readers) -> bool {
         readers.has_patterns(self.server_port)
     }

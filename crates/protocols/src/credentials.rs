@@ -1,6 +1,6 @@
 //! What is remembered of a try until the server judges it.
 
-use seine_model::Digest;
+use seine_model::{Digest, EventData};
 use serde::{Deserialize, Serialize};
 
 use crate::password::PasswordHasher;
@@ -22,9 +22,15 @@ impl Credentials {
         Self { user: user.into(), password: Digest::UNKNOWN }
     }
 
-    /// A refusal that leaves no doubt, though its request was not seen.
-    pub fn unseen(service: Service) -> Finding<'static> {
-        Finding::login(service, false, &[], Digest::UNKNOWN).unasked_if(true)
+    /// A verdict that leaves no doubt, though its request was not seen.
+    pub fn unseen(service: Service, succeeded: bool) -> Finding<'static> {
+        Finding::login(service, succeeded, &[], Digest::UNKNOWN).unasked_if(true)
+    }
+
+    pub fn redirected(&self, service: Service) -> Finding<'_> {
+        let (service, user, password) = (service.into(), &*self.user, self.password);
+        let data = EventData::LoginRedirected { service, user, password, spoofable: false };
+        Finding { data, from_client: false }
     }
 
     pub fn judged(&self, service: Service, succeeded: bool) -> Finding<'_> {

@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use seine_model::{EventData, EventKind};
+use seine_model::{EventData, EventKind, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Service;
@@ -36,6 +36,10 @@ const CLOSE_NOTIFY_BYTES: u32 = 2;
 const MIN_ARGUMENT_BYTES: u32 = 7;
 /// A shorter reply is a prompt or a plain "OK", and a longer one lists capabilities or mail.
 const TEXT_REFUSAL_BYTES: RangeInclusive<u32> = 21..=200;
+/// Servers delay a refusal by a second or more, and no round trip takes this long.
+const PAUSE: Time = SECOND * 9 / 10;
+/// What one try takes of a request that holds several.
+const TRY_BYTES: u32 = 100;
 /// Certificates and tickets together are no longer than this.
 const MAX_HANDSHAKE_TURN_BYTES: u32 = 16_384;
 
@@ -121,6 +125,45 @@ enum Stage {
     LoggedIn,
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "SavedProgress", into = "SavedProgress")]
+struct Progress {
+    stage: Stage,
+    /// When either side last sent anything, if that is known.
+    heard_at: Option<Time>,
+}
+
+/// Up to version 3, the saved flows hold a bare [`Stage`].
+#[derive(Serialize, Deserialize)]
+enum SavedProgress {
+    Opening,
+    Done,
+    Refused,
+    Leaving,
+    LoggedIn,
+    Timed(Stage, Option<Time>),
+}
+
+impl From<Progress> for SavedProgress {
+    fn from(Progress { stage, heard_at }: Progress) -> Self {
+        Self::Timed(stage, heard_at)
+    }
+}
+
+impl From<SavedProgress> for Progress {
+    fn from(saved: SavedProgress) -> Self {
+        let stage = match saved {
+            SavedProgress::Timed(stage, heard_at) => return Self { stage, heard_at },
+            SavedProgress::Opening => Stage::Opening,
+            SavedProgress::Done => Stage::Done,
+            SavedProgress::Refused => Stage::Refused,
+            SavedProgress::Leaving => Stage::Leaving,
+            SavedProgress::LoggedIn => Stage::LoggedIn,
+        };
+        Self { stage, heard_at: None }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Encrypted {
     /// The client's turns that have been answered.
@@ -133,26 +176,42 @@ pub(crate) struct Encrypted {
     bytes: u32,
     client_bytes: u32,
     handshake: Handshake,
-    stage: Stage,
+    progress: Progress,
 }
 
 impl Encrypted {
     /// One that has nothing more to tell.
     pub fn done() -> Self {
-        Self { stage: Stage::Done, ..Self::default() }
+        Self { progress: Progress { stage: Stage::Done, heard_at: None }, ..Self::default() }
     }
 
     pub fn data(
         &mut self,
-        from_client: bool,
-        len: usize,
+        (from_client, len, now): (bool, usize, Time),
         service: Service,
         limits: &Limits,
         emit: Emit,
     ) {
+        let before = self.progress.heard_at.replace(now);
+        if !from_client && before.is_some_and(|before| now.saturating_sub(before) >= PAUSE) {
+            self.pause(limits);
+        }
         self.gap(from_client, len as u32, limits);
         if self.is_long(limits) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
+        }
+    }
+
+    /// A client may send several commands at once. What a server says after a pause is then a reply
+    /// of its own, and what it answers may be a try even if it opened the session.
+    fn pause(&mut self, limits: &Limits) {
+        let mut parted = self.clone();
+        let sent = parted.end_exchange(limits);
+        if parted.turns >= limits.turns_before_tls + 2
+            && parted.handshake.text(sent) >= limits.login_bytes
+            && parted.progress.stage != Stage::Leaving
+        {
+            *self = Self { request: sent.min(TRY_BYTES), ..parted };
         }
     }
 
@@ -174,7 +233,7 @@ impl Encrypted {
         whole.end_exchange(limits);
         let client_spoke_last =
             self.reply == 0 && self.handshake.text(self.request) != CLOSE_NOTIFY_BYTES;
-        let is_refused = matches!(whole.stage, Stage::Refused | Stage::Leaving);
+        let is_refused = matches!(whole.progress.stage, Stage::Refused | Stage::Leaving);
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
@@ -182,7 +241,8 @@ impl Encrypted {
         }
     }
 
-    fn end_exchange(&mut self, limits: &Limits) {
+    /// Gives the bytes of its request that were no part of TLS itself.
+    fn end_exchange(&mut self, limits: &Limits) -> u32 {
         let (request, reply) = (std::mem::take(&mut self.request), std::mem::take(&mut self.reply));
         let client_bytes = match self.turns.checked_sub(limits.turns_before_tls) {
             None => 0,
@@ -192,7 +252,8 @@ impl Encrypted {
             }
             Some(0) => 0,
             Some(1) if self.handshake == Handshake::Retried && request >= MIN_HELLO_BYTES => {
-                return self.handshake = Handshake::Usual;
+                self.handshake = Handshake::Usual;
+                return 0;
             }
             Some(1) if TLS12_FLIGHT_BYTES.contains(&request) => {
                 self.handshake = Handshake::Tls12;
@@ -211,7 +272,7 @@ impl Encrypted {
         if client_bytes > 0 && reply > 0 {
             // The reply to the last flight holds tickets too.
             let has_tickets = self.turns == limits.turns_before_tls + 1;
-            self.stage = self.next_stage(client_bytes, reply, has_tickets, limits);
+            self.progress.stage = self.next_stage(client_bytes, reply, has_tickets, limits);
             if !self.replies.contains(&reply) && self.replies.len() <= limits.replies {
                 self.replies.push(reply);
                 let bytes = if has_tickets { 0 } else { request.saturating_add(reply) };
@@ -220,6 +281,7 @@ impl Encrypted {
         }
         self.client_bytes = self.client_bytes.saturating_add(client_bytes);
         self.turns = self.turns.saturating_add((reply > 0).into());
+        client_bytes
     }
 
     fn next_stage(&self, request: u32, reply: u32, has_tickets: bool, limits: &Limits) -> Stage {
@@ -229,11 +291,11 @@ impl Encrypted {
         let is_try = (limits.opens_with_login || self.client_bytes > 0)
             && text(request) >= if was_prompted { MIN_ARGUMENT_BYTES } else { limits.login_bytes };
         let is_new = !self.replies.contains(&reply);
-        match self.stage {
-            Stage::Done | Stage::LoggedIn => self.stage,
+        match self.progress.stage {
+            Stage::Done | Stage::LoggedIn => self.progress.stage,
             Stage::Leaving => Stage::LoggedIn,
             // The steps of a further try.
-            _ if is_prompt(&reply) && (is_try || !is_new) => self.stage,
+            _ if is_prompt(&reply) && (is_try || !is_new) => self.progress.stage,
             Stage::Refused if limits.has_one_refusal && is_try && is_new && !was_prompted => {
                 Stage::LoggedIn
             }
@@ -242,7 +304,7 @@ impl Encrypted {
             }
             _ if is_try && is_new => Stage::LoggedIn,
             Stage::Refused if !is_try => Stage::Leaving,
-            _ => self.stage,
+            _ => self.progress.stage,
         }
     }
 
@@ -251,7 +313,7 @@ impl Encrypted {
         if self.turns < limits.turns_before_tls + 2 {
             return self.turns > limits.turns_before_tls && open_bytes > MAX_HANDSHAKE_TURN_BYTES;
         }
-        self.stage == Stage::LoggedIn
+        self.progress.stage == Stage::LoggedIn
             || self.replies.len() > limits.replies
             || self.bytes.saturating_add(open_bytes) > limits.bytes
     }
@@ -264,7 +326,7 @@ impl Encrypted {
     }
 
     pub fn is_done(&self) -> bool {
-        self.stage == Stage::Done
+        self.progress.stage == Stage::Done
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -113,7 +113,7 @@ impl Handshake {
         Next::Cleartext
     }
 
-    fn read_server(&mut self, bytes: &mut &[u8], emit: Emit) -> Next {
+    fn read_server(&mut self, bytes: &mut &[u8], is_one_way: bool, emit: Emit) -> Next {
         if self.packet.len() < HEADER_BYTES {
             self.packet.extend(take(bytes, &mut 1));
             self.left = little_endian(&self.packet, 0..3);
@@ -133,7 +133,9 @@ impl Handshake {
         let (has_user, error) = (self.stage != Stage::BeforeUser, little_endian(&packet, 5..7));
         // A login's verdict is at least its third packet. The reply to a query starts at its second.
         match packet[HEADER_BYTES - 1..] {
-            [2..=255, OK, ..] if has_user => emit(credentials.judged(Service::Mysql, true)),
+            [2..=255, OK, ..] if has_user || is_one_way => {
+                emit(credentials.judged(Service::Mysql, true).unasked_if(!has_user));
+            }
             [2..=255, ERROR, ..] if REFUSALS.contains(&error) => {
                 emit(credentials.judged(Service::Mysql, false).unasked_if(!has_user));
             }
@@ -155,8 +157,8 @@ impl Cleartext for Handshake {
     const SERVICE: Service = Service::Mysql;
     const LIMITS: Limits = Limits::MYSQL;
 
-    fn read(&mut self, from_client: bool, bytes: &mut &[u8], _: Context, emit: Emit) -> Next {
-        if from_client { self.read_client(bytes) } else { self.read_server(bytes, emit) }
+    fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
+        if from_client { self.read_client(bytes) } else { self.read_server(bytes, context.is_one_way, emit) }
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {

@@ -93,6 +93,8 @@ pub(crate) struct Datagram<'a> {
 pub struct Context {
     pub now: Time,
     pub key: PasswordKey,
+    /// Whether no tap has seen the client, so that replies must speak for themselves.
+    pub is_one_way: bool,
 }
 
 /// What a reader adds to an event. The flow supplies the rest.
@@ -142,6 +144,11 @@ pub(crate) trait Protocol {
         self.gap(from_client, len);
     }
 
+    /// Whether some credentials wait for their verdict.
+    fn has_try(&self) -> bool {
+        false
+    }
+
     fn is_done(&self) -> bool {
         false
     }
@@ -173,8 +180,17 @@ impl<'a> Finding<'a> {
         Self { data, from_client: false }
     }
 
+    /// Marks a refusal that is none if this client has lately been let in to the account, in any
+    /// flow. The pair's history decides, and clears the mark.
+    pub(crate) fn unless_let_in(mut self, is_marked: bool) -> Self {
+        if let EventData::LoginFailed { repeated, .. } = &mut self.data {
+            *repeated = is_marked;
+        }
+        self
+    }
+
     /// Marks a verdict whose request was not seen. Anyone could forge it, so the flow passes it on
-    /// only after a whole handshake.
+    /// only where the handshake is proved.
     pub(crate) fn unasked_if(mut self, is_unasked: bool) -> Self {
         if let Some(spoofable) = self.data.spoofable() {
             *spoofable = is_unasked;

@@ -82,7 +82,7 @@ impl Smb {
         let succeeded = status == 0 && !is_guest && request.is_some();
         let is_refused = REFUSALS.contains(&status);
         match request {
-            None if is_refused => emit(Credentials::unseen(Service::Smb)),
+            None if is_refused => emit(Credentials::unseen(Service::Smb, false)),
             // A ticket holds no password, and is refused where a key or a clock is wrong.
             Some(None) if succeeded => emit(Credentials::default().judged(Service::Smb, true)),
             Some(Some(user)) if (succeeded || is_refused) && !user.is_empty() => {

@@ -18,6 +18,10 @@ pub(crate) trait Cleartext {
 
     fn missed_greeting(&mut self) {}
 
+    fn has_try(&self) -> bool {
+        false
+    }
+
     /// Either side has sent a FIN or a RST.
     fn end(&mut self, _emit: Emit) {}
 
@@ -57,7 +61,8 @@ impl<C: Cleartext> Protocol for StartTls<C> {
                     }
                 }
                 Self::Encrypted(session) => {
-                    return session.data(from_client, bytes.len(), C::SERVICE, &C::LIMITS, emit);
+                    let sent = (from_client, bytes.len(), context.now);
+                    return session.data(sent, C::SERVICE, &C::LIMITS, emit);
                 }
             }
         }
@@ -81,6 +86,10 @@ impl<C: Cleartext> Protocol for StartTls<C> {
             Self::Cleartext(reader) => reader.end(emit),
             Self::Encrypted(session) => session.end(C::SERVICE, &C::LIMITS, emit),
         }
+    }
+
+    fn has_try(&self) -> bool {
+        matches!(self, Self::Cleartext(reader) if reader.has_try())
     }
 
     fn is_done(&self) -> bool {

@@ -102,6 +102,10 @@ impl<T> Waiting<T> {
         all
     }
 
+    pub fn any(&self, test: impl Fn(&T) -> bool) -> bool {
+        self.notable.iter().any(|(_, command)| test(command))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.notable.is_empty() && self.plain_after == 0
     }

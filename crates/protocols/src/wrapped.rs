@@ -45,8 +45,9 @@ macro_rules! wrapped {
         }
 
         impl Protocol for $reader {
-            fn data(&mut self, from_client: bool, bytes: &[u8], _: Context, emit: Emit) {
-                self.0.data(from_client, bytes.len(), Service::$reader, &$limits, emit);
+            fn data(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) {
+                let sent = (from_client, bytes.len(), context.now);
+                self.0.data(sent, Service::$reader, &$limits, emit);
             }
 
             fn gap(&mut self, from_client: bool, len: u32) {

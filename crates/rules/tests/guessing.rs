@@ -5,7 +5,7 @@ mod common;
 use std::collections::HashMap;
 
 use common::{NOTHING, Run, addr, event, host, with_fields};
-use seine_model::EventKind::{self, LoginFailed, LoginSucceeded, LongSession, ShortSession};
+use seine_model::EventKind::{self, LoginFailed, LoginRedirected, LoginSucceeded, LongSession, ShortSession};
 use seine_model::{Addr, Event, SECOND, Time, Value};
 use seine_protocols::Service;
 use seine_rules::Keyed;
@@ -44,17 +44,18 @@ impl Logins {
             ("repeated", Value::Number(repeated.into())),
             ("routine", Value::Number(routine.into())),
         ];
-        self.run.send(with_fields(login, &fields));
+        self.run.send(with_fields(login, &fields[..if kind == LoginRedirected { 2 } else { 4 }]));
     }
 
     /// One of many people logs in. Of a hundred, ten mistype once or twice and four are stale.
     fn person(&mut self, client: Addr, nth: u32) {
         let (user, pair) = (format!("user{nth}"), (client, SERVER));
+        let stale = 100 + u64::from(nth);
         let failures: &[u64] = match nth * 37 % 100 {
             0..5 => &[2],
             5..10 => &[2, 3],
             10..14 => {
-                return [4; 3].into_iter().for_each(|old| self.send(LoginFailed, pair, &user, old));
+                return [stale; 3].into_iter().for_each(|old| self.send(LoginFailed, pair, &user, old));
             }
             _ => &[],
         };
@@ -108,6 +109,82 @@ fn so_is_one_who_sprays() {
 }
 
 #[test]
+fn no_crowd_pays_for_runs_of_guesses_however_they_are_shared_out() {
+    let shapes = [(1, 20), (3, 7), (5, 4), (10, 2), (20, 1)];
+    for ((accounts, passwords), is_short) in shapes.into_iter().flat_map(|s| [(s, false), (s, true)]) {
+        let mut logins = Logins::new();
+        for nth in 0..if is_short { 19 } else { accounts * passwords } {
+            (0..12).for_each(|n| logins.send(LoginSucceeded, (NAT, SERVER), &format!("{nth}.{n}"), 1));
+            logins.send(LoginFailed, (NAT, SERVER), &format!("victim{}", nth % accounts), 7 + nth / accounts);
+        }
+        let expected: &[&str] = if is_short { &[] } else { &["password_guessing"] };
+        assert_eq!(logins.rules(), expected, "{accounts} accounts");
+    }
+}
+
+#[test]
+fn nor_does_a_busy_server_for_one_password_from_many_clients() {
+    let mut logins = Logins::new();
+    for nth in 0..20 {
+        (0..12).for_each(|n| logins.send(LoginSucceeded, (host(n * 999), SERVER), &format!("{nth}.{n}"), 1));
+        logins.send(LoginFailed, (host(50_000 + nth * 256), SERVER), &format!("victim{nth}"), 7);
+    }
+    assert_eq!(logins.rules(), ["distributed_guessing"]);
+}
+
+#[test]
+fn a_program_may_fall_back_on_other_credentials_once_at_each_server() {
+    for is_shared_first in [false, true] {
+        let mut logins = Logins::new();
+        for nth in 0..200 {
+            let (pair, own) = ((NAT, host(nth)), format!("router{nth}"));
+            let users = if is_shared_first { ["fleet", &own] } else { [&own, "fleet"] };
+            logins.send(LoginFailed, pair, users[0], 5);
+            logins.send(LoginSucceeded, pair, users[1], 1);
+            logins.run.now += 10 * SECOND;
+        }
+        assert_eq!(logins.run.raised(), NOTHING);
+    }
+}
+
+#[test]
+fn a_break_in_is_a_new_clients_login_to_the_account_that_was_guessed_at() {
+    let mut logins = Logins::new();
+    let (owner, bot) = (host(1), |nth: u32| host(256 * (1 + nth)));
+    logins.send(LoginSucceeded, (owner, SERVER), "boss", 0);
+    logins.run.now += 3000 * SECOND;
+    (0..10).for_each(|nth| logins.send(LoginFailed, (bot(nth), SERVER), "boss", (2 + nth).into()));
+    logins.send(LoginSucceeded, (owner, SERVER), "boss", 0);
+    logins.send(LoginSucceeded, (bot(0), SERVER), "bob", 1);
+    logins.send(LoginSucceeded, (bot(20), host(2)), "boss", 1);
+    logins.send(LoginRedirected, (bot(1), SERVER), "boss", 3);
+    assert_eq!(logins.run.raised(), NOTHING);
+    for (kind, client) in [(LoginSucceeded, bot(21)), (LoginRedirected, bot(22))] {
+        logins.send(kind, (client, SERVER), "boss", 1);
+        assert_eq!(logins.run.raised(), [format!("guess_succeeded {client} {SERVER}")]);
+    }
+}
+
+#[test]
+fn a_login_after_guesses_elsewhere_is_certain_only_with_the_sprayed_password() {
+    type Try = fn(u64) -> (String, u64);
+    let cases: [(Try, &str, &[&str]); 4] = [
+        (|nth| ("admin".into(), 2 + nth), "bob", &[]),
+        (|nth| (format!("user{nth}"), 1), "bob", &["guess_succeeded"]),
+        (|nth| (format!("user{nth}"), 2 + nth), "bob", &["suspect_login"]),
+        (|_| (String::new(), 0), "", &["suspect_login"]),
+    ];
+    for (nth_try, entered, expected) in cases {
+        let mut logins = Logins::new();
+        for (user, password) in (0..12).map(nth_try) {
+            logins.send(LoginFailed, (NAT, SERVER), &user, password);
+        }
+        logins.send(LoginSucceeded, (NAT, SERVER), entered, (!entered.is_empty()).into());
+        assert_eq!(logins.rules(), expected);
+    }
+}
+
+#[test]
 fn logging_in_to_an_account_of_ones_own_excuses_no_guess() {
     let mut logins = Logins::new();
     for guess in 0..25 {
@@ -157,8 +234,8 @@ fn good_logins_leave_nothing_in_the_store_and_send_it_little() {
         logins.send(LoginSucceeded, (host(nth % 100 * 999), SERVER), "ann", 1);
     }
     assert_eq!(held(&logins.run), empty);
-    // An account's first login goes to its client's partition, its subnet's and its server's.
-    assert!(logins.run.updates.len() <= 3 * 100, "{}", logins.run.updates.len());
+    // An account's first login goes to the partitions of its client, subnet, server and user.
+    assert!(logins.run.updates.len() <= 4 * 100, "{}", logins.run.updates.len());
 }
 
 #[test]

@@ -30,6 +30,19 @@ fn guess(run: &mut Run, client: Addr, nth: u32) {
     login(run, LoginFailed, (client, SERVER), &format!("victim{nth}"), nth);
 }
 
+/// Uses up the one time that a server excuses other accounts' refusals.
+fn fall_back(run: &mut Run) {
+    login(run, LoginFailed, (CLIENT, SERVER), "first", u32::MAX);
+    login(run, LoginSucceeded, (CLIENT, SERVER), "second", u32::MAX);
+}
+
+fn own_guess(run: &mut Run, nth: u32) {
+    if nth == 0 {
+        fall_back(run);
+    }
+    guess(run, CLIENT, nth);
+}
+
 fn enter(run: &mut Run, client: Addr, nth: u32) {
     login(run, LoginSucceeded, (client, SERVER), &format!("own{nth}"), 0);
 }
@@ -57,7 +70,7 @@ fn nothing_excuses_guesses_in_one_connection_or_on_one_account() {
 fn a_client_pays_8_accounts_for_a_guess() {
     for (rule, limit) in [("password_guessing", 20), ("password_spraying", 25)] {
         price(rule, limit, 8, 1)
-            .holds(&|run, nth| guess(run, CLIENT, nth), &|run, nth| enter(run, CLIENT, nth));
+            .holds(&own_guess, &|run, nth| enter(run, CLIENT, nth));
     }
 }
 
@@ -66,7 +79,7 @@ fn so_does_a_slow_one() {
     let slowly = |run: &mut Run, nth: u32| {
         // Attacks of each size take hours, and fit the window.
         run.now = run.now.max(START + (f64::from(nth + 1).ln() * 3e3) as u64 * SECOND);
-        guess(run, CLIENT, nth);
+        own_guess(run, nth);
     };
     price("slow_guessing", 40, 8, 1).holds(&slowly, &|run, nth| enter(run, CLIENT, nth));
 }
@@ -81,9 +94,9 @@ fn so_do_many_clients() {
 }
 
 #[test]
-fn a_break_in_costs_an_account_for_2_guesses() {
+fn a_suspect_login_costs_an_account_for_2_guesses() {
     let is_named = |guesses: u32, logins: u32| {
-        let mut run = Run::new("", &["all.enabled=false", "guess_succeeded.enabled=true"]);
+        let mut run = Run::new("", &["all.enabled=false", "suspect_login.enabled=true"]);
         run.is_sliced = false;
         for nth in 0..guesses {
             guess(&mut run, CLIENT, nth);

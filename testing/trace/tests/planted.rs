@@ -140,6 +140,7 @@ fn every_built_in_rule_is_planted_at_its_threshold_with_a_decoy_one_short() {
         ("distributed_guessing", 20),
         ("account_guessing", 15),
         ("guess_succeeded", 10),
+        ("suspect_login", 10),
         ("nxdomain_burst", 50),
         ("subdomain_flood", 150),
         ("dns_tunnel", 50),

@@ -63,6 +63,34 @@ fn junk_that_cannot_be_accepted_hides_no_guess_on_any_port() {
 }
 
 #[test]
+fn nor_does_better_looking_junk_after_the_real_bytes() {
+    assert_eq!(guesses(80, &[(GUESS, SHORT_LIVED), (DECOY, SOUND)], &[(REFUSAL, SOUND)]), ALL);
+}
+
+#[test]
+fn nor_does_a_corrupt_copy_of_the_reply() {
+    let junk = &REFUSAL.replace("401", "404")[..];
+    for port in [80, 8081] {
+        assert_eq!(guesses(port, &[(GUESS, SOUND)], &[(junk, CORRUPT), (REFUSAL, SOUND)]), ALL);
+    }
+}
+
+#[test]
+fn a_corrupt_reply_that_the_client_takes_is_read_then_and_the_next_at_once() {
+    let found = guesses(80, &[(GUESS, SOUND)], &[(REFUSAL, CORRUPT)]);
+    assert_eq!(found, ["ann@10", "ann@11", "ann@21"]);
+}
+
+#[test]
+fn a_sound_copy_of_a_reply_may_come_seconds_later() {
+    let mut talk = Talk::ftp();
+    talk.say(UP, "USER ann\r\nPASS x\r\n").say(DOWN, "331 go on\r\n");
+    copies(&mut talk, DOWN, &[("230 no\r\n", CORRUPT), ("530 no\r\n", SOUND)]);
+    talk.last().header.stamp.time = 3000 * MS;
+    assert_eq!(talk.guesses(), ["ann@3000"]);
+}
+
+#[test]
 fn junk_that_wins_is_named() {
     let longer = &format!("{DECOY}more")[..];
     for port in [80, 8081] {

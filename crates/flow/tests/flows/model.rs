@@ -30,6 +30,7 @@ struct Flow {
     /// When its attempt or probe is decided, and whether the client began it.
     pending: Option<(Moment, bool)>,
     acked: bool,
+    heard_client: bool,
     finished: [bool; 2],
     closed: bool,
     end: Moment,
@@ -178,6 +179,7 @@ impl<'a> Model<'a> {
 
         let flow = &mut self.flows[index];
         let up = flow.ends == sent;
+        flow.heard_client |= up;
         let idle = if control.is_some() { self.limits.tcp_idle } else { self.limits.other_idle };
         if !flow.closed {
             flow.end = after(stamp, idle);
@@ -247,7 +249,9 @@ impl<'a> Model<'a> {
 
     /// Reads what can be read, after giving up on the first hole if `overdue`.
     fn read(&mut self, index: usize, up: bool, mut overdue: bool, moment: Moment) {
-        let Flow { streams, conversation, ends, number: flow, .. } = &mut self.flows[index];
+        let Flow { streams, conversation, ends, number: flow, first_flags, heard_client, .. } = &mut self.flows[index];
+        let is_one_way = *first_flags == Some(SYN | ACK) && !*heard_client;
+        let context = seine_protocols::Context { is_one_way, ..Default::default() };
         let (stream, conversation) =
             (&mut streams[usize::from(up)], conversation.as_mut().unwrap());
         let mut passed = 0;
@@ -265,7 +269,7 @@ impl<'a> Model<'a> {
                     self.readers,
                     up,
                     &[byte],
-                    Default::default(),
+                    context,
                     &mut |mut found| {
                         if let EventData::LoginFailed { user, password, repeated, .. }
                         | EventData::LoginSucceeded { user, password, repeated, .. } =
@@ -274,7 +278,7 @@ impl<'a> Model<'a> {
                             let key =
                                 (ends.client, ends.server, ends.zone, user.to_vec(), *password);
                             let last = self.credentials.insert(key, moment.time);
-                            *repeated = last
+                            *repeated = *password != Digest::UNKNOWN && last
                                 .is_some_and(|last| moment.time - last < self.limits.credentials);
                         }
                         if let EventData::LoginSucceeded { user, routine, .. } = &mut found.data {

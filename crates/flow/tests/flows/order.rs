@@ -83,3 +83,27 @@ fn a_tap_that_sees_only_replies_after_the_handshake_waits_only_once() {
     }
     assert_eq!(talk.guesses(), ["@1000", "@2000"]);
 }
+
+#[test]
+fn a_tap_that_sees_only_replies_counts_verdicts_after_the_syn_ack() {
+    let scripts = [
+        (21, "220 hi|530 Log in first|331 go on|530 no|331 go on|230 in"),
+        (25, "220 hi|535 4.7.0 Later|535 5.7.8 no|235 in|250 ok"),
+        (110, "+OK hi|-ERR Unknown command|+OK Password?|-ERR [AUTH] no|+OK Logged in.|+OK 0 0"),
+        (143, "* OK hi|a NO [AUTHENTICATIONFAILED] no|b OK Logged in|c NO No such folder|d OK bye"),
+    ];
+    for (port, replies) in scripts {
+        for has_syn_ack in [true, false] {
+            let mut talk = Talk::tcp(port);
+            if has_syn_ack {
+                talk.flags(DOWN, SYN | ACK);
+            }
+            for reply in replies.split('|') {
+                talk.say(DOWN, format!("{reply}\r\n")).skip(UP, 10);
+            }
+            let found = talk.events(&[LoginFailed, LoginSucceeded]).into_iter().map(|seen| seen.0);
+            let expected: &[_] = if has_syn_ack { &[LoginFailed, LoginSucceeded] } else { &[] };
+            assert_eq!(Vec::from_iter(found), expected, "{port}");
+        }
+    }
+}

@@ -101,7 +101,7 @@ impl Control {
         });
     }
 
-    fn reply(&mut self, reply: &Reply, emit: Emit) -> Next {
+    fn reply(&mut self, reply: &Reply, is_one_way: bool, emit: Emit) -> Next {
         let code = reply.code;
         match code {
             227 => announce(ports::of_list(reply.text()), false, emit),
@@ -128,8 +128,11 @@ impl Control {
         match (self.waiting.pop(), code) {
             (Some(Sent::User(user)), _) => self.user = user,
             (Some(Sent::Pass(password)), 230 | 530) => {
-                emit(Finding::login(Service::Ftp, code == 230, &self.user, password))
+                let login = Finding::login(Service::Ftp, code == 230, &self.user, password);
+                emit(login.unasked_if(is_one_way))
             }
+            // It asks for the password, and 530 is the reply to much else.
+            (None, 331) if is_one_way => self.waiting.push(Some(Sent::Pass(Digest::UNKNOWN))),
             (Some(Sent::PassV2(credentials)), 230 | 530) => {
                 emit(credentials.judged(Service::Ftp, code == 230))
             }
@@ -155,7 +158,7 @@ impl Cleartext for Control {
             return self
                 .replies
                 .next(bytes)
-                .map_or(Next::Cleartext, |reply| self.reply(&reply, emit));
+                .map_or(Next::Cleartext, |reply| self.reply(&reply, context.is_one_way, emit));
         }
         if let Some(command) = self.commands.next(bytes, GRAMMAR, context.key, None) {
             self.command(command, emit);
@@ -173,6 +176,10 @@ impl Cleartext for Control {
         } else {
             self.replies.gap();
         }
+    }
+
+    fn has_try(&self) -> bool {
+        self.waiting.any(|sent| matches!(sent, Sent::Pass(_)))
     }
 
     fn heap_bytes(&self) -> usize {

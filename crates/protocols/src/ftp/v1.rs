@@ -40,7 +40,7 @@ fn pipelined_logins_keep_their_users() {
     let (commands, replies) = Default::default();
     let saved = Ftp { commands, lost: false, user: b"a"[..].into(), waiting, replies };
     let super::Ftp::Cleartext(mut control) = saved.into() else { unreachable!() };
-    let (context, mut users) = (Context { now: 0, key: Default::default() }, Vec::new());
+    let (context, mut users) = (Context::default(), Vec::new());
     let emit = &mut |finding: Finding| match finding.data {
         EventData::LoginFailed { user, .. } => users.push([b"-", user].concat()),
         EventData::LoginSucceeded { user, .. } => users.push([b"+", user].concat()),

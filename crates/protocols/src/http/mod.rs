@@ -7,12 +7,13 @@ mod syntax;
 mod thinning;
 pub(crate) mod v1;
 
+use seine_model::EventKind;
 use serde::{Deserialize, Serialize};
 
 use self::head::{Framing, Head, Request};
 use self::message::{Messages, Part};
 use crate::Service;
-use crate::protocol::{Context, Emit, LOGINS, Protocol, Reads, Registration, Tcp};
+use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Tcp};
 use crate::waiting::Waiting;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub(crate) struct Http {
 impl Http {
     pub const REGISTRATION: Registration = Registration {
         name: "http",
-        events: LOGINS,
+        events: &[EventKind::LoginFailed, EventKind::LoginSucceeded, EventKind::LoginRedirected],
         tcp: Some(Tcp {
             ports: &[80, 8000, 8080],
             probe: syntax::probe,
@@ -68,6 +69,10 @@ impl Http {
             407 => for_proxy,
             200..=299 | 304 if for_server.is_some() => for_server,
             200..=299 | 304 => for_proxy,
+            301..=303 | 307 | 308 => {
+                for_server.iter().for_each(|each| emit(each.redirected(Service::Http)));
+                &None
+            }
             _ => &None,
         };
         judged
@@ -115,6 +120,10 @@ impl Protocol for Http {
 
     fn skip(&mut self, from_client: bool, len: u32) {
         self.messages(from_client).skip(len.into());
+    }
+
+    fn has_try(&self) -> bool {
+        self.waiting.any(|request| request.credentials.iter().any(Option::is_some))
     }
 
     fn heap_bytes(&self) -> usize {

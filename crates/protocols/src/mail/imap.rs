@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::imap_commands::{Command, Commands, MAX_TAG_BYTES, is_tag_byte};
 use super::literal::{Literals, Piece};
-use super::{USEFUL_TEXT_BYTES, blames_credentials};
+use super::{USEFUL_TEXT_BYTES, blames_credentials, is_verdict};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, after, is_one_of, split_word};
@@ -77,19 +77,19 @@ impl Session {
         self.waiting.push((self.commands.tag[..].into(), command));
     }
 
-    fn read_response(&mut self, bytes: &mut &[u8], emit: Emit) -> Next {
+    fn read_response(&mut self, bytes: &mut &[u8], is_one_way: bool, emit: Emit) -> Next {
         let (all, continues) = (*bytes, self.literals.continues);
         let piece = self.literals.next(bytes);
         let useful = |line: &[u8]| split_word(line).0.len() + USEFUL_TEXT_BYTES;
         if let (Piece::Text(..), false) = (piece, continues)
             && let Some(line) = self.lines.next(&mut &all[..all.len() - bytes.len()], useful)
         {
-            return self.response(&line, emit);
+            return self.response(&line, is_one_way, emit);
         }
         Next::Cleartext
     }
 
-    fn response(&mut self, line: &[u8], emit: Emit) -> Next {
+    fn response(&mut self, line: &[u8], is_one_way: bool, emit: Emit) -> Next {
         let (tag, rest) = split_word(line);
         let tag = &tag[..tag.len().min(MAX_TAG_BYTES)];
         let (status, text) = split_word(rest);
@@ -109,8 +109,12 @@ impl Session {
             // However the client hid its command, this code leaves no doubt.
             _ if is("NO") && tag != b"*" && self.has_commands && !self.had_gap => {
                 if after(text, "[AUTHENTICATIONFAILED").is_some() && blames_credentials(text) {
-                    emit(Credentials::unseen(Service::Imap));
+                    emit(Credentials::unseen(Service::Imap, false));
                 }
+                None
+            }
+            _ if is_one_way && tag != b"*" && is("OK NO") && is_verdict(is("OK"), text) => {
+                emit(Credentials::unseen(Service::Imap, is("OK")));
                 None
             }
             _ => None,
@@ -142,7 +146,7 @@ impl Cleartext for Session {
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
         if !from_client {
-            return self.read_response(bytes, emit);
+            return self.read_response(bytes, context.is_one_way, emit);
         }
         self.read_command(bytes, context);
         Next::Cleartext
@@ -156,6 +160,10 @@ impl Cleartext for Session {
         if !from_client {
             self.lines = Lines::default();
         }
+    }
+
+    fn has_try(&self) -> bool {
+        self.waiting.iter().any(|(_, command)| matches!(command, Command::Login(_)))
     }
 
     fn heap_bytes(&self) -> usize {

@@ -39,6 +39,15 @@ const NO_VERDICT: &[&str] = &[
     "unknown command",
 ];
 
+/// Whether a reply of POP3 or IMAP says by itself that it is a verdict on a login.
+fn is_verdict(is_ok: bool, text: &[u8]) -> bool {
+    let says = |words: &[&str]| words.iter().any(|words| contains(text, words));
+    match is_ok {
+        true => says(&["logged in", "login", "authenticat", "[capability", "maildrop", "mailbox"]),
+        false => says(&["[auth", "authentication fail", "login fail", "password"]) && blames_credentials(text),
+    }
+}
+
 fn blames_credentials(refusal: &[u8]) -> bool {
     !NO_VERDICT.iter().any(|words| contains(refusal, words))
 }

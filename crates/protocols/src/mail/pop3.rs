@@ -3,7 +3,7 @@
 use seine_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{USEFUL_TEXT_BYTES, blames_credentials};
+use super::{USEFUL_TEXT_BYTES, blames_credentials, is_verdict};
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
@@ -103,7 +103,7 @@ impl Session {
         }
     }
 
-    fn reply(&mut self, line: &[u8], emit: Emit) -> Next {
+    fn reply(&mut self, line: &[u8], is_one_way: bool, emit: Emit) -> Next {
         if self.in_listing {
             self.in_listing = line != b".";
             return Next::Cleartext;
@@ -129,6 +129,9 @@ impl Session {
             }
             Some(Sent::Listing) => self.in_listing = is_ok,
             Some(Sent::StartTls) if is_ok => return Next::Tls,
+            None if is_one_way && (is_ok || is_error) && is_verdict(is_ok, text) => {
+                emit(Credentials::unseen(Service::Pop3, is_ok));
+            }
             _ => {}
         }
         // The exchange is over, so an unknown command after it is no further try.
@@ -146,7 +149,7 @@ impl Cleartext for Session {
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
         if !from_client {
             let line = self.replies.next(bytes, |_| USEFUL_TEXT_BYTES);
-            return line.map_or(Next::Cleartext, |line| self.reply(&line, emit));
+            return line.map_or(Next::Cleartext, |line| self.reply(&line, context.is_one_way, emit));
         }
         if let Some(command) =
             self.commands.next(bytes, GRAMMAR, context.key, self.sasl.as_deref_mut())
@@ -172,6 +175,10 @@ impl Cleartext for Session {
     /// every later one with the wrong command.
     fn missed_greeting(&mut self) {
         self.greeted = true;
+    }
+
+    fn has_try(&self) -> bool {
+        self.waiting.any(|sent| matches!(sent, Sent::Pass(_) | Sent::Login(_)))
     }
 
     fn heap_bytes(&self) -> usize {

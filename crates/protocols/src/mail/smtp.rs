@@ -95,16 +95,15 @@ impl Session {
         });
     }
 
-    fn reply(&mut self, reply: Reply, emit: Emit) -> Next {
+    fn reply(&mut self, reply: Reply, is_one_way: bool, emit: Emit) -> Next {
         let (code, text) = (reply.code, reply.text());
+        // An enhanced status code that starts with 4 is a temporary failure.
+        let is_verdict = code == 235 || code == 535 && blames_credentials(text) && !text.starts_with(b"4.");
         match (self.waiting.pop(), code) {
-            (Some(Sent::Auth(credentials)), 235) => emit(credentials.judged(Service::Smtp, true)),
-            // An enhanced status code that starts with 4 is a temporary failure.
-            (Some(Sent::Auth(credentials)), 535)
-                if blames_credentials(text) && !text.starts_with(b"4.") =>
-            {
-                emit(credentials.judged(Service::Smtp, false));
+            (Some(Sent::Auth(credentials)), _) if is_verdict => {
+                emit(credentials.judged(Service::Smtp, code == 235));
             }
+            (None, _) if is_verdict && is_one_way => emit(Credentials::unseen(Service::Smtp, code == 235)),
             (Some(Sent::Data), 354) => self.start_message(),
             (Some(Sent::StartTls), 220) => return Next::Tls,
             _ => {}
@@ -136,7 +135,7 @@ impl Cleartext for Session {
             return self
                 .replies
                 .next(bytes)
-                .map_or(Next::Cleartext, |reply| self.reply(reply, emit));
+                .map_or(Next::Cleartext, |reply| self.reply(reply, context.is_one_way, emit));
         }
         let (grammar, sasl) = match &mut self.expecting {
             Expecting::Chunk(left @ 1..) => {
@@ -164,6 +163,10 @@ impl Cleartext for Session {
             _ => (self.commands, self.expecting) = (Commands::default(), Expecting::KnownCommand),
         }
         self.waiting = Waiting::default();
+    }
+
+    fn has_try(&self) -> bool {
+        self.waiting.any(|sent| matches!(sent, Sent::Auth(_)))
     }
 
     fn heap_bytes(&self) -> usize {

@@ -47,7 +47,7 @@ impl Redis {
             let login = std::iter::from_fn(|| self.waiting.pop_front()).find(Request::is_login);
             return match login {
                 Some(Request(credentials)) => emit(credentials.judged(Service::Redis, false)),
-                None => emit(Credentials::unseen(Service::Redis)),
+                None => emit(Credentials::unseen(Service::Redis, false)),
             };
         }
         if let [b'$', digits @ ..] = line {

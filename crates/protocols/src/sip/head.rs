@@ -12,8 +12,6 @@ use crate::protocol::cut_user;
 use crate::thinning::Kept;
 
 const VERSION: &str = "SIP/2.0 ";
-pub(super) const FORBIDDEN: u16 = 403;
-const DECLINE: u16 = 603;
 const MAX_METHOD_BYTES: usize = 16;
 /// A server offers one for each hash that it knows.
 const MAX_CHALLENGES: usize = 4;
@@ -105,7 +103,7 @@ fn fingerprint(value: impl Hash) -> u64 {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Head {
-    /// Of a response. It is [`FORBIDDEN`] only for a registration.
+    /// Of a response.
     pub status: Option<u16>,
     /// The same for a request and its responses.
     pub transaction: u64,
@@ -160,10 +158,6 @@ impl Head {
             Header::Sequence => {
                 let method = value.iter().rev().take_while(|byte| byte.is_ascii_alphabetic());
                 let method = Vec::from_iter(method.map(u8::to_ascii_uppercase));
-                // It may forbid a call or a subscription to a phone whose password is right.
-                if self.status == Some(FORBIDDEN) && !method.iter().rev().eq(b"REGISTER") {
-                    self.status = Some(DECLINE);
-                }
                 self.transaction ^= fingerprint((number(value, 10), method));
             }
             Header::ContentLength => self.body_bytes = number(value, 10).unwrap_or(0),

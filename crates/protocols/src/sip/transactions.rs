@@ -9,10 +9,11 @@ use std::collections::VecDeque;
 use seine_model::{Digest, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use super::head::{Answer, FORBIDDEN, Head};
+use super::head::{Answer, Head};
 use crate::Service;
 use crate::protocol::{Emit, Finding};
 
+const FORBIDDEN: u16 = 403;
 /// One beyond this many takes the place of the oldest. A trunk has many at once.
 const MAX_REMEMBERED: usize = 256;
 /// RFC 3261 gives up a transaction after this time.
@@ -30,7 +31,7 @@ struct Request {
     forward: bool,
     answer: Answer,
     /// When it was judged. It stays a while, so that a retransmission is not judged again, and
-    /// keeps its user only if that was let in.
+    /// keeps its user only if that was let in. The latest such request of each user stays for good.
     judged: Option<Time>,
 }
 
@@ -51,7 +52,7 @@ impl Transactions {
     pub fn message(&mut self, forward: bool, head: Head, now: Time, emit: Emit) {
         let is_fresh = |time: Time| now.saturating_sub(time) < FRESH;
         self.nonces.retain(|nonce| is_fresh(nonce.time));
-        self.requests.retain(|request| request.judged.is_none_or(is_fresh));
+        self.requests.retain(|each| each.judged.is_none_or(is_fresh) || !each.answer.user.is_empty());
         match (head.status, &head.credentials) {
             (None, Some(answer)) => self.request(forward, head.transaction, answer),
             (Some(status @ 200..), _) => self.response(forward, status, &head, now, emit),
@@ -88,15 +89,19 @@ impl Transactions {
             if is_challenge {
                 remember(&mut self.nonces, Nonce { value, status, time: now });
             }
-            // Whoever has just been let in is forbidden for some other reason than the password.
+            // Whoever has been let in is forbidden for some other reason than the password.
             let was_let_in = |earlier: &Request| {
                 earlier.judged.is_some() && !user.is_empty() && earlier.answer.user == user
             };
             let is_forbidden = status == FORBIDDEN && !self.requests.iter().any(was_let_in);
             if status < 300 || is_forbidden || (is_challenge && was_fresh) {
-                emit(Finding::login(Service::Sip, status < 300, &user, Digest::UNKNOWN));
+                let login = Finding::login(Service::Sip, status < 300, &user, Digest::UNKNOWN);
+                emit(login.unless_let_in(is_forbidden));
             }
             if status < 300 {
+                for earlier in self.requests.iter_mut().filter(|earlier| was_let_in(earlier)) {
+                    earlier.answer.user = Box::default();
+                }
                 self.requests[index].answer.user = user;
             }
         }

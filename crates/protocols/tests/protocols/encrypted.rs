@@ -111,3 +111,21 @@ fn bytes_that_were_not_captured_count() {
     script.insert(6, gap_down(5000));
     check(993, &script, &["long_session"]);
 }
+
+#[test]
+fn pipelined_commands_are_tries_if_the_server_delays_its_replies() {
+    let play = |port, pairs: usize, milliseconds, expected: &[&str]| {
+        let mut script = session(&[]);
+        script.insert(4, up(vec![7; 22 + 30 * pairs]));
+        for _ in 0..pairs {
+            let replies = [down([7; 27]), Step::Wait { milliseconds }, down([7; 58])];
+            script.splice(script.len() - 1..script.len() - 1, replies);
+        }
+        check(port, &script, expected);
+    };
+    for (port, pairs) in [(995, 1), (995, 5), (995, 10), (990, 3), (993, 5)] {
+        play(port, pairs, 2000, &["short_session"]);
+    }
+    // A whole poll in one record.
+    play(995, 1, 300, &[]);
+}

@@ -30,7 +30,7 @@ fn failures(port: u16, segments: &[Sent]) -> Vec<bool> {
 }
 
 #[test]
-fn a_refusal_by_itself_counts_only_after_a_whole_handshake() {
+fn a_refusal_by_itself_counts_only_after_a_handshake() {
     let smb = [&b"\0\0\0\x48\xfeSMB@\0\0\0\x6d\0\0\xc0\x01"[..], &[0; 59]].concat();
     for (port, refusal) in [
         (6379, &b"-WRONGPASS\r\n"[..]),
@@ -41,7 +41,8 @@ fn a_refusal_by_itself_counts_only_after_a_whole_handshake() {
     ] {
         let after = |before: &[Sent]| failures(port, &[before, &[(false, ACK, refusal)]].concat());
         assert_eq!(after(&HANDSHAKE), [false], "port {port}");
-        for before in [&[], &HANDSHAKE[..1], &HANDSHAKE[..2], &HANDSHAKE[1..2], &HANDSHAKE[2..]] {
+        assert_eq!(after(&HANDSHAKE[1..2]), [true], "port {port}");
+        for before in [&[], &HANDSHAKE[..1], &HANDSHAKE[..2], &HANDSHAKE[2..]] {
             assert_eq!(after(before), [], "port {port}, after {before:?}");
         }
     }

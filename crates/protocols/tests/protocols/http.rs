@@ -25,7 +25,7 @@ fn only_credentials_for_whoever_refuses_are_judged() {
         down(REFUSED.repeat(5)),
         down("HTTP/1.0 302 Found\r\nContent-Length: 0\r\n\r\n"),
     ];
-    check(8080, &script, &["-a", "-"]);
+    check(8080, &script, &["-a", "-", "login_redirected"]);
 }
 
 #[test]

@@ -116,19 +116,20 @@ fn a_retransmission_or_a_servers_fault_is_no_try() {
 }
 
 #[test]
-fn a_call_that_is_forbidden_is_no_wrong_password() {
+fn a_call_is_judged_as_a_registration_is() {
     let message = |start, more| format!("{start}\r\ni: c\r\nCSeq: 1 INVITE\r\n{more}\r\n");
     let call = message("INVITE sip:a SIP/2.0", "Authorization: Digest username=ann, nonce=a\r\n");
-    check_both(&[up(&call), down(message("SIP/2.0 403 x", ""))], &[]);
+    check_both(&[up(&call), down(message("SIP/2.0 403 x", ""))], &["-ann"]);
     let again = message("SIP/2.0 401 x", "WWW-Authenticate: Digest nonce=b\r\n");
     check_both(&[challenge(9, "a"), up(&call), down(again)], &["-ann"]);
 }
 
 #[test]
-fn nor_is_a_registration_that_is_forbidden_to_a_user_who_was_just_let_in() {
+fn what_is_forbidden_to_a_user_who_was_let_in_is_no_wrong_password() {
     let judged = |number, user, status| [answer(number, user, "a"), response(number, status, "")];
     let script = [(1, "ann", 200), (2, "ann", 403), (3, "bob", 403), (4, "bob", 403)];
-    let script = script.map(|(number, user, status)| judged(number, user, status)).concat();
+    let mut script = script.map(|(number, user, status)| judged(number, user, status)).concat();
+    script.insert(2, Step::Wait { milliseconds: 9_000_000 });
     check_both(&script, &["+ann", "-bob", "-bob"]);
 }
 

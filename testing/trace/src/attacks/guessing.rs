@@ -210,3 +210,16 @@ fn succeed(campaign: &mut Campaign, failures: usize, server: Addr, is_named: boo
     flow.close(campaign.out, Client);
     campaign.expect_at("guess_succeeded", format!("{client} {server}"), is_named.then_some(time));
 }
+
+/// One try at each account of a list, and the last gets in.
+pub fn stuffing(campaign: &mut Campaign, short: usize) {
+    let (door, pair) = (campaign.rng.pick(DOORS), (campaign.attacker(0), campaign.victim()));
+    let failures = FAILURES_BEFORE_SUCCESS - short;
+    let times = fail(campaign, failures, 1, |campaign, nth| (door, pair, user(campaign, nth)));
+    let (now, user) = (times.into_iter().max().unwrap_or_default(), user(campaign, failures));
+    let mut flow = knock(campaign, now + MILLISECOND, door, pair);
+    let time = door.try_once(&mut flow, campaign.out, &user, true);
+    flow.close(campaign.out, Client);
+    let subject = format!("{} {}", pair.0, pair.1);
+    campaign.expect_at("suspect_login", subject, (short == 0).then_some(time));
+}

@@ -82,6 +82,7 @@ const MEDIUM: &[Attack] = &[
     ("DNS tunnel with short labels", names::tunnel_with_short_labels),
     ("DNS tunnel without a domain", names::tunnel_without_domain),
     ("commands under decoys", guessing::under_decoys),
+    ("stolen credentials that work", guessing::stuffing),
 ];
 /// A full wave has this and its decoy where the rest of the trace is long enough.
 const SLOW: Attack = ("slow guessing", guessing::slowly);
