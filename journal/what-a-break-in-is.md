@@ -42,4 +42,5 @@ the test of a slow guesser with accounts of his own failed by one guess.
 ## An exemption that hid a fault
 The thinning test had been excused for junk on TLS ports. Without that, and with damaged replies added, 23 runs of 20,000 cases differed, all in
 `overlap_conflict`: junk had woken a reader in a stream that other taps do not ship. A conflict now needs a dialogue that began at its SYN or
-that the server takes part in. What is left is junk inside a hello that is spread over two taps, and only that event is excused there.
+that the server takes part in. What is left is junk inside a hello that is spread over two taps. Only that event is excused there, and
+2 cases in 20,000 still differ (seeds 10,798 and 17,127), under the limit that `docs/protocols.md` states for false starts.
