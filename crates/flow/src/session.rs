@@ -102,7 +102,8 @@ impl Session {
         let wait = match self.reason_to_hold(&header, packet.payload, reading) {
             Some(reason) => {
                 // Verdicts come from the server, so only its wait is worth keeping short.
-                let is_next = reason == Reason::Early && !from_client
+                let is_next = reason == Reason::Early
+                    && !from_client
                     && self.shown_to(from_client).is_some_and(|end| distance(end, header.seq) <= 0);
                 self.held.push(Segment { header, reason, captured: packet.payload.into() });
                 let delay = if is_next { limits.attempt.min(limits.hole) } else { limits.hole };
@@ -206,7 +207,10 @@ impl Session {
             Reason::InGap
         } else if !from_client && self.is_damaged(readers, credit) {
             Reason::Damaged
-        } else if from_client && credit.falls_short_of(self.trusted) && self.is_awaited(readers, false) {
+        } else if from_client
+            && credit.falls_short_of(self.trusted)
+            && self.is_awaited(readers, false)
+        {
             let is_outdone_by = |Segment { header: other, .. }: &Segment| {
                 other.from_client
                     && other.overlaps(header.seq, header.len)

@@ -158,7 +158,11 @@ impl Cleartext for Handshake {
     const LIMITS: Limits = Limits::MYSQL;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
-        if from_client { self.read_client(bytes) } else { self.read_server(bytes, context.is_one_way, emit) }
+        if from_client {
+            self.read_client(bytes)
+        } else {
+            self.read_server(bytes, context.is_one_way, emit)
+        }
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {

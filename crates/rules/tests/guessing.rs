@@ -5,7 +5,9 @@ mod common;
 use std::collections::HashMap;
 
 use common::{NOTHING, Run, addr, event, host, with_fields};
-use seine_model::EventKind::{self, LoginFailed, LoginRedirected, LoginSucceeded, LongSession, ShortSession};
+use seine_model::EventKind::{
+    self, LoginFailed, LoginRedirected, LoginSucceeded, LongSession, ShortSession,
+};
 use seine_model::{Addr, Event, SECOND, Time, Value};
 use seine_protocols::Service;
 use seine_rules::Keyed;
@@ -55,7 +57,9 @@ impl Logins {
             0..5 => &[2],
             5..10 => &[2, 3],
             10..14 => {
-                return [stale; 3].into_iter().for_each(|old| self.send(LoginFailed, pair, &user, old));
+                return [stale; 3]
+                    .into_iter()
+                    .for_each(|old| self.send(LoginFailed, pair, &user, old));
             }
             _ => &[],
         };
@@ -111,11 +115,19 @@ fn so_is_one_who_sprays() {
 #[test]
 fn no_crowd_pays_for_runs_of_guesses_however_they_are_shared_out() {
     let shapes = [(1, 20), (3, 7), (5, 4), (10, 2), (20, 1)];
-    for ((accounts, passwords), is_short) in shapes.into_iter().flat_map(|s| [(s, false), (s, true)]) {
+    for ((accounts, passwords), is_short) in
+        shapes.into_iter().flat_map(|s| [(s, false), (s, true)])
+    {
         let mut logins = Logins::new();
         for nth in 0..if is_short { 19 } else { accounts * passwords } {
-            (0..12).for_each(|n| logins.send(LoginSucceeded, (NAT, SERVER), &format!("{nth}.{n}"), 1));
-            logins.send(LoginFailed, (NAT, SERVER), &format!("victim{}", nth % accounts), 7 + nth / accounts);
+            (0..12)
+                .for_each(|n| logins.send(LoginSucceeded, (NAT, SERVER), &format!("{nth}.{n}"), 1));
+            logins.send(
+                LoginFailed,
+                (NAT, SERVER),
+                &format!("victim{}", nth % accounts),
+                7 + nth / accounts,
+            );
         }
         let expected: &[&str] = if is_short { &[] } else { &["password_guessing"] };
         assert_eq!(logins.rules(), expected, "{accounts} accounts");
@@ -126,7 +138,9 @@ fn no_crowd_pays_for_runs_of_guesses_however_they_are_shared_out() {
 fn nor_does_a_busy_server_for_one_password_from_many_clients() {
     let mut logins = Logins::new();
     for nth in 0..20 {
-        (0..12).for_each(|n| logins.send(LoginSucceeded, (host(n * 999), SERVER), &format!("{nth}.{n}"), 1));
+        (0..12).for_each(|n| {
+            logins.send(LoginSucceeded, (host(n * 999), SERVER), &format!("{nth}.{n}"), 1)
+        });
         logins.send(LoginFailed, (host(50_000 + nth * 256), SERVER), &format!("victim{nth}"), 7);
     }
     assert_eq!(logins.rules(), ["distributed_guessing"]);

@@ -69,8 +69,7 @@ fn nothing_excuses_guesses_in_one_connection_or_on_one_account() {
 #[test]
 fn a_client_pays_8_accounts_for_a_guess() {
     for (rule, limit) in [("password_guessing", 20), ("password_spraying", 25)] {
-        price(rule, limit, 8, 1)
-            .holds(&own_guess, &|run, nth| enter(run, CLIENT, nth));
+        price(rule, limit, 8, 1).holds(&own_guess, &|run, nth| enter(run, CLIENT, nth));
     }
 }
 

@@ -249,7 +249,8 @@ impl<'a> Model<'a> {
 
     /// Reads what can be read, after giving up on the first hole if `overdue`.
     fn read(&mut self, index: usize, up: bool, mut overdue: bool, moment: Moment) {
-        let Flow { streams, conversation, ends, number: flow, first_flags, heard_client, .. } = &mut self.flows[index];
+        let Flow { streams, conversation, ends, number: flow, first_flags, heard_client, .. } =
+            &mut self.flows[index];
         let is_one_way = *first_flags == Some(SYN | ACK) && !*heard_client;
         let context = seine_protocols::Context { is_one_way, ..Default::default() };
         let (stream, conversation) =
@@ -265,12 +266,8 @@ impl<'a> Model<'a> {
             }
             match byte {
                 None => conversation.gap(up, 1),
-                Some(byte) => conversation.data(
-                    self.readers,
-                    up,
-                    &[byte],
-                    context,
-                    &mut |mut found| {
+                Some(byte) => {
+                    conversation.data(self.readers, up, &[byte], context, &mut |mut found| {
                         if let EventData::LoginFailed { user, password, repeated, .. }
                         | EventData::LoginSucceeded { user, password, repeated, .. } =
                             &mut found.data
@@ -278,8 +275,10 @@ impl<'a> Model<'a> {
                             let key =
                                 (ends.client, ends.server, ends.zone, user.to_vec(), *password);
                             let last = self.credentials.insert(key, moment.time);
-                            *repeated = *password != Digest::UNKNOWN && last
-                                .is_some_and(|last| moment.time - last < self.limits.credentials);
+                            *repeated = *password != Digest::UNKNOWN
+                                && last.is_some_and(|last| {
+                                    moment.time - last < self.limits.credentials
+                                });
                         }
                         if let EventData::LoginSucceeded { user, routine, .. } = &mut found.data {
                             let key = (
@@ -302,8 +301,8 @@ impl<'a> Model<'a> {
                             data: found.data,
                         };
                         self.events.push(Seen { flow: *flow, ..Seen::of(&event) });
-                    },
-                ),
+                    })
+                }
             }
             stream.waiting.remove(&at);
             passed = at + 1;

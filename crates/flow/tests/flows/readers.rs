@@ -126,7 +126,8 @@ fn a_forbidden_call_is_a_guess_unless_its_user_was_let_in_by_any_flow() {
     let mut talk = Talk::new(seine_model::proto::UDP, 5060);
     for (nth, (user, status)) in (0..).zip([("ann", 200), ("ann", 403), ("bob", 403)]) {
         let head = format!("i: {nth}\r\nCSeq: 1 INVITE\r\n");
-        let call = format!("INVITE sip:a SIP/2.0\r\n{head}Authorization: Digest username={user}\r\n");
+        let call =
+            format!("INVITE sip:a SIP/2.0\r\n{head}Authorization: Digest username={user}\r\n");
         talk.at(nth * 900_000).send(UP, 0, 0, format!("{call}\r\n").as_bytes());
         talk.send(DOWN, 0, 0, format!("SIP/2.0 {status} x\r\n{head}\r\n").as_bytes());
     }

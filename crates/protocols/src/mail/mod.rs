@@ -44,7 +44,10 @@ fn is_verdict(is_ok: bool, text: &[u8]) -> bool {
     let says = |words: &[&str]| words.iter().any(|words| contains(text, words));
     match is_ok {
         true => says(&["logged in", "login", "authenticat", "[capability", "maildrop", "mailbox"]),
-        false => says(&["[auth", "authentication fail", "login fail", "password"]) && blames_credentials(text),
+        false => {
+            says(&["[auth", "authentication fail", "login fail", "password"])
+                && blames_credentials(text)
+        }
     }
 }
 

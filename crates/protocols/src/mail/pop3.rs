@@ -149,7 +149,8 @@ impl Cleartext for Session {
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {
         if !from_client {
             let line = self.replies.next(bytes, |_| USEFUL_TEXT_BYTES);
-            return line.map_or(Next::Cleartext, |line| self.reply(&line, context.is_one_way, emit));
+            return line
+                .map_or(Next::Cleartext, |line| self.reply(&line, context.is_one_way, emit));
         }
         if let Some(command) =
             self.commands.next(bytes, GRAMMAR, context.key, self.sasl.as_deref_mut())

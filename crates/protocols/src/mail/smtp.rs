@@ -98,12 +98,15 @@ impl Session {
     fn reply(&mut self, reply: Reply, is_one_way: bool, emit: Emit) -> Next {
         let (code, text) = (reply.code, reply.text());
         // An enhanced status code that starts with 4 is a temporary failure.
-        let is_verdict = code == 235 || code == 535 && blames_credentials(text) && !text.starts_with(b"4.");
+        let is_verdict =
+            code == 235 || code == 535 && blames_credentials(text) && !text.starts_with(b"4.");
         match (self.waiting.pop(), code) {
             (Some(Sent::Auth(credentials)), _) if is_verdict => {
                 emit(credentials.judged(Service::Smtp, code == 235));
             }
-            (None, _) if is_verdict && is_one_way => emit(Credentials::unseen(Service::Smtp, code == 235)),
+            (None, _) if is_verdict && is_one_way => {
+                emit(Credentials::unseen(Service::Smtp, code == 235))
+            }
             (Some(Sent::Data), 354) => self.start_message(),
             (Some(Sent::StartTls), 220) => return Next::Tls,
             _ => {}

@@ -52,7 +52,8 @@ impl Transactions {
     pub fn message(&mut self, forward: bool, head: Head, now: Time, emit: Emit) {
         let is_fresh = |time: Time| now.saturating_sub(time) < FRESH;
         self.nonces.retain(|nonce| is_fresh(nonce.time));
-        self.requests.retain(|each| each.judged.is_none_or(is_fresh) || !each.answer.user.is_empty());
+        self.requests
+            .retain(|each| each.judged.is_none_or(is_fresh) || !each.answer.user.is_empty());
         match (head.status, &head.credentials) {
             (None, Some(answer)) => self.request(forward, head.transaction, answer),
             (Some(status @ 200..), _) => self.response(forward, status, &head, now, emit),
