@@ -11,11 +11,12 @@ use serde::Serialize;
 
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::alert_log::AlertLog;
+use crate::alert_log::tests::alert;
 use crate::control::Control;
 use crate::group::state_machine::{Rejection, StateMachine};
 use crate::group::{Group, ReplicaEnv};
 use crate::journal::Journal;
-use crate::message::alert_log::Append;
+use crate::message::alert_log::{self, Append, Offer, Taken};
 use crate::message::control::{Claim, Request};
 use crate::message::ledger::Batch;
 use crate::message::map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Session, Shape, View};
@@ -121,17 +122,22 @@ fn a_reader_cannot_store_bytes_in_the_alert_log() {
 }
 
 #[test]
-fn only_the_store_takes_a_preview_and_only_from_its_reporters() {
-    let mut partition =
-        LoneReplica::new(GroupId::Partition(0), |view| Partition::new(0, &view.map.shape));
-    for role in Role::ALL {
-        let report = pack(&store::Command::Report(Report::default()));
-        partition.send(1, role, Path::Direct, Verb::Preview, report);
-        let is_refused = partition.answer.take().map(|answer| answer.is_err());
-        assert_eq!(is_refused, (role != Role::Worker).then_some(true), "{role}");
-    }
+fn the_alert_log_takes_each_key_once_and_only_from_a_keeper() {
     let mut log = LoneReplica::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
-    assert!(log.call(Role::Keeper, Path::Direct, Verb::Preview, pack(&Append::default())).is_err());
+    let mut offer = |role, subjects: &[&str]| {
+        let alerts = subjects.iter().map(|subject| alert("scan", "10.0.0.1", subject, &[]));
+        let offer = alert_log::Query::Offer(Offer { mark: 7, alerts: alerts.collect() });
+        let answer = log.call(role, Path::Direct, Verb::Query, pack(&offer)).ok()?;
+        Some(wire::unpack::<Taken>(&answer).unwrap().0)
+    };
+    for (subjects, len) in [(&["a", "b"][..], 2), (&["c", "b", "c", "a"], 3), (&["a"], 3)] {
+        assert_eq!(offer(Role::Keeper, subjects), Some(Taken { mark: 7, len }));
+    }
+    for role in Role::ALL {
+        assert_eq!(offer(role, &[]).is_some(), role == Role::Keeper);
+    }
+    let alerts = vec![alert("scan", "10.0.0.1", "a", &[])];
+    assert!(!log.command(Role::Keeper, &Append { offset: 3, saved_at: 0, alerts }, &[]));
 }
 
 #[test]

@@ -26,8 +26,8 @@ pub enum Bug {
     AlwaysBlind,
     /// A follower that has only logged goes on as if it had applied.
     SkipBacklog,
-    /// A worker node saves checkpoints whose output has only been previewed.
-    TrustPreviews,
+    /// A worker node saves checkpoints whose output is not yet committed.
+    CheckpointEarly,
 }
 
 thread_local! {

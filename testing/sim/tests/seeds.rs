@@ -115,8 +115,8 @@ fn a_follower_that_leads_without_applying_what_it_logged_is_caught() {
 
 /// A new leader then lacks a span that nobody can make again.
 #[test]
-fn a_checkpoint_after_output_that_is_only_previewed_is_caught() {
-    assert_caught(Bug::TrustPreviews, &[WRONG_ANSWERS, &[Promise::Converges]].concat());
+fn a_checkpoint_after_output_that_is_not_committed_is_caught() {
+    assert_caught(Bug::CheckpointEarly, &[WRONG_ANSWERS, &[Promise::Converges]].concat());
 }
 
 #[test]

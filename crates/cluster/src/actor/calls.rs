@@ -41,6 +41,10 @@ struct Call<T> {
 pub(crate) struct Answer(Result<Bytes, String>);
 
 impl Answer {
+    pub fn body(self) -> Result<Bytes, String> {
+        self.0
+    }
+
     pub fn read<R: DeserializeOwned>(self) -> Result<(R, Bytes), String> {
         wire::unpack(&self.0?).map_err(|error| format!("unreadable answer: {error}"))
     }
@@ -59,9 +63,6 @@ pub(crate) struct Calls<T> {
     leaders: BTreeMap<GroupId, Address>,
     relayed_until: BTreeMap<GroupId, Duration>,
     answered_at: BTreeMap<GroupId, Duration>,
-    /// Who has last answered for each group, unless that has since gone wrong, and the number of
-    /// the last preview to it.
-    trusted: BTreeMap<GroupId, (Address, u64)>,
     next_number: u64,
     open: BTreeMap<u64, Call<T>>,
     answers: VecDeque<(T, Answer)>,
@@ -77,7 +78,6 @@ impl<T> Calls<T> {
             leaders: BTreeMap::new(),
             relayed_until: BTreeMap::new(),
             answered_at: BTreeMap::new(),
-            trusted: BTreeMap::new(),
             next_number: nonce.wrapping_mul(GOLDEN_RATIO) >> 8,
             open: BTreeMap::new(),
             answers: VecDeque::new(),
@@ -98,21 +98,6 @@ impl<T> Calls<T> {
 
     pub fn query(&mut self, group: GroupId, body: Bytes, tag: T) {
         self.call(group, Verb::Query, vec![body], tag);
-    }
-
-    pub fn can_preview(&self, group: GroupId) -> bool {
-        self.trusted.contains_key(&group)
-    }
-
-    /// Sends once, and expects no answer. After a refusal, [`can_preview`](Self::can_preview) is
-    /// false until the group has answered a call.
-    pub fn preview(&mut self, group: GroupId, body: Vec<Bytes>, out: &mut dyn Outbox) {
-        let Some((leader, number)) = self.trusted.get_mut(&group) else { return };
-        self.next_number += 1;
-        *number = self.next_number;
-        let id = CallId { port: self.port, number: *number, attempt: 0, path: Path::Direct };
-        let frame = wire::frame(Port::Group(group), Kind::Request(Verb::Preview, id), body);
-        out.send(Peer::Keeper(leader.clone()), frame);
     }
 
     fn call(&mut self, group: GroupId, verb: Verb, body: Vec<Bytes>, tag: T) {
@@ -154,7 +139,6 @@ impl<T> Calls<T> {
             } => self.respond(now, id, response, body),
             Input::Lost(Peer::Keeper(address)) => {
                 self.leaders.retain(|_, leader| *leader != address);
-                self.trusted.retain(|_, (leader, _)| *leader != address);
                 for call in self.open.values_mut() {
                     if call.sent_to.as_ref() == Some(&address) {
                         call.due = call.due.min(now.uptime + PROBE_AGAIN_AFTER / 4);
@@ -166,9 +150,7 @@ impl<T> Calls<T> {
     }
 
     fn respond(&mut self, now: Now, id: CallId, response: Response, body: Bytes) {
-        let Some(call) = self.open.get_mut(&id.number) else {
-            return self.trusted.retain(|_, (_, preview)| *preview != id.number);
-        };
+        let Some(call) = self.open.get_mut(&id.number) else { return };
         if !matches!(response, Response::NotLeader { .. }) {
             self.answered_at.insert(call.group, now.uptime);
         }
@@ -193,9 +175,6 @@ impl<T> Calls<T> {
             }
         };
         let call = self.open.remove(&id.number).expect("it was just found");
-        let is_direct = (id.attempt, id.path) == (call.attempt, Path::Direct);
-        self.trusted.remove(&call.group);
-        self.trusted.extend(call.sent_to.filter(|_| is_direct).map(|to| (call.group, (to, 0))));
         self.answers.push_back((call.tag, Answer(answer)));
     }
 

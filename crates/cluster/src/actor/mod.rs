@@ -1,7 +1,6 @@
 //! What every part of the cluster is: input and time go in, and frames come out.
 
 pub(crate) mod calls;
-pub(crate) mod previews;
 pub(crate) mod subscription;
 pub(crate) mod vitals;
 

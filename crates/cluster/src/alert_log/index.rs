@@ -122,8 +122,10 @@ impl Index {
         }) as u32
     }
 
-    pub fn forget_before(&mut self, offset: u64) {
-        while self.blocks.pop_front_if(|first| first.offsets.end <= offset).is_some() {}
+    /// Returns whether a block went.
+    pub fn forget_before(&mut self, offset: u64) -> bool {
+        let old = self.blocks.partition_point(|block| block.offsets.end <= offset);
+        self.blocks.drain(..old).len() > 0
     }
 
     pub fn has_rule(&self, rule: &str) -> bool {

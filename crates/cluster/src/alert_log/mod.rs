@@ -1,23 +1,26 @@
-//! The saved alerts. The central partition numbers them, the same on every replica, so the log
-//! takes each offset once and a repeat cannot get in.
+//! The saved alerts. The leader appends an offered alert only if the log does not have its key, and
+//! only once its own earlier entries are applied. So the log has no key twice, however often and in
+//! whatever order alerts are offered, and whichever rules or build raised them.
 
 mod entry;
 mod index;
+mod keys;
 mod postings;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_model::Role;
+use seine_model::{Alert, Role, Time};
 
 use self::entry::Entry;
 use self::index::{Index, Slot};
+use self::keys::Keys;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
-use crate::message::alert_log::{Append, Page, SavedAlert};
+use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
 use crate::message::map::Shape;
 use crate::message::search::{Search, Want};
 use crate::message::stored;
@@ -30,10 +33,12 @@ const STEP_WORK: usize = 4_096;
 /// To fetch this much of an entry costs about as much as to decode an alert.
 const BYTES_PER_WORK: usize = 1_024;
 
-/// Where an entry's new alerts start.
+/// An entry's new alerts.
 struct Run {
     offset: u64,
     index: u64,
+    times: RangeInclusive<Time>,
+    oldest_window_s: u64,
 }
 
 pub(crate) struct AlertLog {
@@ -41,19 +46,70 @@ pub(crate) struct AlertLog {
     len: u64,
     runs: VecDeque<Run>,
     index: Index,
+    keys: Keys,
 }
 
-/// Readers at the end of the log, with what they want and when to tell them "nothing yet".
 #[derive(Default)]
-pub(crate) struct WaitingReaders(Vec<(Caller, Search, Duration)>);
+pub(crate) struct Leader {
+    offers: VecDeque<(Caller, Offer)>,
+    /// Those at the end of the log, with what they want and when to tell them "nothing yet".
+    readers: Vec<(Caller, Search, Duration)>,
+}
 
 impl AlertLog {
     pub fn new(shape: &Shape) -> Self {
-        Self { retain: shape.retain_alerts, len: 0, runs: VecDeque::new(), index: Index::default() }
+        let (retain, keys) = (shape.retain_alerts, Keys::new(shape.secret));
+        Self { retain, len: 0, runs: VecDeque::new(), index: Index::default(), keys }
     }
 
     fn kept(&self) -> Range<u64> {
         self.runs.front().map_or(self.len, |run| run.offset)..self.len
+    }
+
+    /// The first of each key that the log lacks. What is older than all that retention has left was
+    /// saved and dropped, since alerts are raised in order of time.
+    fn new_among(&self, alerts: &[Alert]) -> Vec<Alert> {
+        let first = self.runs.front().filter(|run| run.offset > 0);
+        let (since, mut seen) = (first.map_or(0, |run| *run.times.start()), BTreeSet::new());
+        let is_new = |alert: &&Alert| {
+            alert.time >= since && !self.keys.has(alert) && seen.insert(self.keys.of(alert))
+        };
+        alerts.iter().filter(is_new).cloned().collect()
+    }
+
+    fn take_offers(&self, offers: &mut VecDeque<(Caller, Offer)>, context: &mut Context) {
+        while let Some((caller, offer)) = offers.front().filter(|_| context.settled) {
+            let alerts = self.new_among(&offer.alerts);
+            if !alerts.is_empty() {
+                let saved_at = context.now.wall;
+                return context.propose(&Append { offset: self.len, saved_at, alerts });
+            }
+            context.answer(*caller, &Taken { mark: offer.mark, len: self.len }, Vec::new());
+            offers.pop_front();
+        }
+    }
+
+    fn push(&mut self, index: u64, alerts: &[Alert]) {
+        let (Some(first), Some(last)) = (alerts.first(), alerts.last()) else { return };
+        let oldest_window_s = alerts.iter().fold(u64::MAX, |at, it| at.min(it.window_start_s));
+        let times = first.time..=last.time;
+        self.runs.push_back(Run { offset: self.len, index, times, oldest_window_s });
+        self.index.extend(self.len, alerts);
+        alerts.iter().for_each(|alert| self.keys.add(alert));
+        self.len += alerts.len() as u64;
+    }
+
+    /// Retention cuts only between two instants, so that a time tells what it has dropped.
+    fn drop_oldest(&mut self, retain: u64) {
+        let keep_from = self.len.saturating_sub(retain);
+        let spare = self.runs.partition_point(|run| run.offset <= keep_from);
+        let is_cut = |&nth: &usize| self.runs[nth - 1].times.end() < self.runs[nth].times.start();
+        let Some(first) = (1..spare).rfind(is_cut) else { return };
+        self.runs.drain(..first);
+        if self.index.forget_before(self.kept().start) {
+            let oldest = self.runs.iter().map(|run| run.oldest_window_s).min();
+            self.keys.forget_windows_before(oldest.unwrap_or(0));
+        }
     }
 
     /// A page that settles nothing.
@@ -146,52 +202,54 @@ fn may_read(role: Role) -> bool {
 
 impl StateMachine for AlertLog {
     type Command = Append;
-    type Query = Search;
-    type Leader = WaitingReaders;
+    type Query = Query;
+    type Leader = Leader;
 
     const TAKES_BULK: bool = false;
 
     fn permits_command(role: Role, append: &Append) -> bool {
-        role == Role::Keeper || append.alerts.is_empty() && may_read(role)
+        append.alerts.is_empty() && may_read(role)
     }
 
-    fn permits_query(role: Role, _: &Search) -> bool {
-        may_read(role)
+    fn permits_query(role: Role, query: &Query) -> bool {
+        match query {
+            Query::Search(_) => may_read(role),
+            Query::Offer(_) => role == Role::Keeper,
+        }
     }
 
     fn apply(&mut self, index: u64, append: Append, _: Bytes) -> Result<Bytes, Rejection> {
-        let end = append.offset.saturating_add(append.alerts.len() as u64);
-        if append.offset <= self.len && self.len < end {
-            self.runs.push_back(Run { offset: self.len, index });
-            self.index.extend(self.len, &append.alerts[(self.len - append.offset) as usize..]);
-            self.len = end;
-            let keep_from = self.retain.map_or(0, |retain| self.len.saturating_sub(retain));
-            while self.runs.get(1).is_some_and(|second| second.offset <= keep_from) {
-                self.runs.pop_front();
-            }
-            self.index.forget_before(self.kept().start);
+        // Before format 4, an entry could begin with alerts that the log already had.
+        let repeated = self.len.checked_sub(append.offset).map(|count| count as usize);
+        self.push(index, repeated.and_then(|count| append.alerts.get(count..)).unwrap_or(&[]));
+        if let Some(retain) = self.retain {
+            self.drop_oldest(retain);
         }
         Ok(pack(&self.len))
     }
 
     fn query(
         &mut self,
-        readers: &mut WaitingReaders,
+        leader: &mut Leader,
         context: &mut Context,
         caller: Caller,
-        search: Search,
+        query: Query,
     ) -> Result<(), Rejection> {
-        readers.0.push((caller, search, context.now.uptime + POLL_FOR));
+        match query {
+            Query::Search(it) => leader.readers.push((caller, it, context.now.uptime + POLL_FOR)),
+            Query::Offer(offer) => leader.offers.push_back((caller, offer)),
+        }
         Ok(())
     }
 
-    fn lead(&mut self, readers: &mut WaitingReaders, context: &mut Context) -> Duration {
+    fn lead(&mut self, Leader { offers, readers }: &mut Leader, context: &mut Context) -> Duration {
+        self.take_offers(offers, context);
         let now = context.now.uptime;
         let is_due = |(_, search, until): &mut (Caller, Search, Duration)| {
             let waits = search.want == Want::OldestFirst && !search.offsets.is_empty();
             !waits || search.offsets.start < self.len || *until <= now
         };
-        for (caller, search, _) in readers.0.extract_if(.., is_due) {
+        for (caller, search, _) in readers.extract_if(.., is_due) {
             let page = self.step(&search, &mut |index| Ok(context.replica.read(index)?));
             let page = page.unwrap_or_else(|Rejection(error)| {
                 tracing::error!(error, "saved alerts are unreadable here until they are repaired");
@@ -199,7 +257,7 @@ impl StateMachine for AlertLog {
             });
             context.answer(caller, &page, Vec::new());
         }
-        readers.0.iter().map(|(_, _, until)| *until).min().unwrap_or(Duration::MAX)
+        readers.iter().map(|(_, _, until)| *until).min().unwrap_or(Duration::MAX)
     }
 
     fn snapshot(&self) -> Bytes {
@@ -209,6 +267,7 @@ impl StateMachine for AlertLog {
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         (self.len, self.runs) = (stored::load(&snapshot)?.0, VecDeque::new());
         self.index = Index::default();
+        self.keys.clear();
         Ok(())
     }
 

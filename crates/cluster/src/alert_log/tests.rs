@@ -7,7 +7,7 @@ use seine_model::{Alert, Endpoints};
 use super::*;
 use crate::message::search::{Filter, Subject};
 
-fn alert(rule: &str, client: &str, subject: &str, evidence: &[(&str, &str)]) -> Alert {
+pub fn alert(rule: &str, client: &str, subject: &str, evidence: &[(&str, &str)]) -> Alert {
     let [client, server] = [client, "198.51.100.1"].map(|it| it.parse::<IpAddr>().unwrap().into());
     Alert {
         time: 0,
@@ -33,7 +33,7 @@ struct Log {
 
 impl Log {
     fn new(retain: Option<u64>) -> Self {
-        let machine = AlertLog { retain, len: 0, runs: VecDeque::new(), index: Index::default() };
+        let machine = AlertLog::new(&Shape { retain_alerts: retain, ..Shape::smallest() });
         Self { machine, entries: Vec::new(), alerts: Vec::new() }
     }
 
@@ -195,4 +195,39 @@ fn a_search_reads_only_the_entries_that_hold_what_it_wants() {
     assert_eq!(reads(Filter { since: Some(36), ..Filter::default() }), 4);
     assert_eq!(reads(Filter { rules: vec!["guess".into()], ..naming("victim") }), 0);
     assert_eq!(log.search(Search { want: Want::Counts, ..Search::all_from(0) }).2, 0);
+}
+
+#[test]
+fn a_key_is_its_rule_subject_zone_and_window_and_nothing_else() {
+    let (mut log, saved) = (Log::new(None), alert("scan", "10.0.0.1", "a", &[]));
+    log.append(0, [saved.clone()]);
+    let is_new = |change: fn(&mut Alert)| {
+        let mut offered = saved.clone();
+        change(&mut offered);
+        !log.machine.new_among(&[offered]).is_empty()
+    };
+    assert!(is_new(|it| it.rule.push('s')) && is_new(|it| it.subject.push('s')));
+    assert!(is_new(|it| it.endpoints.zone = 1) && is_new(|it| it.window_start_s = 60));
+    assert!(!is_new(|it| (it.time, it.revision, it.endpoints.client_port) = (9, 9, 9)));
+}
+
+#[test]
+fn what_retention_has_dropped_is_not_taken_again_even_after_a_restart() {
+    let nth = |nth: u64| {
+        let time = nth / 150;
+        Alert { time, window_start_s: time, ..alert("scan", "10.0.0.1", &nth.to_string(), &[]) }
+    };
+    let mut log = Log::new(Some(50));
+    for first in (0..9_000).step_by(100) {
+        log.append(0, (first..first + 100).map(nth));
+        let (kept, mut restarted) = (log.machine.kept(), Log::new(Some(50)).machine);
+        assert!(kept.end - kept.start <= 300);
+        restarted.restore(pack(&kept.start)).unwrap();
+        restarted.push(0, &log.alerts[kept.start as usize..]);
+        let offered = Vec::from_iter((kept.end.saturating_sub(900)..=kept.end).map(nth));
+        for machine in [&log.machine, &restarted] {
+            assert_eq!(machine.new_among(&offered), [nth(kept.end)]);
+        }
+    }
+    assert!(!log.machine.keys.has(&nth(0)));
 }

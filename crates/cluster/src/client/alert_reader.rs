@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
-use crate::message::alert_log::{Append, Page};
+use crate::message::alert_log::{Append, Page, Query};
 use crate::message::map::{Address, GroupId};
 use crate::message::search::{Search, Want};
 use crate::message::watch::Watcher;
@@ -106,7 +106,8 @@ impl Actor for AlertReader {
                     ReaderTag::Length,
                 );
             } else if !self.has_asked_all() {
-                self.calls.query(GroupId::AlertLog, pack(&self.search), ReaderTag::Page);
+                let search = pack(&Query::Search(self.search.clone()));
+                self.calls.query(GroupId::AlertLog, search, ReaderTag::Page);
             }
         }
         self.calls.drive(now, out)

@@ -79,7 +79,7 @@ impl Leader {
             && (knows_time || !control.progress.iter().any(is_open_tap));
         let informed_at =
             context.since + if has_totals { Self::INFORMED_AFTER } else { Self::TOTALS_AFTER };
-        // A store that also has a new leader is behind until previews have been sent again.
+        // A store that also has a new leader is behind until it has applied its log.
         let first_horizon = *self.first_horizon.get_or_insert(control.horizon);
         let has_heard = has_totals
             && self.sources.saved.until >= first_horizon

@@ -10,8 +10,8 @@ use crate::message::tuning::ms;
 use crate::message::wire::Port;
 
 const LONGEST_WAIT: Duration = ms(16);
-/// A caller is waited for if it has sent a command this lately. Workers commit every two seconds.
-const EXPECTED_FOR: Duration = ms(2_500);
+/// A caller is waited for if it has sent a command this lately.
+const EXPECTED_FOR: Duration = ms(500);
 
 type Sender = (ConnectionId, Port);
 
@@ -53,6 +53,6 @@ mod tests {
         assert_eq!([add(0, 1), add(1, 2), add(2, 1)], [None, Some(17), None]);
         assert_eq!([add(200, 2), add(205, 2), add(206, 1)], [Some(216), Some(216), None]);
         assert_eq!([add(400, 1), add(416, 1)], [Some(416), None]);
-        assert_eq!(add(2_800, 1), None, "the other has gone");
+        assert_eq!(add(900, 1), None, "the other has gone");
     }
 }

@@ -189,7 +189,7 @@ impl<M: StateMachine> Open<M> {
     fn lead(&mut self, env: &ReplicaEnv, now: Now, out: &mut dyn Outbox) -> Duration {
         let Some(term) = &mut self.term else { return Duration::MAX };
         while let Some((tag, answer)) = term.calls.poll_answer() {
-            match answer.value() {
+            match answer.body() {
                 Ok(forwarded) if tag == LeaderTag::Forward => term.forwarded = forwarded,
                 Err(error) if tag == LeaderTag::Forward => tracing::error!(error, "not forwarded"),
                 _ => {}

@@ -153,12 +153,6 @@ impl<M: StateMachine> Open<M> {
                     Ok(())
                 })
             }
-            Verb::Preview => {
-                wire::unpack(&body).map_err(Rejection::from).and_then(|(command, bulk)| {
-                    M::permits_command(role, &command).then_some(()).ok_or_else(forbidden)?;
-                    self.machine.preview(command, bulk)
-                })
-            }
             Verb::Query => wire::unpack(&body).map_err(Rejection::from).and_then(|(query, _)| {
                 M::permits_query(role, &query).then_some(()).ok_or_else(forbidden)?;
                 term.waiting.hold(caller);

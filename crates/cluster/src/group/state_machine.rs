@@ -49,12 +49,6 @@ pub(crate) trait StateMachine: Send + 'static {
         bulk: Bytes,
     ) -> Result<Bytes, Rejection>;
 
-    /// Applies a command on the leader alone, ahead of the log. That is only sound where the state
-    /// is a function of what all commands say, however often and early they come.
-    fn preview(&mut self, _: Self::Command, _bulk: Bytes) -> Result<(), Rejection> {
-        Err(WireError::Malformed.into())
-    }
-
     /// Does a piece of the work that the last command left, so that a long job holds up no
     /// heartbeat. No command is applied until it returns false.
     fn work(&mut self) -> bool {
@@ -166,10 +160,9 @@ pub(crate) struct Context<'a> {
     pub view: &'a View,
     /// When this leader's term began.
     pub since: Duration,
-    /// The answer to the last [`LeaderTag::Forward`], a count or time that is now safe downstream.
-    pub forwarded: u64,
     /// Whether all that this leader has proposed is applied.
     pub settled: bool,
+    pub(crate) forwarded: &'a Bytes,
     pub(crate) proposed: &'a mut u64,
     pub(crate) replica: &'a mut Replica,
     pub(crate) waiting: &'a mut Waiting,
@@ -204,6 +197,11 @@ impl Context<'_> {
 
     pub fn forward(&mut self, group: GroupId, body: Vec<Bytes>) {
         self.calls.command(group, body, LeaderTag::Forward);
+    }
+
+    /// The answer to this term's last [`LeaderTag::Forward`], which says what is safe downstream.
+    pub fn forwarded<T: DeserializeOwned>(&self) -> Option<T> {
+        wire::unpack(self.forwarded).ok().map(|(answer, _)| answer)
     }
 }
 

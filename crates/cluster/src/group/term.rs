@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use seine_model::GOLDEN_RATIO;
 use seine_replica::Replica;
 
@@ -22,7 +23,7 @@ pub(super) struct Term<M: StateMachine> {
     pub proposers: BTreeMap<u64, Caller>,
     pub proposed: u64,
     pub group_commit: GroupCommit,
-    pub forwarded: u64,
+    pub forwarded: Bytes,
     pub calls: Calls<LeaderTag>,
     pub health_at: Duration,
 }
@@ -40,7 +41,7 @@ impl<M: StateMachine> Term<M> {
             proposers: BTreeMap::new(),
             proposed: 0,
             group_commit: GroupCommit::default(),
-            forwarded: 0,
+            forwarded: Bytes::new(),
             calls,
             health_at: now.uptime,
         }
@@ -58,7 +59,7 @@ impl<M: StateMachine> Term<M> {
             now,
             view: &env.view,
             since: self.since,
-            forwarded: self.forwarded,
+            forwarded: &self.forwarded,
             settled: self.proposed <= applied,
             proposed: &mut self.proposed,
             replica,

@@ -6,6 +6,8 @@ use std::ops::Range;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::search::Search;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedAlert {
     pub offset: u64,
@@ -34,7 +36,30 @@ pub struct Page {
     pub unseen_rules: Vec<String>,
 }
 
-/// Answered with the log's length. With no alerts, it asks for that length through a quorum.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Query {
+    /// Answered with a [`Page`].
+    Search(Search),
+    /// Answered with [`Taken`], once the log has the key of each alert.
+    Offer(Offer),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    /// The caller's own note of how far it has got.
+    pub mark: u64,
+    pub alerts: Vec<Alert>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Taken {
+    pub mark: u64,
+    /// Of the log.
+    pub len: u64,
+}
+
+/// An entry of the log, which its leader makes of the offered alerts that are new. A caller sends one
+/// with no alerts, to learn the log's length through a quorum.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Append {
     pub offset: u64,

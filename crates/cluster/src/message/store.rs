@@ -12,8 +12,9 @@ use crate::message::wire::WireError;
 pub(crate) enum Command {
     /// Followed by its updates. Answered with the time that its inputs have now reached.
     Report(Report),
-    /// Output before this time or offset is committed downstream, and can be dropped.
-    Forwarded(u64),
+    /// Output before this time is committed downstream, and can be dropped. Before format 4 the
+    /// central partition had a count of alerts here, which as a time drops nothing.
+    Forwarded(Time),
 }
 
 impl Command {
@@ -25,12 +26,6 @@ impl Command {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub spans: Vec<Span>,
-}
-
-impl Report {
-    pub fn end(&self) -> Time {
-        self.spans.iter().map(|span| span.to).max().unwrap_or(0)
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

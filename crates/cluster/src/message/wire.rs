@@ -103,9 +103,6 @@ pub(crate) enum Verb {
     /// Asks a keeper or a replica about itself, whoever leads. The body lists the keepers that an
     /// operator presumes lost.
     Inspect,
-    /// A command that will be sent again later. The leader applies it without logging it, and
-    /// answers only if it cannot.
-    Preview,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,30 +8,27 @@ use seine_model::{Alert, Role};
 use super::Releaser;
 use super::merge::{Merge, tier};
 use crate::group::state_machine::{Caller, Context, LeaderTag, Notifier, Rejection, StateMachine};
-use crate::message::alert_log::Append;
+use crate::message::alert_log::{Offer, Query, Taken};
 use crate::message::control::{Note, Saved};
 use crate::message::map::{GroupId, Shape};
 use crate::message::store::Command;
 use crate::message::wire::pack;
 
-const APPEND_ALERTS: usize = 2_048;
+const OFFER_ALERTS: usize = 2_048;
 
 tier!(seine_rules::Central => Vec<Alert>);
 
 pub(crate) struct Central {
     merge: Merge<seine_rules::Central>,
-    /// Alerts that the log may not have yet, from `offset` on.
+    /// Alerts that the log may not have yet.
     held: Vec<Alert>,
-    offset: u64,
+    /// How many were held before them. Only a leader's marks count from this, so replicas may differ.
+    dropped: u64,
 }
 
 impl Central {
     pub fn new(shape: &Shape) -> Self {
-        Self { merge: Merge::new(shape.partitions, &shape.tuning), held: Vec::new(), offset: 0 }
-    }
-
-    fn held_before(&self, offset: u64) -> usize {
-        (offset.saturating_sub(self.offset) as usize).min(self.held.len())
+        Self { merge: Merge::new(shape.partitions, &shape.tuning), held: Vec::new(), dropped: 0 }
     }
 }
 
@@ -53,23 +50,15 @@ impl StateMachine for Central {
 
     fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
         match command {
-            Command::Report(report) => {
-                // Its input may have got further by previews, which are not safe.
-                let end = report.end();
-                Ok(pack(&self.merge.take(report, bulk)?.min(end)))
-            }
-            Command::Forwarded(offset) => {
-                let done = self.held_before(offset);
+            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
+            Command::Forwarded(until) => {
+                let done = self.held.partition_point(|alert| alert.time < until);
                 self.held.drain(..done);
-                self.offset += done as u64;
+                self.dropped += done as u64;
                 self.merge.forget_rules_before(self.merge.applied());
                 Ok(pack(&()))
             }
         }
-    }
-
-    fn preview(&mut self, command: Command, bulk: Bytes) -> Result<(), Rejection> {
-        self.apply(0, command, bulk).map(drop)
     }
 
     fn work(&mut self) -> bool {
@@ -87,25 +76,25 @@ impl StateMachine for Central {
     }
 
     fn lead(&mut self, (releaser, notifier): &mut Self::Leader, context: &mut Context) -> Duration {
-        let saved = self.held_before(context.forwarded);
-        let (offset, unsaved) = (self.offset + saved as u64, &self.held[saved..]);
-        if !unsaved.is_empty() && !context.is_running(LeaderTag::Forward) {
-            let alerts = unsaved.iter().take(APPEND_ALERTS).cloned().collect();
-            let append = Append { offset, saved_at: context.now.wall, alerts };
-            context.forward(GroupId::AlertLog, vec![pack(&append)]);
+        let taken: Option<Taken> = context.forwarded();
+        let saved = taken.map_or(0, |taken| taken.mark.saturating_sub(self.dropped) as usize);
+        let (saved, unsaved) = self.held.split_at(saved.min(self.held.len()));
+        // A new leader makes an offer even with no alerts, to learn the log's length.
+        if (taken.is_none() || !unsaved.is_empty()) && !context.is_running(LeaderTag::Forward) {
+            let alerts = Vec::from_iter(unsaved.iter().take(OFFER_ALERTS).cloned());
+            let mark = self.dropped + (saved.len() + alerts.len()) as u64;
+            let offer = pack(&Query::Offer(Offer { mark, alerts }));
+            context.calls.query(GroupId::AlertLog, offer, LeaderTag::Forward);
         }
-        releaser.release(context, saved);
-        // Until the log has answered, a new leader would take saved alerts for unsaved ones.
-        if context.forwarded == 0 && !unsaved.is_empty() {
-            return Duration::MAX;
-        }
+        let Some(Taken { len: alerts, .. }) = taken else { return Duration::MAX };
         let until = unsaved.first().map_or(self.merge.applied(), |alert| alert.time);
+        releaser.release(context, saved.partition_point(|alert| alert.time < until), until);
         let (tally, partition_bytes) = (self.merge.tally(), self.merge.store_bytes_by_input());
-        notifier.tell(context, Note::Saved(Saved { until, alerts: offset, tally, partition_bytes }))
+        notifier.tell(context, Note::Saved(Saved { until, alerts, tally, partition_bytes }))
     }
 
     fn snapshot(&self) -> Bytes {
-        self.merge.snapshot(&(self.offset, &self.held))
+        self.merge.snapshot(&(self.dropped, &self.held))
     }
 
     fn snapshot_bytes_hint(&self) -> u64 {
@@ -113,7 +102,7 @@ impl StateMachine for Central {
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
-        (self.offset, self.held) = self.merge.restore(&snapshot)?;
+        (self.dropped, self.held) = self.merge.restore(&snapshot)?;
         Ok(())
     }
 }

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Releaser;
 use super::merge::{Merge, tier};
-use crate::actor::previews::Previews;
 use crate::group::state_machine::{Caller, Context, LeaderTag, Rejection, StateMachine};
 use crate::message::map::{GroupId, Shape};
 use crate::message::store::{Command, Report, Span, write_update};
@@ -44,12 +43,6 @@ pub(crate) struct Partition {
     held: Unforwarded,
 }
 
-#[derive(Default)]
-pub(crate) struct Leader {
-    releaser: Releaser,
-    previews: Previews,
-}
-
 impl Partition {
     pub fn new(number: u16, shape: &Shape) -> Self {
         Self {
@@ -59,25 +52,7 @@ impl Partition {
         }
     }
 
-    /// Returns whether nothing has to be committed now.
-    fn preview_from(&self, from: Time, previews: &mut Previews, context: &mut Context) -> bool {
-        let (from, to) = (previews.until.unwrap_or(from), self.merge.applied());
-        if from >= to {
-            return context.now.uptime < previews.due();
-        }
-        let new = self.held.updates.iter().rev().take_while(|(order, _)| order.moment.time >= from);
-        let bytes = new.map(|(order, update)| size_of_val(order) + update.len()).sum();
-        let is_allowed = previews.allow(context.now, context.view, from..to, bytes);
-        if is_allowed {
-            let (report, to) = self.report_from(from);
-            context.calls.preview(GroupId::Central, report, context.out);
-            previews.add(context.now, to);
-        }
-        is_allowed
-    }
-
-    /// Also returns where the report ends.
-    fn report_from(&self, from: Time) -> (Vec<Bytes>, Time) {
+    fn report_from(&self, from: Time) -> Vec<Bytes> {
         let (mut to, mut updates, mut last) = (self.merge.applied(), Vec::new(), from);
         let first = self.held.updates.partition_point(|(order, _)| order.moment.time < from);
         for (order, update) in self.held.updates.range(first..) {
@@ -96,14 +71,14 @@ impl Partition {
             tallies: vec![(self.number, self.merge.tally())],
             rules: rules.map(|(from, rules)| (*from, rules.clone())).collect(),
         };
-        (vec![pack(&Command::Report(Report { spans: vec![span] })), updates.into()], to)
+        vec![pack(&Command::Report(Report { spans: vec![span] })), updates.into()]
     }
 }
 
 impl StateMachine for Partition {
     type Command = Command;
     type Query = ();
-    type Leader = Leader;
+    type Leader = Releaser;
 
     const GROUP_COMMIT: bool = true;
     const IS_COSTLY: bool = true;
@@ -131,17 +106,13 @@ impl StateMachine for Partition {
         }
     }
 
-    fn preview(&mut self, command: Command, bulk: Bytes) -> Result<(), Rejection> {
-        self.apply(0, command, bulk).map(drop)
-    }
-
     fn work(&mut self) -> bool {
         self.merge.work(&mut self.held)
     }
 
     fn query(
         &mut self,
-        _: &mut Leader,
+        _: &mut Releaser,
         _: &mut Context,
         _: Caller,
         (): (),
@@ -149,24 +120,15 @@ impl StateMachine for Partition {
         Ok(())
     }
 
-    fn lead(
-        &mut self,
-        Leader { releaser, previews }: &mut Leader,
-        context: &mut Context,
-    ) -> Duration {
-        let from = self.held.from.max(context.forwarded);
-        if from < self.merge.applied()
-            && !context.is_running(LeaderTag::Forward)
-            && !(context.calls.can_preview(GroupId::Central)
-                && self.preview_from(from, previews, context))
-        {
-            context.forward(GroupId::Central, self.report_from(from).0);
-            previews.commit(context.now);
+    fn lead(&mut self, releaser: &mut Releaser, context: &mut Context) -> Duration {
+        let until = context.forwarded().unwrap_or(0);
+        let from = self.held.from.max(until);
+        if from < self.merge.applied() && !context.is_running(LeaderTag::Forward) {
+            context.forward(GroupId::Central, self.report_from(from));
         }
-        let is_forwarded = |(order, _): &(Order, _)| order.moment.time < context.forwarded;
-        let forwarded = self.held.updates.partition_point(is_forwarded);
-        releaser.release(context, forwarded);
-        previews.due()
+        let forwarded = self.held.updates.partition_point(|(order, _)| order.moment.time < until);
+        releaser.release(context, forwarded, until);
+        Duration::MAX
     }
 
     fn snapshot(&self) -> Bytes {

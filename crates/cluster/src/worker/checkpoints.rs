@@ -79,11 +79,6 @@ impl Checkpointer {
         }
     }
 
-    /// How many rounds the present batch waits for.
-    pub fn awaited_rounds(&self) -> u64 {
-        if self.batch.is_empty() { 0 } else { self.rounds }
-    }
-
     fn take_batch(&mut self, now: Now, view: &View, slots: &Slots, meter: &Meter) {
         let is_routine = |slot: &Slot| {
             self.next_at <= now.uptime

@@ -280,10 +280,8 @@ impl WorkerNode {
         let Some(view) = self.control.view.clone() else { return Ok(false) };
         self.fetch_missing(&view);
         let mut ran = false;
-        if self.reports.is_full(&view.map.shape.tuning) {
-            // An acknowledgement may have come, and no later input need follow it.
-            self.send_reports(now, &view, out);
-        }
+        // An acknowledgement may have come that makes room for a round.
+        self.reports.send(&mut self.calls);
         if let Some(from) = self.time() {
             self.feed.pull(
                 now.uptime,
@@ -297,7 +295,7 @@ impl WorkerNode {
             self.calls.drive(now, out);
             ran = !self.reports.is_full(&view.map.shape.tuning) && self.run_round(&view, from)?;
         }
-        self.send_reports(now, &view, out);
+        self.reports.send(&mut self.calls);
         self.checkpointer.tend(
             now,
             &view,
@@ -306,12 +304,7 @@ impl WorkerNode {
             &self.reports,
             &mut self.calls,
         );
-        self.send_reports(now, &view, out);
         Ok(ran)
-    }
-
-    fn send_reports(&mut self, now: Now, view: &View, out: &mut dyn Outbox) {
-        self.reports.send(now, view, self.checkpointer.awaited_rounds(), &mut self.calls, out);
     }
 
     /// Renews the watch, early if control is waiting for something that has happened.
@@ -401,8 +394,7 @@ impl Actor for WorkerNode {
             self.start_over(now, rejection);
             false
         });
-        let due =
-            self.calls.drive(now, out).min(self.checkpointer.due(now)).min(self.reports.due());
+        let due = self.calls.drive(now, out).min(self.checkpointer.due(now));
         if ran { now.uptime } else { due }
     }
 }

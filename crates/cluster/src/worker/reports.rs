@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use seine_model::Time;
@@ -11,14 +10,10 @@ use seine_rules::RuleSet;
 use super::WorkerTag;
 use super::slot::Slot;
 use crate::actor::calls::Calls;
-use crate::actor::previews::Previews;
-use crate::actor::{Now, Outbox};
-use crate::message::map::{GroupId, View};
+use crate::message::map::GroupId;
 use crate::message::store::{Command, Report, Span};
 use crate::message::tuning::Tuning;
 use crate::message::wire::pack;
-#[cfg(feature = "planted-bugs")]
-use crate::planted::Bug;
 
 /// A report ends with the span that passes this size.
 const REPORT_BYTES: usize = 8 << 20;
@@ -30,50 +25,24 @@ const MAX_UNSENT_PIECES: u64 = 64;
 struct Link {
     /// In no command so far, each with its round.
     unsent: VecDeque<(u64, Span, Bytes)>,
-    /// How many of them have been previewed.
-    previewed: usize,
-    previews: Previews,
     /// The first round of the report that is on its way.
     sending: Option<u64>,
 }
 
 impl Link {
-    /// Returns whether nothing has to be committed now.
-    fn preview(&mut self, now: Now, view: &View, send: impl FnOnce(Vec<Bytes>)) -> bool {
-        let new = self.unsent.range(self.previewed..);
-        let Some(from) = new.clone().map(|(_, span, _)| span.from).min() else {
-            return now.uptime < self.previews.due();
-        };
-        let to = new.clone().fold(from, |to, (_, span, _)| to.max(span.to));
-        let bytes = new.clone().map(|(_, span, updates)| memory_bytes(span, updates)).sum();
-        let is_allowed = self.previews.allow(now, view, from..to, bytes);
-        if is_allowed {
-            send(report(new.cloned()));
-            self.previews.add(now, to);
-            self.previewed = self.unsent.len();
-        }
-        is_allowed
-    }
-
     /// Takes the oldest spans for a command, and returns it with the memory that they took.
-    fn commit(&mut self, now: Now) -> (Vec<Bytes>, usize) {
-        let (mut spans, mut bytes) = (Vec::new(), 0);
+    fn next_report(&mut self) -> (Vec<Bytes>, usize) {
+        let (mut spans, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
         while let Some((round, span, updates)) = self.unsent.pop_front_if(|_| bytes < REPORT_BYTES)
         {
             self.sending.get_or_insert(round);
             bytes += memory_bytes(&span, &updates);
-            spans.push((round, span, updates));
+            spans.push(span);
+            body.push(updates);
         }
-        self.previewed = 0;
-        self.previews.commit(now);
-        (report(spans.into_iter()), bytes)
+        body.insert(0, pack(&Command::Report(Report { spans })));
+        (body, bytes)
     }
-}
-
-fn report(spans: impl Iterator<Item = (u64, Span, Bytes)>) -> Vec<Bytes> {
-    let (spans, mut body): (_, Vec<_>) = spans.map(|(_, span, updates)| (span, updates)).unzip();
-    body.insert(0, pack(&Command::Report(Report { spans })));
-    body
 }
 
 #[derive(Default)]
@@ -91,12 +60,11 @@ impl Reports {
 
     /// How many of the first rounds every partition has committed.
     pub fn committed(&self) -> u64 {
-        let oldest = |link: &Link| {
-            let unsent = link.unsent.iter().map(|(round, ..)| *round);
-            #[cfg(feature = "planted-bugs")]
-            let unsent = unsent.skip(link.previewed * usize::from(Bug::TrustPreviews.is_planted()));
-            link.sending.into_iter().chain(unsent).next()
-        };
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::Bug::CheckpointEarly.is_planted() {
+            return self.rounds;
+        }
+        let oldest = |link: &Link| link.sending.or(link.unsent.front().map(|(round, ..)| *round));
         self.links.iter().filter_map(oldest).min().unwrap_or(self.rounds)
     }
 
@@ -139,31 +107,18 @@ impl Reports {
         self.rounds += 1;
     }
 
-    /// The rounds before `needed` are committed without delay.
-    pub fn send(
-        &mut self,
-        now: Now,
-        view: &View,
-        needed: u64,
-        calls: &mut Calls<WorkerTag>,
-        out: &mut dyn Outbox,
-    ) {
+    pub fn send(&mut self, calls: &mut Calls<WorkerTag>) {
         for (partition, link) in (0..).zip(&mut self.links) {
-            let Some(&(oldest, ..)) = link.unsent.front().filter(|_| link.sending.is_none()) else {
-                continue;
-            };
-            let group = GroupId::Partition(partition);
-            let may_wait = oldest >= needed && calls.can_preview(group);
-            if !(may_wait && link.preview(now, view, |report| calls.preview(group, report, out))) {
-                let (command, bytes) = link.commit(now);
+            if link.sending.is_none() && !link.unsent.is_empty() {
+                let (report, bytes) = link.next_report();
                 self.unsent_bytes -= bytes;
-                calls.command(group, command, WorkerTag::Report { partition });
+                calls.command(
+                    GroupId::Partition(partition),
+                    report,
+                    WorkerTag::Report { partition },
+                );
             }
         }
-    }
-
-    pub fn due(&self) -> Duration {
-        self.links.iter().map(|link| link.previews.due()).min().unwrap_or(Duration::MAX)
     }
 
     pub fn acknowledge(&mut self, partition: u16) {
@@ -181,8 +136,7 @@ mod tests {
 
     use super::*;
     use crate::message::checkpoint::Piece;
-    use crate::message::map::{Map, Shape};
-    use crate::message::tuning::ms;
+    use crate::message::map::Shape;
     use crate::message::wire::Port;
 
     #[test]
@@ -191,19 +145,15 @@ mod tests {
         let detector = Arc::new(Detector::compile(&rules).unwrap());
         let mut slot = Slot::load(Piece::default(), &[], 0, 1, detector, &shape).unwrap();
         let (mut reports, mut calls) = (Reports::default(), Calls::new(Port::Node, Vec::new(), 1));
-        let view = View { map: Arc::new(Map::guessed()), clock: Default::default() };
-        let mut send = |reports: &mut Reports| {
-            reports.send(Now { uptime: ms(0), wall: 0 }, &view, 0, &mut calls, &mut 0)
-        };
         while !reports.is_full(&shape.tuning) {
             slot.output.partitions[0].resize(1 << 20, 0);
             reports.add(&mut [&mut slot], 1, (0, &rules), 1);
-            send(&mut reports);
+            reports.send(&mut calls);
             assert!(reports.rounds() <= 1 + MAX_UNSENT_PIECES, "one is on its way");
         }
         while reports.committed() < reports.rounds() {
             reports.acknowledge(0);
-            send(&mut reports);
+            reports.send(&mut calls);
             assert!(!reports.is_full(&shape.tuning));
         }
         assert_eq!(reports.unsent_bytes, 0);
