@@ -1,5 +1,7 @@
 # What a cluster costs before the first packet
 
+Previews have since been deleted: see [the alert log's keys](alert-keys.md).
+
 ## The problem
 Under 2 Mpps, fixed costs decided the cost of a packet. With 3 keepers and 4 worker nodes, an idle cluster took 32 ms of CPU a second, and
 one with 10,000 packets a second and no attacks took 55. The aim was a third of each. **Idle reached that (11 ms). Rounds did not (30 ms).**

@@ -216,11 +216,7 @@ impl Actor for Keeper {
         // What the replicas act on, besides the map.
         let orders = |view: &View| (view.clock.trim, view.clock.unheard.clone());
         let orders_before = self.control.view.as_ref().map(orders);
-        let (time_before, saved_before) = self
-            .control
-            .view
-            .as_ref()
-            .map_or((None, 0), |view| (view.clock.time, view.clock.saved));
+        let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
             if let Err(error) = self.control.hear(answer, &mut self.calls) {
@@ -241,11 +237,7 @@ impl Actor for Keeper {
         }
         let has_orders = is_new || orders_before != Some(orders(&view));
         for &group in &self.hosted {
-            let has_news = match group {
-                GroupId::Journal(_) => view.clock.time != time_before,
-                GroupId::Partition(_) => view.clock.saved != saved_before,
-                _ => false,
-            };
+            let has_news = matches!(group, GroupId::Journal(_)) && view.clock.time != time_before;
             if has_orders || has_news {
                 self.host.tell(group, Input::View(view.clone()));
             }
