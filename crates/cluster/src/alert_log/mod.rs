@@ -236,7 +236,7 @@ impl StateMachine for AlertLog {
         query: Query,
     ) -> Result<(), Rejection> {
         match query {
-            Query::Search(it) => leader.readers.push((caller, it, context.now.uptime + POLL_FOR)),
+            Query::Search(it) => leader.readers.push((caller, *it, context.now.uptime + POLL_FOR)),
             Query::Offer(offer) => leader.offers.push_back((caller, offer)),
         }
         Ok(())

@@ -106,7 +106,7 @@ impl Actor for AlertReader {
                     ReaderTag::Length,
                 );
             } else if !self.has_asked_all() {
-                let search = pack(&Query::Search(self.search.clone()));
+                let search = pack(&Query::Search(self.search.clone().into()));
                 self.calls.query(GroupId::AlertLog, search, ReaderTag::Page);
             }
         }

@@ -39,7 +39,7 @@ pub struct Page {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
     /// Answered with a [`Page`].
-    Search(Search),
+    Search(Box<Search>),
     /// Answered with [`Taken`], once the log has the key of each alert.
     Offer(Offer),
 }
