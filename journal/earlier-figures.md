@@ -165,7 +165,7 @@ keepers' time. It grows with the journal's bytes, of which there were 6 a packet
 
 ## An outage under live traffic
 `seine drill taps record --case keepers-away,workers-away,taps-cut-off` takes the cluster away from two taps for 10 minutes.
-Everything, the sender too, shared one 8-core AMD EPYC virtual machine, and [four fifths of the frames](../docs/tap-drill.md#how-a-case-runs)
+Everything, the sender too, shared one 8-core AMD EPYC virtual machine, and [four fifths of the frames](../testing/drill/README.md#with-live-taps)
 belonged to long UDP transfers. In seven runs, six of them of a development build, the sender reached 1.75 to 1.99 Mpps. No frame of 1.2
 to 1.3 billion was lost or refused, and the same subjects alerted as in the reference. The two spools together grew to about 9 GiB,
 and the cluster caught up under traffic in 36 to 66 s.

@@ -105,7 +105,7 @@ tap's writer was killed, with its standby on that machine. All 90,000 frames cou
 | Part | What it is | When |
 |---|---|---|
 | Rounds | A scanner whose probes alternate between the taps, and then a benign monitor, which looks like a scanner if its answers are lost or a second late. The two repeat, at whatever rate the case needs. | Always |
-| Generated | The [generator's](../docs/traces.md) traffic and planted attacks. Encrypted payloads are 6 bytes, except in the cases of whole frames. | From 4 kpps, up to 400 kpps of it |
+| Generated | The [generator's](../testing/trace/README.md) traffic and planted attacks. Encrypted payloads are 6 bytes, except in the cases of whole frames. | From 4 kpps, up to 400 kpps of it |
 | Trains | 8,192 long UDP transfers, which the kernel cuts into datagrams before the veth. Sent one by one, 2 million frames a second would take more than eight cores. | The other 1.6 Mpps of the top rate |
 
 **The independent capture** is always tcpdump's. One of over 1 GiB is piped into `seine detect` and never stored.

@@ -1,7 +1,7 @@
 //! Runs the real cluster logic on a fake network, disks and clock, and checks its promises.
 //!
 //! A seed decides everything: the cluster's shape, the traffic, the faults and every delay. So
-//! [`simulate`] gives the same [`Outcome`] for it every time. `docs/simulator.md` has the rest.
+//! [`simulate`] gives the same [`Outcome`] for it every time. `testing/sim/README.md` has the rest.
 
 mod check;
 #[cfg(test)]
