@@ -92,7 +92,7 @@ Much of the keepers' share is a fixed cost for each round, so it grows as the ra
 These runs are of 0.1.0, and this release needs more cores for the same rates. There were 24 keepers of 3 cores, 16 ingress machines
 of 3 cores with two taps each, and 25 worker machines of 8 cores. The generator ran inside ingress with payloads cut, so no network
 card carried the traffic. Its CPU counts as ingress, and the network's own CPU does not count.
-[Guarantees](../docs/guarantees.md#check-a-run-on-your-own-machines) has the commands for a run.
+[The drills' page](../testing/drill/README.md#on-your-own-machines) has the commands for a run.
 
     seine init --dir D --keeper ... --shards 1024 --journals 32 --partitions 16
     seine ingest --dir D -r gen:rate=62M,seconds=70,taps=32,flows=40M,cut=true,tap=N --pace-from ...

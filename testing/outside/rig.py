@@ -147,6 +147,17 @@ class Rig:
         self.start(*self.keepers)
         for w in range(workers):
             self.worker(f"w{w + 1}")
+        self.watch(paths, copies, flags, real, **traffic)
+
+    def watch(
+        self,
+        paths: str,
+        copies: dict[str, tuple[str, float]] | None = None,
+        flags: dict[str, str] | None = None,
+        real: bool = True,
+        **traffic: Any,
+    ) -> None:
+        """Starts the taps, the reader and the traffic, for the cluster in the folder `c`."""
         self.wires = Wires([(p.split(":")[0], p.split(":")[1]) for p in paths.split()], copies or {}, self.seed)
         vars(self.wires).update(traffic)
         self.must("keepers", "wait")
