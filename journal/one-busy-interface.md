@@ -1,3 +1,5 @@
+The packet sockets' lanes that this describes are deleted: see `mirror-ports.md`.
+
 # One busy interface, and what a live frame costs
 
 All figures are from one virtual machine of 32 cores under a load of 40 to 100 from other work, so only those of one table or sentence compare.

@@ -1,4 +1,4 @@
-//! When the reader of a pipe or an interface waits, and for how long.
+//! When the reader of a pipe waits, and for how long.
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -42,11 +42,6 @@ impl Waiter {
         };
         self.has_said_idle = !is_readable;
         Ok(is_readable)
-    }
-
-    /// The caller has found input without asking.
-    pub fn note_input(&mut self) {
-        self.has_said_idle = false;
     }
 }
 

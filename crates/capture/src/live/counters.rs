@@ -1,10 +1,10 @@
-//! Ties a socket's count of frames to its interface's, so that a gap between two captures shows.
+//! Ties a capture's count of frames to its interface's, so that a gap between two captures shows.
 
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use seine_model::GOLDEN_RATIO;
+use seine_model::{GOLDEN_RATIO, Time};
 use socket2::Socket;
 
 use super::sys::get_option;
@@ -14,7 +14,7 @@ const SO_NETNS_COOKIE: libc::c_int = 71;
 const SAMPLES_THAT_AGREE: usize = 32;
 const LONGEST_SAMPLING: Duration = Duration::from_millis(20);
 
-/// What a live capture knows of its interface.
+/// What a live capture knows of its interface. All but the ring's own counts may be 0.1 s old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     /// Names the interface's counter: two captures with equal `series` can compare their counts.
@@ -26,16 +26,21 @@ pub struct Counters {
     pub seen_before: i64,
     /// The interface's count now.
     pub seen: u64,
-    /// Frames that found the ring full. They came after those that are in it.
+    /// Frames that found the ring full, which came after those that are in it. Also those that the
+    /// interface received and showed to no capture, which are counted some tenths of a second later.
     pub kernel_drops: u64,
     /// Frames that the card itself has dropped since the capture began. They are not in `seen`.
     pub card_drops: u64,
     /// Frames that an interface which was deleted and made anew saw before the capture found it.
     pub missed: u64,
-    /// Whether the interface exists, is up and has a carrier.
+    /// Whether the interface exists, is up and has a carrier, and has had one since the last reading.
     pub is_up: bool,
     /// When the drops had been counted, by the clock that stamps the frames.
-    pub read_at: seine_model::Time,
+    pub read_at: Time,
+    /// How full the ring is.
+    pub ring_percent: u8,
+    /// How late the card may count a frame among `card_drops`.
+    pub card_lag: Time,
 }
 
 /// The same in every process and build, since it is stored.

@@ -1,70 +1,47 @@
 //! Makes interfaces fit for capture, and follows them as they come and go.
 
 use std::io::{self, ErrorKind};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::mem;
 
-use super::counters::{self, Counters};
+use seine_model::Time;
+
+use super::card::Card;
+use super::ethtool::Ethtool;
 use super::netlink::{Link, Netlink, Statistics};
-use super::offloads::{Merging, Offloads};
-use super::rings::Rings;
-use super::socket::{PacketSocket, Totals};
+use super::socket::PacketSocket;
+use super::{Warn, counters, mirror};
 use crate::Fault;
 
 /// The name that stands for every interface.
 const ANY: &str = "any";
+/// A machine may have thousands of interfaces, so a capture of one lists them less often.
+const LOOKS_FOR_A_SURVEY: u32 = 5;
+/// These count all that their parts receive, also what they discard.
+const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 
-/// Amazon's cards report what they drop as `rx_dropped` alone, and pass on nothing that the kernel
-/// would add to it.
-const DRIVER_WITH_DROPPED_ALONE: &[u8] = b"ena";
-
-/// By then the kernel has passed on whatever an interface had counted.
-const QUIET_FOR: Duration = Duration::from_millis(200);
-
-/// Tells the user of a change to an interface.
-pub type Warn = fn(&str);
-
-/// What takes in an interface's frames.
-pub trait Capture {
-    /// Starts to capture from an interface, or from all. Any earlier one must be gone.
-    fn bind(&mut self, link: Option<&Link>) -> io::Result<()>;
-
-    /// Whether the interface that it was last bound to has been deleted.
-    fn is_orphan(&self) -> bool;
-
-    fn totals(&mut self) -> Totals;
-}
-
-impl Capture for Rings {
-    fn bind(&mut self, link: Option<&Link>) -> io::Result<()> {
-        self.bind(link.map_or(0, |link| link.index))
-    }
-
-    fn is_orphan(&self) -> bool {
-        self.is_orphan()
-    }
-
-    fn totals(&mut self) -> Totals {
-        self.totals()
-    }
+/// What has become of a named interface.
+pub enum Change {
+    None,
+    Gone,
+    Back,
 }
 
 pub struct Device {
     pub name: String,
     warn: Warn,
     netlink: Netlink,
-    /// Keeps the interfaces promiscuous while rings come and go.
-    promiscuous: PacketSocket,
+    /// Keeps the interfaces promiscuous while feeds come and go. It receives nothing, but learns
+    /// when a named interface is deleted or leaves the namespace.
+    socket: PacketSocket,
     /// What is captured: all interfaces for `any`, and none while a named one is deleted.
     links: Vec<Link>,
-    /// The sum of their own counts of drops, when they were last read.
-    card_drops: u64,
-    /// The indexes of the interfaces whose `dropped` is their card's.
-    with_dropped_alone: Vec<u32>,
-    /// The frames that the rings had been offered at the last refresh.
-    offered: u64,
-    /// When that or the interfaces' count last changed.
-    quiet_since: Instant,
-    counters: Counters,
+    /// As of the last survey: every interface, and those that the captured frames pass.
+    all: Vec<Link>,
+    passed: Vec<Link>,
+    cards: Vec<Card>,
+    looks: u32,
+    has_flapped: bool,
+    series: u64,
 }
 
 impl Device {
@@ -72,217 +49,196 @@ impl Device {
         let mut netlink = Netlink::open()?;
         let link = (name != ANY).then(|| netlink.link_named(name)?.ok_or(Fault::NoInterface));
         let link = link.transpose()?;
-        let promiscuous = PacketSocket::open().map_err(|error| match error.kind() {
+        let socket = PacketSocket::open().map_err(|error| match error.kind() {
             ErrorKind::PermissionDenied => Fault::NotPermitted,
             _ => error.into(),
         })?;
-        if let Some(link) = link {
-            enable(&mut netlink, &link, warn).map_err(|error| match error.kind() {
-                ErrorKind::PermissionDenied => Fault::InterfaceDown,
-                _ => error.into(),
-            })?;
-        }
-        let (name, counters) = (name.into(), Counters::default());
-        let (links, with_dropped_alone, card_drops, offered) = Default::default();
-        Ok(Self {
+        let (name, (links, all, passed, cards, looks, has_flapped, series)) =
+            (name.into(), Default::default());
+        let mut device = Self {
             name,
             warn,
             netlink,
-            promiscuous,
+            socket,
             links,
-            card_drops,
-            with_dropped_alone,
-            offered,
-            quiet_since: Instant::now(),
-            counters,
+            all,
+            passed,
+            cards,
+            looks,
+            has_flapped,
+            series,
+        };
+        if let Some(link) = link {
+            device.enable(&link).map_err(|error| match error.kind() {
+                ErrorKind::PermissionDenied => Fault::InterfaceDown,
+                _ => error.into(),
+            })?;
+            device.adopt(link)?;
+        }
+        device.survey()?;
+        Ok(device)
+    }
+
+    /// The interface's index, or 0 for all.
+    pub fn index(&self) -> u32 {
+        self.named().map_or(0, |link| link.index)
+    }
+
+    fn named(&self) -> Option<&Link> {
+        self.links.first().filter(|_| self.name != ANY)
+    }
+
+    /// As [`Counters::series`](super::Counters::series).
+    pub fn series(&self) -> u64 {
+        self.series
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.links.iter().any(Link::has_carrier)
+    }
+
+    /// Whether the carrier has been away since the last call.
+    pub fn take_flap(&mut self) -> bool {
+        mem::take(&mut self.has_flapped)
+    }
+
+    /// Why it is no mirror port.
+    pub fn host_use(&mut self) -> io::Result<Option<&'static str>> {
+        let Some(link) = self.named().cloned() else { return Ok(Some("it is several interfaces")) };
+        mirror::host_use(&mut self.netlink, &link, &self.all)
+    }
+
+    /// Whether the last look took in more than the interface itself.
+    pub fn has_surveyed(&self) -> bool {
+        self.looks == 0
+    }
+
+    /// Whether each frame that it counts as received should reach a capture, and by itself.
+    pub fn shows_all_it_counts(&self) -> bool {
+        self.passed.iter().all(|link| {
+            !(link.kind.as_deref().is_some_and(|kind| KINDS_THAT_COUNT_MORE.contains(&kind))
+                || self.ethtool(link).is_merging())
         })
     }
 
-    /// Starts the capture.
-    pub fn attach(&mut self, rings: &mut dyn Capture) -> Result<(), Fault> {
-        if self.name == ANY {
-            rings.bind(None)?;
-            return Ok(self.follow_all(rings)?);
+    /// Whether a card counts its frames, and so may report them from a timer.
+    pub fn is_counted_late(&self) -> bool {
+        self.links.iter().any(|link| link.kind.is_none() && !link.is_loopback())
+    }
+
+    pub fn card_lag(&self) -> Time {
+        self.cards.iter().map(Card::lag).max().unwrap_or(0)
+    }
+
+    /// Since the last call.
+    pub fn new_card_drops(&mut self) -> u64 {
+        // The next survey finds that a card has gone.
+        self.cards.iter_mut().filter_map(|card| card.new_drops(&mut self.netlink).ok()).sum()
+    }
+
+    /// The sum over all that is captured.
+    pub fn statistics(&mut self) -> io::Result<Statistics> {
+        self.links.iter().try_fold(Statistics::default(), |sum, link| {
+            let one = self.netlink.statistics(link)?;
+            let [frames, received] =
+                [sum.frames.wrapping_add(one.frames), sum.received.wrapping_add(one.received)];
+            Ok(Statistics { frames, received, ..sum })
+        })
+    }
+
+    /// Catches up with what has happened to the interfaces.
+    pub fn follow(&mut self) -> io::Result<Change> {
+        let change = if self.name == ANY { Change::None } else { self.follow_named()? };
+        self.looks += 1;
+        if self.name == ANY || self.looks >= LOOKS_FOR_A_SURVEY || !matches!(change, Change::None) {
+            self.survey()?;
         }
-        let link = self.netlink.link_named(&self.name)?.ok_or(Fault::NoInterface)?;
-        Ok(self.attach_to(link, rings)?)
+        Ok(change)
     }
 
-    /// Whether it is one interface, whose frames begin with an Ethernet header and show only once.
-    pub fn is_ethernet(&mut self) -> bool {
-        let link = (self.name != ANY).then(|| self.netlink.link_named(&self.name).ok()?).flatten();
-        link.is_some_and(|link| link.hardware == libc::ARPHRD_ETHER)
-    }
-
-    pub fn is_missing(&self) -> bool {
-        self.links.is_empty()
-    }
-
-    /// Catches up with what has happened to the interfaces, and reads their counts.
-    pub fn refresh(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
-        let followed =
-            if self.name == ANY { self.follow_all(rings) } else { self.follow_one(rings) };
-        match followed {
-            // It went again in the meantime.
-            Err(error) if error.raw_os_error() == Some(libc::ENODEV) => {}
-            followed => followed?,
-        }
-        if let Some(now) = self.statistics()?.filter(|_| !self.is_missing()) {
-            self.pass_over_unshown(now.frames, rings.totals().frames);
-            self.counters.seen = now.frames;
-            self.counters.card_drops += now.card_drops.saturating_sub(self.card_drops);
-            self.card_drops = now.card_drops;
-        }
-        Ok(())
-    }
-
-    pub fn counters(&self, rings: &mut dyn Capture) -> Counters {
-        let is_up = self.links.iter().any(Link::has_carrier);
-        let kernel_drops = rings.totals().drops;
-        let read_at = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64);
-        Counters { kernel_drops, is_up, read_at, ..self.counters }
-    }
-
-    /// An interface may count frames that it shows to no capture, or shows merged. The next
-    /// capture must not take those for missed. On a quiet link none is on its way, so they are known.
-    fn pass_over_unshown(&mut self, seen: u64, offered: u64) {
-        if (seen, offered) != (self.counters.seen, self.offered) {
-            (self.offered, self.quiet_since) = (offered, Instant::now());
-        } else if self.quiet_since.elapsed() >= QUIET_FOR {
-            let unshown = seen.wrapping_sub(offered) as i64;
-            self.counters.seen_before = self.counters.seen_before.max(unshown);
-        }
-    }
-
-    fn follow_one(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
-        if let Some(link) = self.links.pop() {
-            self.links.extend(self.netlink.link_at(link.index)?.filter(|_| !rings.is_orphan()));
-            if self.is_missing() {
-                (self.warn)(&format!(
-                    "{}: the interface is gone; capture goes on when it is back",
-                    self.name
-                ));
-            }
-        }
-        if self.is_missing()
-            && let Some(link) = self.netlink.link_named(&self.name)?
-        {
-            if let Err(error) = enable(&mut self.netlink, &link, self.warn) {
+    fn follow_named(&mut self) -> io::Result<Change> {
+        let Some(before) = self.links.pop() else {
+            let Some(link) = self.netlink.link_named(&self.name)? else { return Ok(Change::None) };
+            if let Err(error) = self.enable(&link) {
                 (self.warn)(&format!("{}: cannot bring the interface up: {error}", self.name));
             }
-            let (frames_before, old) = (rings.totals().frames, self.counters);
-            self.attach_to(link, rings)?;
-            // One that was only in another namespace for a while has kept its counts.
-            let is_same = self.counters.series == old.series;
-            let start = if is_same { old.seen_before } else { -(frames_before as i64) };
-            let missed = u64::try_from(self.counters.seen_before - start);
-            self.counters.missed += missed.unwrap_or(0);
-            (self.warn)(&format!("{}: the interface is back", self.name));
+            return self.adopt(link).map(|()| Change::Back);
+        };
+        let Some(link) = self.netlink.link_at(before.index)?.filter(|_| !self.socket.is_orphan())
+        else {
+            let name = &self.name;
+            (self.warn)(&format!("{name}: the interface is gone; capture goes on when it is back"));
+            self.has_flapped = true;
+            return Ok(Change::Gone);
+        };
+        self.has_flapped |= before.has_carrier() && link.carrier_changes != before.carrier_changes;
+        self.links.push(link);
+        Ok(Change::None)
+    }
+
+    fn adopt(&mut self, link: Link) -> io::Result<()> {
+        self.socket.watch(link.index)?;
+        if !link.is_loopback() {
+            self.socket.make_promiscuous(link.index)?;
         }
+        // Bringing it up may have given it a carrier.
+        self.links = vec![self.netlink.link_at(link.index)?.unwrap_or(link)];
         Ok(())
     }
 
-    fn attach_to(&mut self, link: Link, rings: &mut dyn Capture) -> io::Result<()> {
-        self.prepare(&link)?;
-        rings.bind(Some(&link))?;
-        self.links = vec![link];
-        self.start_series(rings)
-    }
-
-    fn follow_all(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
-        let mut links = self.netlink.links()?;
-        links.sort_by_key(|link| link.index);
-        let is_known = |link: &&Link| {
-            self.links.binary_search_by_key(&link.index, |known| known.index).is_ok()
-        };
-        let new: Vec<_> = links.iter().filter(|link| !is_known(link)).collect();
-        for link in &new {
-            if let Err(error) = self.prepare(link) {
-                (self.warn)(&format!(
-                    "{}: cannot make the interface promiscuous: {error}",
-                    link.name
-                ));
+    /// Makes the interfaces that are new to it show each frame as it was on the wire.
+    fn survey(&mut self) -> io::Result<()> {
+        (self.all, self.looks) = (self.netlink.links()?, 0);
+        self.all.sort_by_key(|link| link.index);
+        if self.name == ANY {
+            self.links.clone_from(&self.all);
+        }
+        if !self.links.is_empty() {
+            let indexes = self.links.iter().map(|link| link.index);
+            self.series = counters::series(&self.netlink.socket, indexes);
+        }
+        let passed = if self.name == ANY { self.all.clone() } else { self.passed_by_named() };
+        let has = |links: &[Link], link: &Link| links.iter().any(|it| it.index == link.index);
+        self.cards.retain(|card| has(&passed, &card.link));
+        for link in passed.iter().filter(|link| !has(&self.passed, link) && !link.is_loopback()) {
+            self.ethtool(link).stop_merging(self.warn);
+            if self.name == ANY
+                && let Err(error) = self.socket.make_promiscuous(link.index)
+            {
+                let name = &link.name;
+                (self.warn)(&format!("{name}: cannot make the interface promiscuous: {error}"));
+            }
+            if !passed.iter().any(|lower| link.stands_on(lower)) {
+                self.cards.push(Card::new(link.clone(), &mut self.netlink));
             }
         }
-        let has_changed = !new.is_empty() || links.len() != self.links.len();
-        self.links = links;
-        if has_changed { self.start_series(rings) } else { Ok(()) }
-    }
-
-    /// Makes an interface show every frame, and each as it was on the wire.
-    fn prepare(&self, link: &Link) -> io::Result<()> {
-        if link.hardware == libc::ARPHRD_LOOPBACK {
-            return Ok(());
-        }
-        stop_merging(&Offloads { socket: &self.netlink.socket, interface: &link.name }, self.warn);
-        self.promiscuous.make_promiscuous(link.index)
-    }
-
-    fn start_series(&mut self, rings: &mut dyn Capture) -> io::Result<()> {
-        let has_dropped_alone = |link: &&Link| {
-            let offloads = Offloads { socket: &self.netlink.socket, interface: &link.name };
-            offloads.driver().is_ok_and(|driver| driver == DRIVER_WITH_DROPPED_ALONE)
-        };
-        self.with_dropped_alone =
-            self.links.iter().filter(has_dropped_alone).map(|link| link.index).collect();
-        let indexes = self.links.iter().map(|link| link.index);
-        let series = counters::series(&self.netlink.socket, indexes);
-        let mut last = Statistics::default();
-        let seen_before = counters::offset(|| {
-            let before = rings.totals().frames;
-            last = self.statistics()?.unwrap_or(last);
-            Ok([rings.totals().frames, before].map(|own| last.frames.wrapping_sub(own) as i64))
-        })?;
-        self.counters = Counters { series, seen_before, seen: last.frames, ..self.counters };
-        self.card_drops = last.card_drops;
+        self.passed = passed;
         Ok(())
     }
 
-    /// The sum over all that is captured. `None` if one of the interfaces has just gone.
-    fn statistics(&mut self) -> io::Result<Option<Statistics>> {
-        let mut sum = Statistics::default();
-        for link in &self.links {
-            let Some(one) = self.netlink.statistics(link)? else { return Ok(None) };
-            sum.frames = sum.frames.wrapping_add(one.frames);
-            let dropped =
-                if self.with_dropped_alone.contains(&link.index) { one.dropped } else { 0 };
-            sum.card_drops = sum.card_drops.wrapping_add(one.card_drops.max(dropped));
+    /// Offloads and drops are the matter of the cards under a bond, a bridge or a VLAN.
+    fn passed_by_named(&self) -> Vec<Link> {
+        let (mut passed, mut next) = (self.links.clone(), 0);
+        while let Some(upper) = passed.get(next).cloned() {
+            for lower in self.all.iter().filter(|lower| upper.stands_on(lower)) {
+                if passed.iter().all(|known| known.index != lower.index) {
+                    passed.push(lower.clone());
+                }
+            }
+            next += 1;
         }
-        Ok(Some(sum))
+        passed
     }
-}
 
-fn enable(netlink: &mut Netlink, link: &Link, warn: Warn) -> io::Result<()> {
-    if !link.is_enabled() {
-        netlink.enable(link)?;
-        warn(&format!("{}: the interface was down, and has been brought up", link.name));
+    fn ethtool<'a>(&'a self, link: &'a Link) -> Ethtool<'a> {
+        Ethtool { socket: &self.netlink.socket, interface: &link.name }
     }
-    Ok(())
-}
 
-/// Merged frames are still read rightly, so a failure is no reason to go without the capture.
-fn stop_merging(offloads: &Offloads, warn: Warn) {
-    let (name, before) = (offloads.interface, offloads.merging().unwrap_or_default());
-    if before.is_empty() {
-        return;
-    }
-    let outcome = offloads.turn_off(&before);
-    let still_on = offloads.merging().unwrap_or_default();
-    let command = |offloads: &[Merging], state: &str| {
-        let settings = offloads.iter().map(|offload| format!(" {} {state}", offload.name));
-        format!("`ethtool -K {name}{}`", settings.collect::<String>())
-    };
-    if still_on.is_empty() {
-        warn(&format!(
-            "{name}: turned off the offloads that merge frames; {} undoes that",
-            command(&before, "on")
-        ));
-    } else {
-        let why = outcome.map_or_else(|error| error.to_string(), |()| "the driver refused".into());
-        warn(&format!(
-            "{name}: cannot turn off the offloads that merge frames: {why}. Merged frames are read \
-             whole, but each counts as one. Grant CAP_NET_ADMIN, or run {}",
-            command(&still_on, "off")
-        ));
+    fn enable(&mut self, link: &Link) -> io::Result<()> {
+        if !link.is_enabled() {
+            self.netlink.enable(link)?;
+            (self.warn)(&format!("{}: the interface was down, and has been brought up", link.name));
+        }
+        Ok(())
     }
 }

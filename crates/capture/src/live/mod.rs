@@ -1,31 +1,39 @@
 //! Frames from a network interface.
+//!
+//! The kernel fills a *feed*, by a program in the kernel (`hook`) or through a packet socket
+//! (`socket`). The `reader` empties it, and never waits for the kernel's locks. All that can wait is
+//! done by the `watcher`, a thread that follows the interface and replaces the feed when it must.
 
-mod block;
+mod audit;
+mod card;
 mod counters;
 mod device;
-mod fanout;
+mod ethtool;
+mod feed;
 mod hook;
-mod merge;
+mod memory;
+mod mirror;
 mod netlink;
-mod offloads;
-mod ring;
-mod rings;
+mod overlap;
+mod reader;
 mod socket;
 mod sys;
+mod watcher;
 
-use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub use self::counters::Counters;
-use self::device::{Device, Warn};
-pub use self::hook::Run;
-pub use self::ring::{HANDOVER_DELAY, RING_BYTES};
-use self::rings::Rings;
-pub use self::rings::default_ring_bytes;
-use crate::{Fault, Frames, Next, ReadError};
+pub use self::feed::Run;
+pub use self::memory::{RING_BYTES, default_ring_bytes};
+use self::reader::Reader;
+use self::watcher::Watcher;
+use crate::{Frames, ReadError};
 
-/// How often a capture looks whether interfaces have come or gone, unless its own is gone already.
-const REFRESH_EVERY: Duration = Duration::from_millis(100);
+/// A stamped frame is readable after this long, and a reader with nothing to read rests as long.
+pub const HANDOVER_DELAY: Duration = Duration::from_millis(20);
+
+/// Tells the user of a change to an interface.
+pub type Warn = fn(&str);
 
 /// Captures from an interface in promiscuous mode, or from all of them for `any`.
 ///
@@ -35,57 +43,6 @@ pub fn open_live(
     ring_bytes: u64,
     warn: Warn,
 ) -> Result<Box<dyn Frames>, ReadError> {
-    let open = || match hook::open(Device::find(interface, warn)?, ring_bytes, warn) {
-        Ok(hooked) => Ok(hooked),
-        Err(device) => Ok(Box::new(Live::open(*device, ring_bytes, warn)?) as Box<dyn Frames>),
-    };
-    open().map_err(|fault: Fault| fault.of(interface))
-}
-
-struct Live {
-    device: Device,
-    rings: Rings,
-    refreshed: Instant,
-}
-
-impl Live {
-    fn open(mut device: Device, ring_bytes: u64, warn: Warn) -> Result<Self, Fault> {
-        let mut rings = Rings::new(ring_bytes, warn);
-        device.attach(&mut rings)?;
-        Ok(Self { device, rings, refreshed: Instant::now() })
-    }
-
-    /// Returns false if no frame can be read yet.
-    #[cold]
-    fn next_block(&mut self) -> io::Result<bool> {
-        if self.device.is_missing() || self.refreshed.elapsed() >= REFRESH_EVERY {
-            self.refresh()?;
-        }
-        self.rings.find_frame()
-    }
-
-    fn refresh(&mut self) -> io::Result<()> {
-        self.refreshed = Instant::now();
-        self.rings.follow_rate();
-        self.device.refresh(&mut self.rings)
-    }
-}
-
-impl Frames for Live {
-    fn next(&mut self) -> Result<Next<'_>, ReadError> {
-        if !self.rings.has_frame()
-            && !self.next_block().map_err(|error| Fault::Io(error).of(&self.device.name))?
-        {
-            return Ok(Next::Idle);
-        }
-        let frame = self.rings.take();
-        let malformed = || io::Error::other("the kernel's ring holds a malformed frame");
-        frame.map(Next::Frame).ok_or_else(|| Fault::Io(malformed()).of(&self.device.name))
-    }
-
-    fn counters(&mut self) -> Option<Counters> {
-        // A failure that lasts is reported by `next`.
-        let _ = self.refresh();
-        Some(self.device.counters(&mut self.rings))
-    }
+    let watcher = Watcher::start(interface, ring_bytes, warn).map_err(|it| it.of(interface))?;
+    Ok(Box::new(Reader::new(interface, watcher)))
 }

@@ -13,8 +13,16 @@ const REPLY_BYTES: usize = 32 << 10;
 /// The sizes of `ifinfomsg` and `if_stats_msg`. Both have the interface's index at offset 4.
 const LINK_HEADER_BYTES: usize = 16;
 const STATS_HEADER_BYTES: usize = 12;
+/// The size of `ifaddrmsg` and of `tcmsg`, which have it there too.
+const ADDRESS_HEADER_BYTES: usize = 8;
+const QUEUE_HEADER_BYTES: usize = 20;
+const QUEUE_PARENT_AT: usize = 12;
 const RTM_GETSTATS: u16 = 94;
 const IFLA_STATS_LINK_64: u16 = 1;
+/// The parent of the `clsact` and `ingress` queues, which hold traffic control's filters.
+const FILTERS_PARENT: u32 = 0xffff_fff1;
+/// These give their other end where others give the interface that they stand on.
+const KINDS_IN_PAIRS: [&str; 2] = ["veth", "netkit"];
 
 /// One interface.
 #[derive(Clone, Debug)]
@@ -23,6 +31,13 @@ pub struct Link {
     pub name: String,
     /// One of `ARPHRD_*`.
     pub hardware: u16,
+    /// Such as `bond` or `veth`. A card has none.
+    pub kind: Option<String>,
+    /// The bond or bridge that it is part of.
+    pub master: Option<u32>,
+    /// The interface that a VLAN or a tunnel stands on, if that is in this namespace.
+    pub parent: Option<u32>,
+    pub carrier_changes: u32,
     flags: u32,
 }
 
@@ -35,13 +50,23 @@ impl Link {
     pub fn has_carrier(&self) -> bool {
         self.flags & libc::IFF_LOWER_UP as u32 != 0
     }
+
+    pub fn is_loopback(&self) -> bool {
+        self.hardware == libc::ARPHRD_LOOPBACK
+    }
+
+    /// Whether it gets its frames from `lower`.
+    pub fn stands_on(&self, lower: &Self) -> bool {
+        self.parent == Some(lower.index) || lower.master == Some(self.index)
+    }
 }
 
 /// What an interface has counted since it was made.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
     /// In both directions, as a packet socket sees them.
     pub frames: u64,
+    pub received: u64,
     /// Frames for which the card had no room.
     pub card_drops: u64,
     /// With most drivers, this also counts frames that were captured and that no protocol wanted.
@@ -50,13 +75,13 @@ pub struct Statistics {
 
 impl Statistics {
     /// From the start of `rtnl_link_stats64`.
-    fn of(counts: [u64; 16], link: &Link) -> Self {
+    fn of(counts: [u64; 16], is_loopback: bool) -> Self {
         let [received, sent, _, _, _, _, dropped, .., overruns, _, _, fifo_errors, missed] = counts;
         // Loopback counts each frame as both sent and received.
-        let sent = if link.hardware == libc::ARPHRD_LOOPBACK { 0 } else { sent };
+        let sent = if is_loopback { 0 } else { sent };
         // Drivers such as igb list one drop under several of these names.
         let card_drops = missed.max(fifo_errors).max(overruns);
-        Self { frames: received.wrapping_add(sent), card_drops, dropped }
+        Self { frames: received.wrapping_add(sent), received, card_drops, dropped }
     }
 }
 
@@ -98,17 +123,39 @@ impl Netlink {
         self.ask(libc::RTM_SETLINK, libc::NLM_F_ACK, change.as_flattened(), |_| Some(())).map(drop)
     }
 
-    /// `None` if the interface is gone.
-    pub fn statistics(&mut self, link: &Link) -> io::Result<Option<Statistics>> {
+    /// But for the one that IPv6 gives every link.
+    pub fn has_address(&mut self, link: &Link) -> io::Result<bool> {
+        let own = |body: &[u8]| {
+            let [family, _, _, scope] = read::<u32>(body, 0)?.to_ne_bytes();
+            let is_given = (family.into(), scope) == (libc::AF_INET6, libc::RT_SCOPE_LINK);
+            (read(body, 4) == Some(link.index) && !is_given).then_some(())
+        };
+        let question = [0; ADDRESS_HEADER_BYTES];
+        Ok(!self.ask(libc::RTM_GETADDR, libc::NLM_F_DUMP, &question, own)?.is_empty())
+    }
+
+    /// Whether it has a place for traffic control's filters.
+    pub fn has_filters(&mut self, link: &Link) -> io::Result<bool> {
+        let own = |body: &[u8]| {
+            let found: [u32; 2] = [read(body, 4)?, read(body, QUEUE_PARENT_AT)?];
+            (found == [link.index, FILTERS_PARENT]).then_some(())
+        };
+        let question = [0; QUEUE_HEADER_BYTES];
+        Ok(!self.ask(libc::RTM_GETQDISC, libc::NLM_F_DUMP, &question, own)?.is_empty())
+    }
+
+    /// The error is `ENODEV` if the interface is gone.
+    pub fn statistics(&mut self, link: &Link) -> io::Result<Statistics> {
         let question = [0, link.index, 1 << (IFLA_STATS_LINK_64 - 1)].map(u32::to_ne_bytes);
         let parse = |body: &[u8]| {
             let counts = read(attribute(body.get(STATS_HEADER_BYTES..)?, IFLA_STATS_LINK_64)?, 0)?;
-            Some(Statistics::of(counts, link))
+            Some(Statistics::of(counts, link.is_loopback()))
         };
-        Ok(self.ask(RTM_GETSTATS, 0, question.as_flattened(), parse)?.pop())
+        let found = self.ask(RTM_GETSTATS, 0, question.as_flattened(), parse)?.pop();
+        found.ok_or_else(|| io::Error::from_raw_os_error(libc::ENODEV))
     }
 
-    /// The parsed body of each answer. There is none for an interface that does not exist.
+    /// The parsed body of each answer. There is none for what does not exist.
     fn ask<T>(
         &mut self,
         kind: u16,
@@ -129,7 +176,7 @@ impl Netlink {
             for (header, body) in messages(&self.reply[..len]) {
                 if let libc::NLMSG_ERROR | libc::NLMSG_DONE = header.nlmsg_type.into() {
                     return match read::<u32>(body, 0).unwrap_or(0).wrapping_neg() as i32 {
-                        0 | libc::ENODEV => Ok(answers),
+                        0 | libc::ENODEV | libc::EOPNOTSUPP => Ok(answers),
                         code => Err(io::Error::from_raw_os_error(code)),
                     };
                 }
@@ -143,11 +190,21 @@ impl Netlink {
 }
 
 fn link(body: &[u8]) -> Option<Link> {
-    let name = attribute(body.get(LINK_HEADER_BYTES..)?, libc::IFLA_IFNAME)?;
+    let (attributes, index) = (body.get(LINK_HEADER_BYTES..)?, read(body, 4)?);
+    let number = |kind| read::<u32>(attribute(attributes, kind)?, 0);
+    let text = |bytes: &[u8]| Some(String::from_utf8_lossy(bytes.strip_suffix(&[0])?).into_owned());
+    let details = attribute(attributes, libc::IFLA_LINKINFO);
+    let kind = details.and_then(|details| text(attribute(details, libc::IFLA_INFO_KIND)?));
+    let is_beside = kind.as_deref().is_some_and(|kind| KINDS_IN_PAIRS.contains(&kind))
+        || number(libc::IFLA_LINK_NETNSID).is_some();
     Some(Link {
-        index: read(body, 4)?,
-        name: String::from_utf8_lossy(name.strip_suffix(&[0])?).into_owned(),
+        index,
+        name: text(attribute(attributes, libc::IFLA_IFNAME)?)?,
         hardware: u16::from_ne_bytes([body[2], body[3]]),
+        kind,
+        master: number(libc::IFLA_MASTER),
+        parent: number(libc::IFLA_LINK).filter(|&parent| parent != index && !is_beside),
+        carrier_changes: number(libc::IFLA_CARRIER_CHANGES).unwrap_or(0),
         flags: read(body, 8)?,
     })
 }
@@ -163,7 +220,7 @@ fn attribute(mut rest: &[u8], kind: u16) -> Option<&[u8]> {
     loop {
         let header: nlattr = read(rest, 0)?;
         let value = take_body::<nlattr>(&mut rest, header.nla_len.into())?;
-        if header.nla_type == kind {
+        if header.nla_type & libc::NLA_TYPE_MASK as u16 == kind {
             return Some(value);
         }
     }
@@ -178,9 +235,8 @@ fn take_body<'a, Header>(rest: &mut &'a [u8], len: usize) -> Option<&'a [u8]> {
 
 #[test]
 fn a_drop_that_a_driver_lists_twice_counts_once() {
-    let link = Link { index: 2, name: "eth0".into(), hardware: libc::ARPHRD_ETHER, flags: 0 };
     let [dropped, fifo_errors, missed] = [900, 7, 5];
     let counts = [10, 1, 0, 0, 0, 0, dropped, 0, 0, 0, 0, 0, 0, 0, fifo_errors, missed];
-    let found = Statistics::of(counts, &link);
+    let found = Statistics::of(counts, false);
     assert_eq!((found.frames, found.card_drops, found.dropped), (11, 7, 900));
 }

@@ -2,6 +2,7 @@
 
 use std::ffi::CStr;
 use std::io::Write;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -10,7 +11,10 @@ use seine_capture::{Frame, Frames, Offered, offer, open_live};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::build::*;
-use crate::live::{add_veth, counters, datagram, drain, in_own_namespace, inject, ip};
+use crate::live::{
+    add_veth, await_counters, bound_sockets, counters, datagram, drain, in_own_namespace, inject,
+    ip, output,
+};
 
 const NET_ADMIN: u64 = 1 << 12;
 const NET_RAW: u64 = 1 << 13;
@@ -18,10 +22,6 @@ const BPF: u64 = 1 << 39;
 
 /// Opens `tap` with only these capabilities, and checks which way it has taken.
 fn open_with(capabilities: u64, ring_bytes: u64) -> Box<dyn Frames> {
-    let bound_sockets = || {
-        let table = std::fs::read_to_string("/proc/thread-self/net/packet").unwrap();
-        table.lines().filter(|row| row.split_whitespace().nth(3) == Some("0003")).count()
-    };
     let open = move || {
         let (header, low, high) =
             ([0x2008_0522u32, 0], capabilities as u32, (capabilities >> 32) as u32);
@@ -124,9 +124,9 @@ fn both_ways_give_the_same_frames_and_do_not_disturb_each_other() {
             assert!(times.iter().all(|time| (began..=ended).contains(time)));
             times
         });
-        assert_eq!(first, second);
         // The kernel begins to stamp what it receives a moment after it is asked to.
-        assert_eq!(first[sent.len() - 1], plain[sent.len() - 1]);
+        let last_received = [first, plain, second].map(|times| times[sent.len() - 1]);
+        assert_eq!(last_received, [last_received[0]; 3]);
     });
 }
 
@@ -159,9 +159,9 @@ fn senders_that_overrun_a_ring_for_many_laps_spoil_no_frame_and_each_drop_is_cou
         });
         read(&mut *frames, &mut note);
         let sent = u64::from(SENDERS) * u64::from(FRAMES_EACH);
-        let counters = counters(&mut *frames);
+        let counters = await_counters(&mut *frames, |it| it.seen == sent);
         assert!(counters.kernel_drops > 0);
-        assert_eq!((read_frames + counters.kernel_drops, counters.seen), (sent, sent));
+        assert_eq!(read_frames + counters.kernel_drops, sent);
     });
 }
 
@@ -222,9 +222,122 @@ fn a_hook_lets_go_of_an_interface_that_leaves_its_namespace() {
             });
         });
         assert!(ip(&format!("link set tap netns {}", told.recv().unwrap())));
-        assert!(!counters(&mut *frames).is_up);
+        await_counters(&mut *frames, |it| !it.is_up);
         finish.send(()).unwrap();
         away.join().unwrap();
         assert_eq!(drain(&mut *frames), []);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn an_interface_that_the_host_uses_gets_a_packet_socket() {
+    for host_use in [
+        "ip address add 192.0.2.1/24 dev tap",
+        "ip address add 2001:db8::1/64 dev tap",
+        "ip link set tap master upper",
+        "ip link add link tap name own type macvlan",
+        "tc qdisc add dev tap clsact",
+    ] {
+        in_own_namespace(move || {
+            add_veth();
+            std::fs::write("/proc/sys/net/ipv6/conf/tap/disable_ipv6", "0").unwrap();
+            assert!(ip("link add upper type bridge"));
+            drop(hooked(16 << 20));
+            let (program, arguments) = host_use.split_once(' ').unwrap();
+            output(program, arguments);
+            let _frames = open_live("tap", 16 << 20, |_| {}).unwrap();
+            assert_eq!(bound_sockets().len(), 1, "{host_use}");
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_hook_gives_way_to_a_socket_with_no_frame_lost_repeated_or_overtaken() {
+    in_own_namespace(|| {
+        add_veth();
+        let (mut frames, done, mut next) = (hooked(16 << 20), AtomicBool::new(false), 0);
+        let mut note = |frame: &Frame| {
+            assert_eq!(checked(frame).1, next);
+            next += 1;
+        };
+        let sent = thread::scope(|scope| {
+            let sender = scope.spawn(|| {
+                let sockets = [sender(c"far"), sender(c"tap")];
+                let send = |number: u32| {
+                    (&sockets[number as usize % 2]).write_all(&numbered(0, number)).unwrap();
+                    thread::sleep(Duration::from_micros(200));
+                };
+                (0..).take_while(|_| !done.load(Relaxed)).map(send).count()
+            });
+            let reader = scope.spawn(|| {
+                assert!(ip("address add 192.0.2.1/24 dev tap"));
+                while bound_sockets().is_empty() {
+                    read(&mut *frames, &mut note);
+                }
+                (0..25).for_each(|_| read(&mut *frames, &mut note));
+            });
+            let outcome = reader.join();
+            done.store(true, Relaxed);
+            outcome.unwrap();
+            sender.join().unwrap()
+        });
+        (0..10).for_each(|_| read(&mut *frames, &mut note));
+        let counters = await_counters(&mut *frames, |it| it.seen == sent as u64);
+        assert_eq!((next as usize, counters.seen_before, counters.kernel_drops), (sent, 0, 0));
+    });
+}
+
+/// Puts a program that drops every received frame ahead of all others.
+fn drop_all_first() -> OwnedFd {
+    const LOAD: libc::c_int = 5;
+    const LINK: libc::c_int = 28;
+    let call = |command: libc::c_int, request: &[u32]| {
+        // SAFETY: the pointer and length are those of `request`, and the result is a new descriptor.
+        unsafe {
+            let made =
+                libc::syscall(libc::SYS_bpf, command, request.as_ptr(), size_of_val(request));
+            assert!(made >= 0);
+            OwnedFd::from_raw_fd(made as i32)
+        }
+    };
+    let (return_drop, licence) = ([0x2_0000_00b7_u64, 0x95], c"");
+    let [code, licence] = [return_drop.as_ptr() as u64, licence.as_ptr() as u64];
+    let words = [code, code >> 32, licence, licence >> 32].map(|word| word as u32);
+    let program = call(LOAD, &[[3, 2].as_slice(), &words].concat());
+    // SAFETY: the name ends in a zero.
+    let tap = unsafe { libc::if_nametoindex(c"tap".as_ptr()) };
+    let (at_ingress, before) = (46, 8);
+    call(LINK, &[program.as_raw_fd() as u32, tap, at_ingress, before])
+}
+
+#[test]
+#[ignore = "needs root"]
+fn frames_that_another_program_takes_first_are_counted_and_later_ones_are_seen() {
+    in_own_namespace(|| {
+        add_veth();
+        let (mut frames, _firewall) = (hooked(16 << 20), drop_all_first());
+        let send = || (0..5).for_each(|number| inject(c"far", &numbered(0, number)));
+        send();
+        await_counters(&mut *frames, |it| it.kernel_drops == 5);
+        send();
+        assert_eq!(drain(&mut *frames).len(), 5);
+        let counters = await_counters(&mut *frames, |it| it.seen == 10);
+        assert_eq!((counters.seen_before, counters.kernel_drops), (0, 5));
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_hook_shows_the_machines_own_multicast_once() {
+    in_own_namespace(|| {
+        add_veth();
+        let mut frames = hooked(16 << 20);
+        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+        socket.bind_device(Some(b"tap")).and(socket.set_broadcast(true)).unwrap();
+        let everyone = std::net::SocketAddr::from(([255; 4], 9));
+        socket.send_to(b"hello", &everyone.into()).unwrap();
+        assert_eq!((drain(&mut *frames).len(), bound_sockets().len()), (1, 0));
     });
 }

@@ -5,9 +5,9 @@ use std::net::UdpSocket;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use seine_capture::{Counters, Fault, Frames, Next, Source, Zones, open_live};
+use seine_capture::{Counters, Fault, Frame, Frames, Next, Source, Zones, open_live};
 
 use crate::build::*;
 
@@ -78,10 +78,17 @@ pub fn add_veth() {
     while !output("ip", "link show far").contains("state UP") {}
 }
 
-fn output(program: &str, arguments: &str) -> String {
+pub fn output(program: &str, arguments: &str) -> String {
     let output = Command::new(program).args(arguments.split(' ')).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// The inodes of the packet sockets that capture.
+pub fn bound_sockets() -> Vec<String> {
+    let table = std::fs::read_to_string("/proc/thread-self/net/packet").unwrap();
+    let rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+    rows.filter(|row| row[3] == "0003").map(|row| row[8].into()).collect()
 }
 
 /// An IP packet from one loopback address to another.
@@ -97,10 +104,14 @@ fn send(interface: &std::ffi::CStr, data: &[u8]) {
 
 /// The stamps of the frames that come before the tap falls silent.
 pub fn drain(frames: &mut dyn Frames) -> Vec<u64> {
+    drain_with(frames, |frame| frame.time)
+}
+
+fn drain_with<T>(frames: &mut dyn Frames, note: impl Fn(Frame) -> T) -> Vec<T> {
     let (mut times, mut idle_calls) = (Vec::new(), 0);
     while idle_calls < 20 {
         match frames.next().unwrap() {
-            Next::Frame(frame) => times.push(frame.time),
+            Next::Frame(frame) => times.push(note(frame)),
             _ => idle_calls += 1,
         }
     }
@@ -109,6 +120,19 @@ pub fn drain(frames: &mut dyn Frames) -> Vec<u64> {
 
 pub fn counters(frames: &mut dyn Frames) -> Counters {
     frames.counters().unwrap()
+}
+
+/// The capture follows its interface on a thread, which a busy machine may hold up.
+pub fn await_counters(frames: &mut dyn Frames, wanted: impl Fn(&Counters) -> bool) -> Counters {
+    let began = Instant::now();
+    loop {
+        let counters = frames.counters().unwrap();
+        if wanted(&counters) {
+            return counters;
+        }
+        assert!(began.elapsed() < Duration::from_secs(30), "{counters:?}");
+        thread::sleep(Duration::from_millis(10));
+    }
 }
 
 #[test]
@@ -122,8 +146,8 @@ fn loopback_shows_each_frame_once() {
                 socket.send(data).unwrap();
             }
             assert_eq!(receive(&mut *frames), [(0, b"one".to_vec()), (0, vec![2; 60_000])]);
-            let Counters { seen, seen_before, kernel_drops, .. } = counters(&mut *frames);
-            assert_eq!((seen as i64 - seen_before, kernel_drops), (3, 0));
+            let counters = await_counters(&mut *frames, |it| it.seen as i64 - it.seen_before == 3);
+            assert_eq!(counters.kernel_drops, 0);
         }
     });
 }
@@ -179,8 +203,9 @@ fn every_frame_is_read_or_counted_as_dropped() {
         for _ in 0..1000 {
             socket.send(&[0; 60_000]).unwrap();
         }
+        await_counters(&mut *frames, |it| it.ring_percent == 100);
         let read = drain(&mut *frames).len() as u64;
-        assert!(read < 1000);
+        assert!(read < 1000 && counters(&mut *frames).ring_percent == 0);
         assert_eq!(read + counters(&mut *frames).kernel_drops, 1000);
         socket.send(b"last").unwrap();
         assert_eq!(receive(&mut *frames), []);
@@ -221,7 +246,7 @@ fn captures_that_start_under_traffic_know_their_places_and_agree_on_stamps() {
             for end in [c"far", c"tap"] {
                 scope.spawn(|| {
                     while !done.load(Ordering::Relaxed) {
-                        send(end, b"traffic");
+                        send(end, end.to_bytes());
                         thread::sleep(Duration::from_micros(300));
                     }
                 });
@@ -230,10 +255,13 @@ fn captures_that_start_under_traffic_know_their_places_and_agree_on_stamps() {
             done.store(true, Ordering::Relaxed);
             later
         });
-        let (all, whole) = (drain(&mut *first), counters(&mut *first));
-        assert_eq!((whole.seen_before, whole.seen), (0, all.len() as u64));
+        // Each hook stamps a sent frame by itself.
+        let stamp = |frame: Frame| frame.data.ends_with(b"far").then_some(frame.time);
+        let all = drain_with(&mut *first, stamp);
+        let whole = await_counters(&mut *first, |it| it.seen == all.len() as u64);
+        assert_eq!(whole.seen_before, 0);
         for mut frames in later {
-            let (times, own) = (drain(&mut *frames), counters(&mut *frames));
+            let (times, own) = (drain_with(&mut *frames, stamp), counters(&mut *frames));
             assert_eq!(own.series, whole.series);
             assert_eq!(own.seen_before as usize + times.len(), all.len());
             assert!(times.iter().all(|time| all.contains(time)));
@@ -263,8 +291,7 @@ fn an_interface_is_made_fit_for_capture() {
         let mut any = open("any");
         assert!(!merges("far") && is_promiscuous("far"));
         assert!(ip("link add later type veth peer name other"));
-        drain(&mut *any);
-        assert!(is_promiscuous("later"));
+        await_counters(&mut *any, |_| is_promiscuous("later"));
         drop(any);
         assert!(!is_promiscuous("later"));
     });
@@ -281,23 +308,31 @@ fn capture_outlives_a_link_going_down_and_its_removal() {
         for end in ["tap", "far"] {
             assert!(ip(&format!("link set {end} down")));
             assert_eq!(frames.next().unwrap(), Next::Idle);
-            assert!(!counters(&mut *frames).is_up);
+            await_counters(&mut *frames, |it| !it.is_up);
             assert!(ip(&format!("link set {end} up")));
+            await_counters(&mut *frames, |it| it.is_up);
             while !output("ip", "link show far").contains("state UP") {}
             send(c"far", b"last");
             assert_eq!(receive(&mut *frames), []);
         }
 
+        assert!(ip("link set far down") && ip("link set far up"));
+        await_counters(&mut *frames, |it| !it.is_up);
+        await_counters(&mut *frames, |it| it.is_up);
+
         assert!(ip("link delete tap"));
-        assert_eq!((drain(&mut *frames), counters(&mut *frames).is_up), (vec![], false));
-        add_veth();
+        await_counters(&mut *frames, |it| !it.is_up);
+        assert!(ip("link add new up type veth peer name far") && ip("link set far up"));
+        while !output("ip", "link show far").contains("state UP") {}
         (0..5).for_each(|_| send(c"far", b"unseen"));
+        assert!(ip("link set new down") && ip("link set new name tap"));
+        await_counters(&mut *frames, |it| it.is_up && it.series != first.series);
+        while !output("ip", "link show far").contains("state UP") {}
         assert_eq!(drain(&mut *frames), []);
         send(c"far", b"last");
         assert_eq!(receive(&mut *frames), []);
-        let now = counters(&mut *frames);
-        assert_ne!(now.series, first.series);
-        assert_eq!((now.is_up, now.missed, now.seen, now.seen_before + 3), (true, 5, 6, 6));
+        let now = await_counters(&mut *frames, |it| it.seen == 6);
+        assert_eq!((now.missed, now.seen_before + 3), (5, 6));
     });
 }
 
@@ -307,10 +342,7 @@ fn a_capture_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() 
     in_own_namespace(|| {
         let (socket, done) = (looped_socket(), AtomicBool::new(false));
         let mut frames = open_live("lo", 256 << 20, |warning| panic!("{warning}")).unwrap();
-        // Beside a heading and the socket that keeps the interface promiscuous.
-        let rings =
-            || std::fs::read_to_string("/proc/thread-self/net/packet").unwrap().lines().count() - 2;
-        let mut read = 0u32;
+        let (first, mut read) = (bound_sockets(), 0u32);
         let mut read_on = || {
             while let Next::Frame(frame) = frames.next().unwrap() {
                 assert_eq!(frame.data.last_chunk(), Some(&read.to_be_bytes()));
@@ -327,7 +359,7 @@ fn a_capture_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() 
                 numbers.map(send).count()
             });
             let moved = scope.spawn(|| {
-                while rings() > 1 {
+                while bound_sockets().len() != 1 || bound_sockets() == first {
                     read_on();
                 }
             });
@@ -340,8 +372,8 @@ fn a_capture_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() 
         // The small ring would not hold these.
         (0..3000).for_each(|_| _ = socket.send(&[0; 60_000]).unwrap());
         assert_eq!(drain(&mut *frames).len(), 3000);
-        let Counters { seen, seen_before, kernel_drops, .. } = counters(&mut *frames);
-        assert_eq!((seen as usize, seen_before, kernel_drops), (sent + 3000, 0, 0));
+        let counters = await_counters(&mut *frames, |it| it.seen as usize == sent + 3000);
+        assert_eq!((counters.seen_before, counters.kernel_drops), (0, 0));
     });
 }
 
@@ -360,5 +392,24 @@ fn frames_that_an_interface_counts_and_never_shows_leave_no_gap_before_the_next_
             counters(&mut *first).seen_before == next
         };
         assert!((0..100).any(has_caught_up));
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn offloads_are_turned_off_under_a_bridge_also_for_a_port_that_joins_later() {
+    in_own_namespace(|| {
+        add_veth();
+        let merges =
+            |name| output("ethtool", &format!("-k {name}")).contains("receive-offload: on");
+        assert!(ip("link add upper type bridge") && ip("link set tap master upper"));
+        assert!(ip("link add later type veth peer name other"));
+        for name in ["tap", "far", "later"] {
+            output("ethtool", &format!("-K {name} gro on"));
+        }
+        let mut frames = open("upper");
+        assert!(!merges("tap") && merges("far") && merges("later"));
+        assert!(ip("link set later master upper"));
+        await_counters(&mut *frames, |_| !merges("later"));
     });
 }

@@ -2,6 +2,7 @@
 
 mod builds;
 mod files;
+mod relief;
 mod spool;
 mod spool_place;
 mod threads;
@@ -20,6 +21,7 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 
 use self::builds::CapturingBuilds;
+use self::relief::Post;
 use self::spool::SpoolFolder;
 use self::spool_place::{MovedSpool, default_root, former_root};
 use self::threads::Threads;
@@ -43,6 +45,7 @@ pub enum Schedule {
 /// A live tap, not yet opened.
 pub struct Interface {
     pub source: String,
+    pub name: String,
     pub open: Box<dyn FnOnce() -> Result<Box<dyn Frames>, String>>,
 }
 
@@ -109,11 +112,19 @@ pub fn ingest(
     let (mut threads, taps, has_files) =
         (Threads::new(signals.clone()), interfaces.len(), !files.is_empty());
     // A slow disk must not start one tap long after another, so all folders come first.
-    let prepare = |tap: &Interface| TapFolders::open(&tap.source, taps, access, options);
+    let prepare = |tap: &Interface| TapFolders::open(tap, taps, access, options);
     let prepared = interfaces.iter().map(prepare).collect::<Result<Vec<_>, _>>()?;
-    for (Interface { source, open }, folders) in interfaces.into_iter().zip(prepared) {
-        let TapFolders { spool, spool_bytes, keys, builds } = folders;
-        let (seeds, standby, patient) = (access.seeds.clone(), options.standby, options.wait);
+    let mut posts = Vec::new();
+    for (Interface { source, open, .. }, folders) in interfaces.into_iter().zip(prepared) {
+        let TapFolders { spool, spool_bytes, keys, builds, post } = folders;
+        if post.was_relieved {
+            tracing::warn!(
+                "{source}: a newer ingress has just taken over, so this one is a standby"
+            );
+        }
+        let standby = options.standby || post.was_relieved;
+        let (seeds, patient) = (access.seeds.clone(), options.wait);
+        posts.push(post);
         let options = TapOptions {
             source,
             seeds,
@@ -154,6 +165,11 @@ pub fn ingest(
         signals.hand_over.load(Ordering::Relaxed) && !signals.stop.load(Ordering::Relaxed);
     if has_handed_over {
         ingested.spooled.clear();
+    } else if !signals.stop.load(Ordering::Relaxed)
+        && ingested.failures.is_empty()
+        && ingested.cuts.is_empty()
+    {
+        posts.into_iter().for_each(Post::leave_relieved);
     }
     if options.wait && ingested.failures.is_empty() && !is_interrupted && !has_handed_over {
         client.wait_until(|status| all_saved(status, &sessions))?;
@@ -172,11 +188,12 @@ struct TapFolders {
     spool_bytes: u64,
     keys: Keyring,
     builds: CapturingBuilds,
+    post: Post,
 }
 
 impl TapFolders {
     fn open(
-        source: &str,
+        Interface { source, name, .. }: &Interface,
         taps: usize,
         access: &Access,
         options: &IngestOptions,
@@ -199,7 +216,8 @@ impl TapFolders {
             }
             None => Box::new(folder),
         };
-        Ok(Self { spool, spool_bytes, keys, builds })
+        let post = Post::take(&root, source, name)?;
+        Ok(Self { spool, spool_bytes, keys, builds, post })
     }
 }
 

@@ -151,6 +151,11 @@ impl Input {
         }
     }
 
+    /// The interface's name, if it is one.
+    pub fn interface_name(&self) -> Option<&str> {
+        if let Origin::Interface { name, .. } = &self.origin { Some(name) } else { None }
+    }
+
     /// The file or directory, if it is one.
     pub fn path(&self) -> Option<&Path> {
         match &self.origin {

@@ -112,6 +112,7 @@ pub fn sources(inputs: &[Input]) -> anyhow::Result<Sources> {
         let (source, input) = (input.name.clone(), input.clone());
         Interface {
             source,
+            name: input.interface_name().unwrap_or_default().into(),
             open: Box::new(move || input.open().map_err(|error| format!("{error:#}"))),
         }
     };

@@ -5,12 +5,16 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::{fs, io, mem};
 
 use aya_obj::generated::bpf_attach_type::{BPF_TCX_EGRESS, BPF_TCX_INGRESS};
-use aya_obj::generated::{BPF_F_BEFORE, bpf_attr, bpf_cmd, bpf_insn, bpf_map_type, bpf_prog_type};
+use aya_obj::generated::{
+    BPF_F_BEFORE, bpf_attr, bpf_cmd, bpf_insn, bpf_map_type, bpf_prog_info, bpf_prog_type,
+};
 use memmap2::{Advice, MmapOptions, MmapRaw};
 
 const MAPPABLE: u32 = 1 << 10;
 /// Other threads cannot get memory meanwhile.
 const MAPPED_AT_ONCE_BYTES: usize = 1 << 20;
+/// At one of an interface's hooks.
+const MOST_PROGRAMS: usize = 64;
 /// As `bpftool` shows it.
 const NAME: &[u8] = b"seine";
 
@@ -18,6 +22,12 @@ const NAME: &[u8] = b"seine";
 pub enum Direction {
     Received,
     Sent,
+}
+
+impl Direction {
+    fn hook(self) -> u32 {
+        (if self == Self::Received { BPF_TCX_INGRESS } else { BPF_TCX_EGRESS }) as u32
+    }
 }
 
 /// An array that a program and this process share.
@@ -67,22 +77,38 @@ pub fn load(program: &[bpf_insn]) -> io::Result<OwnedFd> {
 
 /// It goes before the interface's other programs, which could drop or change a frame.
 pub fn attach(program: &OwnedFd, interface: u32, direction: Direction) -> io::Result<OwnedFd> {
-    let hook = if direction == Direction::Received { BPF_TCX_INGRESS } else { BPF_TCX_EGRESS };
     make(bpf_cmd::BPF_LINK_CREATE, |request| {
         request.link_create.__bindgen_anon_1.prog_fd = program.as_raw_fd() as u32;
         request.link_create.__bindgen_anon_2.target_ifindex = interface;
-        request.link_create.attach_type = hook as u32;
+        request.link_create.attach_type = direction.hook();
         request.link_create.flags = BPF_F_BEFORE;
     })
 }
 
-/// Each frame goes to either the old program or the new one.
-pub fn replace(attached: &OwnedFd, program: &OwnedFd) -> io::Result<()> {
-    let outcome = call(bpf_cmd::BPF_LINK_UPDATE, |request| {
-        request.link_update.link_fd = attached.as_raw_fd() as u32;
-        request.link_update.__bindgen_anon_1.new_prog_fd = program.as_raw_fd() as u32;
+/// Whether the interface has a program that is not a Seine's. Only root may ask whose one is.
+pub fn has_stranger(interface: u32, direction: Direction) -> bool {
+    let mut ids = [0u32; MOST_PROGRAMS];
+    let _ = call(bpf_cmd::BPF_PROG_QUERY, |request| {
+        request.query.__bindgen_anon_1.target_ifindex = interface;
+        request.query.attach_type = direction.hook();
+        request.query.prog_ids = ids.as_mut_ptr() as u64;
+        request.query.__bindgen_anon_2.count = MOST_PROGRAMS as u32;
     });
-    outcome.map(drop)
+    ids.iter().take_while(|&&id| id != 0).any(|&id| name_of(id).is_ok_and(|its| its != name()))
+}
+
+fn name_of(id: u32) -> io::Result<[libc::c_char; 16]> {
+    let program = make(bpf_cmd::BPF_PROG_GET_FD_BY_ID, |request| {
+        request.__bindgen_anon_6.__bindgen_anon_1.prog_id = id;
+    })?;
+    // SAFETY: it is plain data.
+    let mut details: bpf_prog_info = unsafe { mem::zeroed() };
+    call(bpf_cmd::BPF_OBJ_GET_INFO_BY_FD, |request| {
+        request.info.bpf_fd = program.as_raw_fd() as u32;
+        request.info.info_len = size_of_val(&details) as u32;
+        request.info.info = &raw mut details as u64;
+    })?;
+    Ok(details.name)
 }
 
 fn name() -> [libc::c_char; 16] {

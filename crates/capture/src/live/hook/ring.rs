@@ -8,14 +8,12 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{fs, io};
 
-use memmap2::MmapRaw;
-use seine_model::{SECOND, Time, prefetch};
+use seine_model::SECOND;
 
 use super::bpf::{self, Array};
-use crate::live::socket::Totals;
-use crate::{Frame, link};
+use crate::link;
+use crate::live::feed::{Found, LINE_BYTES};
 
-pub const LINE_BYTES: usize = 64;
 /// The verifier limits an element's size, so the lines come in segments.
 pub const SEGMENT_LINES: usize = 1 << 16;
 /// It holds the 64 KiB that offload makes of a frame.
@@ -47,54 +45,11 @@ pub struct Slot {
 const LINES_OF_A_SLOT: usize = 2;
 /// Both halves of a place wrap within hours. They start this far before that, so every test meets it.
 const BEFORE_WRAP: u32 = 256;
-const FIRST_PLACE: u64 = BEFORE_WRAP.wrapping_neg() as u64 * (1 << 32 | 1);
+pub const FIRST_PLACE: u64 = BEFORE_WRAP.wrapping_neg() as u64 * (1 << 32 | 1);
 /// The most frames that are given back to the kernel at once.
 const RUN_FRAMES: usize = 1024;
-/// A frame's headers start to load this many frames before its turn.
-const PREFETCHED_FRAMES: usize = 12;
-const PREFETCHED_LINES: usize = 3;
-
-/// A frame that the kernel has finished.
-#[derive(Clone, Copy)]
-struct Found {
-    time: Time,
-    at: usize,
-    len: u32,
-    wire_len: u32,
-}
-
-impl Found {
-    #[inline(always)]
-    fn prefetch(&self, segments: &MmapRaw) {
-        for line in 0..PREFETCHED_LINES {
-            prefetch(segments.as_ptr().wrapping_add(self.at + line * LINE_BYTES));
-        }
-    }
-}
-
-/// Some frames of a ring. Those that are not taken stay unread.
-pub struct Run<'a> {
-    segments: &'a MmapRaw,
-    found: &'a [Found],
-    read: &'a mut usize,
-}
-
-impl<'a> Iterator for Run<'a> {
-    type Item = Frame<'a>;
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<Frame<'a>> {
-        let &Found { time, at, len, wire_len } = self.found.get(*self.read)?;
-        if let Some(later) = self.found.get(*self.read + PREFETCHED_FRAMES) {
-            later.prefetch(self.segments);
-        }
-        *self.read += 1;
-        // SAFETY: it lies in the mapping, and the kernel leaves it alone until the ring's next run.
-        let data =
-            unsafe { std::slice::from_raw_parts(self.segments.as_ptr().add(at), len as usize) };
-        Some(Frame { time, link: link::ETHERNET, data, wire_len, next_time: None })
-    }
-}
+/// The bit of a slot's `wire_len` that marks a frame which this machine sent.
+pub const SENT: u32 = 1 << 30;
 
 pub struct Ring {
     pub control: Array,
@@ -102,11 +57,6 @@ pub struct Ring {
     pub segments: Array,
     /// It counts as full with this many lines in use.
     pub room_lines: usize,
-    /// The frames that are ours, how many of them have been read, and the place after them.
-    run: Vec<Found>,
-    read: usize,
-    place: u64,
-    found_frames: u64,
 }
 
 impl Ring {
@@ -120,10 +70,6 @@ impl Ring {
             slots: bpf::array(size_of::<Slot>(), lines / LINES_OF_A_SLOT)?,
             segments: bpf::array(SEGMENT_BYTES, lines / SEGMENT_LINES)?,
             room_lines: wanted_lines.min(lines - margin_lines),
-            run: Vec::with_capacity(RUN_FRAMES),
-            read: 0,
-            place: FIRST_PLACE,
-            found_frames: 0,
         };
         let Control { head, tail, .. } = ring.control();
         [head, tail].iter().for_each(|place| place.store(FIRST_PLACE, Relaxed));
@@ -145,23 +91,10 @@ impl Ring {
         self.segments.memory.len() / SEGMENT_BYTES
     }
 
-    /// Whether it has a frame to read. If all before have been read, the kernel gets them back.
-    #[inline]
-    pub fn has_frame(&mut self) -> bool {
-        self.read < self.run.len() || self.next_run()
-    }
-
-    /// The frames that are ours and unread.
-    #[inline]
-    pub fn run(&mut self) -> Run<'_> {
-        Run { segments: &self.segments.memory, found: &self.run, read: &mut self.read }
-    }
-
-    fn next_run(&mut self) -> bool {
-        self.control().tail.store(self.place, Release);
-        let mut run = std::mem::take(&mut self.run);
-        run.clear();
-        let (slots, segment_count, mut place) = (self.slots(), self.segment_count(), self.place);
+    /// Gives back all before `place`, and returns the place after the frames that it finds.
+    pub fn find(&self, mut place: u64, run: &mut Vec<Found>) -> u64 {
+        self.control().tail.store(place, Release);
+        let (slots, segment_count) = (self.slots(), self.segment_count());
         while run.len() < RUN_FRAMES {
             let (line, number) = ((place >> 32) as usize, place as u32 as usize);
             let slot = &slots[number & (slots.len() - 1)];
@@ -170,29 +103,28 @@ impl Ring {
                 break;
             }
             let segment = (line / SEGMENT_LINES) & (segment_count - 1);
-            let len = (mark >> 1).min(MOST_FRAME_BYTES as u32);
+            let at = segment * SEGMENT_BYTES + line % SEGMENT_LINES * LINE_BYTES;
+            let (len, wire_len) =
+                ((mark >> 1).min(MOST_FRAME_BYTES as u32), slot.wire_len.load(Relaxed));
             run.push(Found {
                 time: slot.time.load(Relaxed),
-                at: segment * SEGMENT_BYTES + line % SEGMENT_LINES * LINE_BYTES,
+                data: self.segments.memory.as_ptr().wrapping_add(at),
                 len,
-                wire_len: slot.wire_len.load(Relaxed),
+                wire_len: wire_len & !SENT,
+                link: link::ETHERNET,
+                is_sent: wire_len & SENT != 0,
             });
             place = place.wrapping_add(u64::from(len.div_ceil(LINE_BYTES as u32)) << 32 | 1);
         }
-        self.found_frames += run.len() as u64;
-        (self.run, self.read, self.place) = (run, 0, place);
-        self.run
-            .iter()
-            .take(PREFETCHED_FRAMES)
-            .for_each(|found| found.prefetch(&self.segments.memory));
-        !self.run.is_empty()
+        place
     }
 
-    pub fn totals(&self) -> Totals {
-        let Control { head, drops, .. } = self.control();
-        let unfound = head.load(Relaxed).wrapping_sub(self.place) as u32;
-        let drops = drops.load(Relaxed);
-        Totals { frames: self.found_frames + u64::from(unfound) + drops, drops }
+    pub fn percent_full(&self) -> u8 {
+        let Control { head, tail, .. } = self.control();
+        let tail = tail.load(Relaxed);
+        let used = head.load(Relaxed).wrapping_sub(tail);
+        let lines = ((used >> 32) as usize).max(used as u32 as usize * LINES_OF_A_SLOT);
+        (100 * lines / self.room_lines).min(100) as u8
     }
 
     /// A program can only read the atomic clock, which is some whole seconds ahead.
@@ -207,7 +139,7 @@ impl Ring {
     }
 
     #[inline]
-    fn control(&self) -> &Control {
+    pub fn control(&self) -> &Control {
         // SAFETY: the mapping is aligned and as long as this, and all that changes in it is atomic.
         unsafe { &*self.control.memory.as_ptr().cast() }
     }

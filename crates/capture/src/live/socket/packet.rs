@@ -6,24 +6,8 @@ use std::{io, mem};
 use libc::{SOL_PACKET, c_int};
 use socket2::{Domain, SockFilter, Socket, Type};
 
-use super::sys::{check, get_option, set_option};
-
-/// What the socket has counted since it was opened.
-#[derive(Clone, Copy, Default)]
-pub struct Totals {
-    /// With the dropped ones.
-    pub frames: u64,
-    /// Those that found the ring full.
-    pub drops: u64,
-}
-
-impl std::ops::Add for Totals {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { frames: self.frames + other.frames, drops: self.drops + other.drops }
-    }
-}
+use crate::live::feed::{Inlet, Totals};
+use crate::live::sys::{check, get_option, set_option};
 
 pub struct PacketSocket {
     pub socket: Socket,
@@ -31,7 +15,7 @@ pub struct PacketSocket {
 }
 
 impl PacketSocket {
-    /// It receives nothing until it is bound and [started](Self::start).
+    /// It receives nothing until it is bound and [started](Inlet::start).
     pub fn open() -> io::Result<Self> {
         let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
         socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
@@ -40,14 +24,9 @@ impl PacketSocket {
         Ok(Self { socket, totals: Totals::default() })
     }
 
-    /// One that only learns when it [is an orphan](Self::is_orphan), at no cost to any frame.
-    pub fn watching(interface: u32) -> io::Result<Self> {
-        let socket = Self::open()?;
-        socket.bind_protocol(interface, 0).map(|()| socket)
-    }
-
-    pub fn start(&self) -> io::Result<()> {
-        self.socket.attach_filter(&loopback_once())
+    /// Makes it only learn when it [is an orphan](Self::is_orphan), at no cost to any frame.
+    pub fn watch(&self, interface: u32) -> io::Result<()> {
+        self.bind_protocol(interface, 0)
     }
 
     pub fn set<T>(&self, option: c_int, value: &T) -> io::Result<()> {
@@ -95,9 +74,14 @@ impl PacketSocket {
             address.sll_ifindex == -1
         }
     }
+}
 
-    /// The kernel counts in 32 bits, so this must be called before 4 billion more frames have come.
-    pub fn totals(&mut self) -> Totals {
+impl Inlet for PacketSocket {
+    fn start(&mut self) -> io::Result<()> {
+        self.socket.attach_filter(&loopback_once())
+    }
+
+    fn totals(&mut self) -> Totals {
         let option = libc::PACKET_STATISTICS;
         if let Ok(new) = get_option::<libc::tpacket_stats_v3>(&self.socket, SOL_PACKET, option) {
             self.totals.frames += u64::from(new.tp_packets);

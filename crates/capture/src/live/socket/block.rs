@@ -1,67 +1,42 @@
 //! The frames in one block of the ring.
 
-use libc::{sockaddr_ll, tpacket3_hdr};
+use libc::{sockaddr_ll, tpacket_hdr_v1, tpacket3_hdr};
 use seine_decode::ether;
-use seine_model::{SECOND, Time, prefetch};
+use seine_model::{SECOND, prefetch};
 
-use super::ring::{HEADROOM_BYTES, block_header};
-use super::sys::read;
-use crate::{Frame, link};
+use super::{BLOCK_HEADER_AT, HEADROOM_BYTES};
+use crate::link;
+use crate::live::feed::{Found, LINE_BYTES};
+use crate::live::sys::read;
 
 const MAC_ADDRESSES_BYTES: usize = 12;
 const SLL_HEADER_BYTES: usize = 16;
-/// The cache lines of the next record that are loaded while a frame is worked on: the kernel's
-/// header, the frame's headers, and the start of another record if it is short.
-const LINES_AHEAD: usize = 6;
 
-/// How far a block has been read.
-#[derive(Clone, Copy)]
-pub struct Cursor {
-    at: usize,
-    frames_left: u32,
-}
-
-impl Cursor {
-    pub fn at_start(block: &[u8]) -> Option<Self> {
-        let header = block_header(block)?;
-        Some(Self { at: header.offset_to_first_pkt as usize, frames_left: header.num_pkts })
-    }
-
-    /// The stamp of the next frame, if there is one.
-    #[inline(always)]
-    pub fn next_stamp(&self, block: &[u8]) -> Option<Time> {
-        // `take` reports a record that lies outside the block.
-        (self.frames_left > 0).then(|| read(block, self.at).map_or(0, |header| stamp(&header)))
-    }
-
-    /// There must be a frame left. `None` means that the block makes no sense.
-    #[inline(always)]
-    pub fn take<'a>(&mut self, block: &'a mut [u8]) -> Option<Frame<'a>> {
-        let at = self.at;
-        self.frames_left -= 1;
-        let header: tpacket3_hdr = read(block, at)?;
-        let address: sockaddr_ll = read(block, at + size_of::<tpacket3_hdr>())?;
-        self.at += header.tp_next_offset as usize;
-        (0..LINES_AHEAD)
-            .for_each(|line| prefetch(block.as_ptr().wrapping_add(self.at + 64 * line)));
-
+/// `None` means that the block makes no sense.
+pub fn find(block: &mut [u8], run: &mut Vec<Found>) -> Option<()> {
+    let contents: tpacket_hdr_v1 = read(block, BLOCK_HEADER_AT)?;
+    // Each record leads to the next, so they would load one at a time.
+    let used = block.get(..contents.blk_len as usize)?;
+    used.chunks(LINE_BYTES).for_each(|line| prefetch(line.as_ptr()));
+    let mut rest = block.get_mut(contents.offset_to_first_pkt as usize..)?;
+    for _ in 0..contents.num_pkts {
+        let header: tpacket3_hdr = read(rest, 0)?;
+        let address: sockaddr_ll = read(rest, size_of::<tpacket3_hdr>())?;
         let end = usize::from(header.tp_mac) + header.tp_snaplen as usize;
-        let record = block.get_mut(at..at + end)?;
-        let (link, start) = restore_link(record, &header, &address)?;
-        let data = &record[start..];
-        Some(Frame {
-            time: stamp(&header),
-            link,
-            data,
+        let record;
+        (record, rest) = rest.split_at_mut_checked(end.max(header.tp_next_offset as usize))?;
+        let (link, start) = restore_link(&mut record[..end], &header, &address)?;
+        let data = record.get(start..end)?;
+        run.push(Found {
+            time: u64::from(header.tp_sec) * SECOND + u64::from(header.tp_nsec),
+            data: data.as_ptr(),
+            len: data.len() as u32,
             wire_len: header.tp_len.saturating_sub(header.tp_snaplen) + data.len() as u32,
-            next_time: None,
-        })
+            link,
+            is_sent: address.sll_pkttype == libc::PACKET_OUTGOING,
+        });
     }
-}
-
-#[inline(always)]
-fn stamp(header: &tpacket3_hdr) -> Time {
-    u64::from(header.tp_sec) * SECOND + u64::from(header.tp_nsec)
+    Some(())
 }
 
 /// Writes what the kernel took from a frame into the room before it. Returns the link type and
