@@ -1,7 +1,7 @@
 //! Schedules the times in which silence is no evidence, because a live tap is missing.
 
 use seine_detect::{Absence, Reach};
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
 use super::Control;
 use crate::message::ledger::{Progress, Standing};
@@ -14,9 +14,6 @@ const LISTED: usize = 1_024;
 /// The end of an absence that only the tap's return cuts short. JSON readers can hold it.
 const OPEN_ENDED: Time = i64::MAX as Time;
 
-/// How long a try and its follow-up take on a slow path.
-const IN_FLIGHT: Time = SECOND * 3 / 10;
-
 impl Control {
     /// Takes news of a source, before time goes on without it.
     pub(super) fn begin_absence(&mut self, source: SourceId, progress: &Progress) {
@@ -25,36 +22,29 @@ impl Control {
         let mut other_taps = self.map.sources.iter().filter(|(id, tap)| **id != source && tap.live);
         let has_others = other_taps.clone().next().is_some();
         let is_missed = is_one_way && !info.abandoned;
-        let now = progress.promised.max(self.horizon);
-        let absence = |delay: Time, length: Time, reach| {
-            let from_ns = now.saturating_add(delay);
+        let from_ns = progress.promised.max(self.horizon);
+        let absence = |length: Time, reach| {
             let until_ns = from_ns.saturating_add(length).min(OPEN_ENDED);
             Absence { source: info.name.clone(), from_ns, until_ns, reach }
         };
+        let others_go_on = other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
+        let restart = self.map.shape.tuning.leave_source_after_ms.saturating_mul(1_000_000);
         let mut begun = Vec::from_iter(match progress.standing {
             Standing::Open | Standing::Waiting => return,
             // A file that did not end by itself may have carried the taps' answers.
             Standing::Ended if !info.live => {
                 let is_cut_short = progress.next_batch == self.progress[&source].next_batch;
-                (is_cut_short && has_others).then(|| absence(0, LONGEST_ABSENCE, Reach::Handshakes))
+                (is_cut_short && has_others).then(|| absence(LONGEST_ABSENCE, Reach::Handshakes))
             }
             _ if progress.is_one_way.is_none() => return,
-            Standing::LeftBehind if is_missed => Some(absence(0, LONGEST_ABSENCE, Reach::Everyone)),
-            Standing::LeftBehind => Some(absence(0, 1, Reach::Own)),
-            // It was stopped on purpose, perhaps for a restart. Its last second's timers still fire.
-            Standing::Ended => {
-                let length = self.map.shape.tuning.leave_source_after_ms.saturating_mul(1_000_000);
-                let others_go_on =
-                    other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
-                (is_missed && others_go_on).then(|| absence(SECOND + 1, length, Reach::Everyone))
-            }
+            Standing::LeftBehind if is_missed => Some(absence(LONGEST_ABSENCE, Reach::Everyone)),
+            // It was stopped on purpose, perhaps for a restart.
+            Standing::Ended if is_missed && others_go_on => Some(absence(restart, Reach::Everyone)),
+            // This falls within the wait of those of its tries whose sequel is cut off.
+            Standing::LeftBehind | Standing::Ended => Some(absence(1, Reach::Own)),
         });
-        if progress.standing == Standing::Ended && info.live {
-            // This falls within the wait of only those tries whose sequel the stop has cut off.
-            begun.push(absence(SECOND - IN_FLIGHT, 1, Reach::Own));
-        }
         // However long it stays away, a client that goes on may have had its answer there.
-        begun.extend((is_one_way && has_others).then(|| absence(0, OPEN_ENDED, Reach::Handshakes)));
+        begun.extend((is_one_way && has_others).then(|| absence(OPEN_ENDED, Reach::Handshakes)));
         if !begun.is_empty() {
             let trim = self.trim;
             let absences = &mut self.edit_map().absences;
@@ -64,8 +54,7 @@ impl Control {
         }
     }
 
-    /// The tap has returned, and itself tells what it has missed. If that is before its absence
-    /// was to begin, none is left.
+    /// The tap has returned, and itself tells what it has missed.
     pub(super) fn end_absence(&mut self, source: &str) {
         self.cut_absences(0, |absence| absence.source == source);
     }
@@ -88,6 +77,8 @@ impl Control {
 
 #[cfg(test)]
 mod tests {
+    use seine_model::SECOND;
+
     use super::*;
     use crate::message::control::{Claim, Request};
     use crate::message::map::{Charter, Shape};
@@ -148,11 +139,7 @@ mod tests {
             missed(100, 110, 110)
         );
         assert_eq!(absences(Standing::LeftBehind, true, seal), missed(100, 110, NEVER));
-        let [others, handshakes] = missed(101, 114, NEVER);
-        assert_eq!(
-            absences(Standing::Ended, true, |_| {}),
-            [others, (100, 100, Reach::Own), handshakes]
-        );
+        assert_eq!(absences(Standing::Ended, true, |_| {}), missed(100, 113, NEVER));
     }
 
     #[test]

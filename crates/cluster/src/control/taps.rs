@@ -43,6 +43,11 @@ impl Candidate {
         self.report.capturing_since.is_some_and(|since| since <= time)
     }
 
+    /// Whether it has every frame of its mirror from this time on.
+    fn has_seen_since(&self, time: Time) -> bool {
+        self.is_capturing_at(time) && self.report.link_up_since <= time
+    }
+
     /// The first time, from this one on, whose frames it holds.
     fn resumes_at(&self, time: Time) -> Option<Time> {
         let held = self.report.spans.iter().filter(|span| time < span.end).map(|span| span.start);
@@ -147,10 +152,8 @@ impl Candidates {
     /// Those that could take over just now with no frame lost.
     pub fn standbys(&self, source: &Progress, now: Duration) -> u32 {
         let is_ready = |other: &&Candidate| {
-            let TapReport { session, leaving, health, .. } = &other.report;
-            *session != Some(source.session)
-                && other.is_capturing_at(source.observed())
-                && !(*leaving || health.link_down)
+            let TapReport { session, leaving, .. } = other.report;
+            session != Some(source.session) && !leaving && other.has_seen_since(source.observed())
         };
         self.present(now).filter(is_ready).count() as u32
     }
@@ -202,15 +205,15 @@ impl Candidates {
         // Another copy of the mirror may be earlier or later, and no frame tells which until then.
         let overlaps = |candidate: &Candidate| {
             last_writer.is_none_or(|it| {
-                it.report.series == candidate.report.series || it.report.health.link_down
-            }) || candidate.is_capturing_at(settled.saturating_sub(OVERLAP))
+                it.report.series == candidate.report.series || it.report.link_up_since > settled
+            }) || candidate.has_seen_since(settled.saturating_sub(OVERLAP))
         };
         let rank = |candidate: &Candidate| {
-            let TapReport { standby, leaving, health, .. } = &candidate.report;
+            let TapReport { standby, leaving, link_up_since, .. } = candidate.report;
             // A capture counts from a little after its start, but a writer's has already gone on.
             let goes_on = is_writer(candidate) && candidate.is_capturing_at(settled + NEAR);
             let resumes_at = if goes_on { settled } else { candidate.resumes_at(settled)? };
-            let is_fit = !(*leaving || health.link_down) && overlaps(candidate);
+            let is_fit = !leaving && link_up_since <= settled && overlaps(candidate);
             let is_ready = is_fit && candidate.is_capturing_at(settled);
             let newest = candidate.report.capturing_since.filter(|_| is_ready && !standby);
             Some((std::cmp::Reverse(resumes_at), newest, is_fit, is_writer(candidate), !standby))

@@ -153,7 +153,7 @@ impl Ingress {
             let Some(time_now) = time_now else { return Ok(Duration::MAX) };
             intake.refuse_after(time_now.saturating_add(AHEAD_OF_TAPS));
         }
-        intake.follow_rules(&view.map)?;
+        intake.follow_rules(&view.map, 0)?;
         outgoing.release_credit(view.clock.saved);
         let due = match (self.recognition, self.pace) {
             (None, _) => {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use seine_batch::Cursor;
 use seine_capture::Refusal;
-use seine_detect::{BlindSpan, BlindSpot, RefusedRange, Share, SourceReceipt};
+use seine_detect::{BlindSpan, BlindSpot, Blindness, RefusedRange, Share, SourceReceipt};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,7 @@ pub(crate) struct Batch {
     pub ended_files: Vec<FileMark>,
     pub accepted: u64,
     pub checksum: u64,
+    /// Only up to format 3, where a span may not list them all.
     pub kernel_drops: u64,
     pub refusals: Vec<RefusedRun>,
     /// Changes to what the source's decoder needs in order to resume.
@@ -182,11 +183,13 @@ impl Totals {
     fn add(&mut self, batch: &Batch, bytes: usize) {
         self.accepted = self.accepted.saturating_add(batch.accepted);
         self.checksum = self.checksum.wrapping_add(batch.checksum);
-        self.kernel_drops = self.kernel_drops.saturating_add(batch.kernel_drops);
+        let lost = |cause| batch.tap.as_ref().map_or(0, |tap| tap.lost(cause));
+        let kernel_drops = lost(Blindness::KernelDrops).max(batch.kernel_drops);
+        self.kernel_drops = self.kernel_drops.saturating_add(kernel_drops);
+        self.missed = self.missed.saturating_add(lost(Blindness::NoCapture));
+        self.card_drops = self.card_drops.saturating_add(lost(Blindness::CardDrops));
         self.bytes = self.bytes.saturating_add(bytes as u64);
         if let Some(tap) = &batch.tap {
-            self.missed = self.missed.saturating_add(tap.missed);
-            self.card_drops = self.card_drops.saturating_add(tap.card_drops);
             let spans = tap.blind_spans.iter().map(BlindSpan::length);
             self.blind = spans.fold(self.blind, Time::saturating_add);
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use seine_detect::BlindSpan;
+use seine_detect::{BlindSpan, Blindness};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -74,9 +74,21 @@ pub(crate) struct TapMark {
     pub landmarks: Option<Vec<Landmark>>,
     #[serde(default)]
     pub boot: Option<Boot>,
-    /// When it last found that the kernel had dropped frames.
+    /// The end of its last listed drops, or of the last time in which its link was down.
     #[serde(default)]
     pub last_drop: Option<Time>,
+    /// Drops since this time have yet to be listed, so the count may lack some.
+    #[serde(default)]
+    pub unlisted_from: Option<Time>,
+    /// Whether its link was down during its last chunk.
+    #[serde(default)]
+    pub link_down: bool,
+    /// What came before this time was another capture's to account for.
+    #[serde(default)]
+    pub seam: Time,
+    /// How far its times are set back, because its mirror is late. Formats up to 3 do not say.
+    #[serde(default)]
+    pub delay: Option<Time>,
 }
 
 impl TapMark {
@@ -90,7 +102,8 @@ impl TapMark {
     pub fn shift(&mut self, shift: i64) {
         let landmarks = self.landmarks.iter_mut().flatten().map(|landmark| &mut landmark.time);
         let times = [&mut self.since, &mut self.until, &mut self.tail_time].into_iter();
-        for time in times.chain(landmarks).chain(&mut self.last_drop) {
+        let drops = self.last_drop.iter_mut().chain(&mut self.unlisted_from);
+        for time in times.chain(landmarks).chain(drops) {
             *time = time.saturating_add_signed(shift);
         }
         self.boot.iter_mut().for_each(|boot| boot.at = boot.at.saturating_add(shift));
@@ -101,12 +114,18 @@ impl TapMark {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TapBatch {
     pub mark: TapMark,
-    pub missed: u64,
-    pub card_drops: u64,
+    /// All that was lost unread. Each count of lost frames is a sum of these.
     pub blind_spans: Vec<BlindSpan>,
     /// It carries halves of conversations, whose other halves may be on other taps.
     /// `None` until this capture has seen a conversation.
     pub is_one_way: Option<bool>,
+}
+
+impl TapBatch {
+    pub fn lost(&self, cause: Blindness) -> u64 {
+        let spans = self.blind_spans.iter().filter(|span| span.cause == cause);
+        spans.filter_map(|span| span.frames).fold(0, u64::saturating_add)
+    }
 }
 
 /// What a live ingress says with each watch, whether or not it is its source's writer.
@@ -123,6 +142,8 @@ pub(crate) struct TapReport {
     pub dead_session: Option<u64>,
     /// Since when it has captured. `None` until it knows the cluster's time, and once it has stopped.
     pub capturing_since: Option<Time>,
+    /// Since when its link has been up without a break. The end of time while it is down.
+    pub link_up_since: Time,
     /// That of its interface's count, which only captures of one interface share.
     pub series: Option<u64>,
     /// The other spans of time whose frames it holds.

@@ -1,4 +1,5 @@
-//! A stretch of one capture, encoded as a batch but not yet placed in its source.
+//! A stretch of one capture, encoded as a batch but not yet placed in its source. Each frame that
+//! the interface saw in it is accepted, in one of its refused runs, or in one of its blind spans.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -6,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use seine_batch::{Sharder, SliceError, Unsharded};
 use seine_capture::{Frame, Refusal, Zones};
-use seine_detect::{BlindSpan, Blindness, Grouper, Groups};
+use seine_detect::{BlindSpan, BlindSpot, Blindness, Grouper, Groups};
 use seine_model::{GOLDEN_RATIO, Time, folded_multiply};
 use serde::{Deserialize, Serialize};
 
@@ -57,10 +58,6 @@ impl Encoding {
     pub fn is_sharded_for(&self, shape: &Shape) -> bool {
         (self.secret, self.shards) == (shape.secret, shape.shards)
     }
-
-    pub fn sharder(&self) -> Sharder {
-        Sharder::new(self.secret, self.shards)
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,7 +79,7 @@ pub(super) struct Chunk {
 #[derive(Clone, Copy)]
 pub(super) enum Fate {
     Accepted(Time),
-    Refused(Refusal),
+    Late,
     /// The journal has it from another capture.
     Duplicate,
 }
@@ -100,15 +97,18 @@ impl Chunk {
         self.outline.from.max(span.start) < self.outline.until.min(span.end)
     }
 
+    /// Whether the wire may have had frames that it does not hold.
     pub fn has_lost_frames(&self) -> bool {
-        self.offered > self.outline.accepted || self.batch.kernel_drops > 0
+        let TapBatch { mark, blind_spans, .. } = &self.tap;
+        self.offered > self.batch.accepted
+            || !blind_spans.is_empty()
+            || mark.unlisted_from.is_some()
+            || mark.link_down
     }
 
-    /// The interface's count before its first frame.
-    pub fn count_before(&self) -> InterfaceCount {
-        let InterfaceCount { series, frames } = self.tap.mark.count;
-        let own = self.offered.saturating_add(self.batch.kernel_drops);
-        InterfaceCount { series, frames: frames.saturating_sub_unsigned(own) }
+    /// How many frames of the interface's count it accounts for.
+    pub fn counted(&self) -> u64 {
+        self.offered + self.tap.lost(Blindness::KernelDrops) + self.tap.lost(Blindness::NoCapture)
     }
 
     pub fn unshard(chunks: &[Self], sharder: Sharder) -> Result<Unsharded, SliceError> {
@@ -117,36 +117,106 @@ impl Chunk {
         Ok(frames)
     }
 
-    /// Joins neighbouring chunks, whose accepted frames are `frames`, and gives each frame its fate.
-    pub fn rewrite(chunks: &[Self], frames: Unsharded, fates: &[Fate]) -> Self {
-        let mut joined = Self::join(chunks, fates.iter().copied());
+    pub fn times(&self) -> Result<Vec<Time>, SliceError> {
+        Ok(Self::unshard(std::slice::from_ref(self), Sharder::new(0, 1))?.times().collect())
+    }
+
+    /// Joins neighbouring chunks, and gives each accepted frame the fate of its place and time.
+    pub fn rewrite(
+        chunks: Vec<Self>,
+        sharder: Sharder,
+        fate: impl Fn((usize, Time)) -> Fate,
+    ) -> Result<Self, SliceError> {
+        let frames = Self::unshard(&chunks, sharder)?;
+        let fates: Vec<_> = frames.times().enumerate().map(fate).collect();
         let times = fates.iter().map(|fate| match fate {
             Fate::Accepted(time) => Some(*time),
             _ => None,
         });
         let kept = chunks.iter().flat_map(Self::hashes).zip(times.clone());
         let hashes = kept.filter_map(|(hash, time)| time.map(|_| hash.to_le_bytes()));
-        joined.hashes = hashes.flatten().collect();
-        joined.first = times.clone().flatten().next();
-        joined.batch.last = times.clone().flatten().next_back();
-        joined.batch.accepted = times.clone().flatten().count() as u64;
-        let encoded = frames.encode(times);
-        (joined.batch.slices, joined.batch.checksum) = (encoded.slices, encoded.checksum);
-        joined.slices = encoded.data.into();
-        joined
+        let hashes = hashes.flatten().collect();
+        let mut chunk = chunks.into_iter().reduce(Self::followed_by).expect("there is a chunk");
+        let late = fates.iter().filter(|fate| matches!(fate, Fate::Late)).count();
+        chunk.keep(times.clone().flatten().count() as u64, late as u64);
+        chunk.batch.last = times.clone().flatten().next_back();
+        let encoded = frames.encode(times.clone());
+        (chunk.batch.slices, chunk.batch.checksum) = (encoded.slices, encoded.checksum);
+        Ok(Self { first: times.flatten().next(), slices: encoded.data.into(), hashes, ..chunk })
     }
 
-    /// Counts what the capture lost during an earlier chunk that was joined to this one.
-    pub fn add_losses_of(&mut self, earlier: &Self) {
-        self.batch.kernel_drops += earlier.batch.kernel_drops;
-        self.tap.missed += earlier.tap.missed;
-        self.tap.card_drops += earlier.tap.card_drops;
-        self.tap.blind_spans.splice(..0, earlier.tap.blind_spans.iter().copied());
+    pub fn refuse_all_as_late(mut self) -> Self {
+        self.keep(0, self.batch.accepted);
+        let batch = Batch { last: None, checksum: 0, slices: Vec::new(), ..self.batch };
+        Self { batch, first: None, slices: Bytes::new(), hashes: Bytes::new(), ..self }
     }
 
-    pub fn add_gap(&mut self, gap: Option<BlindSpan>) {
-        self.tap.missed += gap.and_then(|gap| gap.frames).unwrap_or(0);
-        self.tap.blind_spans.splice(..0, gap);
+    /// The books of both. The frames are only the later one's.
+    fn followed_by(self, mut later: Self) -> Self {
+        later.batch.refusals.iter_mut().for_each(|run| run.first += self.offered);
+        later.batch.refusals.splice(..0, self.batch.refusals);
+        later.batch.blind_spots.splice(..0, self.batch.blind_spots);
+        later.tap.blind_spans.splice(..0, self.tap.blind_spans);
+        later.batch.accepted += self.batch.accepted;
+        Self { offered: self.offered + later.offered, ..later }
+    }
+
+    /// Says how many frames stay accepted. Which ones a share refused is not recorded, so all
+    /// refusals are then numbered first.
+    fn keep(&mut self, kept: u64, late: u64) {
+        if kept < std::mem::replace(&mut self.batch.accepted, kept) {
+            let own = self.batch.refusals.iter().map(|run| (run.count(), run.reason));
+            let (mut runs, mut refused) = (VecDeque::new(), 0);
+            for (frames, reason) in (late > 0).then_some((late, Refusal::Late)).into_iter().chain(own) {
+                RefusedRun::whole(refused + 1, frames, reason).join(&mut runs);
+                refused += frames;
+            }
+            (self.batch.refusals, self.offered) = (runs.into(), refused + kept);
+        }
+    }
+
+    /// Drops the losses that another capture has accounted for. One that reaches across the seam
+    /// is partly that capture's, so its count is no count.
+    pub fn begin_at(&mut self, seam: Time) {
+        let Self { outline, batch, tap: TapBatch { blind_spans, mark, .. }, offered, .. } = self;
+        if outline.from < seam && !batch.refusals.is_empty() {
+            (*offered, batch.refusals) = (batch.accepted, Vec::new());
+            blind_spans.push(uncounted(outline.from..outline.until, Blindness::NoCapture));
+        }
+        blind_spans.retain(|span| span.from_ns >= seam || span.until_ns > seam);
+        for span in blind_spans.iter_mut().filter(|span| span.from_ns < seam) {
+            (span.from_ns, span.frames) = (seam, None);
+        }
+        batch.blind_spots.retain(|spot| spot.from_ns >= seam || spot.until_ns > seam);
+        mark.seam = seam;
+    }
+
+    /// Counts the losses that have no count, by how far the interface's has moved since `before`.
+    /// The mark's count is then the place up to which the source has accounted for every frame.
+    pub fn balance(&mut self, before: InterfaceCount) {
+        let (mut counted, seen) = (self.counted(), self.tap.mark.count.since(before));
+        let TapBatch { mark, blind_spans, .. } = &mut self.tap;
+        // A later chunk will list drops that reach across the seam.
+        let is_open = mark.unlisted_from.is_some_and(|from| from < mark.seam);
+        let is_countable = |span: &mut BlindSpan| {
+            seen.is_some() && span.frames.is_none() && span.cause != Blindness::CardDrops
+        };
+        let join = |a: BlindSpan, b: BlindSpan| {
+            uncounted(a.from_ns.min(b.from_ns)..a.until_ns.max(b.until_ns), b.cause)
+        };
+        if let Some(span) = blind_spans.extract_if(.., is_countable).reduce(join) {
+            let lost = seen.unwrap_or(0).saturating_sub(counted);
+            counted += lost;
+            if lost > 0 {
+                blind_spans.insert(0, BlindSpan { frames: Some(lost), ..span });
+            } else if is_open {
+                self.batch.blind_spots.push(BlindSpot::of_all(span.from_ns..span.until_ns));
+            }
+        }
+        if is_open {
+            let frames = before.frames.saturating_add_unsigned(counted);
+            mark.count = seen.map(|_| InterfaceCount { frames, ..before }).unwrap_or_default();
+        }
     }
 
     /// One that was encoded before the cluster's secret was known has other groups.
@@ -157,101 +227,27 @@ impl Chunk {
         }
     }
 
-    pub fn forget_refusals(&mut self) {
-        (self.offered, self.batch.refusals) = (self.outline.accepted, Vec::new());
-        self.batch.blind_spots.clear();
-    }
-
-    /// Another capture has had the frames before this time, so a count that includes them is no count.
-    pub fn forget_losses_before(&mut self, time: Time) {
-        let Self { batch, tap: TapBatch { blind_spans, missed, card_drops, .. }, .. } = self;
-        blind_spans.retain_mut(|span| {
-            if span.from_ns >= time {
-                return true;
-            }
-            let count = match span.cause {
-                Blindness::KernelDrops => &mut batch.kernel_drops,
-                Blindness::CardDrops => &mut *card_drops,
-                Blindness::NoCapture => &mut *missed,
-            };
-            *count = count.saturating_sub(span.frames.take().unwrap_or(0));
-            span.from_ns = time;
-            span.until_ns > time
-        });
-    }
-
-    pub fn refuse_all(self, reason: Refusal) -> Self {
-        Self::join(&[self], std::iter::repeat(Fate::Refused(reason)))
-    }
-
-    /// The same frames, later by `shift`.
-    pub fn shifted(&self, shift: i64) -> Result<Self, SliceError> {
-        let mut chunk = self.restamped(|time| time.saturating_add_signed(shift))?;
-        chunk.tap.mark.shift(shift);
-        Ok(chunk)
-    }
-
-    /// The same frames at other times. The mark keeps those of its capture.
-    pub fn restamped(&self, stamp: impl Fn(Time) -> Time) -> Result<Self, SliceError> {
-        let chunks = std::slice::from_ref(self);
-        let frames = Self::unshard(chunks, self.encoding.sharder())?;
-        let fates: Vec<_> = frames.times().map(|time| Fate::Accepted(stamp(time))).collect();
-        let mut chunk = Self::rewrite(chunks, frames, &fates);
-        let Self { outline, batch, tap: TapBatch { blind_spans, .. }, .. } = &mut chunk;
+    /// Dates all but its slices and its mark later by `shift`.
+    pub fn shift_books(&mut self, shift: i64) {
+        let Self { outline, batch, tap: TapBatch { blind_spans, .. }, first, .. } = self;
         let spans = blind_spans.iter_mut().flat_map(|span| [&mut span.from_ns, &mut span.until_ns]);
-        let times = [&mut outline.from, &mut outline.until];
         let spots = batch.blind_spots.iter_mut().flat_map(|s| [&mut s.from_ns, &mut s.until_ns]);
-        times.into_iter().chain(spans).chain(spots).for_each(|time| *time = stamp(*time));
-        Ok(chunk)
+        let times = [&mut outline.from, &mut outline.until].into_iter().chain(first);
+        for time in times.chain(&mut batch.last).chain(spans).chain(spots) {
+            *time = time.saturating_add_signed(shift);
+        }
     }
 
-    /// The last chunk's place in its capture, with all refusals and no accepted frame. A frame
-    /// that was refused before the last duplicate is the other capture's to count.
-    fn join(chunks: &[Self], mut fates: impl Iterator<Item = Fate>) -> Self {
-        let last = chunks.last().expect("a join has a chunk");
-        let mut outcomes = Vec::new();
-        for chunk in chunks {
-            let mut runs = chunk.batch.refusals.iter().peekable();
-            for number in 1..=chunk.offered {
-                runs.next_if(|run| run.first + run.frames <= number);
-                // Which frames a share took is not recorded, so they are spread over its run.
-                let among = |run: &RefusedRun, frames| frames * run.count() / run.frames;
-                let is_refused = |run: &&&RefusedRun| {
-                    let before = number.checked_sub(run.first);
-                    before.is_some_and(|before| among(run, before + 1) > among(run, before))
-                };
-                match runs.peek().filter(is_refused) {
-                    Some(run) => outcomes.push((Some(run.reason), false)),
-                    None => match fates.next() {
-                        Some(Fate::Accepted(_)) => outcomes.push((None, true)),
-                        Some(Fate::Refused(reason)) => outcomes.push((Some(reason), true)),
-                        Some(Fate::Duplicate) | None => {
-                            while outcomes.pop_if(|(_, was_held)| !*was_held).is_some() {}
-                        }
-                    },
-                }
-            }
-        }
-        let mut refusals = VecDeque::new();
-        for (first, (reason, _)) in (1..).zip(&outcomes) {
-            reason.inspect(|&reason| RefusedRun::whole(first, 1, reason).join(&mut refusals));
-        }
-        let Batch { rules, kernel_drops, group_key, .. } = last.batch;
-        let blind_spots = chunks.iter().flat_map(|c| c.batch.blind_spots.iter().copied()).collect();
-        Self {
-            batch: Batch {
-                rules,
-                kernel_drops,
-                refusals: refusals.into(),
-                blind_spots,
-                group_key,
-                ..Batch::default()
-            },
-            first: None,
-            offered: outcomes.len() as u64,
-            slices: Bytes::new(),
-            hashes: Bytes::new(),
-            ..last.clone()
-        }
+    /// The same, as its capture would have recorded it by a clock that is later by `shift`.
+    pub fn shifted(mut self, shift: i64) -> Result<Self, SliceError> {
+        self.shift_books(shift);
+        self.tap.mark.shift(shift);
+        let sharder = Sharder::new(self.encoding.secret, self.encoding.shards);
+        let later = |(_, time): (_, Time)| Fate::Accepted(time.saturating_add_signed(shift));
+        Self::rewrite(vec![self], sharder, later)
     }
+}
+
+pub(super) fn uncounted(Range { start, end }: Range<Time>, cause: Blindness) -> BlindSpan {
+    BlindSpan { from_ns: start, until_ns: end.max(start), frames: None, cause }
 }

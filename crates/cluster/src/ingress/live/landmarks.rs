@@ -9,7 +9,7 @@ use crate::message::tap::{Landmark, OVERLAP};
 /// tap pays a comparison for each frame, and a rare frame among repeated ones is still found.
 const MOST_FOLLOWED: usize = 4_096;
 /// A mark lists this many of the newest, and then ever older ones, in case those recur.
-const NEWEST_LISTED: usize = 4;
+const NEWEST_LISTED: usize = 8;
 
 struct Sighting {
     time: Time,

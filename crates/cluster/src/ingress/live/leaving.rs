@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use seine_model::SECOND;
 
+use super::TapIngress;
 use super::writer::Writer;
-use super::{Capture, TapIngress};
 use crate::actor::Now;
 use crate::ingress::{Cut, IngressError, IngressTag};
 use crate::message::tap::{OVERLAP, Successor};
@@ -16,6 +16,8 @@ use crate::message::tuning::ms;
 const SUCCESSOR_PATIENCE: Duration = Duration::from_nanos(OVERLAP + 2 * SECOND);
 /// The same for a silent cluster.
 const STOP_PATIENCE: Duration = ms(4_000);
+/// An end puts the tries that still wait in doubt, so those from before a stop get their whole wait.
+const LAST_ANSWERS_WITHIN: Duration = ms(1_000);
 
 /// Why an ingress means to leave.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +34,7 @@ pub(super) enum Leaving {
 impl TapIngress {
     /// Whether it was stopped together with a writer that has ended the source.
     pub(super) fn has_nothing_to_add(&self) -> bool {
-        let Capture::Running(recorder) = &self.capture else { return false };
+        let Some(recorder) = &self.recorder else { return false };
         matches!(self.leaving, Some(Leaving::Stopped { .. }))
             && self.news.has_ended
             && self.news.chosen
@@ -56,7 +58,7 @@ impl TapIngress {
             (Some(_), Some(_)) => Some(Ok(())),
             (None, Some(_)) if self.options.standby && self.news.settled_until.is_none() => {
                 self.spool.discard(|_, _| true);
-                self.capture = Capture::Ended;
+                self.recorder = None;
                 Some(Err(IngressError::NeverStarted))
             }
             _ => None,
@@ -76,13 +78,14 @@ impl TapIngress {
             Leaving::Displaced => false,
             Leaving::HandingOver => gives_up && self.spool.has_sibling,
             Leaving::Stopped { at } => {
-                gives_up || is_level && (!has_successor || now.uptime - at >= SUCCESSOR_PATIENCE)
+                let patience = if has_successor { SUCCESSOR_PATIENCE } else { LAST_ANSWERS_WITHIN };
+                gives_up || is_level && now.uptime - at >= patience
             }
         };
         if ends {
             self.ends_at.get_or_insert(time_now);
         }
-        if !matches!(self.capture, Capture::Ended) {
+        if self.recorder.is_some() {
             return;
         }
         let is_sent = |writer: &&mut Writer| self.spool.oldest_after(writer.until()).is_none();
@@ -107,8 +110,8 @@ impl TapIngress {
     /// Leaves on the disk just what a later ingress must send.
     pub(super) fn finish(&mut self, now: Now) {
         let is_relieved = self.news.relieved_by.is_some();
-        if let Capture::Running(recorder) = std::mem::replace(&mut self.capture, Capture::Ended) {
-            let chunks = recorder.finish(self.clock.time_at(now.uptime));
+        if let Some(recorder) = self.recorder.take() {
+            let chunks = recorder.finish(&self.clock, now.uptime);
             chunks.into_iter().for_each(|chunk| self.spool.push(chunk));
         }
         let settled = if self.clock.is_calibrated() { self.settled.0 } else { 0 };

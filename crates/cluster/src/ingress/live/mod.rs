@@ -7,6 +7,16 @@
 //! The recorder runs from the start, with or without a cluster. Control chooses one of a source's
 //! ingresses as its writer, which goes on from where the journal stands. So an outage, a standby, a
 //! restart and an upgrade are all one case: frames wait in a spool until a writer sends them.
+//!
+//! **Why each frame counts once.** A capture is a row of chunks, each of which accounts for the next
+//! stretch of the wire: a frame is accepted, in a refused run, or in a blind span. Every counter,
+//! receipt and blind spot is worked out from those. The journal takes a chunk together with its
+//! *mark*, which is all that any writer knows of where the source stands, and a session fences the
+//! writer before. A writer sends the mark's next chunk, or crosses a *seam* to another capture: it
+//! leaves out all that is before the mark, and where it cannot prove the place it goes on later and
+//! lists a gap. A loss that reaches across a seam takes its count from the interface, or has none.
+//! Times are the capture's less one delay, which only a seam changes, so no interval is stretched.
+//! Control's choice of a writer can therefore cost frames, which are listed, but never double one.
 
 mod chunk;
 mod clock;
@@ -15,13 +25,13 @@ mod dating;
 mod fuzzing;
 mod landmarks;
 mod leaving;
-mod overlap;
+mod losses;
 mod recorder;
 mod recording;
 mod report;
+mod seam;
 mod segment;
 mod session;
-mod slew;
 mod spool;
 mod writer;
 
@@ -63,6 +73,10 @@ const LOOK_AGAIN_AFTER: Duration = ms(10);
 const UNHEARD_AFTER: Duration = ms(1_500);
 /// A chunk that is not settled this long after its end goes to the disk.
 const WRITE_AFTER: Time = SECOND * 7 / 10;
+/// Frames wait in the ring this long for the cluster's settings, where the spool has saved some
+/// and where it has none. Then the recorder starts on those, or on the defaults.
+const WAIT_WITH_SAVED_SETTINGS: Duration = ms(300);
+const WAIT_WITHOUT_SETTINGS: Duration = ms(5_000);
 const ADOPT_EVERY: Duration = ms(250);
 const PROBE_DISK_EVERY: Duration = ms(5_000);
 
@@ -77,16 +91,6 @@ pub struct TapOptions {
     pub patient: bool,
     pub spool_bytes: u64,
     pub machine: Machine,
-}
-
-enum Capture {
-    /// Its frames wait in the ring until the cluster has said how to encode them.
-    Waiting {
-        frames: Box<dyn Frames>,
-        saved: Option<Box<Map>>,
-    },
-    Running(Box<Recorder>),
-    Ended,
 }
 
 pub struct TapIngress {
@@ -104,7 +108,10 @@ pub struct TapIngress {
     returned_at: Option<Duration>,
     news: TapNews,
     clock: TapClock,
-    capture: Capture,
+    /// `None` once the capture has ended.
+    recorder: Option<Box<Recorder>>,
+    /// Until then, frames may wait in the ring for the cluster's settings.
+    read_from: Duration,
     spool: Spool,
     adopt_at: Duration,
     probe_at: Duration,
@@ -154,8 +161,13 @@ impl TapIngress {
         known_rules.extend(saved.iter().flat_map(Map::all_rules));
         let mut calls = Calls::new(Port::Node, options.seeds.clone(), options.nonce);
         saved.iter().for_each(|map| calls.set_map(map.clone().into()));
+        let patience = if saved.is_some() { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
+        let (map, clock) = (saved.unwrap_or_else(Map::guessed), TapClock::new(now, options.machine));
+        let recorder = Recorder::new(id, frames, &map, &clock, now.uptime);
         Ok(Self {
-            clock: TapClock::new(now, options.machine),
+            recorder: Some(recorder.map_err(|error| error.to_string())?.into()),
+            read_from: now.uptime + patience,
+            clock,
             options,
             id,
             started: now.uptime,
@@ -167,7 +179,6 @@ impl TapIngress {
             probe_at: now.uptime,
             returned_at: None,
             news: TapNews::default(),
-            capture: Capture::Waiting { frames, saved: saved.map(Box::new) },
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,
             known_rules,
@@ -202,7 +213,6 @@ impl TapIngress {
             self.take_answer(now, tag, answer)?;
         }
         self.tend_spool(now);
-        self.start_recording(now)?;
         if let Some(view) = self.control.view.clone() {
             self.tend_session(now, &view)?;
             self.ship(now, &view)?;
@@ -212,8 +222,8 @@ impl TapIngress {
         // Before the read, which may wait: the clock is set by when a watch was sent.
         let due = self.calls.drive(now, out);
         self.record(now);
-        Ok(match self.capture {
-            Capture::Running(_) => now.uptime,
+        Ok(match &self.recorder {
+            Some(recorder) if recorder.has_read => now.uptime,
             _ => due.min(now.uptime + LOOK_AGAIN_AFTER),
         })
     }
@@ -253,8 +263,8 @@ impl TapIngress {
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
         let (Some(writer), Some(session)) = (&mut self.writer, self.session) else { return Ok(()) };
-        let (running, has_time) = match &self.capture {
-            Capture::Running(recorder) => (Some((self.id, recorder.cut_until())), recorder.is_idle),
+        let (running, has_time) = match &self.recorder {
+            Some(recorder) => (Some((self.id, recorder.cut_until())), recorder.is_idle),
             _ => (None, true),
         };
         writer.outgoing.release_credit(view.clock.saved);

@@ -1,53 +1,34 @@
-//! Starts the recorder, says what it may take in each turn, and spools its chunks.
+//! Says what the recorder may take in each turn, and spools its chunks.
 
 use std::time::Duration;
 
 use seine_capture::Refusal;
 use seine_model::{SECOND, Time};
 
+use super::TapIngress;
 use super::leaving::Leaving;
 use super::recorder::Recorder;
-use super::{Capture, TapIngress};
 use crate::actor::Now;
-use crate::ingress::IngressError;
 use crate::ingress::admission::{Applicant, Manner, Permit, Spooled};
-use crate::message::map::Map;
-use crate::message::tuning::ms;
 
-/// Frames wait in the ring this long for the cluster's settings, where the spool has saved some
-/// and where it has none. Then the recorder starts on those, or on the defaults.
-const WAIT_WITH_SAVED_SETTINGS: Duration = ms(300);
-const WAIT_WITHOUT_SETTINGS: Duration = ms(5_000);
+/// A ring that is this full is read at once, on whatever settings there are.
+const FILLING_FROM_PERCENT: u8 = 10;
 /// While control is out of reach, a silent tap gets a chunk this often.
 const QUIET_CHUNK: Time = 5 * SECOND;
 /// A writer says this much later that it ships what new rules need, so that its standbys do too.
 const STANDBYS_FOLLOW_RULES_IN: Time = SECOND;
 
 impl TapIngress {
-    pub(super) fn start_recording(&mut self, now: Now) -> Result<(), IngressError> {
-        let Capture::Waiting { frames, saved } = &mut self.capture else { return Ok(()) };
-        let heard = self.control.view.as_ref().map(|view| Map::clone(&view.map));
-        let is_known = heard.is_some() || saved.is_some();
-        let patience = if is_known { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
-        let must_start = self.clock.is_calibrated()
-            || self.leaving.is_some()
-            || now.uptime - self.started >= patience
-            || frames.kernel_drops() > 0;
-        if must_start
-            && let Capture::Waiting { frames, saved } =
-                std::mem::replace(&mut self.capture, Capture::Ended)
-        {
-            let map = heard.or(saved.map(|map| *map)).unwrap_or_else(Map::guessed);
-            let recorder =
-                Recorder::new(self.id, frames, &map, &self.clock, (self.started, now.uptime))?;
-            self.capture = Capture::Running(recorder.into());
-        }
-        Ok(())
-    }
-
     pub(super) fn record(&mut self, now: Now) {
         let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
-        let Capture::Running(recorder) = &mut self.capture else { return };
+        let Some(recorder) = &mut self.recorder else { return };
+        let is_time = self.clock.is_calibrated() || self.leaving.is_some() || now.uptime >= self.read_from;
+        if !(recorder.has_read || is_time) {
+            recorder.count_if_due(&self.clock, now.uptime);
+            if recorder.losses().counters.ring_percent < FILLING_FROM_PERCENT {
+                return;
+            }
+        }
         let everything = Permit::all(recorder.batch_bytes());
         let permit = match (&self.writer, &self.control.view) {
             _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
@@ -79,10 +60,8 @@ impl TapIngress {
         let has_ended =
             self.cut.is_some() || self.ends_at.is_some_and(|end| recorder.passed() >= end);
         let mut chunks = recorder.take_chunks();
-        if has_ended
-            && let Capture::Running(recorder) = std::mem::replace(&mut self.capture, Capture::Ended)
-        {
-            chunks.extend(recorder.finish(time_now));
+        if let Some(recorder) = self.recorder.take_if(|_| has_ended) {
+            chunks.extend(recorder.finish(&self.clock, now.uptime));
             self.leaving = self.leaving.max(Some(Leaving::Stopped { at: Duration::ZERO }));
         }
         for mut chunk in chunks {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use seine_batch::Sharder;
 use seine_detect::SourceReceipt;
 use seine_model::Time;
 
@@ -23,8 +22,7 @@ pub struct Shipment {
 
 impl Shipment {
     pub(super) fn of(session: Session, batch: u64, chunk: &Chunk) -> Self {
-        let frames = Chunk::unshard(std::slice::from_ref(chunk), Sharder::new(0, 1));
-        let frames = frames.iter().flat_map(|frames| frames.times().zip(chunk.hashes())).collect();
+        let frames = chunk.times().into_iter().flatten().zip(chunk.hashes()).collect();
         Self { session: session.number, batch, frames }
     }
 }

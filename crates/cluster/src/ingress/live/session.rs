@@ -5,9 +5,8 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use super::dating::LONGEST_LEAD;
-use super::overlap::NEAR;
 use super::writer::Writer;
-use super::{Capture, Leaving, TapIngress};
+use super::{Leaving, TapIngress};
 use crate::actor::Now;
 use crate::actor::calls::Answer;
 use crate::ingress::admission::Admission;
@@ -16,7 +15,7 @@ use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, View};
-use crate::message::tap::{FAR, TapHealth, TapReport};
+use crate::message::tap::{FAR, NEAR, TapHealth, TapReport};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
@@ -37,8 +36,8 @@ impl TapIngress {
         }
         let (time_now, knows_time) = (self.clock.time_at(now.uptime), self.clock.is_calibrated());
         let offers = knows_time && self.spool.is_listed();
-        let recorder =
-            if let Capture::Running(recorder) = &self.capture { Some(recorder) } else { None };
+        let recorder = self.recorder.as_deref();
+        let losses = recorder.map(|recorder| recorder.losses());
         let source =
             self.control.view.as_ref().and_then(|view| view.map.source_named(&self.options.source));
         let is_dead =
@@ -56,11 +55,12 @@ impl TapIngress {
                 .filter(|(_, info)| is_dead(info.writer))
                 .map(|(_, info)| info.session),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
-            series: recorder.map(|recorder| recorder.series()),
+            link_up_since: losses.map_or(0, |losses| losses.link_up_since()),
+            series: losses.map(|losses| losses.counters.series),
             spans: runs.filter(|_| offers).map(|run| run.span()).collect(),
             knows_time,
             health: TapHealth {
-                link_down: recorder.is_some_and(|recorder| !recorder.is_link_up()),
+                link_down: losses.is_some_and(|losses| !losses.counters.is_up),
                 clock_offset_ns: self.clock.error(),
                 spool_bytes: self.spool.bytes,
                 spool_limit_bytes: self.spool.limit_bytes,
@@ -100,7 +100,7 @@ impl TapIngress {
                     if was_empty
                         && tap.as_ref().is_some_and(|mark| mark.capture == self.id)
                         && !self.spool.has_adopted(|_| true)
-                        && let Capture::Running(recorder) = &mut self.capture
+                        && let Some(recorder) = &mut self.recorder
                     {
                         recorder.begin_source();
                     }
@@ -136,7 +136,7 @@ impl TapIngress {
         let shift =
             view.clock.time.and_then(|time| self.clock.hear(time, self.asked_at, self.input_at));
         let is_new = self.followed.replace(view.map.version) != Some(view.map.version);
-        if let Capture::Running(recorder) = &mut self.capture
+        if let Some(recorder) = &mut self.recorder
             && (is_new || shift.is_some())
         {
             recorder.follow(&view.map, shift)?;
@@ -193,7 +193,7 @@ impl TapIngress {
             (None, _) if self.calls.any(|tag| *tag == IngressTag::Register) => {}
             (None, _) if self.has_nothing_to_add() => {
                 self.spool.discard(|_, _| true);
-                (self.capture, self.outcome) = (Capture::Ended, Some(Ok(())));
+                (self.recorder, self.outcome) = (None, Some(Ok(())));
             }
             (None, _) if std::mem::take(&mut self.news.chosen) => {
                 self.claim(source.map(|info| info.session));

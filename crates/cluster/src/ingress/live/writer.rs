@@ -7,41 +7,51 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seine_batch::{Sharder, SliceError};
-use seine_capture::Refusal;
-use seine_detect::{BlindSpan, Blindness};
-use seine_model::Time;
+use seine_detect::{BlindSpan, BlindSpot, Blindness};
+use seine_model::{SECOND, Time};
 use seine_rules::{Program, RuleSet};
 
-use super::chunk::{Chunk, Fate, Outline};
-use super::overlap::{Seam, Settled, Window};
-use super::slew::Slew;
+use super::chunk::{Chunk, Fate, Outline, uncounted};
+use super::seam::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
 use crate::actor::Now;
 use crate::ingress::outgoing::Outgoing;
-use crate::message::ledger::{Batch, Close, FileMark, Ledger};
-use crate::message::map::{Map, Session, Shape, in_force};
-use crate::message::tap::{CaptureId, FAR, OVERLAP, TapBatch, TapMark};
+use crate::message::ledger::{Batch, Close, FileMark, Ledger, RefusedRun};
+use crate::message::map::{Map, Session, in_force};
+use crate::message::tap::{CaptureId, FAR, NEAR, OVERLAP, TapBatch, TapMark};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
+
+/// A clock that leaps further than this parts tries from their answers.
+const LONGEST_STEP: i64 = SECOND as i64 / 10;
 
 pub(super) struct Writer {
     pub outgoing: Outgoing,
     /// Where the source will stand once the journal has all that was sent.
     mark: TapMark,
+    /// How far captures have been sent, by their own times, and what that has promised.
     until: Time,
     promised: Time,
-    /// Where the last takeover found the mark, by the time of the capture that went on.
-    seam_at: Time,
-    /// From when that capture's losses are the source's.
-    ours_from: Time,
     /// The earliest time that the next frame can have.
     floor: Time,
+    /// Time has gone on to here without the source.
+    passed: Time,
     offered: u64,
     rules: u32,
     /// Whether the journal's newest file is this tap, which then goes on across all its captures.
     has_begun: bool,
     /// The capture that it last looked through for the mark, and how far that went.
     sought: Option<(CaptureId, Time)>,
+}
+
+/// How a capture's chunks enter the source.
+struct Entry {
+    seam: Time,
+    delay: Time,
+    /// Which of their first frames the journal has.
+    settled: Vec<bool>,
+    /// What may have been lost before them.
+    gap: Option<BlindSpan>,
 }
 
 /// What the writer chooses from.
@@ -58,14 +68,15 @@ pub(super) struct Holdings<'a> {
 
 impl Writer {
     pub fn new(session: Session, ledger: Ledger) -> Self {
-        let progress = &ledger.progress;
+        let (progress, mut mark) = (&ledger.progress, ledger.tap.clone().unwrap_or_default());
+        let (until, promised) = (progress.observed(), progress.promised);
+        let delay = *mark.delay.get_or_insert(until.saturating_sub(promised));
         Self {
-            mark: ledger.tap.clone().unwrap_or_default(),
-            until: progress.observed(),
-            promised: progress.promised,
-            seam_at: 0,
-            ours_from: 0,
-            floor: progress.last.map_or(0, |last| last + 1).max(progress.promised),
+            mark,
+            until,
+            promised,
+            floor: progress.last.map_or(0, |last| last + 1).max(promised),
+            passed: if promised > until.saturating_sub(delay) { promised } else { 0 },
             offered: ledger.tap.as_ref().map_or(0, |_| ledger.file.mark.frames),
             rules: 0,
             has_begun: ledger.tap.is_some(),
@@ -86,11 +97,14 @@ impl Writer {
 
     /// The chunk that goes on from the last, as the journal can take it.
     pub fn next(&mut self, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
-        let TapMark { capture, next_chunk, .. } = self.mark;
-        if let Some(mut chunk) = held.spool.load(capture, next_chunk) {
-            chunk.forget_losses_before(self.ours_from);
-            let slew = self.slew(self.seam_at.max(self.mark.until), &chunk, held);
-            return self.fit(vec![slew.apply(chunk)?], &[], held).map(Some);
+        let TapMark { capture, next_chunk, seam, link_down, .. } = self.mark;
+        if let Some(chunk) = held.spool.load(capture, next_chunk) {
+            // Another ingress may hold what passed while this link was down.
+            if chunk.tap.mark.link_down && !link_down && held.gap_at != Some(self.until) {
+                return Ok(None);
+            }
+            let entry = Entry { seam, delay: self.delay(), settled: Vec::new(), gap: None };
+            return self.enter(vec![chunk], entry, held).map(Some);
         }
         let (runs, until) = (held.spool.runs(), self.until);
         let covering = runs.iter().filter(|run| run.span().contains(&until));
@@ -119,150 +133,141 @@ impl Writer {
         self.sought.is_some()
     }
 
-    /// What nothing captured before this chunk, if it is the first of the frames that are not settled.
-    fn gap_before(&self, chunk: &Chunk, shape: &Shape) -> Option<BlindSpan> {
-        let until_ns = chunk.outline.from.max(chunk.tap.mark.since).max(self.until);
-        let (from_ns, frames) = match chunk.outline.number {
-            _ if self.has_begun => (self.until, chunk.count_before().since(self.mark.count)),
-            0 => return None,
-            // The source's first chunks are lost, and with them the time at which it began.
-            lost => (until_ns.saturating_sub(lost * shape.tuning.batch_ms * 1_000_000), None),
-        };
-        let span = BlindSpan { from_ns, until_ns, frames, cause: Blindness::NoCapture };
-        (frames != Some(0)).then_some(span)
+    fn delay(&self) -> Time {
+        self.mark.delay.unwrap_or(0)
     }
 
     /// Goes over to another capture.
     fn splice(&mut self, window: Window, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
-        let seam = match self.mark.next_chunk {
-            0 if window.span.start > self.until => Seam::Counted,
-            0 => Seam::Whole(window.before(self.until)?),
-            _ => window.seam(&self.mark)?,
+        let (mark, start) = (&self.mark, window.span.start);
+        let (seam, lag) = match mark.next_chunk {
+            0 if start > self.until => (Seam::Gap(Settled::default(), start), None),
+            0 => (Seam::Whole(window.before(self.until)?), None),
+            _ => window.seam(mark)?,
         };
-        tracing::debug!(?seam, span = ?window.span, mark = self.mark.until, "looks for the mark");
-        let (settled, gap) = match seam {
+        tracing::debug!(?seam, ?lag, span = ?window.span, mark = mark.until, "looks for the mark");
+        // A later copy of the mirror keeps the source's times, so no try is parted from its answer.
+        let delay = match lag.map(|lag| self.delay().saturating_add_signed(lag)) {
+            _ if window.skew(mark).is_some() => self.delay(),
+            delay => delay.filter(|delay| *delay > NEAR).map_or(0, |delay| delay.min(FAR)),
+        };
+        #[cfg(feature = "planted-bugs")]
+        let delay = if Bug::JumpAtSeam.is_planted() { 0 } else { delay };
+        let mut from = self.until.saturating_sub(self.delay());
+        if !self.has_begun {
+            // If its first chunks are lost, so is the time at which the source began.
+            let batch = held.map.shape.tuning.batch_ms * 1_000_000;
+            from = start.saturating_sub(window.chunks[0].outline.number * batch);
+        }
+        let gap_until = |end: Time| uncounted(from..end.saturating_sub(delay), Blindness::NoCapture);
+        let (settled, seam, gap) = match seam {
             Seam::Unknown { passed, is_gap } => {
                 // It has ended with no frame that is surely new.
                 let (its, end) = (window.chunks[0].tap.mark.capture, window.span.end);
                 held.spool.discard(|capture, chunk| {
                     !window.grows && capture == its && chunk.until <= end
                 });
-                return Ok(self.pass(window, passed, is_gap));
+                let gap = is_gap.then(|| gap_until(passed));
+                return Ok(self.pass(window, passed.saturating_sub(delay), gap));
             }
-            Seam::Whole(settled) => (settled, None),
-            Seam::Counted => {
-                (Settled::default(), self.gap_before(&window.chunks[0], &held.map.shape))
+            Seam::Whole(settled) => {
+                let seam = lag.map_or(self.until, |lag| mark.until.saturating_add_signed(lag));
+                let gap = mark.unlisted_from.map(|_| uncounted(from..from, Blindness::KernelDrops));
+                (settled, seam, gap)
             }
-            Seam::Gap(settled, until) => (settled, Some(uncounted(self.until..until))),
+            Seam::Gap(settled, end) => {
+                (settled, end, (self.has_begun || from < end).then(|| gap_until(end)))
+            }
         };
         #[cfg(feature = "planted-bugs")]
         let settled =
             if Bug::SpliceWithoutOverlap.is_planted() { Settled::default() } else { settled };
-        let passed = gap.filter(|gap| gap.frames.is_none()).map_or(self.until, |gap| gap.until_ns);
-        let edge = window.chunks_of(settled.edge());
-        let behind = window.chunks.iter().take_while(|chunk| chunk.outline.until <= passed).count();
+        // One batch takes it past all that is settled, so its mark alone says how to go on.
+        let (edge, past) = (window.chunks_of(settled.edge()), self.until.max(seam));
+        let behind = window.chunks.iter().take_while(|chunk| chunk.outline.until <= past).count();
         let taken = edge.start..edge.end.max(behind + 1).min(window.chunks.len());
         let places =
             window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
-        let settled: Vec<_> = places.map(|place| settled.has(place)).collect();
-        let skew = window.skew(&self.mark);
-        let delay = window.delay(&self.mark).filter(|_| gap.is_none() || skew.is_some());
-        #[cfg(feature = "planted-bugs")]
-        let delay = delay.filter(|_| !Bug::JumpAtSeam.is_planted());
-        self.seam_at = delay.map_or(0, |delay| self.mark.until.saturating_add_signed(delay));
-        self.ours_from = match skew {
-            Some(_) if gap.is_some_and(|gap| gap.frames.is_none()) => passed,
-            Some(skew) => passed.saturating_add_signed(skew),
-            None => delay.map_or(passed, |_| self.seam_at),
-        };
-        // What it refused before the seam was the other capture's to count.
-        let mut chunks = window.chunks;
-        let earlier = chunks.iter_mut().take_while(|chunk| chunk.outline.until <= self.ours_from);
-        earlier.for_each(Chunk::forget_refusals);
-        chunks.iter_mut().for_each(|chunk| chunk.forget_losses_before(self.ours_from));
-        let slew = self.slew(self.seam_at, &chunks[taken.start], held);
-        let chunks = chunks.drain(taken).map(|it| slew.apply(it)).collect::<Result<_, _>>()?;
-        let mut joined = self.fit(chunks, &settled, held)?;
-        // A drop is dated late, so either capture may have left some to the other.
-        if gap.is_none() && self.mark.last_drop.or(joined.tap.mark.last_drop).is_some() {
-            joined.batch.kernel_drops += joined.count_before().since(self.mark.count).unwrap_or(0);
-        }
-        joined.add_gap(gap.map(|gap| {
-            let [from_ns, until_ns] = [gap.from_ns, gap.until_ns].map(|time| slew.stamp(time));
-            BlindSpan { from_ns, until_ns, ..gap }
-        }));
-        Ok(Some(joined))
+        let settled = places.map(|place| settled.has(place)).collect();
+        let chunks = window.chunks[taken].to_vec();
+        self.enter(chunks, Entry { seam, delay, settled, gap }, held).map(Some)
     }
 
     /// A chunk that lets time go on while the mark stays, so that no alert waits for the seam.
-    fn pass(&self, mut window: Window, until: Time, is_gap: bool) -> Option<Chunk> {
-        let is_news = until > self.promised || is_gap && !window.grows;
-        let Chunk { outline, encoding, batch, .. } = window.chunks.pop().filter(|_| is_news)?;
-        let blind_spans = Vec::from_iter(is_gap.then(|| uncounted(self.until..until)));
+    fn pass(&mut self, mut window: Window, until: Time, gap: Option<BlindSpan>) -> Option<Chunk> {
+        let is_news = until > self.promised || gap.is_some() && !window.grows;
+        let last = window.chunks.pop().filter(|_| is_news)?.refuse_all_as_late();
+        self.passed = self.passed.max(until);
+        let (mark, blind_spans) = (self.mark.clone(), Vec::from_iter(gap));
         Some(Chunk {
-            outline: Outline { until, accepted: 0, ..outline },
-            encoding,
-            batch: Batch { rules: batch.rules, ..Batch::default() },
-            tap: TapBatch { mark: self.mark.clone(), blind_spans, ..TapBatch::default() },
-            first: None,
+            outline: Outline { until, ..last.outline },
+            batch: Batch { rules: last.batch.rules, ..Batch::default() },
+            tap: TapBatch { mark, blind_spans, is_one_way: None },
             offered: 0,
-            slices: Bytes::new(),
-            hashes: Bytes::new(),
+            ..last
         })
     }
 
-    /// How to stamp what goes on from the promise, for which `from` is the capture's time.
-    fn slew(&self, from: Time, next: &Chunk, held: &Holdings) -> Slew {
-        let slew = Slew::new(from, self.promised, next.tap.is_one_way == Some(false));
-        // An earlier time may fall under rules that it was no longer encoded for.
-        let earlier = || Chunk { first: next.first.map(|time| slew.stamp(time)), ..next.clone() };
-        let is_usable = slew.sets_back() && is_complete(&earlier(), self.floor, held);
-        if is_usable { slew } else { Slew::default() }
-    }
-
-    /// Makes one chunk of these, without the frames that are `settled`, and with none too early.
-    fn fit(
+    /// Makes one chunk of these in the source's time, with no frame that is settled or too early.
+    fn enter(
         &self,
         mut chunks: Vec<Chunk>,
-        settled: &[bool],
+        Entry { seam, delay, settled, gap }: Entry,
         held: &Holdings,
     ) -> Result<Chunk, SliceError> {
         let shape = &held.map.shape;
-        let is_usable = chunks.iter().all(|chunk| is_complete(chunk, self.floor, held));
-        let late_before = match is_usable {
+        for chunk in &mut chunks {
+            chunk.begin_at(seam);
+            chunk.adopt_groups_of(shape);
+            chunk.shift_books(-(delay as i64));
+        }
+        let late_before = match chunks.iter().all(|chunk| is_complete(chunk, self.floor, held)) {
+            // A frame may wait for the source's own last one, which another clock stamped. But
+            // where time has gone on, that would put it out of order with the other taps' frames.
+            true => self.passed.max(self.floor.saturating_sub(FAR)),
             false => Time::MAX,
-            // Time has gone on without the source. A later time would put a frame out of order
-            // with the other taps' frames.
-            true if self.promised > self.until => self.promised,
-            // It only has to follow the source's own last frame, which another clock stamped.
-            true => self.floor.saturating_sub(FAR),
         };
-        chunks.iter_mut().for_each(|chunk| chunk.adopt_groups_of(shape));
-        if let ([only], []) = (&chunks[..], settled) {
-            let fits = only.first >= Some(self.floor) && only.encoding.is_sharded_for(shape);
-            if only.first.is_none() || fits && is_usable {
-                return Ok(chunks.remove(0));
-            } else if only.outline.until <= late_before {
-                return Ok(chunks.remove(0).refuse_all(Refusal::Late));
+        let fits = |only: &Chunk| {
+            let is_as_encoded = delay == 0 && only.encoding.is_sharded_for(shape);
+            only.first.is_none_or(|first| is_as_encoded && first >= self.floor.max(late_before))
+        };
+        let fate = |(at, time): (usize, Time)| match time.saturating_sub(delay) {
+            _ if settled.get(at) == Some(&true) => Fate::Duplicate,
+            time if time < late_before => Fate::Late,
+            time => Fate::Accepted(self.floor.max(time)),
+        };
+        let mut chunk = match (&chunks[..], settled.contains(&true)) {
+            ([only], false) if fits(only) => chunks.remove(0),
+            ([only], false) if only.outline.until <= late_before => {
+                chunks.remove(0).refuse_all_as_late()
             }
-        }
-        let frames = Chunk::unshard(&chunks, Sharder::new(shape.secret, shape.shards))?;
-        let fate = |(at, time)| match settled.get(at) {
-            Some(true) => Fate::Duplicate,
-            _ if time < late_before => Fate::Refused(Refusal::Late),
-            _ => Fate::Accepted(self.floor.max(time)),
+            _ => Chunk::rewrite(chunks, Sharder::new(shape.secret, shape.shards), fate)?,
         };
-        let fates: Vec<_> = frames.times().enumerate().map(fate).collect();
-        let mut joined = Chunk::rewrite(&chunks, frames, &fates);
-        chunks.pop();
-        for unsettled in chunks.iter().rev().take_while(|it| it.tap.mark.until > self.ours_from) {
-            joined.add_losses_of(unsettled);
+        chunk.tap.mark.delay = Some(delay);
+        chunk.tap.blind_spans.splice(..0, gap);
+        chunk.balance(self.mark.count);
+        if let Some((was, is)) = self.mark.boot.zip(chunk.tap.mark.boot)
+            && was.id == is.id
+            && is.at.saturating_sub(was.at) > LONGEST_STEP
+        {
+            chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
         }
-        Ok(joined)
+        Ok(chunk)
+    }
+
+    /// What the module's opening says of each chunk that is sent.
+    fn assert_follows(&self, chunk: &Chunk) {
+        let Chunk { batch, tap: TapBatch { mark, .. }, .. } = chunk;
+        let refused: u64 = batch.refusals.iter().map(RefusedRun::count).sum();
+        assert_eq!(chunk.offered, batch.accepted + refused, "a frame is accepted or refused");
+        assert!(chunk.first.is_none_or(|first| first >= self.floor), "time does not go back");
+        let is_next = mark.capture != self.mark.capture || mark.next_chunk >= self.mark.next_chunk;
+        assert!(is_next, "a capture's chunks are sent in order");
     }
 
     /// Returns the batch's number.
     pub fn send(&mut self, now: Now, chunk: Chunk) -> u64 {
+        self.assert_follows(&chunk);
         let Chunk { outline, batch, tap, offered, slices, .. } = chunk;
         tracing::trace!(?outline, capture = tap.mark.capture, offered, "sends a chunk");
         self.sought.take_if(|_| tap.mark != self.mark);
@@ -270,7 +275,8 @@ impl Writer {
         self.promised = self.promised.max(outline.until);
         self.floor = batch.last.map_or(0, |last| last + 1).max(self.floor).max(self.promised);
         (self.mark, self.rules) = (tap.mark.clone(), batch.rules);
-        let mut batch = Batch { tap: Some(tap), ..batch };
+        // Its spans count the drops, also in an earlier release's spool.
+        let mut batch = Batch { tap: Some(tap), kernel_drops: 0, ..batch };
         batch.refusals.iter_mut().for_each(|run| run.first += self.offered);
         self.offered += offered;
         self.push(now, batch, slices, None)
@@ -314,15 +320,6 @@ fn is_complete(chunk: &Chunk, floor: Time, Holdings { map, known_rules, .. }: &H
                 || needs(&version.rules)
                     .is_some_and(|wanted| covered().any(|had| had.covers(&wanted)))
         })
-}
-
-fn uncounted(Range { start, end }: Range<Time>) -> BlindSpan {
-    BlindSpan {
-        from_ns: start,
-        until_ns: end.max(start),
-        frames: None,
-        cause: Blindness::NoCapture,
-    }
 }
 
 /// The chunks of a run that reach into a span. `None` if one could not be read.

@@ -54,7 +54,7 @@ fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
     let mut clock = TapClock::new(Now { uptime: Duration::ZERO, wall: EPOCH }, Machine::default());
     let [since, now] = [span.start, span.end + SECOND / 10].map(Duration::from_nanos);
     let mut recorder =
-        Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, (since, since)).unwrap();
+        Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, since).unwrap();
     while !recorder.is_idle {
         recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
     }
@@ -67,7 +67,7 @@ fn seam(theirs: &Wire, ours: &Wire, series: u64, span: Range<Time>) -> (Seam, us
     let mark = capture(theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
     let chunks = capture(ours, series, span.clone());
     let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
-    (window.seam(&mark).unwrap(), theirs.partition_point(|frame| frame.0 < MARK_AT))
+    (window.seam(&mark).unwrap().0, theirs.partition_point(|frame| frame.0 < MARK_AT))
 }
 
 #[track_caller]
@@ -141,7 +141,7 @@ fn one_interface_is_whole_even_if_all_its_frames_are_alike() {
 #[test]
 fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
     let wire = vec![(MARK_AT - MS, 7), (MARK_AT + 20 * MS, 7)];
-    assert_eq!(seam(&wire, &wire, 0, MARK_AT + 10 * MS..10 * SECOND).0, Seam::Counted);
+    assert_eq!(seam(&wire, &wire, 0, MARK_AT + 10 * MS..10 * SECOND).0, Seam::Gap(Settled::default(), EPOCH + MARK_AT + 10 * MS));
 }
 
 #[test]
@@ -152,9 +152,9 @@ fn equal_frames_are_not_taken_for_swapped_where_a_ring_has_dropped_the_last_ones
     let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
     let mut chunks = capture(&ours, 0, 0..14 * SECOND);
     let after_the_mark = chunks.iter_mut().find(|it| it.outline.until > EPOCH + MARK_AT);
-    after_the_mark.unwrap().batch.kernel_drops = 3;
+    after_the_mark.unwrap().tap.mark.unlisted_from = Some(EPOCH + MARK_AT);
     let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
-    let (Seam::Whole(settled) | Seam::Gap(settled, _)) = window.seam(&mark).unwrap() else {
+    let (Seam::Whole(settled) | Seam::Gap(settled, _)) = window.seam(&mark).unwrap().0 else {
         panic!("it must go on")
     };
     assert!((0..7_997).all(|place| settled.has(place)), "{settled:?}");
@@ -168,7 +168,7 @@ fn a_late_copy_is_as_late_as_most_of_its_frames() {
     let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
     let chunks = capture(&ours, 1, 0..14 * SECOND);
     let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
-    assert_eq!(window.delay(&mark), Some(300 * MS as i64));
+    assert_eq!(window.lag(&mark), Some(300 * MS as i64));
 }
 
 #[test]

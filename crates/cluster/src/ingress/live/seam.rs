@@ -1,18 +1,18 @@
 //! Finds where one capture goes on from another's mark.
 //!
-//! Two machines' copies of a wire can be [`FAR`] apart, so only a frame that both saw just once
-//! ties them together. Captures of one interface also share its stamps and its count. Where
-//! nothing proves the place, it starts where it is surely later, and that is a gap.
+//! Captures of one interface share its stamps and its count, which give the place. Two machines'
+//! copies of a wire can be [`FAR`] apart, so there only a frame that both saw just once gives it.
+//! The mark's tail must bear a place out, and sorts neighbours that two rings hold in different
+//! orders. Where nothing proves the place, it starts where it is surely later, and that is a gap.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use seine_batch::{Sharder, SliceError};
+use seine_batch::SliceError;
 use seine_model::Time;
 
 use super::chunk::Chunk;
-pub(super) use crate::message::tap::NEAR;
-use crate::message::tap::{FAR, Landmark, OVERLAP, TapMark};
+use crate::message::tap::{FAR, Landmark, NEAR, OVERLAP, TapMark};
 
 /// Two captures that date their machine's boot this closely give a frame the same time.
 const SAME_CLOCK: u64 = 5_000;
@@ -30,9 +30,7 @@ pub(super) struct Window {
 pub(super) enum Seam {
     /// Each frame counts once.
     Whole(Settled),
-    /// The window has none of the mark's frames. The interface's count says what lies between.
-    Counted,
-    /// Its frames before this time may or may not be in the journal, so they are given up.
+    /// Up to this time, frames may be missing or may be in the journal, so they are given up.
     Gap(Settled, Time),
     /// More must be read. No frame before `passed` will be sent, and there may be a gap already.
     Unknown { passed: Time, is_gap: bool },
@@ -61,36 +59,56 @@ impl Settled {
 const WAIT: Seam = Seam::Unknown { passed: 0, is_gap: false };
 
 impl Window {
-    pub fn seam(&self, mark: &TapMark) -> Result<Seam, SliceError> {
-        match self.skew(mark) {
-            Some(skew) => self.on_one_interface(mark, skew),
-            None => self.on_another_copy(mark),
+    /// Also says how much later it dates a frame than the mark's capture, if that can be told.
+    pub fn seam(&self, mark: &TapMark) -> Result<(Seam, Option<i64>), SliceError> {
+        let skew = self.skew(mark);
+        let mut seam = match skew {
+            Some(skew) => self.on_one_interface(mark, skew)?,
+            None => self.on_another_copy(mark)?,
+        };
+        // A young capture may have seen only the twins of frames.
+        let is_tied = matches!(seam, Seam::Whole(_))
+            || seam != WAIT && self.chunks[0].tap.mark.since.saturating_add(FAR) <= mark.until;
+        let lag = skew.or_else(|| is_tied.then(|| self.lag(mark))?);
+        // What the mark's capture dropped after its last frame is counted, so it is not sent too.
+        if let (Seam::Whole(settled), Some(lag)) = (&seam, lag)
+            && let Some(dropped) = mark.last_drop.filter(|time| *time > mark.tail_time)
+        {
+            let margin = if skew.is_some() { 0 } else { NEAR };
+            let end = dropped.min(mark.until).saturating_add_signed(lag).saturating_add(margin);
+            if self.grows && self.span.end < end {
+                seam = WAIT;
+            } else if self.frames_before(end)? > settled.end {
+                seam = self.gap_until(end)?;
+            }
         }
+        Ok((seam, lag))
     }
 
-    /// How much later it dates a frame than the mark's capture, if both are of one interface.
+    /// How much later its clock is than the mark's, if both captures are of one interface.
     pub fn skew(&self, mark: &TapMark) -> Option<i64> {
-        let boots = self.chunks[0].tap.mark.boot.zip(mark.boot);
+        let nearest = self.chunks.iter().min_by_key(|it| it.outline.until.abs_diff(mark.until))?;
+        let boots = nearest.tap.mark.boot.zip(mark.boot);
         let mut series = self.chunks.iter().map(|chunk| chunk.tap.mark.count.series);
         let is_shared = series.all(|series| series == mark.count.series);
         is_shared.then(|| boots.map_or(0, |(own, its)| own.at.saturating_sub(its.at)))
     }
 
-    /// How much later its copy of the mirror is than the mark's. Either can hold one frame up, so
-    /// this is the median of a few.
-    pub fn delay(&self, mark: &TapMark) -> Option<i64> {
-        if self.skew(mark).is_some() {
-            return Some(0);
-        }
-        let delay_of = |landmark: Landmark| {
-            let place = usize::try_from(self.place_of(&landmark, FAR)?).ok()?;
-            let (places, chunk) = self.placed().find(|(places, _)| places.contains(&place))?;
-            let frames = Chunk::unshard(std::slice::from_ref(chunk), Sharder::new(0, 1)).ok()?;
-            frames.times().nth(place - places.start)?.checked_signed_diff(landmark.time)
+    /// Either mirror can hold some frames up, so this is the median of a few that lie apart.
+    fn lag(&self, mark: &TapMark) -> Option<i64> {
+        let lag_of = |(landmark, place): (Landmark, i64)| {
+            let in_chunk = || {
+                let place = usize::try_from(place).ok()?;
+                let (places, chunk) = self.placed().find(|(places, _)| places.contains(&place))?;
+                chunk.times().ok()?.get(place - places.start).copied()
+            };
+            let time = self.listed(&landmark).map(|own| own.time).or_else(in_chunk)?;
+            time.checked_signed_diff(landmark.time)
         };
-        let mut delays = Vec::from_iter(mark.landmarks().into_iter().filter_map(delay_of).take(3));
-        delays.sort_unstable();
-        delays.get(delays.len().saturating_sub(1) / 2).copied()
+        let found = mark.landmarks().into_iter().filter_map(|it| Some((it, self.place_of(&it)?)));
+        let mut lags = Vec::from_iter(found.step_by(2).take(5).filter_map(lag_of));
+        lags.sort_unstable();
+        lags.get(lags.len().saturating_sub(1) / 2).copied()
     }
 
     fn on_one_interface(&self, mark: &TapMark, skew: i64) -> Result<Seam, SliceError> {
@@ -99,16 +117,12 @@ impl Window {
         if self.grows && self.span.end < until.saturating_add(NEAR) {
             return Ok(WAIT);
         }
-        let mut landmarks = mark.landmarks();
-        landmarks.iter_mut().for_each(|landmark| landmark.time = ours(landmark.time));
-        landmarks.retain(|landmark| self.span.start <= landmark.time);
-        if let Some(settled) = landmarks.iter().find_map(|it| self.settle_by(it, mark, NEAR)) {
-            return Ok(Seam::Whole(settled));
-        }
         // No frame came between these two times, so any time between them will do.
         let between = ours(mark.tail_time.max(mark.since).midpoint(mark.until)).saturating_add(1);
         let by_time = Some(self.frames_before(between.min(until))?);
-        let by_count = mark.count.since(self.chunks[0].count_before()).map(|count| count as usize);
+        let first = &self.chunks[0];
+        let by_count = mark.count.frames.saturating_sub(first.tap.mark.count.frames);
+        let by_count = usize::try_from(by_count.saturating_add_unsigned(first.offered)).ok();
         let by_count = by_count.filter(|_| !self.chunks.iter().any(Chunk::has_lost_frames));
         // A corrected clock is less exact than the count, but some cards update that late.
         let near = self.frames_before(until.saturating_sub(NEAR))?
@@ -118,7 +132,7 @@ impl Window {
         let is_lossy = self.has_losses_since(mark, mark.tail_time.saturating_sub(FAR), NEAR);
         let is_sure = |settled: &Settled| !is_lossy || settled.swapped.is_empty();
         Ok(match ends.find_map(|end| self.settle(end, mark, false).filter(is_sure)) {
-            Some(settled) if settled == Settled::default() => Seam::Counted,
+            Some(settled) if settled.end == 0 => Seam::Gap(settled, until.max(self.span.start)),
             Some(settled) => Seam::Whole(settled),
             None => self.gap_until(until.saturating_add(NEAR))?,
         })
@@ -141,7 +155,7 @@ impl Window {
         // A capture that began after a frame's time may have seen only its twin.
         let since = self.chunks[0].tap.mark.since;
         let mut found =
-            landmarks.iter().filter_map(|it| Some((it, self.settle_by(it, mark, FAR)?)));
+            landmarks.iter().filter_map(|it| Some((it, self.settle_by(it, mark)?)));
         let newest = found.next().filter(|(landmark, settled)| {
             since <= landmark.time
                 || found.any(|(_, other)| other.end.abs_diff(settled.end) < mark.tail.len())
@@ -158,13 +172,13 @@ impl Window {
             });
         }
         let may_come = |it: &Landmark| {
-            self.span.end < it.time.saturating_add(FAR) || self.place_of(it, FAR).is_some()
+            self.span.end < it.time.saturating_add(FAR) || self.place_of(it).is_some()
         };
         let is_final = !self.grows || !landmarks.iter().any(may_come);
         if is_read {
             self.gap_until(later)
         } else if is_final {
-            Ok(Seam::Unknown { passed: self.span.end.min(later), is_gap: is_final && !is_clear })
+            Ok(Seam::Unknown { passed: self.span.end.min(later), is_gap: !is_clear })
         } else {
             Ok(WAIT)
         }
@@ -179,11 +193,11 @@ impl Window {
     }
 
     /// Counts on from a landmark to the mark.
-    fn settle_by(&self, landmark: &Landmark, mark: &TapMark, reach: Time) -> Option<Settled> {
-        let place = self.place_of(landmark, reach)?;
+    fn settle_by(&self, landmark: &Landmark, mark: &TapMark) -> Option<Settled> {
+        let place = self.place_of(landmark)?;
         let end = usize::try_from(place.checked_add_unsigned(landmark.frames_after)? + 1).ok()?;
         // If frames were lost on the way, the count holds only where the tail bears it out.
-        let is_lossy = self.has_losses_since(mark, landmark.time, reach);
+        let is_lossy = self.has_losses_since(mark, landmark.time, FAR);
         if is_lossy && landmark.frames_after >= mark.tail.len() as u64 {
             return None;
         }
@@ -195,11 +209,12 @@ impl Window {
         let since = time.saturating_sub(reach);
         let mut later = self.chunks.iter().filter(|chunk| chunk.outline.until > since);
         mark.last_drop >= Some(time)
-            || later.any(|it| it.has_lost_frames() || it.tap.mark.last_drop >= Some(since))
+            || mark.unlisted_from.is_some()
+            || later.any(Chunk::has_lost_frames)
     }
 
     /// `None` unless this capture too saw it just once. It may be before the window.
-    fn place_of(&self, landmark: &Landmark, reach: Time) -> Option<i64> {
+    fn place_of(&self, landmark: &Landmark) -> Option<i64> {
         let around = |by: Time| landmark.time.saturating_sub(by)..landmark.time.saturating_add(by);
         let chunks = self.placed().filter(|(_, chunk)| chunk.reaches_into(around(OVERLAP)));
         let mut sightings = chunks.flat_map(|(places, chunk)| {
@@ -207,13 +222,17 @@ impl Window {
             alike.map(move |(place, _)| (place, chunk))
         });
         if let Some((place, chunk)) = sightings.next() {
-            let is_it = sightings.next().is_none() && chunk.reaches_into(around(reach));
+            let is_it = sightings.next().is_none() && chunk.reaches_into(around(FAR));
             return is_it.then_some(place as i64);
         }
-        let first = &self.chunks[0];
-        let is_it = |it: &&Landmark| it.hash == landmark.hash && around(reach).contains(&it.time);
-        let own = first.tap.mark.landmarks.iter().flatten().find(is_it)?;
-        (first.hashes().count() as i64 - 1).checked_sub_unsigned(own.frames_after)
+        let frames_after = self.listed(landmark)?.frames_after;
+        (self.chunks[0].hashes().len() as i64 - 1).checked_sub_unsigned(frames_after)
+    }
+
+    /// The same frame among the landmarks of the window's first chunk.
+    fn listed(&self, landmark: &Landmark) -> Option<&Landmark> {
+        let mut own = self.chunks[0].tap.mark.landmarks.iter().flatten();
+        own.find(|it| it.hash == landmark.hash && it.time.abs_diff(landmark.time) < FAR)
     }
 
     /// Holds a place for the mark against its tail. `None` if they disagree.
@@ -275,8 +294,7 @@ impl Window {
         else {
             return Ok(self.placed().last().map_or(0, |(places, _)| places.end));
         };
-        let frames = Chunk::unshard(std::slice::from_ref(chunk), Sharder::new(0, 1))?;
-        Ok(places.start + frames.times().take_while(|its| *its < time).count())
+        Ok(places.start + chunk.times()?.partition_point(|its| *its < time))
     }
 }
 

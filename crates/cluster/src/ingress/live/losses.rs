@@ -1,0 +1,90 @@
+//! Turns the readings of an interface's counters into the spans in which frames were lost.
+
+use seine_capture::Counters;
+use seine_detect::{BlindSpan, BlindSpot, Blindness};
+use seine_model::Time;
+
+use crate::message::tap::{InterfaceCount, LONGEST_ABSENCE, TapMark};
+
+pub(super) struct Losses {
+    pub counters: Counters,
+    pub read_at: Time,
+    /// Oldest first. A drop comes after the frames that were in the ring, so it waits for their chunks.
+    unlisted: Vec<BlindSpan>,
+    listed_drops: u64,
+    /// The last time in which the link was down, from the reading before to the one after.
+    down: Option<[Time; 2]>,
+    pub link_spots: Vec<BlindSpot>,
+}
+
+impl Losses {
+    pub fn new(since: Time) -> Self {
+        let counters = Counters { is_up: true, ..Counters::default() };
+        let (unlisted, link_spots) = Default::default();
+        Self { counters, read_at: since, unlisted, listed_drops: 0, down: None, link_spots }
+    }
+
+    /// The reading may have ended as late as `done_at`, if the process stalled after `time_now`.
+    pub fn read(&mut self, counters: Counters, [time_now, done_at]: [Time; 2], is_one_way: bool) {
+        let before = std::mem::replace(&mut self.counters, counters);
+        let from_ns = std::mem::replace(&mut self.read_at, time_now);
+        if !(counters.is_up && before.is_up) {
+            let since = self.down.filter(|_| !before.is_up).map_or(from_ns, |[since, _]| since);
+            self.down = Some([since, time_now]);
+            if counters.is_up != before.is_up || is_one_way && time_now < since + LONGEST_ABSENCE {
+                self.link_spots.push(BlindSpot::of_all(from_ns..time_now));
+            }
+        }
+        let lost = [
+            (Blindness::KernelDrops, counters.kernel_drops - before.kernel_drops),
+            (Blindness::NoCapture, counters.missed - before.missed),
+            (Blindness::CardDrops, counters.card_drops - before.card_drops),
+        ];
+        for (cause, frames) in lost.into_iter().filter(|(_, frames)| *frames > 0) {
+            let until_ns = if cause == Blindness::KernelDrops { done_at } else { time_now };
+            self.unlisted.push(BlindSpan { from_ns, until_ns, frames: Some(frames), cause });
+        }
+    }
+
+    pub fn link_up_since(&self) -> Time {
+        if self.counters.is_up { self.down.map_or(0, |[_, until]| until) } else { Time::MAX }
+    }
+
+    /// No loss so far is later than this.
+    pub fn end_by(&mut self, time: Time) {
+        self.unlisted.iter_mut().for_each(|span| span.until_ns = span.until_ns.min(time));
+    }
+
+    pub fn shift(&mut self, shift: i64) {
+        let spans = self.unlisted.iter_mut().flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
+        let spots = self.link_spots.iter_mut().flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
+        let times = spans.chain(spots).chain(self.down.iter_mut().flatten());
+        times.chain([&mut self.read_at]).for_each(|time| *time = time.saturating_add_signed(shift));
+    }
+
+    /// The oldest drops that wait for their chunk.
+    pub fn next_drops(&self) -> Option<&BlindSpan> {
+        self.unlisted.first()
+    }
+
+    /// Gives those of the chunk that began at `from`, and completes its mark. `read` frames are
+    /// before that.
+    pub fn list(&mut self, from: Time, mark: &mut TapMark, read: u64) -> Vec<BlindSpan> {
+        let until = mark.until;
+        let is_drop = |span: &BlindSpan| span.cause == Blindness::KernelDrops;
+        let is_due = |span: &mut BlindSpan| !is_drop(span) || span.until_ns <= until;
+        let spans = Vec::from_iter(self.unlisted.extract_if(.., is_due));
+        for span in spans.iter().filter(|span| is_drop(span)) {
+            self.listed_drops += span.frames.unwrap_or(0);
+            mark.last_drop = Some(span.until_ns);
+        }
+        let up_since = self.link_up_since();
+        mark.link_down = up_since > from && self.down.is_some_and(|[since, _]| since < until);
+        mark.last_drop = mark.last_drop.max((from < up_since && up_since <= until).then_some(up_since));
+        mark.unlisted_from = self.next_drops().map(|span| span.from_ns).filter(|from| *from < until);
+        let Counters { series, seen_before, .. } = self.counters;
+        let frames = seen_before.saturating_add_unsigned(read + self.listed_drops);
+        mark.count = InterfaceCount { series, frames };
+        spans
+    }
+}
