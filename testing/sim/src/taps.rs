@@ -230,16 +230,14 @@ fn a_late_mirror_stays_in_step_with_the_tap_that_has_the_other_halves() {
 }
 
 #[test]
-fn time_never_jumps_to_a_late_mirror_and_catches_up_where_that_has_both_halves() {
+fn a_late_mirror_keeps_the_wires_times_also_where_it_has_both_halves() {
     let run = late_takeovers(1, 2 * SECOND).next().unwrap();
     let (record, wire) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].clone());
     assert!(receipt(run).1);
     let batches = &record.lock().sources[0].tap.batches;
     let stamps = batches.values().flat_map(|batch| &batch.frames).map(|(time, _)| *time);
     let in_order = wire.iter().zip(stamps).filter(|(it, _)| it.frame().time == it.due());
-    let times: Vec<_> = in_order.map(|(it, stamp)| (it.due(), stamp)).collect();
-    assert!(times.is_sorted_by(|a, b| b.1 - a.1 <= (b.0 - a.0) * 5 / 4 + 10));
-    assert_eq!(times.last().map(|(due, stamp)| stamp - due), Some(2 * SECOND));
+    assert!(in_order.map(|(it, stamp)| stamp.abs_diff(it.due())).max() <= Some(10));
 }
 
 #[test]

@@ -46,6 +46,14 @@ pub(crate) struct Boot {
     pub at: i64,
 }
 
+impl Boot {
+    /// How much later a capture dates everything than another did, if both are of one boot.
+    pub fn step_from(this: Option<Self>, other: Option<Self>) -> i64 {
+        let both = this.zip(other).filter(|(this, other)| this.id == other.id);
+        both.map_or(0, |(this, other)| this.at.saturating_sub(other.at))
+    }
+}
+
 /// A frame that its capture saw only once within [`OVERLAP`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Landmark {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, RefusedRun};
 use crate::message::map::Shape;
-use crate::message::tap::{Boot, InterfaceCount, TapBatch};
+use crate::message::tap::{Boot, InterfaceCount, TapBatch, TapMark};
 
 /// Reaches to the TCP checksum of IPv6 in a tunnel over IPv6. No capture may cut a frame shorter.
 const HASHED_BYTES: usize = 152;
@@ -42,6 +42,14 @@ pub(super) struct Outline {
     pub is_calibrated: bool,
     #[serde(default)]
     pub boot: Option<Boot>,
+}
+
+impl Outline {
+    /// Its times by the clock of a mark, whose own may have been set since.
+    pub fn span_for(&self, mark: &TapMark) -> Range<Time> {
+        let back = Boot::step_from(mark.boot, self.boot);
+        self.from.saturating_add_signed(back)..self.until.saturating_add_signed(back)
+    }
 }
 
 /// The settings that a chunk was encoded with.

@@ -12,6 +12,8 @@ pub(super) struct Losses {
     /// Oldest first. A drop comes after the frames that were in the ring, so it waits for their chunks.
     unlisted: Vec<BlindSpan>,
     listed_drops: u64,
+    /// These go with the next chunk that leaves the recorder.
+    pub unseen: Vec<BlindSpan>,
     /// The last time in which the link was down, from the reading before to the one after.
     down: Option<[Time; 2]>,
     pub link_spots: Vec<BlindSpot>,
@@ -20,8 +22,8 @@ pub(super) struct Losses {
 impl Losses {
     pub fn new(since: Time) -> Self {
         let counters = Counters { is_up: true, ..Counters::default() };
-        let (unlisted, link_spots) = Default::default();
-        Self { counters, read_at: since, unlisted, listed_drops: 0, down: None, link_spots }
+        let (unlisted, unseen, link_spots) = Default::default();
+        Self { counters, read_at: since, unlisted, listed_drops: 0, unseen, down: None, link_spots }
     }
 
     /// The reading may have ended as late as `done_at`, if the process stalled after `time_now`.
@@ -35,15 +37,14 @@ impl Losses {
                 self.link_spots.push(BlindSpot::of_all(from_ns..time_now));
             }
         }
-        let lost = [
-            (Blindness::KernelDrops, counters.kernel_drops - before.kernel_drops),
-            (Blindness::NoCapture, counters.missed - before.missed),
-            (Blindness::CardDrops, counters.card_drops - before.card_drops),
-        ];
-        for (cause, frames) in lost.into_iter().filter(|(_, frames)| *frames > 0) {
-            let until_ns = if cause == Blindness::KernelDrops { done_at } else { time_now };
-            self.unlisted.push(BlindSpan { from_ns, until_ns, frames: Some(frames), cause });
-        }
+        let span = |cause, frames: fn(&Counters) -> u64, [from_ns, until_ns]: [Time; 2]| {
+            let frames = Some(frames(&counters) - frames(&before));
+            (frames > Some(0)).then_some(BlindSpan { from_ns, until_ns, frames, cause })
+        };
+        self.unlisted.extend(span(Blindness::KernelDrops, |it| it.kernel_drops, [from_ns, done_at]));
+        self.unseen.extend(span(Blindness::NoCapture, |it| it.missed, [from_ns, time_now]));
+        let card_from = from_ns.saturating_sub(counters.card_lag);
+        self.unseen.extend(span(Blindness::CardDrops, |it| it.card_drops, [card_from, time_now]));
     }
 
     pub fn link_up_since(&self) -> Time {
@@ -56,7 +57,8 @@ impl Losses {
     }
 
     pub fn shift(&mut self, shift: i64) {
-        let spans = self.unlisted.iter_mut().flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
+        let spans = self.unlisted.iter_mut().chain(&mut self.unseen);
+        let spans = spans.flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
         let spots = self.link_spots.iter_mut().flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
         let times = spans.chain(spots).chain(self.down.iter_mut().flatten());
         times.chain([&mut self.read_at]).for_each(|time| *time = time.saturating_add_signed(shift));
@@ -67,14 +69,12 @@ impl Losses {
         self.unlisted.first()
     }
 
-    /// Gives those of the chunk that began at `from`, and completes its mark. `read` frames are
+    /// Gives the drops of the chunk that began at `from`, and completes its mark. `read` frames are
     /// before that.
     pub fn list(&mut self, from: Time, mark: &mut TapMark, read: u64) -> Vec<BlindSpan> {
         let until = mark.until;
-        let is_drop = |span: &BlindSpan| span.cause == Blindness::KernelDrops;
-        let is_due = |span: &mut BlindSpan| !is_drop(span) || span.until_ns <= until;
-        let spans = Vec::from_iter(self.unlisted.extract_if(.., is_due));
-        for span in spans.iter().filter(|span| is_drop(span)) {
+        let spans = Vec::from_iter(self.unlisted.extract_if(.., |span| span.until_ns <= until));
+        for span in &spans {
             self.listed_drops += span.frames.unwrap_or(0);
             mark.last_drop = Some(span.until_ns);
         }

@@ -59,7 +59,7 @@ impl TapIngress {
         self.cut = recorder.failure.take();
         let has_ended =
             self.cut.is_some() || self.ends_at.is_some_and(|end| recorder.passed() >= end);
-        let mut chunks = recorder.take_chunks();
+        let mut chunks = recorder.take_chunks(time_now);
         if let Some(recorder) = self.recorder.take_if(|_| has_ended) {
             chunks.extend(recorder.finish(&self.clock, now.uptime));
             self.leaving = self.leaving.max(Some(Leaving::Stopped { at: Duration::ZERO }));

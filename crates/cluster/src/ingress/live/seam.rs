@@ -12,7 +12,7 @@ use seine_batch::SliceError;
 use seine_model::Time;
 
 use super::chunk::Chunk;
-use crate::message::tap::{FAR, Landmark, NEAR, OVERLAP, TapMark};
+use crate::message::tap::{Boot, FAR, Landmark, NEAR, OVERLAP, TapMark};
 
 /// Two captures that date their machine's boot this closely give a frame the same time.
 const SAME_CLOCK: u64 = 5_000;
@@ -87,11 +87,11 @@ impl Window {
 
     /// How much later its clock is than the mark's, if both captures are of one interface.
     pub fn skew(&self, mark: &TapMark) -> Option<i64> {
-        let nearest = self.chunks.iter().min_by_key(|it| it.outline.until.abs_diff(mark.until))?;
-        let boots = nearest.tap.mark.boot.zip(mark.boot);
+        let is_past = |chunk: &&Chunk| chunk.outline.span_for(mark).end >= mark.until;
+        let at_mark = self.chunks.iter().find(is_past).or(self.chunks.last())?;
         let mut series = self.chunks.iter().map(|chunk| chunk.tap.mark.count.series);
         let is_shared = series.all(|series| series == mark.count.series);
-        is_shared.then(|| boots.map_or(0, |(own, its)| own.at.saturating_sub(its.at)))
+        is_shared.then(|| Boot::step_from(at_mark.tap.mark.boot, mark.boot))
     }
 
     /// Either mirror can hold some frames up, so this is the median of a few that lie apart.

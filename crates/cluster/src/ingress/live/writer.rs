@@ -18,7 +18,7 @@ use crate::actor::Now;
 use crate::ingress::outgoing::Outgoing;
 use crate::message::ledger::{Batch, Close, FileMark, Ledger, RefusedRun};
 use crate::message::map::{Map, Session, in_force};
-use crate::message::tap::{CaptureId, FAR, NEAR, OVERLAP, TapBatch, TapMark};
+use crate::message::tap::{Boot, CaptureId, FAR, NEAR, OVERLAP, TapBatch, TapMark};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
 
@@ -119,10 +119,7 @@ impl Writer {
             return Ok(None);
         }
         self.sought = Some((run.0, run.1.end));
-        // The count or a landmark can put the seam as far as this from the mark.
-        let reach =
-            self.mark.until.min(until).saturating_sub(OVERLAP)..until.max(run.1.start) + OVERLAP;
-        match load(held.spool, &run, reach) {
+        match self.load(held.spool, &run) {
             Some(chunks) => self.splice(Window { chunks, span: run.1, grows }, held),
             None => Ok(None),
         }
@@ -135,6 +132,19 @@ impl Writer {
 
     fn delay(&self) -> Time {
         self.mark.delay.unwrap_or(0)
+    }
+
+    /// The chunks of a run in which the seam can lie. `None` if one could not be read.
+    fn load(&self, spool: &mut Spool, run: &(CaptureId, Range<Time>)) -> Option<Vec<Chunk>> {
+        let is_it = |it: &&Run| (it.capture, it.span()) == *run;
+        let outlines = spool.runs().iter().find(is_it)?.outlines();
+        let mut spans = outlines.map(|it| (it.number, it.span_for(&self.mark))).peekable();
+        let from = self.mark.until.min(self.until).saturating_sub(OVERLAP);
+        let until = self.until.max(spans.peek()?.1.start) + OVERLAP;
+        let near = spans.skip_while(|it| it.1.end <= from).take_while(|it| it.1.start < until);
+        let numbers = Vec::from_iter(near.map(|(number, _)| number));
+        let chunks = numbers.into_iter().map(|number| spool.load(run.0, number));
+        chunks.collect::<Option<Vec<_>>>().filter(|chunks| !chunks.is_empty())
     }
 
     /// Goes over to another capture.
@@ -246,10 +256,7 @@ impl Writer {
         chunk.tap.mark.delay = Some(delay);
         chunk.tap.blind_spans.splice(..0, gap);
         chunk.balance(self.mark.count);
-        if let Some((was, is)) = self.mark.boot.zip(chunk.tap.mark.boot)
-            && was.id == is.id
-            && is.at.saturating_sub(was.at) > LONGEST_STEP
-        {
+        if Boot::step_from(chunk.tap.mark.boot, self.mark.boot) > LONGEST_STEP {
             chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
         }
         Ok(chunk)
@@ -320,18 +327,4 @@ fn is_complete(chunk: &Chunk, floor: Time, Holdings { map, known_rules, .. }: &H
                 || needs(&version.rules)
                     .is_some_and(|wanted| covered().any(|had| had.covers(&wanted)))
         })
-}
-
-/// The chunks of a run that reach into a span. `None` if one could not be read.
-fn load(
-    spool: &mut Spool,
-    (capture, span): &(CaptureId, Range<Time>),
-    reach: Range<Time>,
-) -> Option<Vec<Chunk>> {
-    let is_it = |run: &&Run| run.capture == *capture && run.span() == *span;
-    let outlines = spool.runs().iter().find(is_it)?.outlines();
-    let reaching =
-        outlines.skip_while(|o| o.until <= reach.start).take_while(|o| o.from < reach.end);
-    let numbers: Vec<_> = reaching.map(|outline| outline.number).collect();
-    numbers.into_iter().map(|number| spool.load(*capture, number)).collect()
 }

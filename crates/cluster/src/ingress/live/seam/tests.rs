@@ -58,7 +58,7 @@ fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
     while !recorder.is_idle {
         recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
     }
-    recorder.take_chunks()
+    recorder.take_chunks(0)
 }
 
 /// The seam in a capture on interface `series`, the old one's being 0, and how many frames that
