@@ -1,6 +1,7 @@
 //! A network interface on a tap's wire, with a ring that can overflow.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ pub struct Surroundings {
     pub wall_error_ns: i64,
     /// The last read found nothing, so the next would wait.
     pub is_idle: bool,
+    /// When the link is down, so that frames pass unseen.
+    pub link_down: Range<Time>,
 }
 
 pub struct Interface {
@@ -24,6 +27,8 @@ pub struct Interface {
     /// Each frame's place on the wire, and its stamp.
     ring: VecDeque<(usize, Time)>,
     ring_frames: usize,
+    /// The place of the next frame on the wire.
+    passed: usize,
     delay: Time,
     counters: Counters,
     /// The clock's error as of the last look at the wire.
@@ -46,6 +51,7 @@ impl Interface {
             wire: wire.clone(),
             ring: VecDeque::new(),
             ring_frames,
+            passed: seen as usize,
             delay,
             counters,
             wall_error_ns,
@@ -58,19 +64,23 @@ impl Interface {
     }
 
     fn receive(&mut self) {
-        let Surroundings { true_wall, wall_error_ns, .. } = *self.surroundings.lock();
+        let Surroundings { true_wall, wall_error_ns, ref link_down, .. } = *self.surroundings.lock();
         let error_ns = std::mem::replace(&mut self.wall_error_ns, wall_error_ns);
-        while let Some(next) = self.wire.get(self.counters.seen as usize)
+        while let Some(next) = self.wire.get(self.passed)
             && next.due() + self.delay <= true_wall
         {
-            if self.ring.len() < self.ring_frames {
+            let is_seen = !link_down.contains(&(next.due() + self.delay));
+            if is_seen && self.ring.len() < self.ring_frames {
                 let stamp = (next.frame().time + self.delay).saturating_add_signed(error_ns);
-                self.ring.push_back((self.counters.seen as usize, stamp));
+                self.ring.push_back((self.passed, stamp));
             } else {
-                self.counters.kernel_drops += 1;
+                self.counters.kernel_drops += u64::from(is_seen);
             }
-            self.counters.seen += 1;
+            self.counters.seen += u64::from(is_seen);
+            self.passed += 1;
         }
+        self.counters.is_up = !link_down.contains(&true_wall);
+        self.counters.ring_percent = (100 * self.ring.len() / self.ring_frames) as u8;
     }
 }
 

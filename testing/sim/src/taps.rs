@@ -196,8 +196,8 @@ fn takeovers_are_whole_if_a_frame_is_unique_and_list_a_short_gap_if_none_is() {
     }
 }
 
-/// The first tap's writer crashes for good beside a standby whose mirror is late.
-fn late_takeovers(taps: usize, delay: Time) -> impl Iterator<Item = Run> {
+/// The first tap has a standby whose mirror is late, and which overlaps its writer by now.
+fn late_standbys(taps: usize, delay: Time, adjust: fn(&mut Scenario)) -> impl Iterator<Item = Run> {
     let is_busy_tap =
         |it: &Source| it.feed == Feed::Live && !it.has_repeats && it.files[0].len() > 2_000;
     let suits = move |it: &Scenario| {
@@ -211,33 +211,109 @@ fn late_takeovers(taps: usize, delay: Time) -> impl Iterator<Item = Run> {
         }
         (scenario.sources[0].has_standby, scenario.sources[0].mirror_delays) = (true, [0, delay]);
         scenario.fault_level = FaultLevel::OneFault;
+        adjust(&mut scenario);
         let mut run = Run::new(Site::new(scenario, rng));
         run.wait_until(FAULT_AT * 2, |_| None).unwrap();
-        let writer = run.site.the(Job::Feeder(0));
-        run.site.world.kill(writer);
-        run.site.down_until[writer] = Duration::MAX;
         run
     })
+}
+
+fn kill_writer(mut run: Run) -> Run {
+    let writer = run.site.the(Job::Feeder(0));
+    run.site.world.kill(writer);
+    run.site.down_until[writer] = Duration::MAX;
+    run
 }
 
 #[test]
 fn a_late_mirror_stays_in_step_with_the_tap_that_has_the_other_halves() {
     for delay in [SECOND * 13 / 10, 2 * SECOND] {
-        let run = || late_takeovers(2, delay).next().unwrap();
+        let run = || kill_writer(late_standbys(2, delay, |_| {}).next().unwrap());
         assert!(receipt(run()).1);
         assert_eq!(Bug::JumpAtSeam.during(|| outcome(run()).0), Some(check::Promise::Innocent));
     }
 }
 
-#[test]
-fn a_late_mirror_keeps_the_wires_times_also_where_it_has_both_halves() {
-    let run = late_takeovers(1, 2 * SECOND).next().unwrap();
+/// The first tap has taken each frame, and given it the time at which it passed.
+#[track_caller]
+fn assert_keeps_the_wires_times(run: Run) {
     let (record, wire) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].clone());
     assert!(receipt(run).1);
     let batches = &record.lock().sources[0].tap.batches;
     let stamps = batches.values().flat_map(|batch| &batch.frames).map(|(time, _)| *time);
     let in_order = wire.iter().zip(stamps).filter(|(it, _)| it.frame().time == it.due());
     assert!(in_order.map(|(it, stamp)| stamp.abs_diff(it.due())).max() <= Some(10));
+}
+
+#[test]
+fn a_late_mirror_keeps_the_wires_times_also_after_a_silence_or_a_change_of_rules() {
+    let busy = || kill_writer(late_standbys(1, 2 * SECOND, |_| {}).next().unwrap());
+    assert_keeps_the_wires_times(busy());
+
+    let fall_silent = |scenario: &mut Scenario| {
+        let (start, wire) = (scenario.trace.start_time(), &mut scenario.sources[0].files[0]);
+        let silence = start + SECOND..start + 12 * SECOND;
+        *wire = wire.iter().filter(|it| !silence.contains(&it.due())).cloned().collect();
+    };
+    let mut quiet = late_standbys(1, SECOND, fall_silent).next().unwrap();
+    quiet.wait_until(FAULT_AT * 3, |_| None).unwrap();
+    assert_keeps_the_wires_times(kill_writer(quiet));
+
+    let read_much = |scenario: &mut Scenario| scenario.charter.rules = RuleSet::builtin();
+    let mut run = kill_writer(late_standbys(2, 2 * SECOND, read_much).next().unwrap());
+    run.wait_until(FAULT_AT * 4, |_| None).unwrap();
+    let text = "rule few { on attempt_failed { alert client } }";
+    let few = RuleSet::from_files(vec![("few.seine".into(), text.into())]);
+    run.site.record.lock().requests.push_back(Request::SetRules(few));
+    assert_keeps_the_wires_times(run);
+}
+
+#[test]
+fn a_standby_fills_in_for_a_link_that_is_down_also_in_an_outage() {
+    for (delay, down, outage) in [(0, 8, 0), (9, 8, 0), (13, 40, 0), (9, 20, 12)] {
+        let [delay, down] = [delay, down].map(|tenths| tenths * SECOND / 10);
+        let mut run = late_standbys(2, delay, |_| {}).next().unwrap();
+        let writer = run.site.the(Job::Feeder(0));
+        let (series, from) = (run.site.tap_machine(writer).unwrap().series, run.site.world.wall());
+        let from = from + SECOND;
+        run.site.record.lock().sources[0].tap.links_down.insert(series, from..from + down);
+        cut_off(&mut run, |job| matches!(job, Job::Keeper(_)), outage);
+        run.converge().and_then(|()| run.audit()).unwrap();
+        let receipt = run.site.record.lock().sources[0].tap.receipt.clone().unwrap();
+        let frames = run.site.scenario.sources[0].files[0].len() as u64;
+        assert_eq!((receipt.accepted, &receipt.blind_spans[..]), (frames, &[][..]), "{delay}");
+    }
+}
+
+#[test]
+fn what_a_writer_has_counted_as_dropped_is_not_sent_by_its_standby() {
+    let overflow_and_fall_silent = |scenario: &mut Scenario| {
+        let end = scenario.epoch() + (FAULT_AT * 2).as_nanos() as Time + SECOND;
+        let source = &mut scenario.sources[0];
+        let wire = source.files[0].iter().filter(|it| !(end..end + 5 * SECOND).contains(&it.due()));
+        (source.files[0], source.ring_frames) = (wire.cloned().collect(), 60);
+        scenario.fault_level = FaultLevel::Storm;
+    };
+    for delay in [0, SECOND] {
+        let mut run = late_standbys(1, delay, overflow_and_fall_silent).next().unwrap();
+        let writer = run.site.the(Job::Feeder(0));
+        run.site.world.processes[writer].paused_until = FAULT_AT * 2 + Duration::from_millis(1_200);
+        run.wait_until(FAULT_AT * 2 + Duration::from_secs(2), |_| None).unwrap();
+        let frames = run.site.scenario.sources[0].files[0].len() as u64;
+        let (receipt, _) = receipt(kill_writer(run));
+        assert!(receipt.kernel_drops > 0 && receipt.offered + receipt.kernel_drops == frames);
+    }
+}
+
+#[test]
+fn a_first_ingress_that_starts_in_an_outage_reads_its_ring_before_that_is_full() {
+    let is_busy = |it: &Source| it.feed == Feed::Live && it.files[0].len() > 3_000;
+    let (mut scenario, rng) = Scenario::long_and_calm(|it| is_busy(&it.sources[0]));
+    (scenario.fault_level, scenario.charter.rules) = (FaultLevel::OneFault, RuleSet::builtin());
+    (scenario.sources[0].ring_frames, scenario.sources[0].has_standby) = (300, false);
+    let mut run = Run::new(Site::new(scenario, rng));
+    cut_off(&mut run, |job| job == Job::Feeder(0), 5);
+    assert_eq!(receipt(run).0.kernel_drops, 0);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! One run of `seine ingest` on a live tap.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub struct TapRecord {
     pub gaps_after_traffic: usize,
     /// The time that it had reached when it was first stopped on purpose.
     pub stopped_at: Option<Time>,
+    /// When the link of each interface is down, by its series.
+    pub links_down: BTreeMap<u64, Range<Time>>,
 }
 
 impl TapRecord {
@@ -198,7 +201,10 @@ impl Actor for TapFeeder {
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let true_wall = self.env.true_wall(now);
         let wall_error_ns = now.wall.wrapping_sub(true_wall) as i64;
-        *self.surroundings.lock() = Surroundings { true_wall, wall_error_ns, is_idle: false };
+        let links_down = self.env.record.lock().sources[self.source].tap.links_down.clone();
+        let link_down = links_down.get(&self.machine.series).cloned().unwrap_or_default();
+        *self.surroundings.lock() =
+            Surroundings { true_wall, wall_error_ns, is_idle: false, link_down };
         self.machine.spool.lock().now = self.env.time(now);
         let mut ingress = self.ingress.take().unwrap_or_else(|| self.open(now));
         if self.is_over(now) {
