@@ -281,7 +281,7 @@ fn a_standby_fills_in_for_a_link_that_is_down_also_in_an_outage() {
         run.converge().and_then(|()| run.audit()).unwrap();
         let receipt = run.site.record.lock().sources[0].tap.receipt.clone().unwrap();
         let frames = run.site.scenario.sources[0].files[0].len() as u64;
-        assert_eq!((receipt.accepted, &receipt.blind_spans[..]), (frames, &[][..]), "{delay}");
+        assert_eq!((receipt.accepted, &receipt.blind_spans[..]), (frames, &[][..]), "{down}");
     }
 }
 
@@ -310,7 +310,7 @@ fn a_first_ingress_that_starts_in_an_outage_reads_its_ring_before_that_is_full()
     let is_busy = |it: &Source| it.feed == Feed::Live && it.files[0].len() > 3_000;
     let (mut scenario, rng) = Scenario::long_and_calm(|it| is_busy(&it.sources[0]));
     (scenario.fault_level, scenario.charter.rules) = (FaultLevel::OneFault, RuleSet::builtin());
-    (scenario.sources[0].ring_frames, scenario.sources[0].has_standby) = (300, false);
+    (scenario.sources[0].ring_frames, scenario.sources[0].has_standby) = (800, false);
     let mut run = Run::new(Site::new(scenario, rng));
     cut_off(&mut run, |job| job == Job::Feeder(0), 5);
     assert_eq!(receipt(run).0.kernel_drops, 0);

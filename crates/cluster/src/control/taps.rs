@@ -231,7 +231,7 @@ impl Candidates {
         let Some(source) = source.filter(|source| !source.standing.is_sealed()) else {
             return Some(best.report.capture);
         };
-        let has_gap = resumes_at.0 > settled && settled > 0;
+        let has_gap = resumes_at.0.max(best.report.link_up_since) > settled && settled > 0;
         let has_left = last_writer.is_some_and(|it| it.report.leaving && it.connection.is_none());
         let writer_is_silent =
             writer.is_none() && !has_left && self.dead_session != Some(source.session);

@@ -45,6 +45,11 @@ pub(super) struct Outline {
 }
 
 impl Outline {
+    pub fn shift(&mut self, shift: i64) {
+        [self.from, self.until] = [self.from, self.until].map(|it| it.saturating_add_signed(shift));
+        self.boot.iter_mut().for_each(|boot| boot.at = boot.at.saturating_add(shift));
+    }
+
     /// Its times by the clock of a mark, whose own may have been set since.
     pub fn span_for(&self, mark: &TapMark) -> Range<Time> {
         let back = Boot::step_from(mark.boot, self.boot);
@@ -240,8 +245,8 @@ impl Chunk {
         let Self { outline, batch, tap: TapBatch { blind_spans, .. }, first, .. } = self;
         let spans = blind_spans.iter_mut().flat_map(|span| [&mut span.from_ns, &mut span.until_ns]);
         let spots = batch.blind_spots.iter_mut().flat_map(|s| [&mut s.from_ns, &mut s.until_ns]);
-        let times = [&mut outline.from, &mut outline.until].into_iter().chain(first);
-        for time in times.chain(&mut batch.last).chain(spans).chain(spots) {
+        outline.shift(shift);
+        for time in spans.chain(spots).chain(first).chain(&mut batch.last) {
             *time = time.saturating_add_signed(shift);
         }
     }

@@ -57,9 +57,8 @@ impl Entry {
             tracing::error!(frames, "a part of the spool cannot be dated; it counts as missed");
             return false;
         };
-        let Outline { from, until, is_calibrated, .. } = &mut self.outline;
-        (*from, *until) = (from.saturating_add_signed(shift), until.saturating_add_signed(shift));
-        (*is_calibrated, self.shift) = (true, shift);
+        self.outline.shift(shift);
+        (self.outline.is_calibrated, self.shift) = (true, shift);
         true
     }
 }
