@@ -50,9 +50,9 @@ struct Wire {
 }
 
 impl Wire {
-    fn of(source: &Source, account: &Account, away: Vec<Range<Time>>) -> Self {
+    fn of(source: &Source, account: &Account, away: Vec<Range<Time>>, may_leap: bool) -> Self {
         let (accepted, mut losses) = match source.feed {
-            Feed::Live => losses_on_tap(&source.files[0], &account.frames),
+            Feed::Live => losses_on_tap(&source.files[0], &account.frames, may_leap),
             _ => losses_in_file(account),
         };
         // Between two readings that count a true drop, a pause in the frames looks like a full ring.
@@ -105,7 +105,11 @@ fn times_away(scenario: &Scenario, ingested: &Ingested) -> Vec<Range<Time>> {
         (writer != next || until - from + SLACK > patience).then_some(from..until)
     });
     let stops = ingested.tap.pauses.iter();
-    unheard.chain(stops.map(|&(from, until)| from..until.unwrap_or(Time::MAX).max(from))).collect()
+    // However soon it is back, it could not know that when it ended.
+    let away = |&(from, until): &(Time, Option<Time>)| {
+        [from..from, from..until.unwrap_or(Time::MAX).max(from)]
+    };
+    unheard.chain(stops.flat_map(away)).collect()
 }
 
 /// The times of the accepted frames, and the losses, given the first and the last place among
@@ -117,7 +121,8 @@ fn losses_among(offered: usize, accepted: &[(Time, [usize; 2])]) -> (Vec<Time>, 
     (accepted.iter().map(|it| it.0).collect(), apart.map(|(a, b)| a.0..b.0).collect())
 }
 
-fn losses_on_tap(wire: &[Captured], accepted: &[Captured]) -> (Vec<Time>, Vec<Range<Time>>) {
+/// Where the cluster's time `may_leap`, a leap parts tries from their answers as a loss does.
+fn losses_on_tap(wire: &[Captured], accepted: &[Captured], may_leap: bool) -> (Vec<Time>, Vec<Range<Time>>) {
     let is = |frame: &Captured, place: &usize| wire[*place].frame().data == frame.frame().data;
     let (mut forwards, mut backwards) = (0..wire.len(), 0..wire.len());
     let firsts = accepted.iter().map_while(|it| forwards.find(|place| is(it, place)));
@@ -135,6 +140,8 @@ fn losses_on_tap(wire: &[Captured], accepted: &[Captured]) -> (Vec<Time>, Vec<Ra
     let both: Vec<_> = in_order.map(|(sent, time)| (sent.due(), time)).collect();
     let bunched = both.windows(2).filter(|two| two[0].0 < two[1].0 && two[1].1 <= two[0].1 + 1);
     losses.extend(bunched.map(|two| two[0].0..two[0].1));
+    let leaps = both.windows(2).filter(|two| two[1].1 + two[0].0 > two[0].1 + two[1].0 + SLACK);
+    losses.extend(leaps.filter(|_| may_leap).map(|two| two[0].1..two[1].1));
     (times, losses)
 }
 
@@ -183,7 +190,10 @@ pub(super) fn blind_spots_fit_the_losses(
 ) -> Result<(), Violation> {
     let wire = |((source, ingested), account): ((&Source, _), _)| {
         let away = (source.feed == Feed::Live).then(|| times_away(scenario, ingested));
-        Wire::of(source, account, away.unwrap_or_default())
+        let may_leap = record.clocks_were_set
+            || scenario.has_unpaced_file()
+            || scenario.fault_level == FaultLevel::Storm;
+        Wire::of(source, account, away.unwrap_or_default(), may_leap)
     };
     let wires: Vec<_> =
         scenario.sources.iter().zip(&record.sources).zip(accounts).map(wire).collect();

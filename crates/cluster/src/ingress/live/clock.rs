@@ -28,6 +28,8 @@ pub(super) const JUMP: i64 = 20 * MILLISECOND;
 const JUMP_SETTLES_IN: Duration = ms(100);
 /// A frame at most this far behind its source takes the source's time, as in a file.
 const STEP_BACK: Time = SECOND;
+/// So many wrong stamps in a row may be strays, which say nothing about the next.
+const STRAYS: u32 = 2;
 /// Frames that are yet to be read can be this much earlier than the latest possible time.
 const UNREAD_WITHIN: Time = SECOND / 5;
 
@@ -61,6 +63,8 @@ pub(super) struct TapClock {
     correction: i64,
     /// The same for stamps that it does not fit, from a jump that was over before they were read.
     guess: Option<i64>,
+    /// How many stamps in a row it has not fitted.
+    misfits: u32,
     /// Since when the reader has been idle with a correction that the wall clock has outdated.
     outdated_since: Option<Duration>,
     /// The offsets that each of the latest exchanges allows, newest first.
@@ -97,6 +101,7 @@ impl TapClock {
             wall_offset: offset,
             correction: 0,
             guess: None,
+            misfits: 0,
             outdated_since: None,
             readings: VecDeque::new(),
             first_step: None,
@@ -152,7 +157,7 @@ impl TapClock {
     /// A frame's time if its stamp tells no jump. `possible` is from its source's time to now.
     #[inline(always)]
     pub fn plain_time(&mut self, stamp: Time, possible: &RangeInclusive<Time>) -> Option<Time> {
-        let time = corrected(stamp, self.correction, possible).inspect(|_| self.guess = None);
+        let time = corrected(stamp, self.correction, possible).inspect(|_| (self.guess, self.misfits) = (None, 0));
         // A guess must not push the frames with true stamps that may follow.
         let surely_passed = possible.end().saturating_sub(UNREAD_WITHIN).max(*possible.start());
         time.or_else(|| Some(corrected(stamp, self.guess?, possible)?.min(surely_passed)))
@@ -174,7 +179,8 @@ impl TapClock {
             }
         }
         // The frame is put right after the one before.
-        self.guess = Some(possible.start().wrapping_sub(stamp) as i64);
+        self.misfits = self.misfits.saturating_add(1);
+        self.guess = (self.misfits > STRAYS).then_some(possible.start().wrapping_sub(stamp) as i64);
         *possible.start()
     }
 

@@ -22,8 +22,8 @@ use crate::message::tap::{Boot, CaptureId, FAR, NEAR, OVERLAP, TapBatch, TapMark
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
 
-/// A clock that leaps further than this parts tries from their answers.
-const LONGEST_STEP: i64 = SECOND as i64 / 10;
+/// A clock that leaps parts tries from their answers. Any election can move it by nearly this much.
+const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
 
 pub(super) struct Writer {
     pub outgoing: Outgoing,
