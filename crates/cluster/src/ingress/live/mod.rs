@@ -129,7 +129,9 @@ pub struct TapIngress {
     joins: bool,
     session: Option<Session>,
     writer: Option<Writer>,
+    /// Control has let it go on from this time, also across a gap, knowing this of its link.
     gap_at: Option<Time>,
+    link_up_since: Time,
     /// It sends nothing until then, so that other taps can register or the keepers' time can come.
     hold_until: Duration,
     /// The frames before this time are settled, and since when that has been so.
@@ -192,6 +194,7 @@ impl TapIngress {
             session: None,
             writer: None,
             gap_at: None,
+            link_up_since: 0,
             hold_until: Duration::ZERO,
             settled: (0, now.uptime),
             ledger: None,

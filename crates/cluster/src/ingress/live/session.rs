@@ -31,13 +31,19 @@ const AHEAD_WAITS: Duration = ms(100);
 
 impl TapIngress {
     pub(super) fn watch(&mut self, now: Now) {
+        let recorder = self.recorder.as_deref();
+        let losses = recorder.map(|recorder| recorder.losses());
+        let link_up_since = losses.map_or(0, |losses| losses.link_up_since());
+        // Control has chosen without knowing that the link went down.
+        if std::mem::replace(&mut self.link_up_since, link_up_since) < link_up_since {
+            self.calls.cancel(|tag| *tag == IngressTag::Watch);
+            self.gap_at = None;
+        }
         if self.calls.any(|tag| *tag == IngressTag::Watch) {
             return;
         }
         let (time_now, knows_time) = (self.clock.time_at(now.uptime), self.clock.is_calibrated());
         let offers = knows_time && self.spool.is_listed();
-        let recorder = self.recorder.as_deref();
-        let losses = recorder.map(|recorder| recorder.losses());
         let source =
             self.control.view.as_ref().and_then(|view| view.map.source_named(&self.options.source));
         let is_dead =
@@ -55,7 +61,7 @@ impl TapIngress {
                 .filter(|(_, info)| is_dead(info.writer))
                 .map(|(_, info)| info.session),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
-            link_up_since: losses.map_or(0, |losses| losses.link_up_since()),
+            link_up_since,
             series: losses.map(|losses| losses.counters.series),
             spans: runs.filter(|_| offers).map(|run| run.span()).collect(),
             knows_time,
