@@ -64,7 +64,8 @@ impl Interface {
     }
 
     fn receive(&mut self) {
-        let Surroundings { true_wall, wall_error_ns, ref link_down, .. } = *self.surroundings.lock();
+        let Surroundings { true_wall, wall_error_ns, ref link_down, .. } =
+            *self.surroundings.lock();
         let error_ns = std::mem::replace(&mut self.wall_error_ns, wall_error_ns);
         while let Some(next) = self.wire.get(self.passed)
             && next.due() + self.delay <= true_wall

@@ -76,7 +76,8 @@ impl Intake {
     /// Ships what any rules need that can still apply to a frame of this source, even if that is
     /// dated `earlier` by this much.
     pub fn follow_rules(&mut self, map: &Map, earlier: Time) -> Result<(), IngressError> {
-        let from = in_force(&map.rules, self.promised.saturating_sub(earlier)).map_or(0, |(from, _)| from);
+        let from =
+            in_force(&map.rules, self.promised.saturating_sub(earlier)).map_or(0, |(from, _)| from);
         let versions = map.rules.range(from..).map(|(_, version)| version).chain(&map.next_rules);
         if !versions.clone().map(|version| &version.number).eq(&self.rules) {
             let mut needs = Needs::default();

@@ -122,7 +122,11 @@ fn losses_among(offered: usize, accepted: &[(Time, [usize; 2])]) -> (Vec<Time>, 
 }
 
 /// Where the cluster's time `may_leap`, a leap parts tries from their answers as a loss does.
-fn losses_on_tap(wire: &[Captured], accepted: &[Captured], may_leap: bool) -> (Vec<Time>, Vec<Range<Time>>) {
+fn losses_on_tap(
+    wire: &[Captured],
+    accepted: &[Captured],
+    may_leap: bool,
+) -> (Vec<Time>, Vec<Range<Time>>) {
     let is = |frame: &Captured, place: &usize| wire[*place].frame().data == frame.frame().data;
     let (mut forwards, mut backwards) = (0..wire.len(), 0..wire.len());
     let firsts = accepted.iter().map_while(|it| forwards.find(|place| is(it, place)));

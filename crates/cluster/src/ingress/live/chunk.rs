@@ -180,7 +180,9 @@ impl Chunk {
         if kept < std::mem::replace(&mut self.batch.accepted, kept) {
             let own = self.batch.refusals.iter().map(|run| (run.count(), run.reason));
             let (mut runs, mut refused) = (VecDeque::new(), 0);
-            for (frames, reason) in (late > 0).then_some((late, Refusal::Late)).into_iter().chain(own) {
+            for (frames, reason) in
+                (late > 0).then_some((late, Refusal::Late)).into_iter().chain(own)
+            {
                 RefusedRun::whole(refused + 1, frames, reason).join(&mut runs);
                 refused += frames;
             }

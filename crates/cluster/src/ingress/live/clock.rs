@@ -157,7 +157,8 @@ impl TapClock {
     /// A frame's time if its stamp tells no jump. `possible` is from its source's time to now.
     #[inline(always)]
     pub fn plain_time(&mut self, stamp: Time, possible: &RangeInclusive<Time>) -> Option<Time> {
-        let time = corrected(stamp, self.correction, possible).inspect(|_| (self.guess, self.misfits) = (None, 0));
+        let time = corrected(stamp, self.correction, possible)
+            .inspect(|_| (self.guess, self.misfits) = (None, 0));
         // A guess must not push the frames with true stamps that may follow.
         let surely_passed = possible.end().saturating_sub(UNREAD_WITHIN).max(*possible.start());
         time.or_else(|| Some(corrected(stamp, self.guess?, possible)?.min(surely_passed)))

@@ -41,7 +41,11 @@ impl Losses {
             let frames = Some(frames(&counters) - frames(&before));
             (frames > Some(0)).then_some(BlindSpan { from_ns, until_ns, frames, cause })
         };
-        self.unlisted.extend(span(Blindness::KernelDrops, |it| it.kernel_drops, [from_ns, done_at]));
+        self.unlisted.extend(span(
+            Blindness::KernelDrops,
+            |it| it.kernel_drops,
+            [from_ns, done_at],
+        ));
         self.unseen.extend(span(Blindness::NoCapture, |it| it.missed, [from_ns, time_now]));
         let card_from = from_ns.saturating_sub(counters.card_lag);
         self.unseen.extend(span(Blindness::CardDrops, |it| it.card_drops, [card_from, time_now]));
@@ -80,8 +84,10 @@ impl Losses {
         }
         let up_since = self.link_up_since();
         mark.link_down = up_since > from && self.down.is_some_and(|[since, _]| since < until);
-        mark.last_drop = mark.last_drop.max((from < up_since && up_since <= until).then_some(up_since));
-        mark.unlisted_from = self.next_drops().map(|span| span.from_ns).filter(|from| *from < until);
+        mark.last_drop =
+            mark.last_drop.max((from < up_since && up_since <= until).then_some(up_since));
+        mark.unlisted_from =
+            self.next_drops().map(|span| span.from_ns).filter(|from| *from < until);
         let Counters { series, seen_before, .. } = self.counters;
         let frames = seen_before.saturating_add_unsigned(read + self.listed_drops);
         mark.count = InterfaceCount { series, frames };

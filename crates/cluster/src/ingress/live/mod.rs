@@ -163,8 +163,10 @@ impl TapIngress {
         known_rules.extend(saved.iter().flat_map(Map::all_rules));
         let mut calls = Calls::new(Port::Node, options.seeds.clone(), options.nonce);
         saved.iter().for_each(|map| calls.set_map(map.clone().into()));
-        let patience = if saved.is_some() { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
-        let (map, clock) = (saved.unwrap_or_else(Map::guessed), TapClock::new(now, options.machine));
+        let patience =
+            if saved.is_some() { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
+        let (map, clock) =
+            (saved.unwrap_or_else(Map::guessed), TapClock::new(now, options.machine));
         let recorder = Recorder::new(id, frames, &map, &clock, now.uptime);
         Ok(Self {
             recorder: Some(recorder.map_err(|error| error.to_string())?.into()),

@@ -22,7 +22,8 @@ impl TapIngress {
     pub(super) fn record(&mut self, now: Now) {
         let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
         let Some(recorder) = &mut self.recorder else { return };
-        let is_time = self.clock.is_calibrated() || self.leaving.is_some() || now.uptime >= self.read_from;
+        let is_time =
+            self.clock.is_calibrated() || self.leaving.is_some() || now.uptime >= self.read_from;
         if !(recorder.has_read || is_time) {
             recorder.count_if_due(&self.clock, now.uptime);
             if recorder.losses().counters.ring_percent < FILLING_FROM_PERCENT {

@@ -154,8 +154,7 @@ impl Window {
         let landmarks = mark.landmarks();
         // A capture that began after a frame's time may have seen only its twin.
         let since = self.chunks[0].tap.mark.since;
-        let mut found =
-            landmarks.iter().filter_map(|it| Some((it, self.settle_by(it, mark)?)));
+        let mut found = landmarks.iter().filter_map(|it| Some((it, self.settle_by(it, mark)?)));
         let newest = found.next().filter(|(landmark, settled)| {
             since <= landmark.time
                 || found.any(|(_, other)| other.end.abs_diff(settled.end) < mark.tail.len())

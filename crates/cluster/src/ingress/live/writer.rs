@@ -169,7 +169,8 @@ impl Writer {
             let batch = held.map.shape.tuning.batch_ms * 1_000_000;
             from = start.saturating_sub(window.chunks[0].outline.number * batch);
         }
-        let gap_until = |end: Time| uncounted(from..end.saturating_sub(delay), Blindness::NoCapture);
+        let gap_until =
+            |end: Time| uncounted(from..end.saturating_sub(delay), Blindness::NoCapture);
         let (settled, seam, gap) = match seam {
             Seam::Unknown { passed, is_gap } => {
                 // It has ended with no frame that is surely new.

@@ -53,8 +53,7 @@ fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
         Ring(frames, [0; 8], Counters { series, seen_before, is_up: true, ..Counters::default() });
     let mut clock = TapClock::new(Now { uptime: Duration::ZERO, wall: EPOCH }, Machine::default());
     let [since, now] = [span.start, span.end + SECOND / 10].map(Duration::from_nanos);
-    let mut recorder =
-        Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, since).unwrap();
+    let mut recorder = Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, since).unwrap();
     while !recorder.is_idle {
         recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
     }
@@ -141,7 +140,10 @@ fn one_interface_is_whole_even_if_all_its_frames_are_alike() {
 #[test]
 fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
     let wire = vec![(MARK_AT - MS, 7), (MARK_AT + 20 * MS, 7)];
-    assert_eq!(seam(&wire, &wire, 0, MARK_AT + 10 * MS..10 * SECOND).0, Seam::Gap(Settled::default(), EPOCH + MARK_AT + 10 * MS));
+    assert_eq!(
+        seam(&wire, &wire, 0, MARK_AT + 10 * MS..10 * SECOND).0,
+        Seam::Gap(Settled::default(), EPOCH + MARK_AT + 10 * MS)
+    );
 }
 
 #[test]
