@@ -9,7 +9,9 @@ use crate::exit::usage;
 pub fn start() -> anyhow::Result<()> {
     let level = std::env::var("SEINE_LOG").map_or(Ok(LevelFilter::INFO), |level| level.parse());
     let level = level.map_err(|_| usage("SEINE_LOG must be off, error, warn, info or debug"))?;
-    let logs = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(level);
+    // A line that cannot be written is dropped. To complain of it would panic, as on a full disk.
+    let logs = tracing_subscriber::fmt().log_internal_errors(false);
+    let logs = logs.with_writer(io::stderr).with_max_level(level);
     match io::stderr().is_terminal() {
         true => logs.init(),
         false => logs.json().flatten_event(true).init(),

@@ -214,7 +214,7 @@ impl StateMachine for Control {
         let status_at = leader.give_status(self, time.is_some(), context);
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, .. } = leader;
         let now = context.now.uptime;
-        gauge.read(self, sources, scheduler, scaler, now);
+        gauge.read(self, sources, scheduler, now);
         let all_led = placer.are_all_groups_led(self, now);
         let review_at = unheard.review(self, sources, all_led, context);
         let bulletin = Bulletin { pressure: &gauge.pressure, time, unheard: &unheard.due };

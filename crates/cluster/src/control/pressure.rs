@@ -7,7 +7,6 @@ use std::time::Duration;
 use seine_capture::Refusal;
 
 use super::disks::{Disks, Room};
-use super::scaler::Scaler;
 use super::scheduler::Scheduler;
 use super::sources::SourceTracker;
 use super::{Control, total};
@@ -54,7 +53,6 @@ impl PressureGauge {
         control: &Control,
         sources: &SourceTracker,
         scheduler: &Scheduler,
-        scaler: &Scaler,
         now: Duration,
     ) {
         self.pressure.lag = sources.lag(now);
@@ -81,7 +79,6 @@ impl PressureGauge {
         self.disk_room = self.disks.room(&control.map, sources.checkpoint_bytes());
         self.pressure = Pressure {
             lag: self.pressure.lag,
-            recovering: scheduler.is_recovering(control, now),
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
             hot_shards: hot_shards(control, scheduler),
             has_open_tap: (control.map.sources.values().zip(latest()))
@@ -91,7 +88,6 @@ impl PressureGauge {
             // With no checkpoints under way there is nothing to wait for.
             disks_are_full: self.disk_room == Room::Full && control.trim < sources.checkpoint_from,
         };
-        self.pressure.recovering |= scaler.is_growing(control, &self.pressure, now);
     }
 
     fn keeper_fills(&self, control: &Control, sources: &SourceTracker) -> Vec<(Memory, f64)> {

@@ -16,27 +16,16 @@ use crate::message::tuning::ms;
 
 const PLAN_EVERY: Duration = ms(500);
 const BACKLOG_FROM: Duration = ms(400);
-/// How long new worker nodes are expected to take.
-const GROWS_FOR: Duration = ms(5_000);
 
 #[derive(Default)]
 pub(super) struct Scaler {
     sizer: Sizer,
     /// Each source's offered frames and promised time at the last plan.
     offered: BTreeMap<SourceId, (u64, Time)>,
-    grew_at: Option<Duration>,
     plan_at: Duration,
 }
 
 impl Scaler {
-    /// Whether more workers are on their way, or will be if the workers stay this busy.
-    pub fn is_growing(&self, control: &Control, pressure: &Pressure, now: Duration) -> bool {
-        let (pool, workers) = (&control.pool, control.pool.workers());
-        let can_grow =
-            pool.size.is_some_and(|size| workers < size.max) && pool.target == Some(workers);
-        can_grow && lacks_workers(pressure) || self.grew_at.is_some_and(|at| now - at < GROWS_FOR)
-    }
-
     pub fn plan(
         &mut self,
         control: &Control,
@@ -66,7 +55,6 @@ impl Scaler {
             let wanted = self.sizer.target(demand, target, size, &control.map.shape.tuning);
             if wanted != target {
                 tracing::info!(from = target, to = wanted, ?demand, "following the traffic");
-                self.grew_at = (wanted > target).then_some(now);
                 context.propose(&Command::Target(wanted));
             }
         }

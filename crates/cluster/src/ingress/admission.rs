@@ -5,11 +5,11 @@ use std::time::Duration;
 use seine_capture::{Frame, Refusal};
 use seine_model::{SECOND, Time};
 
+use super::backlog::Sample;
 use super::intake::Intake;
 use super::outgoing::Outgoing;
-use super::ration::{Budget, Ration};
-use super::shedding::{Allowance, Position, STALE_AFTER, Shedder};
-use super::trend::Sample;
+use super::ration::Ration;
+use super::shedding::{Position, Shedder};
 use crate::actor::Now;
 use crate::message::map::View;
 use crate::message::tuning::ms;
@@ -81,7 +81,7 @@ impl Permit<'_> {
             Taken::All => true,
             Taken::Ration(ration) => {
                 let group = intake.group_of(frame);
-                let shed = ration.shed_at(group, time, || intake.shard_of(frame));
+                let shed = ration.shed_at(group, || intake.shard_of(frame));
                 !intake.shed_by_group(number, time, group, shed)
             }
             Taken::Nothing(reason) => {
@@ -101,8 +101,6 @@ pub(super) struct Applicant<'a> {
     pub read_frames: u64,
     /// How long it has been made to wait. Control's figures stand still when control does.
     pub blocked: Duration,
-    /// The packet time that is due now, unless reading has caught up with its input.
-    pub due: Option<Time>,
     /// The time of a frame that has been read and put back.
     pub next_frame: Option<Time>,
 }
@@ -140,20 +138,21 @@ impl Admission {
                 permit.gate = self.expiry_gate(now, view, source)?;
             }
         } else if sheds {
-            let Allowance { budget, skips_stale, has_backlog } =
-                self.shedder.allowance(&position(now, view, source));
+            match self.shedder.budget(&position(now, view, source)) {
+                Some(budget) => {
+                    let batch = source.intake.passed() / (tuning.batch_ms * 1_000_000);
+                    self.ration.get_or_insert_with(|| Box::new(Ration::new())).plan(batch, budget);
+                }
+                None => self.ration = None,
+            }
             if let Manner::Sheds { can_wait, spool_bytes } = manner {
                 let held = outgoing.unsaved_bytes();
                 if held >= spool_bytes.min(tuning.live_credit_bytes) || pressure.disks_are_full {
-                    return (!(can_wait && has_backlog && held < spool_bytes)).then_some(permit);
+                    let waits = can_wait && self.shedder.awaits_recovery(now.uptime);
+                    return (!(waits && held < spool_bytes)).then_some(permit);
                 }
             }
-            // On the batches' grid, which makes the refused runs long.
-            let stale =
-                |due: Time| tuning.on_grid(due.saturating_sub(STALE_AFTER.as_nanos() as u64));
-            let stale_before = source.due.filter(|_| skips_stale).map_or(0, stale);
-            let batch = source.intake.passed() / (tuning.batch_ms * 1_000_000);
-            permit.taken = self.ration(batch, budget, stale_before);
+            permit.taken = self.ration.as_deref_mut().map_or(Taken::All, Taken::Ration);
         } else {
             let paced = manner == Manner::Waits { paced: true };
             let credit = credit_bytes(view, paced);
@@ -172,17 +171,6 @@ impl Admission {
             }
         }
         Some(permit)
-    }
-
-    fn ration(&mut self, batch: u64, budget: Option<Budget>, stale_before: Time) -> Taken<'_> {
-        let Some(budget) = budget else {
-            self.ration = None;
-            return Taken::All;
-        };
-        let ration = self.ration.get_or_insert_with(|| Box::new(Ration::new()));
-        ration.plan(batch, budget);
-        ration.stale_before = stale_before;
-        Taken::Ration(ration)
     }
 
     fn expiry_gate(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Time> {
@@ -221,26 +209,18 @@ pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
 
 fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
     let Applicant { intake, outgoing, spooled, read_frames, .. } = *source;
-    let (saved_frames, unsaved_frames) =
-        (outgoing.saved_frames(), outgoing.unsaved_frames() + spooled.frames + intake.frames());
-    let (saved, read) = (view.clock.saved, intake.passed());
+    let pressure = &view.clock.pressure;
     Position {
         sample: Sample {
             at: now.uptime,
-            saved,
-            saved_frames,
-            read,
+            saved: view.clock.saved,
+            saved_frames: outgoing.saved_frames(),
+            read: intake.passed(),
             read_frames,
-            ..Sample::default()
         },
-        refused_frames: read_frames.saturating_sub(saved_frames + unsaved_frames),
-        unsaved_frames,
+        unsaved_frames: outgoing.unsaved_frames() + spooled.frames + intake.frames(),
+        lag: outgoing.waited(now).max(spooled.waited).saturating_add(pressure.lag),
         batch: ms(view.map.shape.tuning.batch_ms),
-        behind: Duration::from_nanos(source.due.map_or(0, |due| due.saturating_sub(read))),
-        journal_wait: outgoing.waited(now).max(spooled.waited),
-        journal_is_full: outgoing.is_backed_up() || spooled.frames > 0 && !outgoing.keeps_up(),
-        waits_for_another: outgoing.ledger().progress.promised
-            > view.clock.horizon.saturating_add(SECOND / 2),
-        pressure: &view.clock.pressure,
+        hot_shards: &pressure.hot_shards,
     }
 }

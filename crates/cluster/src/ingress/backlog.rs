@@ -1,96 +1,151 @@
-//! Whether a cluster that is behind is too slow, or only works off a fault. A fault is one stall,
-//! so the longest is left out. If the cluster loses ground in the rest of the time too, it is too slow.
+//! The rates at which a cluster that is behind saves a source's frames. A fault is one stall, so the
+//! longest counts only as long as the next longest.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use seine_model::Time;
+
 use crate::message::tuning::ms;
 
-/// A stall this long is a fault, unless the cluster has been found to save that rarely.
-pub(super) const FAULT_FROM: Duration = ms(2_000);
-/// No fault that the cluster mends by itself takes longer. Such an outage is always left out.
+/// A cluster that is less behind than this has no backlog.
+const ON_TIME: Duration = ms(500);
+/// Rates are measured over this much work, and a longer stall is a fault.
+const MEASURED_OVER: Duration = ms(2_000);
+/// No fault that the cluster mends by itself takes longer. Measuring starts afresh after one.
 const OUTAGE_FROM: Duration = ms(14_000);
-/// Work can be slow at first after a stall, so it is judged over at most this much of that.
-const LONGEST_GRACE: Duration = ms(30_000);
 /// Less packet time than this for each second is losing ground.
 const KEEPING_PACE: f64 = 0.95;
 
-/// The pace over `span` must be such that a new frame's alerts would come `late`.
-struct Limit {
-    span: Duration,
-    late: Duration,
+/// A source's counts at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    pub at: Duration,
+    pub saved: Time,
+    pub saved_frames: u64,
+    /// How far the source has been read, refused frames included.
+    pub read: Time,
+    pub read_frames: u64,
 }
 
-/// The promised delay of a recovery is at stake.
-const HARD: Limit = Limit { span: ms(3_000), late: ms(12_000) };
-/// While no shards move, there is no recovery to wait for.
-const SOFT: Limit = Limit { span: ms(6_000), late: ms(4_000) };
-
-/// From one save to the next.
+/// From one save to a later one. Times are in seconds.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Step {
-    pub took: Duration,
-    /// Packet time.
-    pub gained: Duration,
+struct Step {
+    took: Duration,
+    saved: f64,
+    saved_frames: u64,
+    read: f64,
+    read_frames: u64,
+}
+
+impl Step {
+    fn between(from: &Sample, to: &Sample) -> Self {
+        let seconds = |from, to: Time| Duration::from_nanos(to.saturating_sub(from)).as_secs_f64();
+        Self {
+            took: to.at - from.at,
+            saved: seconds(from.saved, to.saved),
+            saved_frames: to.saved_frames.saturating_sub(from.saved_frames),
+            read: seconds(from.read, to.read),
+            // A takeover passes over frames that were counted as read.
+            read_frames: to.read_frames.saturating_sub(from.read_frames),
+        }
+    }
+
+    fn add(&mut self, other: Self) {
+        self.took += other.took;
+        self.saved += other.saved;
+        self.saved_frames += other.saved_frames;
+        self.read += other.read;
+        self.read_frames += other.read_frames;
+    }
+}
+
+pub(super) struct Rates {
+    /// The packet time that is saved in a second.
+    pub pace: f64,
+    /// Frames a second.
+    pub saved: f64,
+    pub offered: f64,
+}
+
+impl Rates {
+    pub fn loses_ground(&self) -> bool {
+        self.pace < KEEPING_PACE
+    }
 }
 
 /// The saves since the cluster was last on time.
 #[derive(Default)]
 pub(super) struct Backlog {
+    last_save: Option<Sample>,
     steps: VecDeque<Step>,
     longest_stall: Duration,
-    /// The time since shards last moved or the pool grew.
-    settled_for: Duration,
 }
 
 impl Backlog {
     pub fn after_fault() -> Self {
-        Self { longest_stall: FAULT_FROM, ..Self::default() }
+        Self { longest_stall: MEASURED_OVER, ..Self::default() }
     }
 
-    pub fn follows_fault(&self) -> bool {
-        self.longest_stall >= FAULT_FROM
+    fn stalled_for(&self, now: Duration) -> Duration {
+        self.last_save.map_or(Duration::ZERO, |last| now - last.at)
     }
 
-    pub fn add(&mut self, step: Step, is_recovering: bool) {
-        self.settled_for =
-            if is_recovering { Duration::ZERO } else { self.settled_for + step.took };
+    pub fn follows_fault(&self, now: Duration) -> bool {
+        self.longest_stall.max(self.stalled_for(now)) >= MEASURED_OVER
+    }
+
+    pub fn is_in_outage(&self, now: Duration) -> bool {
+        self.stalled_for(now) >= OUTAGE_FROM
+    }
+
+    /// Returns whether the saved time has moved.
+    pub fn add(&mut self, sample: Sample, lag: Duration) -> bool {
+        let last = *self.last_save.get_or_insert(sample);
+        if sample.saved <= last.saved {
+            return false;
+        }
+        let step = Step::between(&last, &sample);
+        self.last_save = Some(sample);
         self.longest_stall = self.longest_stall.max(step.took);
         self.steps.push_back(step);
-        if step.took >= OUTAGE_FROM {
+        if lag < ON_TIME {
+            self.longest_stall = Duration::ZERO;
+        }
+        // Until a frame of this session is saved, the cluster works on those of the one before.
+        if lag < ON_TIME || step.took >= OUTAGE_FROM || sample.saved_frames == 0 {
             self.steps.clear();
         }
-        let needed = self.newest_over(LONGEST_GRACE).map_or(self.steps.len(), |(steps, _)| steps);
-        self.steps.drain(..self.steps.len() - needed);
+        if let Some((needed, _)) = self.newest_over(self.grace()) {
+            self.steps.drain(..self.steps.len() - needed);
+        }
+        true
     }
 
-    /// The fewest of the newest steps that take this long without their longest, and that sum.
+    /// Work can be slow at first after a stall, so it gets about as long again to show its speed.
+    fn grace(&self) -> Duration {
+        self.longest_stall.clamp(MEASURED_OVER, 2 * OUTAGE_FROM)
+    }
+
+    /// The fewest of the newest steps that take this long without their longest, and their sum.
     fn newest_over(&self, span: Duration) -> Option<(usize, Step)> {
-        let (mut rest, mut longest) = (Step::default(), Step::default());
+        let (mut sum, mut longest, mut next) = (Step::default(), Duration::ZERO, Duration::ZERO);
         (1..).zip(self.steps.iter().rev()).find_map(|(steps, &step)| {
-            let counted =
-                if step.took > longest.took { std::mem::replace(&mut longest, step) } else { step };
-            rest.took += counted.took;
-            rest.gained = rest.gained.saturating_add(counted.gained);
-            (rest.took >= span).then_some((steps, rest))
+            sum.add(step);
+            (longest, next) = (longest.max(step.took), next.max(longest.min(step.took)));
+            let rest = sum.took - longest;
+            (rest >= span).then_some((steps, Step { took: rest + next, ..sum }))
         })
     }
 
-    pub fn shows_overload(&self, lag: Duration) -> bool {
-        let is_broken = |Limit { span, late }| {
-            let span = self.longest_stall.clamp(span, LONGEST_GRACE);
-            self.newest_over(span).is_some_and(|(_, Step { took, gained })| {
-                let pace = gained.div_duration_f64(took);
-                pace < KEEPING_PACE && lag >= late.mul_f64(pace)
-            })
-        };
-        is_broken(HARD) || self.settled_for >= SOFT.span && is_broken(SOFT)
-    }
-
-    /// The longest but one.
-    pub fn usual_stall(&self) -> Duration {
-        let mut stalls: Vec<_> = self.steps.iter().map(|step| step.took).collect();
-        stalls.sort();
-        stalls.into_iter().nth_back(1).unwrap_or_default()
+    /// `None` until there has been enough work to tell.
+    pub fn rates(&self, with_grace: bool) -> Option<Rates> {
+        let (_, step) = self.newest_over(if with_grace { self.grace() } else { MEASURED_OVER })?;
+        let took = step.took.as_secs_f64();
+        (step.read_frames > 0 && step.read > 0.0).then(|| Rates {
+            pace: step.saved / took,
+            saved: step.saved_frames as f64 / took,
+            offered: step.read_frames as f64 / step.read,
+        })
     }
 }

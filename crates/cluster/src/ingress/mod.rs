@@ -12,7 +12,6 @@ mod report;
 mod session;
 mod shedding;
 mod symmetry;
-mod trend;
 
 use std::time::Duration;
 
@@ -238,7 +237,6 @@ impl Ingress {
             spooled: Spooled::default(),
             read_frames: self.reading.mark.frames,
             blocked,
-            due: schedule.filter(|_| !self.reading.is_dry),
             next_frame: self.reading.next_time(intake),
         };
         let stop = match self.admission.permit(now, view, &applicant) {

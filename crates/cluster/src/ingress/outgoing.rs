@@ -82,11 +82,6 @@ impl Outgoing {
         self.unsettled.len() < WINDOW
     }
 
-    /// Past the window, only full batches are added.
-    pub fn is_backed_up(&self) -> bool {
-        self.unsettled.len() > WINDOW
-    }
-
     pub fn waited(&self, now: Now) -> Duration {
         self.unsettled.front().map_or(Duration::ZERO, |oldest| now.uptime - oldest.since)
     }

@@ -2,19 +2,16 @@
 //! down, by every tap alike, so the first groups are seen whole however the share changes.
 
 use seine_detect::{GROUPS, Group, Groups};
-use seine_model::Time;
 
 use crate::message::map::ShardId;
 
 /// A group with this many times the mean of frames holds an elephant, and is shed first.
 const HEAVY: u64 = 8;
-/// These groups are kept even where the reader is behind, so that large scans still show.
-const KEPT_WHEN_STALE: Group = 16;
 /// One frame in this many shows which shard its group is busy in.
 const SAMPLED: u64 = 64;
 
 /// What a source may take of its next batch.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Budget {
     pub frames: u64,
     /// The frames to expect, until they have been counted.
@@ -31,10 +28,8 @@ pub(super) struct Ration {
     weights: Option<[u64; GROUPS]>,
     shards: [ShardId; GROUPS],
     shed: Groups,
-    shed_when_stale: Groups,
     /// The first group that does not fit, and how many of its frames do.
     marginal: Option<(Group, u64)>,
-    pub stale_before: Time,
 }
 
 impl Ration {
@@ -45,14 +40,12 @@ impl Ration {
             weights: None,
             shards: [0; GROUPS],
             shed: Groups::default(),
-            shed_when_stale: Groups::default(),
             marginal: None,
-            stale_before: 0,
         }
     }
 
     /// The plan for a batch stands once its first frame has been read.
-    pub fn plan(&mut self, batch: u64, budget: Budget) {
+    pub fn plan(&mut self, batch: u64, budget: &Budget) {
         let has_begun = self.counts != [0; GROUPS];
         match self.batch.replace(batch) {
             Some(last) if has_begun && last >= batch => return,
@@ -79,8 +72,6 @@ impl Ration {
         let mut unfitting = order[fitting.count()..].iter().copied();
         self.marginal = unfitting.next().map(|group| (group, left));
         self.shed = unfitting.collect();
-        let is_core = |group| group < KEPT_WHEN_STALE && !is_heavy(group) && !self.shed.has(group);
-        self.shed_when_stale = (0..=Group::MAX).filter(|&group| !is_core(group)).collect();
     }
 
     /// Counts a frame, and gives the groups that are shed as it comes.
@@ -88,16 +79,12 @@ impl Ration {
     pub fn shed_at(
         &mut self,
         group: Group,
-        time: Time,
         shard: impl FnOnce() -> ShardId,
     ) -> &Groups {
         let count = &mut self.counts[usize::from(group)];
         *count += 1;
         if count.is_multiple_of(SAMPLED) {
             self.shards[usize::from(group)] = shard();
-        }
-        if time < self.stale_before {
-            return &self.shed_when_stale;
         }
         match &mut self.marginal {
             Some((marginal, 0)) if *marginal == group => self.shed.insert(group),
@@ -120,10 +107,10 @@ mod tests {
         budget: Budget,
         elephant: usize,
     ) -> (u64, Vec<Group>) {
-        ration.plan(batch, budget);
+        ration.plan(batch, &budget);
         let frames = (0..10).flat_map(|_| 0..=Group::MAX).chain(std::iter::repeat_n(3, elephant));
         let (taken, refused): (Vec<_>, Vec<_>) =
-            frames.partition(|&group| !ration.shed_at(group, 0, || 7).has(group));
+            frames.partition(|&group| !ration.shed_at(group, || 7).has(group));
         (taken.len() as u64, (0..=Group::MAX).filter(|group| !refused.contains(group)).collect())
     }
 
@@ -151,9 +138,4 @@ mod tests {
         assert_eq!(offer(ration, 3, with_hot(8), 5_000).0, 7_560, "another tap is to blame");
     }
 
-    #[test]
-    fn a_reader_that_is_behind_keeps_a_few_groups() {
-        let ration = &mut Ration { stale_before: 1, ..Ration::new() };
-        assert_eq!(offer(ration, 0, budget(2_000), 0), (160, (0..16).collect()));
-    }
 }

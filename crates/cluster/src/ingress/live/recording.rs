@@ -49,7 +49,6 @@ impl TapIngress {
                         + self.refused_frames
                         + recorder.refused(),
                     blocked: Duration::ZERO,
-                    due: (!recorder.is_idle).then(|| Recorder::due(&self.clock, now.uptime)),
                     next_frame: None,
                 };
                 self.admission.permit(now, view, &applicant).unwrap_or(everything)

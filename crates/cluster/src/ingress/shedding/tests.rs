@@ -15,11 +15,10 @@ struct Weather {
     offered_per_s: u64,
     served_per_s: u64,
     latency_ms: u64,
-    recovering: bool,
 }
 
 const CALM: Weather =
-    Weather { offered_per_s: TOP * 7 / 10, served_per_s: TOP, latency_ms: 50, recovering: false };
+    Weather { offered_per_s: TOP * 7 / 10, served_per_s: TOP, latency_ms: 50 };
 const TWICE: Weather = Weather { offered_per_s: 2 * TOP, ..CALM };
 
 /// What became of one part of a batch.
@@ -52,26 +51,16 @@ fn run(seconds: u64, weather: impl Fn(u64) -> Weather) -> Vec<Fate> {
             (sample.saved_frames, saved) = (sample.saved_frames + fate.accepted, saved + 1);
         }
         sample.at = ms(now_ms);
-        let pressure = Pressure {
-            lag: ms(fates.get(saved).map_or(0, |oldest| now_ms - oldest.cut_ms)),
-            saturated: serving < fates.len(),
-            recovering: weather.recovering,
-            ..Pressure::default()
-        };
-        let allowed = shedder.allowance(&Position {
+        let budget = shedder.budget(&Position {
             sample,
-            refused_frames: fates.iter().map(|fate| fate.refused).sum(),
             unsaved_frames: fates[saved..].iter().map(|fate| fate.accepted).sum(),
+            lag: ms(fates.get(saved).map_or(0, |oldest| now_ms - oldest.cut_ms)),
             batch: ms(BATCH_MS),
-            behind: Duration::ZERO,
-            journal_wait: Duration::ZERO,
-            journal_is_full: false,
-            waits_for_another: false,
-            pressure: &pressure,
+            hot_shards: &[],
         });
         if now_ms % BATCH_MS == 0 {
             let offered = weather.offered_per_s * BATCH_MS / 1_000;
-            let taken = allowed.budget.map_or(offered, |budget| budget.frames.min(offered));
+            let taken = budget.map_or(offered, |budget| budget.frames.min(offered));
             for end_ms in (now_ms - BATCH_MS + PART_MS..=now_ms).step_by(PART_MS as usize) {
                 let part = offered * PART_MS / BATCH_MS;
                 let accepted = taken * PART_MS / BATCH_MS;
@@ -98,22 +87,47 @@ fn last_refusal_ms(fates: &[Fate]) -> Option<u64> {
     fates.iter().rfind(|fate| fate.refused > 0).map(|fate| fate.cut_ms)
 }
 
+/// The slowest alert of the frames that were accepted from then on.
+fn slowest_ms(fates: &[Fate], from_ms: u64) -> u64 {
+    let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms >= from_ms);
+    accepted.map(|fate| fate.delay_ms).max().unwrap()
+}
+
 #[test]
-fn twice_the_top_rate_keeps_the_rate_and_the_delay_and_ends_with_the_load() {
-    for from_ms in [0, 10_000] {
-        let fates = spell(from_ms, 20_000, TWICE);
-        let during = fates.iter().filter(|fate| (from_ms..from_ms + 20_000).contains(&fate.cut_ms));
-        assert!(during.map(|fate| fate.accepted).sum::<u64>() >= 20 * TOP * 95 / 100);
-        let slowest_from = |from_ms| {
-            let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms >= from_ms);
-            accepted.map(|fate| fate.delay_ms).max().unwrap()
-        };
-        let (at_onset, later) = (slowest_from(0), slowest_from(from_ms + 2_000));
-        assert!(at_onset <= 1_200 && later <= 1_000, "{at_onset} ms, then {later} ms");
+fn overload_keeps_the_rate_and_the_promised_delay_and_ends_with_the_load() {
+    for (from_ms, times) in [(0, 2), (10_000, 2), (10_000, 4)] {
+        let fates = spell(from_ms, 40_000, Weather { offered_per_s: times * TOP, ..CALM });
+        let during = || fates.iter().filter(|it| (from_ms..from_ms + 40_000).contains(&it.cut_ms));
+        assert!(during().map(|fate| fate.accepted).sum::<u64>() >= 45 * TOP);
+        let (at_onset, later) = (slowest_ms(&fates, 0), slowest_ms(&fates, from_ms + 25_000));
+        assert!(at_onset <= 13_000 && later <= 10_000, "{at_onset} ms, then {later} ms");
         let last = last_refusal_ms(&fates).unwrap() - from_ms;
-        assert!((19_000..21_000).contains(&last), "{last} ms");
-        let mut overloaded = fates.iter().filter(|fate| fate.refused > 0);
-        assert!(overloaded.all(|fate| fate.accepted * 10 > fate.refused), "some pairs stay whole");
+        assert!((39_000..42_000).contains(&last), "{last} ms");
+        assert!(during().all(|it| it.accepted * 4 * times > it.refused), "some pairs stay whole");
+    }
+}
+
+#[test]
+fn refusals_end_within_five_seconds_of_the_capacity_whatever_the_latency() {
+    for latency_ms in [50, 400, 1_000, 3_000] {
+        for (percent, slow_ms) in [(1, 5_000), (3, 20_000), (20, 20_000), (40, 40_000)] {
+            let fates = run(70, |now| {
+                let is_slow = (5_000..5_000 + slow_ms).contains(&now);
+                let served_per_s = if is_slow { TOP * percent / 100 } else { TOP };
+                Weather { served_per_s, latency_ms, ..CALM }
+            });
+            let last = last_refusal_ms(&fates);
+            assert!(last.is_some() || percent == 1, "{latency_ms} ms, {percent}%");
+            assert!(last <= Some(10_000 + slow_ms), "{latency_ms} ms, {percent}%: {last:?}");
+        }
+    }
+}
+
+#[test]
+fn a_burst_is_late_and_not_missing() {
+    for (times, for_ms) in [(20, 400), (8, 1_000), (2, 10_000)] {
+        let fates = spell(10_000, for_ms, Weather { offered_per_s: times * TOP, ..CALM });
+        assert_eq!(last_refusal_ms(&fates), None, "{times} times the top rate");
     }
 }
 
@@ -151,8 +165,7 @@ fn a_backlog_that_grows_is_overload() {
         5_000..10_000 => Weather { served_per_s: 0, ..CALM },
         _ => TWICE,
     });
-    let late = fates.iter().filter(|fate| fate.cut_ms > 50_000 && fate.accepted > 0);
-    assert!(late.map(|fate| fate.delay_ms).max().is_some_and(|slowest| slowest <= 1_000));
+    assert!(slowest_ms(&fates, 50_000) <= 9_000);
 }
 
 #[test]
@@ -165,18 +178,18 @@ fn a_slow_spell_at_a_rate_that_was_held_before_is_absorbed() {
 fn a_lasting_loss_of_capacity_is_overload_in_the_end() {
     let fates = spell(10_000, 40_000, Weather { served_per_s: TOP / 4, ..CALM });
     let late = fates.iter().filter(|fate| (35_000..50_000).contains(&fate.cut_ms));
-    assert!(late.clone().all(|fate| fate.accepted == 0 || fate.delay_ms <= 1_000));
+    assert!(late.clone().all(|fate| fate.accepted == 0 || fate.delay_ms <= 10_000));
     assert!(late.map(|fate| fate.accepted).sum::<u64>() >= 15 * TOP / 4 * 9 / 10);
 }
 
 #[test]
 fn a_cluster_that_saves_rarely_and_too_little_is_overloaded_before_alerts_are_overdue() {
-    for (every_ms, recovering) in [(1_000, false), (2_500, false), (2_500, true), (4_000, true)] {
+    for every_ms in [1_000, 2_500, 4_000] {
         // It works for 100 ms at a time, and gets through half of the traffic.
         let fates = run(70, |now| match now % every_ms {
             _ if now < 10_000 => CALM,
-            ..100 => Weather { served_per_s: every_ms * TOP * 35 / 10_000, recovering, ..CALM },
-            _ => Weather { served_per_s: 0, latency_ms: 0, recovering, ..CALM },
+            ..100 => Weather { served_per_s: every_ms * TOP * 35 / 10_000, ..CALM },
+            _ => Weather { served_per_s: 0, latency_ms: 0, ..CALM },
         });
         let first = fates.iter().find(|fate| fate.refused > 0).map(|fate| fate.cut_ms);
         assert!(first.is_some_and(|at| at < 27_000), "{every_ms} ms: {first:?}");
@@ -204,7 +217,7 @@ fn faults_that_follow_each_other_are_no_overload() {
 fn a_surge_is_absorbed_while_the_pool_grows() {
     let fates = run(40, |now| match now {
         ..10_000 => CALM,
-        10_000..20_000 => Weather { recovering: true, ..TWICE },
+        10_000..20_000 => TWICE,
         _ => Weather { served_per_s: 3 * TOP, ..TWICE },
     });
     assert_eq!(last_refusal_ms(&fates), None);
@@ -221,54 +234,37 @@ fn latency_is_not_overload_and_does_not_prolong_it() {
     }
 }
 
-fn overloaded() -> Shedder {
-    Shedder { overload: Some(Overload::default()), ..Shedder::default() }
-}
-
-fn crowded(now_ms: u64, pressure: &Pressure) -> Position<'_> {
-    Position {
-        sample: Sample { at: ms(now_ms), saved: now_ms, ..Sample::default() },
-        refused_frames: now_ms,
-        unsaved_frames: TOP,
-        batch: ms(BATCH_MS),
-        behind: Duration::ZERO,
-        journal_wait: Duration::ZERO,
-        journal_is_full: false,
-        waits_for_another: false,
-        pressure,
+/// The budget after ten seconds at half pace, with this much work queued.
+fn budget_with(shedder: &mut Shedder, per_s: u64, queued_s: u64, hot: &[ShardId]) -> Option<Budget> {
+    let mut budget = None;
+    for second in 100 * queued_s..100 * queued_s + 10 {
+        let (read, read_frames) = (second * 1_000_000_000, second * per_s);
+        let (at, saved, saved_frames) = (ms(second * 1_000), read / 2, read_frames / 2);
+        let position = Position {
+            sample: Sample { at, saved, saved_frames, read, read_frames },
+            unsaved_frames: queued_s * per_s / 2,
+            lag: ms(queued_s * 500),
+            batch: ms(BATCH_MS),
+            hot_shards: hot,
+        };
+        budget = shedder.budget(&position).cloned();
     }
+    budget
 }
 
 #[test]
 fn hot_shards_pay_first_and_all_only_if_that_makes_no_room() {
-    let (mut shedder, hot) =
-        (overloaded(), Pressure { hot_shards: vec![7], ..Pressure::default() });
-    let mut budget = |position| shedder.allowance(&position).budget.unwrap();
-    let cooled = Pressure::default();
-    assert_eq!(budget(crowded(1_000, &hot)).hot_shards, [7]);
-    assert_eq!(budget(crowded(2_000, &cooled)).hot_shards, [7]);
-    let all = budget(crowded(3_500, &hot));
-    assert_eq!((all.frames, all.hot_shards.len()), (0, 0));
-}
-
-#[test]
-fn a_source_that_waits_for_another_is_not_refused() {
-    let pressure = Pressure::default();
-    let waiting = Position { waits_for_another: true, ..crowded(1_000, &pressure) };
-    assert_eq!(overloaded().allowance(&waiting).budget.unwrap().frames, u64::MAX.midpoint(0));
-}
-
-#[test]
-fn a_reader_skips_for_as_long_as_that_gains_ground() {
-    let share_skipping = |behind_ms: fn(u64) -> u64| {
-        let (mut shedder, pressure) = (overloaded(), Pressure::default());
-        let position = |now| {
-            let mut position = Position { behind: ms(behind_ms(now)), ..crowded(now, &pressure) };
-            position.sample.read = (9_000 + now - behind_ms(now)) * 1_000_000;
-            position
-        };
-        (0..5_000).filter(|&now| shedder.allowance(&position(now)).skips_stale).count() / 50
+    let hot_shards = |queued_s, hot| {
+        let shedder = &mut Shedder::default();
+        budget_with(shedder, TOP, queued_s, hot).map(|budget| budget.hot_shards)
     };
-    assert_eq!(share_skipping(|now| 9_000 - now), 100);
-    assert_eq!(share_skipping(|now| 9_000 + now / 4), 20);
+    assert_eq!(hot_shards(10, &[]), None);
+    assert_eq!(hot_shards(10, &[7]), Some(vec![7]));
+    assert_eq!(hot_shards(13, &[7]), Some(vec![]));
+}
+
+#[test]
+fn a_quiet_source_loses_nothing() {
+    assert_eq!(budget_with(&mut Shedder::default(), 150, 60, &[]), None);
+    assert!(budget_with(&mut Shedder::default(), 1_500, 60, &[]).is_some());
 }
