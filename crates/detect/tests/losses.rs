@@ -26,6 +26,7 @@ struct Segment {
     time: Time,
     client: u32,
     server: u32,
+    port: u16,
     flags: u8,
 }
 
@@ -38,7 +39,8 @@ struct Taps {
 impl Taps {
     /// The client follows a SYN-ACK up with a bare ACK, which is the least that it can do.
     fn connect(&mut self, time: Time, (client, server): (u32, u32), answer: Option<u8>) {
-        let at = |ms, flags| Segment { time: SECOND + time + ms * MS, client, server, flags };
+        let (time, port) = (SECOND + time, 443);
+        let at = |ms, flags| Segment { time: time + ms * MS, client, server, port, flags };
         self.segments[OUT].push(at(0, SYN));
         self.segments[BACK].extend(answer.map(|flags| at(20, flags | ACK)));
         self.segments[OUT].extend((answer == Some(SYN)).then(|| at(21, ACK)));
@@ -126,10 +128,10 @@ struct Wire {
 
 impl Frames for Wire {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
-        let Some(Segment { time, client, server, flags }) = self.segments.pop() else {
+        let Some(Segment { time, client, server, port, flags }) = self.segments.pop() else {
             return Ok(Next::End);
         };
-        let mut ends = [(client, 40_000u16), (server, 443)];
+        let mut ends = [(client, 40_000u16), (server, port)];
         ends.rotate_left(self.tap);
         self.frame = [
             &[0; 12][..],
@@ -167,6 +169,18 @@ fn overload_names_no_busy_address_whichever_tap_sheds_more() {
         taps.shed(OUT, || rng.u8(out.clone())).shed(BACK, || rng.u8(back.clone()));
         assert_eq!(taps.named(), only_the_scanner(), "{out:?} {back:?}");
     }
+}
+
+#[test]
+fn a_short_port_scan_in_a_pair_that_is_kept_is_named_however_many_are_shed() {
+    let group = |server| Grouper::new(KEY).group(Some((Addr::v4(SCANNER), Addr::v4(server))));
+    let server = (0x0a00_0000..).find(|&server| group(server) == 0).unwrap();
+    let mut taps = Taps::default();
+    taps.segments[OUT].extend((1..=25).map(|port| {
+        let time = 2 * SECOND + Time::from(port) * MS;
+        Segment { time, client: SCANNER, server, port, flags: SYN }
+    }));
+    assert_eq!(taps.shed(OUT, || 1).shed(BACK, || 1).named(), only_the_scanner());
 }
 
 #[test]

@@ -92,6 +92,10 @@ declare_events! {
         password: Digest,
         spoofable: bool,
     }
+    ContactDiscounted "contact_discounted" "a `contact_missed` that is no repeat is withheld only because other address pairs were shed" {
+        stray: bool,
+        refused: bool,
+    }
 }
 
 impl EventData<'_> {

@@ -107,6 +107,17 @@ fn a_receipts_rules_start_at_their_time() {
 }
 
 #[test]
+fn a_receipt_that_has_forgotten_its_first_rules_says_so() {
+    let stderr = |from_ns| {
+        let rules = vec![ScheduledRules { from_ns, rules: RuleSet::builtin() }];
+        let receipt = serde_json::to_vec(&Receipt { rules, ..Receipt::default() }).unwrap();
+        let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
+        dir.seine("detect -r a.pcap --receipt r.json").stderr
+    };
+    assert_eq!([0, 1].map(|from_ns| stderr(from_ns).contains("no longer lists")), [false, true]);
+}
+
+#[test]
 fn a_directory_is_one_source() {
     let later = Capture::new().syn(25_000, 25);
     let dir = Dir::new().with("tap/1.pcap", Capture::scan(24).0).with("tap/2.pcap", later.0);

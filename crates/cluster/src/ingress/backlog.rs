@@ -138,9 +138,14 @@ impl Backlog {
         })
     }
 
-    /// `None` until there has been enough work to tell.
+    /// `None` until there has been enough work to tell. A rise is believed sooner than a fall.
     pub fn rates(&self, with_grace: bool) -> Option<Rates> {
-        let (_, step) = self.newest_over(if with_grace { self.grace() } else { MEASURED_OVER })?;
+        let lasting = self.rates_over(if with_grace { self.grace() } else { MEASURED_OVER })?;
+        Some(self.rates_over(ON_TIME).filter(|it| it.saved >= it.offered).unwrap_or(lasting))
+    }
+
+    fn rates_over(&self, span: Duration) -> Option<Rates> {
+        let (_, step) = self.newest_over(span)?;
         let took = step.took.as_secs_f64();
         (step.read_frames > 0 && step.read > 0.0).then(|| Rates {
             pace: step.saved / took,

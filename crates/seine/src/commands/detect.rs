@@ -102,6 +102,14 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
             eprintln!("warning: the receipt's source `{name}` is not read; add -r {name}=FILE");
         }
     }
+    // A cluster lists only its newest rule sets, and its very first holds from time 0.
+    if let Some(first) = receipt.rules.first().filter(|it| it.from_ns > 0 && !args.rules.given()) {
+        eprintln!(
+            "warning: the receipt no longer lists the rules from before {}, so alerts that rest on \
+             earlier frames can differ from the cluster's",
+            seine_detect::eve_timestamp(first.from_ns)
+        );
+    }
     // Rules on the command line take the place of the receipt's first.
     for (index, scheduled) in receipt.rules.iter().enumerate() {
         match index {

@@ -27,6 +27,16 @@ fn a_rolling_restart_refuses_nothing() {
 }
 
 #[test]
+fn a_log_that_cannot_be_written_stops_nothing() {
+    let lab = Lab::up(Dir::new(), "--shards 16");
+    let mut command = lab.command("node --dir cluster/access/worker --name logless");
+    let mut node = command.stderr(fs::File::create("/dev/full").unwrap()).spawn().unwrap();
+    lab.status_when("the node to join", |status| status.to_string().contains("logless"));
+    assert!(node.try_wait().unwrap().is_none());
+    node.kill().and_then(|()| node.wait()).unwrap();
+}
+
+#[test]
 fn running_nodes_take_up_renewed_credentials() {
     let lab = Lab::up(Dir::new().with("scan", Capture::scan(30).0), "--shards 16");
     // Only credentials from another authority can show that a node has dropped its old one.
