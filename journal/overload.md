@@ -1,3 +1,5 @@
+Replaced by [one control law](shedding-law.md).
+
 # Telling overload from a fault
 
 ## The problem

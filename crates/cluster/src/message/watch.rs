@@ -87,6 +87,9 @@ pub(crate) struct Assignment {
     pub leaving: Vec<ShardId>,
     /// A draining node may stop.
     pub dismissed: bool,
+    /// The node is about to be let in. One that was wrongly thought dead keeps its shards until
+    /// then, since it may well get them back.
+    pub is_undecided: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -139,6 +139,7 @@ impl WorkerNode {
             WorkerTag::Watch => {
                 if let Some(assignment) =
                     self.control.hear(answer, &mut self.calls).map_err(Rejection)?
+                    && !assignment.is_undecided
                 {
                     self.take_assignment(assignment);
                 }

@@ -1,0 +1,48 @@
+# One law for shedding
+
+## The problem
+On real machines a burst of one second cost 35% of a minute's frames and 82% of the first 45 s's attacks, beside idle workers. With
+shedding off, every attack was named, at most 11 s late. [The old policy](overload.md) had 26 constants and three ways in. It aimed
+at half a second of queue, sized by the rate that was saved. Where latency alone filled that queue, the rate could only fall, and
+the exits compared against the fallen rate. With syncs of 90 ms, two slow seconds cost 30-45% of all later frames.
+
+## The law
+It is FAST TCP's window: take `saved × aim / wait`, where `wait = unsaved / saved` by Little's law. Overload begins at a wait of
+12 s while the cluster loses ground, aims at 8 s, and ends when the lag is under 4 s or the law allows all that is offered. Eight
+constants are left. The long queue is what ends the latch: latency is a small part of it, so a cluster with spare capacity shows
+at once as a short wait, and the rate is multiplied by `8 s / latency` each time.
+
+| Weighed on paper | Why not |
+|---|---|
+| A threshold on the lag, or RED's ramp | The lag shows a surge only when it reaches the head of the queue, so k-fold overload queues k times the limit. |
+| A proportional term, `saved + (8 s × saved - unsaved) / 1 s` | An error of 10% in the rate moves the share by 80%, and every group that the share crosses is cut. |
+| Ending when no stage says that it is saturated | The store does not say so, and a starved worker mostly waits to be run. |
+| No state: refuse whenever the law allows less than is offered | At a third of the pace that begins at a lag of 1 s. |
+
+Two small terms keep the law fair. One group and 100 frames a second are added to the saved rate, since a purely multiplicative
+law never draws two taps' shares together. And the share never falls below the square of the pace, so a cluster that nearly keeps
+up after an outage loses little.
+
+## What the model found (`ingress/shedding/tests.rs`)
+- **Leaving the longest stall out overrates a cluster that saves in bursts**, by half: the gap goes and its frames stay. Alerts took
+  16.3 s. The longest stall now counts as long as the next longest.
+- A grace of at most 14 s after an outage refused frames in a recovery that was slow for 8 s. It is 28 s.
+
+## On real processes
+| Case | Result |
+|---|---|
+| `refusal_latches.py`, LONG: a worker at 3% for 20 s, syncs of 90 ms | Nothing refused from 5.5 s after, and 405 of 435 later alerts. But 90% was refused in the first seconds of the recovery, on the evidence of two long stalls. So half a second at the offered rate now ends overload. |
+| `crowd_overload`: the only worker runs 2 ms in 300 | The slowest alert took 14.2 s, against 20-29 s. |
+| `starved_worker`, the same fault | 31 s, and not because of shedding. One turn took over 1.5 s, so control dropped the worker. Its next poll got an empty assignment, just before control let it in again, and it threw away all shards and replayed at a hundredth of the speed. A node now keeps its shards until control has decided. |
+| Seed 6018595, 16 s late | A balance gave a shard to a starved node, and control then waited 8 s for that node's checkpoints in order to take shards away. It no longer waits for a straggler that is late. |
+| Seeds 7006015, 9003501, 9004112 | The verdict for a surge fired on a starved worker. It is gone. |
+
+## Attacks within a pair
+A tap that sheds withholds up to half of the misses in the pairs that it keeps, because a sample of a busy client's pairs can look
+like a scan ([blind spots](blind-spots.md)). That also halved every port scan, although nothing is sampled within a pair. Such a
+miss is now a `contact_discounted`, which rules on one pair count. A flag on `contact_missed` would have been simpler, but a
+cluster keeps its old rules through an upgrade, and they would have counted the miss and named honest hosts.
+
+## The price
+- Under lasting overload alerts are 8 s late, where they were 1 s late.
+- Ingress no longer skips stale frames when it is itself too slow. That could only double its rate, and took three constants.
