@@ -8,9 +8,9 @@ the exits compared against the fallen rate. With syncs of 90 ms, two slow second
 
 ## The law
 It is FAST TCP's window: take `saved × aim / wait`, where `wait = unsaved / saved` by Little's law. Overload begins at a wait of
-12 s while the cluster loses ground, aims at 8 s, and ends when the lag is under 4 s or the law allows all that is offered. Eight
+10 s while the cluster loses ground, aims at 7 s, and ends when the lag is under 4 s or the law allows all that is offered. Eight
 constants are left. The long queue is what ends the latch: latency is a small part of it, so a cluster with spare capacity shows
-at once as a short wait, and the rate is multiplied by `8 s / latency` each time.
+at once as a short wait, and the rate is multiplied by `7 s / latency` each time.
 
 | Weighed on paper | Why not |
 |---|---|
@@ -19,7 +19,7 @@ at once as a short wait, and the rate is multiplied by `8 s / latency` each time
 | Ending when no stage says that it is saturated | The store does not say so, and a starved worker mostly waits to be run. |
 | No state: refuse whenever the law allows less than is offered | At a third of the pace that begins at a lag of 1 s. |
 
-Two small terms keep the law fair. One group and 100 frames a second are added to the saved rate, since a purely multiplicative
+Two small terms keep the law fair. One group and 20 frames a second are taken on top, since a purely multiplicative
 law never draws two taps' shares together. And the share never falls below the square of the pace, so a cluster that nearly keeps
 up after an outage loses little.
 
@@ -28,13 +28,28 @@ up after an outage loses little.
   16.3 s. The longest stall now counts as long as the next longest.
 - A grace of at most 14 s after an outage refused frames in a recovery that was slow for 8 s. It is 28 s.
 
+## What the simulator found
+Its overload seeds give the workers 1/1.5 to 1/3 of the speed that they need, unevenly, for 45 s. Of 24 seeds, these had an alert over 14 s late:
+
+| Change, each on top of the last | Seeds | Slowest |
+|---|---|---|
+| Begin at 12 s, aim at 8 s, and add the free frames to the saved rate (16 seeds) | 12 | 24 s |
+| 10 s and 7 s, with the free frames outside the estimate | 17 | 24.7 s |
+| A spell at the offered rate suspends refusals, but overload lasts until the lag is short | 11 | 24.7 s |
+| A worker's stride grows to at most twice what a round has covered. It had doubled without end while all was well, so one shard ran for 4.7 s with no save. | 6 | 17.6 s |
+| Decide after 1 s of work, not 2 | 5 | 19.5 s |
+| Plan a batch from each group's mean over eight batches. Trains of frames had overshot the budget, and the law has no integral term. | 5 | 17.5 s |
+
+In those five, one node has about a fifth of the speed that it needs, and the late alerts are of the seconds before the decision, or
+follow a drift of the load onto that node.
+
 ## On real processes
 | Case | Result |
 |---|---|
 | `refusal_latches.py`, LONG: a worker at 3% for 20 s, syncs of 90 ms | Nothing refused from 5.5 s after, and 405 of 435 later alerts. But 90% was refused in the first seconds of the recovery, on the evidence of two long stalls. So half a second at the offered rate now ends overload. |
 | `crowd_overload`: the only worker runs 2 ms in 300 | The slowest alert took 14.2 s, against 20-29 s. |
 | `starved_worker`, the same fault | 31 s, and not because of shedding. One turn took over 1.5 s, so control dropped the worker. Its next poll got an empty assignment, just before control let it in again, and it threw away all shards and replayed at a hundredth of the speed. A node now keeps its shards until control has decided. |
-| Seed 6018595, 16 s late | A balance gave a shard to a starved node, and control then waited 8 s for that node's checkpoints in order to take shards away. It no longer waits for a straggler that is late. |
+| Seed 6018595, 16 s late | A balance gave a shard to a starved node, and control then waited 8 s for that node's checkpoints in order to take shards away. Taking them from a late straggler with no last checkpoint gained 0.6 s here, and cost 32 s of replay in a real overload, so that was dropped. |
 | Seeds 7006015, 9003501, 9004112 | The verdict for a surge fired on a starved worker. It is gone. |
 
 ## Attacks within a pair
@@ -44,5 +59,5 @@ miss is now a `contact_discounted`, which rules on one pair count. A flag on `co
 cluster keeps its old rules through an upgrade, and they would have counted the miss and named honest hosts.
 
 ## The price
-- Under lasting overload alerts are 8 s late, where they were 1 s late.
+- Under lasting overload alerts are 7 s late, where they were 1 s late.
 - Ingress no longer skips stale frames when it is itself too slow. That could only double its rate, and took three constants.

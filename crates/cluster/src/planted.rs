@@ -24,6 +24,8 @@ pub enum Bug {
     HideBlindSpots,
     /// Each batch counts as blind from end to end, though nothing was lost.
     AlwaysBlind,
+    /// An overloaded source takes all its frames.
+    NeverShed,
     /// A follower that has only logged goes on as if it had applied.
     SkipBacklog,
     /// A worker node saves checkpoints whose output is not yet committed.

@@ -211,15 +211,6 @@ impl Scheduler {
                 }
             }
         }
-        // Its last checkpoints would come as late as its alerts, and the new owners replay faster.
-        let late_before = control.horizon.saturating_sub(REPLAYS_FOR.as_nanos() as u64);
-        let is_late_straggler = |id| {
-            let time = self.heard.get(&id).and_then(|heard| heard.beat.time);
-            self.stragglers.speed(id) < 1.0 && time.is_some_and(|time| time < late_before)
-        };
-        moves.extend(self.leaving.extract_if(.., |shard, _| {
-            pool.owners[usize::from(*shard)].is_some_and(is_late_straggler)
-        }));
         if nodes != pool.nodes || !moves.is_empty() {
             if !moves.is_empty() && control.horizon > 0 {
                 self.shards_moved_at = Some(now);

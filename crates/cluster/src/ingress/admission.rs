@@ -145,6 +145,8 @@ impl Admission {
                 }
                 None => self.ration = None,
             }
+            #[cfg(feature = "planted-bugs")]
+            self.ration.take_if(|_| crate::planted::Bug::NeverShed.is_planted());
             if let Manner::Sheds { can_wait, spool_bytes } = manner {
                 let held = outgoing.unsaved_bytes();
                 if held >= spool_bytes.min(tuning.live_credit_bytes) || pressure.disks_are_full {

@@ -116,7 +116,7 @@ impl Backlog {
         if lag < ON_TIME || step.took >= OUTAGE_FROM || sample.saved_frames == 0 {
             self.steps.clear();
         }
-        if let Some((needed, _)) = self.newest_over(self.grace()) {
+        if let Some((needed, _)) = self.newest_over(self.grace().max(MEASURED_OVER)) {
             self.steps.drain(..self.steps.len() - needed);
         }
         true
@@ -124,7 +124,7 @@ impl Backlog {
 
     /// Work can be slow at first after a stall, so it gets about as long again to show its speed.
     fn grace(&self) -> Duration {
-        self.longest_stall.clamp(MEASURED_OVER, 2 * OUTAGE_FROM)
+        self.longest_stall.clamp(MEASURED_OVER / 2, 2 * OUTAGE_FROM)
     }
 
     /// The fewest of the newest steps that take this long without their longest, and their sum.
@@ -140,7 +140,8 @@ impl Backlog {
 
     /// `None` until there has been enough work to tell. A rise is believed sooner than a fall.
     pub fn rates(&self, with_grace: bool) -> Option<Rates> {
-        let lasting = self.rates_over(if with_grace { self.grace() } else { MEASURED_OVER })?;
+        let longer = self.rates_over(MEASURED_OVER).filter(|_| !with_grace);
+        let lasting = longer.or_else(|| self.rates_over(self.grace()))?;
         Some(self.rates_over(ON_TIME).filter(|it| it.saved >= it.offered).unwrap_or(lasting))
     }
 

@@ -6,7 +6,9 @@ use seine_detect::{GROUPS, Group, Groups};
 use crate::message::map::ShardId;
 
 /// A group with this many times the mean of frames holds an elephant, and is shed first.
-const HEAVY: u64 = 8;
+const HEAVY: f64 = 8.0;
+/// Flows send in trains, so one batch says little of the next.
+const MEAN_OF: f64 = 8.0;
 /// One frame in this many shows which shard its group is busy in.
 const SAMPLED: u64 = 64;
 
@@ -23,9 +25,9 @@ pub(super) struct Budget {
 pub(super) struct Ration {
     /// The batch that is being read, by its place on the grid.
     batch: Option<u64>,
-    /// The frames of each group in this batch, and in the last that had any.
+    /// The frames of each group in this batch, and in a recent one on average.
     counts: [u64; GROUPS],
-    weights: Option<[u64; GROUPS]>,
+    means: Option<[f64; GROUPS]>,
     shards: [ShardId; GROUPS],
     shed: Groups,
     /// The first group that does not fit, and how many of its frames do.
@@ -37,7 +39,7 @@ impl Ration {
         Self {
             batch: None,
             counts: [0; GROUPS],
-            weights: None,
+            means: None,
             shards: [0; GROUPS],
             shed: Groups::default(),
             marginal: None,
@@ -50,27 +52,29 @@ impl Ration {
         match self.batch.replace(batch) {
             Some(last) if has_begun && last >= batch => return,
             Some(last) if has_begun => {
-                self.weights = Some(self.counts.map(|count| count.div_ceil(batch - last)));
+                let newest = self.counts.map(|count| count as f64 / (batch - last) as f64);
+                let means = self.means.get_or_insert(newest);
+                means.iter_mut().zip(newest).for_each(|(mean, new)| *mean += (new - *mean) / MEAN_OF);
                 self.counts = [0; GROUPS];
             }
             _ => {}
         }
-        let weights = self.weights.unwrap_or([budget.offered.div_ceil(GROUPS as u64); GROUPS]);
-        let (weight, total) = (|group| weights[usize::from(group)], weights.iter().sum::<u64>());
-        let is_heavy = |group| weight(group) * GROUPS as u64 > HEAVY * total;
+        let weights = self.means.unwrap_or([budget.offered as f64 / GROUPS as f64; GROUPS]);
+        let (weight, total) = (|group| weights[usize::from(group)], weights.iter().sum::<f64>());
+        let is_heavy = |group| weight(group) * GROUPS as f64 > HEAVY * total;
         let mut order: Vec<Group> = (0..=Group::MAX).collect();
         let is_hot =
             |group| is_heavy(group) && budget.hot_shards.contains(&self.shards[usize::from(group)]);
         order.sort_by_key(|&group| (is_heavy(group), is_hot(group)));
 
-        let mut left = budget.frames;
+        let mut left = budget.frames as f64;
         let fitting = order.iter().take_while(|&&group| {
             let fits = weight(group) <= left || !budget.hot_shards.is_empty() && !is_hot(group);
-            left = left.saturating_sub(if fits { weight(group) } else { 0 });
+            left -= if fits { weight(group) } else { 0.0 };
             fits
         });
         let mut unfitting = order[fitting.count()..].iter().copied();
-        self.marginal = unfitting.next().map(|group| (group, left));
+        self.marginal = unfitting.next().map(|group| (group, left as u64));
         self.shed = unfitting.collect();
     }
 

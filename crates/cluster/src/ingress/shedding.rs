@@ -15,12 +15,12 @@ use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 
 /// Late is better than missing, up to the 15 s that are promised for a recovery.
-const TOO_LATE: Duration = ms(12_000);
-const AIM: Duration = ms(8_000);
+const TOO_LATE: Duration = ms(10_000);
+const AIM: Duration = ms(7_000);
 /// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
 const QUEUED_FROM: Duration = ms(4_000);
-/// Added to the save rate, so that a quiet source loses nothing to a loud one.
-const FREE_FRAMES_PER_S: f64 = 100.0;
+/// Taken on top, so that a quiet source loses nothing to a loud one.
+const FREE_FRAMES_PER_S: f64 = 20.0;
 
 /// Where a source stands.
 pub(super) struct Position<'a> {
@@ -68,10 +68,7 @@ impl Shedder {
         if self.backlog.add(position.sample, position.lag) {
             self.budget = self.plan(position);
         } else if self.backlog.is_in_outage(position.sample.at) {
-            self.budget = None;
-        }
-        if self.budget.is_none() {
-            self.sheds = Sheds::Nothing;
+            (self.sheds, self.budget) = (Sheds::Nothing, None);
         }
         self.budget.as_ref()
     }
@@ -80,26 +77,28 @@ impl Shedder {
         let rates = self.backlog.rates(self.sheds == Sheds::Nothing);
         let is_queued = |rates: &Rates| position.lag >= QUEUED_FROM.mul_f64(rates.pace.min(1.0));
         let Some(rates) = rates.filter(is_queued) else {
-            self.hot_shards.clear();
+            (self.sheds, self.hot_shards) = (Sheds::Nothing, Vec::new());
             return None;
         };
         if !position.hot_shards.is_empty() {
             self.hot_shards = position.hot_shards.to_vec();
         }
-        // One group more than is saved draws the shares of all taps together.
-        let saved = rates.saved + rates.offered / GROUPS as f64 + FREE_FRAMES_PER_S;
-        let wait = position.unsaved_frames as f64 / saved;
+        let Rates { saved, offered, .. } = rates;
+        let wait = position.unsaved_frames.max(1) as f64 / saved;
         if rates.loses_ground() && wait >= TOO_LATE.as_secs_f64() {
             self.sheds = Sheds::Anything;
         } else if rates.loses_ground() && wait >= AIM.as_secs_f64() && !self.hot_shards.is_empty() {
             self.sheds = self.sheds.max(Sheds::Elephants);
         }
         // A cluster that nearly keeps up loses little, however long the queue that a fault has left.
-        let taken = saved * (AIM.as_secs_f64() / wait).max(saved / rates.offered);
+        let by_law = saved * (AIM.as_secs_f64() / wait).max(saved / offered);
+        // One group more draws the shares of all taps together.
+        let taken = by_law + offered / GROUPS as f64 + FREE_FRAMES_PER_S;
+        tracing::debug!(lag = ?position.lag, wait, rates.pace, saved, offered, taken, "alerts lag");
         let in_batch = |per_s: f64| (per_s * position.batch.as_secs_f64()) as u64;
-        (self.sheds != Sheds::Nothing && taken < rates.offered).then(|| Budget {
+        (self.sheds != Sheds::Nothing && taken < offered).then(|| Budget {
             frames: in_batch(taken),
-            offered: in_batch(rates.offered),
+            offered: in_batch(offered),
             hot_shards: match self.sheds {
                 Sheds::Elephants => self.hot_shards.clone(),
                 _ => Vec::new(),

@@ -18,6 +18,8 @@ const CUT_ROUND_AFTER: Duration = ms(300);
 /// Twice this is still too short for the node to be suspected.
 const LONGEST_OVERHEAD: Duration = ms(650);
 const SHORTEST_STRIDE: Time = 1_000_000;
+/// Somewhat more than a batch, so that steady traffic takes one round for each.
+const USUAL_STRIDE: Time = 300_000_000;
 /// How quickly `busy` forgets.
 const BUSY_OVER: Duration = ms(250);
 
@@ -116,7 +118,8 @@ impl Meter {
             let round_for = ROUND_FOR.max(2 * self.overhead);
             self.stride = match elapsed > (ROUND_FOR / 4).max(self.overhead.mul_f32(1.1)) {
                 true => (covered as f64 * round_for.div_duration_f64(elapsed)) as Time,
-                false => self.stride.saturating_mul(2),
+                // A quick round says nothing of one that is far longer.
+                false => self.stride.saturating_mul(2).min(covered.saturating_mul(2).max(USUAL_STRIDE)),
             }
             .max(SHORTEST_STRIDE);
         }
