@@ -49,7 +49,7 @@ follow a drift of the load onto that node.
 | `refusal_latches.py`, LONG: a worker at 3% for 20 s, syncs of 90 ms | Nothing refused from 5.5 s after, and 405 of 435 later alerts. But 90% was refused in the first seconds of the recovery, on the evidence of two long stalls. So half a second at the offered rate now ends overload. |
 | `crowd_overload`: the only worker runs 2 ms in 300 | The slowest alert took 14.2 s, against 20-29 s. |
 | `starved_worker`, the same fault | 31 s, and not because of shedding. One turn took over 1.5 s, so control dropped the worker. Its next poll got an empty assignment, just before control let it in again, and it threw away all shards and replayed at a hundredth of the speed. A node now keeps its shards until control has decided. |
-| Seed 6018595, 16 s late | A balance gave a shard to a starved node, and control then waited 8 s for that node's checkpoints in order to take shards away. Taking them from a late straggler with no last checkpoint gained 0.6 s here, and cost 32 s of replay in a real overload, so that was dropped. |
+| Seed 6018595, 16 s late, **still open** | A balance gave a shard to a starved node, and control then waited 8 s for that node's checkpoints in order to take shards away. Taking them from a late straggler with no last checkpoint gained 0.6 s here, and cost 32 s of replay in a real overload, so that was dropped. |
 | Seeds 7006015, 9003501, 9004112 | The verdict for a surge fired on a starved worker. It is gone. |
 
 ## Attacks within a pair
