@@ -105,7 +105,8 @@ impl Scheduler {
         if self.assignments.0 != Some(self.revision(control)) {
             self.assignments = (Some(self.revision(control)), self.all_assignments(&control.pool));
         }
-        let outside = Assignment { is_undecided: !self.quarantine.holds(node), ..Default::default() };
+        let outside =
+            Assignment { is_undecided: !self.quarantine.holds(node), ..Default::default() };
         self.assignments.1.get(&node).cloned().unwrap_or(outside)
     }
 

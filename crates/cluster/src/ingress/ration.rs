@@ -54,7 +54,10 @@ impl Ration {
             Some(last) if has_begun => {
                 let newest = self.counts.map(|count| count as f64 / (batch - last) as f64);
                 let means = self.means.get_or_insert(newest);
-                means.iter_mut().zip(newest).for_each(|(mean, new)| *mean += (new - *mean) / MEAN_OF);
+                means
+                    .iter_mut()
+                    .zip(newest)
+                    .for_each(|(mean, new)| *mean += (new - *mean) / MEAN_OF);
                 self.counts = [0; GROUPS];
             }
             _ => {}
@@ -80,11 +83,7 @@ impl Ration {
 
     /// Counts a frame, and gives the groups that are shed as it comes.
     #[inline]
-    pub fn shed_at(
-        &mut self,
-        group: Group,
-        shard: impl FnOnce() -> ShardId,
-    ) -> &Groups {
+    pub fn shed_at(&mut self, group: Group, shard: impl FnOnce() -> ShardId) -> &Groups {
         let count = &mut self.counts[usize::from(group)];
         *count += 1;
         if count.is_multiple_of(SAMPLED) {
@@ -141,5 +140,4 @@ mod tests {
         assert_eq!(offer(ration, 2, with_hot(7), 5_000), (2_550, others));
         assert_eq!(offer(ration, 3, with_hot(8), 5_000).0, 7_560, "another tap is to blame");
     }
-
 }

@@ -119,7 +119,9 @@ impl Meter {
             self.stride = match elapsed > (ROUND_FOR / 4).max(self.overhead.mul_f32(1.1)) {
                 true => (covered as f64 * round_for.div_duration_f64(elapsed)) as Time,
                 // A quick round says nothing of one that is far longer.
-                false => self.stride.saturating_mul(2).min(covered.saturating_mul(2).max(USUAL_STRIDE)),
+                false => {
+                    self.stride.saturating_mul(2).min(covered.saturating_mul(2).max(USUAL_STRIDE))
+                }
             }
             .max(SHORTEST_STRIDE);
         }

@@ -7,7 +7,6 @@ use seine_model::{SECOND, Time};
 
 use super::TapIngress;
 use super::leaving::Leaving;
-use super::recorder::Recorder;
 use crate::actor::Now;
 use crate::ingress::admission::{Applicant, Manner, Permit, Spooled};
 

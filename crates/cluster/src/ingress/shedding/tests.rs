@@ -17,8 +17,7 @@ struct Weather {
     latency_ms: u64,
 }
 
-const CALM: Weather =
-    Weather { offered_per_s: TOP * 7 / 10, served_per_s: TOP, latency_ms: 50 };
+const CALM: Weather = Weather { offered_per_s: TOP * 7 / 10, served_per_s: TOP, latency_ms: 50 };
 const TWICE: Weather = Weather { offered_per_s: 2 * TOP, ..CALM };
 
 /// What became of one part of a batch.
@@ -235,7 +234,12 @@ fn latency_is_not_overload_and_does_not_prolong_it() {
 }
 
 /// The budget after ten seconds at half pace, with this much work queued.
-fn budget_with(shedder: &mut Shedder, per_s: u64, queued_s: u64, hot: &[ShardId]) -> Option<Budget> {
+fn budget_with(
+    shedder: &mut Shedder,
+    per_s: u64,
+    queued_s: u64,
+    hot: &[ShardId],
+) -> Option<Budget> {
     let mut budget = None;
     for second in 100 * queued_s..100 * queued_s + 10 {
         let (read, read_frames) = (second * 1_000_000_000, second * per_s);
