@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: Unanswered tries are kept from the rules because frames are lost, so scans may go unnamed.
 
+      - alert: SeineRepliesUnseen
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="replies_unseen"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Most servers' replies pass no tap, so their logins go unread.
+
       - alert: SeineInterfaceDown
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="interface_down"}) == 1
         labels: { severity: critical }

@@ -65,7 +65,7 @@ impl Cluster {
     /// The newest rules, as the compiler sees them.
     pub fn rules(&self) -> Result<Rules, String> {
         let newest = self.ask(Client::rules)?.pop().ok_or("the cluster has no rules")?;
-        let program = Program::compile(&newest.rules).map_err(|errors| errors.to_string())?;
+        let program = Program::shared(&newest.rules).map_err(|errors| errors.to_string())?;
         Ok(Rules { rules: program.rules(), state: program.explain() })
     }
 }

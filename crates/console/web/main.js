@@ -1,4 +1,5 @@
-// Asks for the cluster's status once a second while the page is in view, and hands it round.
+// Asks for the cluster's status once a second, and hands it round. A hidden page keeps only its
+// verdict fresh, which its tab's title shows.
 
 /** @import { Status } from "./types" */
 
@@ -27,6 +28,8 @@ function show(status) {
   const tone = keeping_up ? (problems.length ? "warn" : "calm") : "bad";
   const verdicts = { calm: "Keeping up", warn: "Keeping up, but at risk", bad: "Not keeping up" };
   judge(tone, verdicts[tone], problems);
+  document.body.classList.toggle("stale", document.hidden);
+  if (document.hidden) return;
   const totals = Object.entries({
     Packets: short(status.packets.accepted),
     Flows: short(status.flows),
@@ -81,7 +84,6 @@ async function refresh() {
     // Nothing on the page may outlive its cluster, and the view itself is in the address.
     if (recent.some((old) => old.server_id !== status.server_id)) return location.reload();
     show(status);
-    document.body.classList.remove("stale");
   } catch (error) {
     const gone = "this node does not answer; every keeper serves the same console";
     showSilence(error instanceof TypeError || error instanceof DOMException ? gone : reason(error));
@@ -90,9 +92,11 @@ async function refresh() {
   }
 }
 
+// The browser is about to stop this script, so nothing could take the verdict back.
+document.addEventListener("freeze", () => (document.title = "Seine"));
+
 for (;;) {
   const pause = new Promise((resume) => setTimeout(resume, REFRESH_MS));
-  if (document.hidden) document.body.classList.add("stale");
-  else await refresh();
+  await refresh();
   await pause;
 }

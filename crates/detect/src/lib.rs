@@ -11,7 +11,9 @@ mod reference;
 mod shard;
 mod tournament;
 
-pub use blindness::{BlindSpot, GROUPS, Group, Grouper, Groups, Loss, Ranking, Reach};
+pub use blindness::{
+    BlindSpot, Conversations, GROUPS, Group, Grouper, Groups, Loss, Ranking, Reach,
+};
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp};
 pub use lane::Lane;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::blindness::BlindSpots;
 use crate::lane::{Lane, LaneReader, Run, Stored};
 use crate::tournament::Tournament;
-use crate::{Detector, Grouper, Loss, Ranking};
+use crate::{Conversations, Detector, Grouper, Loss, Ranking};
 
 /// Version 1 had no blind spots, and version 2 did not know their sources.
 const VERSION: u8 = 3;
@@ -186,6 +186,11 @@ impl Shard {
             ignored: self.ignored().values().sum(),
             withheld: self.blind.withheld(),
         }
+    }
+
+    /// Those since the last call.
+    pub fn take_conversations(&mut self) -> Conversations {
+        std::mem::take(&mut self.blind.conversations)
     }
 
     /// Ignored events, by rule.

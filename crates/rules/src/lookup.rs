@@ -1,6 +1,7 @@
 //! Constant lists, arranged for searching: `in`, ignore lists and values for named prefixes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use seine_model::Addr;
@@ -16,6 +17,8 @@ pub enum Lookup {
     Texts(BTreeSet<Vec<u8>>),
     /// Whether a name is one of these, or under one, in either case.
     Domains(BTreeSet<Vec<u8>>),
+    /// Whether any of these tests of membership holds.
+    Any(Vec<Arc<Lookup>>),
     /// The number of the longest prefix that holds an address, or `otherwise`.
     Prefixes {
         longest_first: Vec<Level>,
@@ -68,15 +71,15 @@ impl Lookup {
 
     /// Of two numbers for one prefix, the later counts.
     pub fn by_prefix(numbers: &[(IpNet, i64)], otherwise: i64) -> Self {
-        let mut levels = BTreeMap::<_, BTreeMap<Word, i64>>::new();
-        for (prefix, number) in numbers {
+        let mut levels = BTreeMap::<_, Vec<(Word, i64)>>::new();
+        for (prefix, number) in numbers.iter().rev() {
             let level = levels.entry((prefix.prefix_len(), prefix.addr().is_ipv4())).or_default();
-            level.insert(Addr::from(prefix.addr()).0, *number);
+            level.push((Addr::from(prefix.addr()).0, *number));
         }
-        let levels = levels.into_iter().rev().map(|((bits, v4), numbers)| Level {
-            v4,
-            bits,
-            numbers: numbers.into_iter().collect(),
+        let levels = levels.into_iter().rev().map(|((bits, v4), mut numbers)| {
+            numbers.sort_by_key(|(network, _)| *network);
+            numbers.dedup_by_key(|(network, _)| *network);
+            Level { v4, bits, numbers }
         });
         Self::Prefixes { longest_first: levels.collect(), otherwise }
     }
@@ -107,6 +110,7 @@ impl Lookup {
     fn search(&self, value: Word, texts: &mut Texts) -> Word {
         match self {
             Self::Ints(ints, _) => ints.binary_search(&int(value)).is_ok().into(),
+            Self::Any(all) => all.iter().any(|it| it.find(value, texts) != 0).into(),
             Self::Texts(members) => members.contains(texts.get(value)).into(),
             Self::Domains(domains) => {
                 let name = texts.lowercase(value);

@@ -15,6 +15,21 @@ fn subject(body: &str) -> String {
 }
 
 #[test]
+fn an_ignore_list_adds_up_from_changes_to_all_rules_and_to_one() {
+    let mut rules = seine_rules::RuleSet::builtin();
+    for (key, value) in
+        [("all", "10.0.0.1"), ("port_scan", "10.0.0.2"), ("all", ""), ("all", "::1")]
+    {
+        rules.settings.push((format!("{key}.ignore_clients"), value.into()));
+    }
+    for rule in seine_rules::Program::compile(&rules).unwrap().rules() {
+        let own = if rule.name == "port_scan" { "10.0.0.2/32," } else { "" };
+        let list = rule.settings.iter().find(|setting| setting.name == "ignore_clients").unwrap();
+        assert_eq!(list.value, format!("10.0.0.1/32,{own}::1/128"));
+    }
+}
+
+#[test]
 fn expressions() {
     for (expression, expected) in [
         ("1 + 2 * 3 - -4, (1 + 2) * 3, 7 / 2, 7 % 4, 0x10 | 3 & 1", "11 9 3 3 17"),

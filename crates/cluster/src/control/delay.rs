@@ -1,5 +1,5 @@
 //! How long packets wait until their alerts are saved. Unlike the lag, which starts at the horizon,
-//! it includes the wait for the slowest source.
+//! it includes the wait for the slowest source, and for the journal where frames come at a pace.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +8,9 @@ use seine_model::Time;
 
 use super::Control;
 use super::sources::SourceTracker;
+use crate::message::ledger::Standing;
 use crate::message::tuning::ms;
+use crate::message::watch::Schedule;
 
 const LONGEST_OVER: Duration = ms(2_000);
 /// Promises whose time is remembered until their alerts are saved.
@@ -18,6 +20,8 @@ const TIMED_PROMISES: usize = 4_096;
 pub(super) struct Delay {
     /// How long the oldest packet whose alerts are not saved has waited.
     pub present: Duration,
+    /// Whether frames come at a pace of their own, so that their alerts can be late.
+    pub is_paced: bool,
     /// Unsaved times that the furthest source has promised, and when it did.
     promises: VecDeque<(Time, Duration)>,
     /// The clock's time since which some live source has been open.
@@ -33,6 +37,8 @@ struct Position {
     furthest: Time,
     /// The earliest start among the sessions of open live sources.
     live_start: Option<Time>,
+    /// Those of the open files that have one.
+    schedules: Vec<Schedule>,
 }
 
 impl Delay {
@@ -43,18 +49,22 @@ impl Delay {
     /// `clock` is the packet time of a frame that a live tap sees now.
     pub fn read(&mut self, control: &Control, sources: &SourceTracker, now: Duration, clock: Time) {
         let saved = sources.saved.until;
-        let mut position = Position { saved, furthest: control.horizon, live_start: None };
+        let mut position =
+            Position { saved, furthest: control.horizon, live_start: None, schedules: Vec::new() };
         for (&source, info) in &control.map.sources {
             let progress = sources.latest(control, source);
             position.furthest = position.furthest.max(progress.promised);
             if info.live && !progress.standing.is_sealed() {
                 position.live_start = position.live_start.into_iter().chain([info.start]).min();
             }
+            let is_open = progress.standing == Standing::Open;
+            position.schedules.extend(sources.schedule(source, now).filter(|_| is_open));
         }
         self.follow(&position, now, clock);
     }
 
     fn follow(&mut self, position: &Position, now: Duration, clock: Time) {
+        self.is_paced = position.live_start.is_some() || !position.schedules.is_empty();
         self.live_since = position.live_start.and(self.live_since.or(Some(clock)));
         let timed = self.promises.back().map_or(self.saved, |(time, _)| *time);
         if timed < position.furthest && self.promises.len() < TIMED_PROMISES {
@@ -69,7 +79,7 @@ impl Delay {
         self.present = self.wait(position, now, clock);
     }
 
-    /// A file's packet time says nothing about the clock, but a live tap's does.
+    /// A file's packet time says nothing about the clock, unless it is paced. A live tap's does.
     fn wait(&self, position: &Position, now: Duration, clock: Time) -> Duration {
         let since_promise = self.promises.front().map_or(Duration::ZERO, |(_, at)| now - *at);
         let oldest_live = match position.live_start {
@@ -78,7 +88,9 @@ impl Delay {
             _ => self.live_since,
         };
         let live = oldest_live.map_or(0, |oldest| clock.saturating_sub(oldest));
-        since_promise.max(Duration::from_nanos(live))
+        let overdue = |it: &Schedule| it.due.saturating_sub(it.start.max(self.saved));
+        let paced = position.schedules.iter().map(overdue).fold(live, Time::max);
+        since_promise.max(Duration::from_nanos(paced))
     }
 }
 
@@ -96,7 +108,7 @@ mod tests {
             let clock = CLOCK + step * 100 * MS;
             let (saved, furthest) = times(clock);
             delay.follow(
-                &Position { saved, furthest, live_start: live.then_some(5) },
+                &Position { saved, furthest, live_start: live.then_some(5), schedules: Vec::new() },
                 ms(step * 100),
                 clock,
             );
@@ -114,6 +126,20 @@ mod tests {
     fn a_lone_live_tap_is_measured_against_the_clock() {
         let slow = |clock| (clock - 3_000 * MS, clock - 3_000 * MS);
         assert_eq!((delay(true, slow), delay(false, slow)), ([3_100; 2], [0; 2]));
+    }
+
+    #[test]
+    fn a_paced_file_is_late_while_its_journal_takes_nothing() {
+        let mut delay = Delay::default();
+        for (saved, waited) in [(5, 1_500), (CLOCK + 200 * MS, 1_300)] {
+            let schedules = vec![Schedule { start: CLOCK, due: CLOCK + 1_500 * MS }];
+            delay.follow(
+                &Position { saved, furthest: saved, live_start: None, schedules },
+                ms(0),
+                0,
+            );
+            assert_eq!((delay.present, delay.is_paced), (ms(waited), true));
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod pool;
 mod pressure;
 mod problems;
 mod quarantine;
+mod replies;
 mod report;
 mod scaler;
 mod scheduler;
@@ -50,6 +51,7 @@ pub(crate) struct Leader {
     scaler: scaler::Scaler,
     activity: activity::Activities,
     delay: delay::Delay,
+    replies: replies::Replies,
     clock: clock::ClusterClock,
     unheard: unheard::UnheardSources,
     builds: builds::BuildReports,
@@ -124,7 +126,7 @@ impl StateMachine for Control {
                 role == Role::Keeper
             }
             Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
-            Query::Watch(Watch { who: Watcher::Ingress(_) | Watcher::Tap(_), .. }) => {
+            Query::Watch(Watch { who: Watcher::Ingress(..) | Watcher::Tap(_), .. }) => {
                 matches!(role, Role::Ingress | Role::Operator)
             }
             Query::Watch(Watch { who: Watcher::Reader, .. })
@@ -169,8 +171,15 @@ impl StateMachine for Control {
                         leader.builds.hear(keeper.id(), builds, now);
                         leader.placer.hear(keeper, now);
                     }
-                    Watcher::Worker(beat) => leader.scheduler.hear(beat, caller.connection, now),
-                    Watcher::Ingress(session) => leader.sources.hear_writer(self, session, now),
+                    Watcher::Worker(beat) => {
+                        if let Some(load) = &beat.load {
+                            leader.replies.hear(load.conversations, now);
+                        }
+                        leader.scheduler.hear(beat, caller.connection, now)
+                    }
+                    Watcher::Ingress(session, schedule) => {
+                        leader.sources.hear_writer(self, session, schedule, now)
+                    }
                     Watcher::Tap(report) => {
                         leader.sources.taps.hear(report, caller.connection, now)
                     }

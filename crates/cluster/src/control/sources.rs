@@ -15,6 +15,7 @@ use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{Clock, Pressure, Session, SourceId};
 use crate::message::tap::{CaptureId, TapNews};
 use crate::message::tuning::ms;
+use crate::message::watch::Schedule;
 
 /// Each step of the horizon costs every node a round of messages, so steps are spaced out more
 /// as the pool grows.
@@ -34,8 +35,8 @@ pub(super) struct SourceTracker {
     pub saved: Saved,
     pub has_heard_saved: bool,
     heard: BTreeMap<SourceId, Progress>,
-    /// When each file's ingress was last heard.
-    writers: BTreeMap<SourceId, Duration>,
+    /// When each file's ingress was last heard, and its schedule then.
+    writers: BTreeMap<SourceId, (Duration, Option<Schedule>)>,
     pub taps: Taps,
     /// Each source's session, and when its journal was first heard to have it.
     opened: BTreeMap<SourceId, (u64, Duration)>,
@@ -66,10 +67,23 @@ impl SourceTracker {
         begun.all(|(source, _)| self.heard.contains_key(source))
     }
 
-    pub fn hear_writer(&mut self, control: &Control, session: Session, now: Duration) {
+    pub fn hear_writer(
+        &mut self,
+        control: &Control,
+        session: Session,
+        schedule: Option<Schedule>,
+        now: Duration,
+    ) {
         if control.map.sources.get(&session.source).is_some_and(|s| s.session == session.number) {
-            self.writers.insert(session.source, now);
+            self.writers.insert(session.source, (now, schedule));
         }
+    }
+
+    /// Where a paced source should be by now, unless its ingress has gone.
+    pub fn schedule(&self, source: SourceId, now: Duration) -> Option<Schedule> {
+        let &(at, schedule) = self.writers.get(&source)?;
+        let Schedule { start, due } = schedule.filter(|_| now - at < UNATTENDED_AFTER)?;
+        Some(Schedule { start, due: due.saturating_add((now - at).as_nanos() as Time) })
     }
 
     pub fn hear_vault(&mut self, number: u16, oldest: Time, bytes: u64) {
@@ -110,7 +124,7 @@ impl SourceTracker {
 
     pub fn is_attended(&self, control: &Control, source: SourceId, context: &Context) -> bool {
         let (info, now) = (&control.map.sources[&source], context.now.uptime);
-        let heard_at = self.writers.get(&source).copied().unwrap_or(context.since);
+        let heard_at = self.writers.get(&source).map_or(context.since, |(at, _)| *at);
         now - heard_at < UNATTENDED_AFTER
             || info.live && self.taps.of(&info.name).is_some_and(|taps| taps.is_attended(now))
     }

@@ -33,7 +33,7 @@ use crate::message::journal::Query;
 use crate::message::ledger::{Batch, Close};
 use crate::message::map::{Address, GroupId, Session, View};
 use crate::message::tuning::ms;
-use crate::message::watch::Watcher;
+use crate::message::watch::{Schedule, Watcher};
 use crate::message::wire::{Port, pack};
 
 /// A file may be this far ahead of the time of a cluster with live taps. Packet time never goes
@@ -63,6 +63,15 @@ pub enum Pace {
         start: Duration,
         trace_start: Time,
     },
+}
+
+impl Pace {
+    fn schedule(self, now: Now) -> Option<Schedule> {
+        let Self::Realtime { start, trace_start } = self else { return None };
+        let due =
+            (trace_start + now.uptime.as_nanos() as u64).saturating_sub(start.as_nanos() as u64);
+        Some(Schedule { start: trace_start, due })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -216,9 +225,7 @@ impl Ingress {
         let on_grid = |time| tuning.on_grid(time);
         let (mut gate, mut due) = (Time::MAX, now.uptime);
         let mut schedule = None;
-        if let Pace::Realtime { start, trace_start } = pace {
-            let time = (trace_start + now.uptime.as_nanos() as u64)
-                .saturating_sub(start.as_nanos() as u64);
+        if let Some(Schedule { due: time, .. }) = pace.schedule(now) {
             gate = on_grid(time);
             schedule = Some(gate);
             due += step - Duration::from_nanos(time - gate);
@@ -293,7 +300,9 @@ impl Ingress {
             self.take_answer(now, tag, answer)?;
         }
         if !self.calls.any(|tag| *tag == IngressTag::Watch) {
-            self.control.watch(Watcher::Ingress(self.session), &mut self.calls, IngressTag::Watch);
+            let schedule = self.pace.and_then(|pace| pace.schedule(now));
+            let who = Watcher::Ingress(self.session, schedule.filter(|_| !self.reading.is_dry));
+            self.control.watch(who, &mut self.calls, IngressTag::Watch);
         }
         self.control.view.clone().map_or(Ok(Duration::MAX), |view| self.work(now, &view))
     }

@@ -52,6 +52,7 @@ kinds! {
     MemoryFull = "memory_full", Failing;
     SkippedMalformed = "skipped_malformed", Failing;
     EventsWithheld = "events_withheld", Failing;
+    RepliesUnseen = "replies_unseen", Failing;
     TotalsUnknown = "totals_unknown", Failing;
 
     SourceLost = "source_lost", Failing;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use seine_detect::Conversations;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -38,9 +39,16 @@ pub(crate) enum Watcher {
     },
     Worker(Heartbeat),
     /// Of a file or a pipe.
-    Ingress(Session),
+    Ingress(Session, Option<Schedule>),
     Tap(TapReport),
     Reader,
+}
+
+/// The packet times at which a paced source began, and which is due now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Schedule {
+    pub start: Time,
+    pub due: Time,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,6 +82,8 @@ pub(crate) struct Load {
     /// Processor seconds a second.
     pub cores: f32,
     pub packets_per_s: Vec<(ShardId, u32)>,
+    /// Since the last load.
+    pub conversations: Conversations,
 }
 
 /// A worker node's part.

@@ -7,7 +7,7 @@ mod read;
 mod results;
 
 pub(crate) use self::browse::Browse;
-pub use self::parameters::parse_time;
 pub(crate) use self::parameters::set_parameter;
+pub use self::parameters::{parse_start, parse_time};
 pub(crate) use self::read::Read;
 pub use self::results::{Results, SearchError};

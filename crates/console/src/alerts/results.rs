@@ -54,8 +54,8 @@ impl Results {
 fn check_rules(access: &Access, wanted: &[String]) -> Result<(), SearchError> {
     let (_, rules) = Client::connect(access, Patience::silent(ANSWER_WITHIN))?.newest_rules()?;
     let program =
-        Program::compile(&rules).map_err(|errors| seine_node::Error::Other(errors.to_string()))?;
-    let known: BTreeSet<_> = program.rules().into_iter().map(|rule| rule.name).collect();
+        Program::shared(&rules).map_err(|errors| seine_node::Error::Other(errors.to_string()))?;
+    let known: BTreeSet<_> = program.rule_names().map(String::from).collect();
     let Some(rule) = wanted.iter().find(|rule| !known.contains(*rule)) else { return Ok(()) };
     Err(SearchError::UnknownRule { rule: rule.clone(), known: Vec::from_iter(known).join(", ") })
 }

@@ -70,6 +70,14 @@ inPage("the count leaves out what retention has dropped", async (page, shows) =>
   await shows("#alerts-note", new RegExp(`^${count} kept; retention has dropped ${dropped}$`));
 });
 
+inPage("a hidden tab's title follows the cluster", async (page, shows) => {
+  await shows("#verdict", "Keeping up");
+  await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
+  await shows("body.stale");
+  await page.route("**/api/status", (route) => route.abort());
+  await page.waitForFunction(() => document.title === "Seine: No answer");
+});
+
 inPage("a tab drops an earlier cluster's alerts", async (page, shows) => {
   await shows("[data-offset]");
   const [{ http }] = cluster.nodes();

@@ -1,9 +1,11 @@
 //! One change to a setting, from `set` in a file or from `--set`.
 
+use std::cell::OnceCell;
+
 use seine_model::Limits;
 
 use super::constants::Constants;
-use super::settings::Settings;
+use super::settings::{Addition, Settings};
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Sources, Span};
 use crate::syntax::ast::{self, Name};
@@ -19,6 +21,8 @@ pub struct Change {
     pub name: Name,
     pub prefixes: Option<Given>,
     pub value: Given,
+    /// The value as part of an ignore list, once a rule has read it so.
+    pub addition: OnceCell<Addition>,
 }
 
 /// A value that is still to be checked against its setting's type.
@@ -36,6 +40,7 @@ impl Change {
             name: set.name.clone(),
             prefixes: set.prefixes.as_ref().map(given).transpose()?,
             value: given(&set.value)?,
+            addition: OnceCell::new(),
         })
     }
 
@@ -63,6 +68,7 @@ impl Change {
             name: named(name),
             prefixes: prefixes.map(given),
             value: given(value),
+            addition: OnceCell::new(),
         })
     }
 

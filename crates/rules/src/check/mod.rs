@@ -18,6 +18,7 @@ use seine_model::Limits;
 use self::change::{Change, EVERY_RULE, FLOW_LIMITS};
 use self::constants::Constants;
 pub use self::rule::{Facts, Handler, Rule, Table, Trigger};
+pub use self::settings::InForce;
 use self::settings::Settings;
 use crate::RuleSet;
 use crate::diagnostics::{Checked, Error, Sources};

@@ -4,9 +4,8 @@ use seine_model::{EventKind, Pattern};
 
 use super::constants::{Constants, in_range};
 use super::events;
-use super::settings::Settings;
+use super::settings::{InForce, Settings};
 use super::statements::{Body, MAX_WORDS};
-use crate::Setting;
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{Effect, Graph, MAX_VALUES, Node, Value};
 use crate::syntax::ast::{self, Name};
@@ -23,7 +22,7 @@ pub struct Rule {
     pub enabled: bool,
     /// Whether every key ends with the event's zone.
     pub zoned: bool,
-    pub settings: Vec<Setting>,
+    pub settings: Vec<InForce>,
     /// Those declared, then one of kind `Fired` for each `alert`.
     pub tables: Vec<Table>,
     pub handlers: Vec<Handler>,

@@ -7,7 +7,6 @@ use seine_model::SECOND;
 
 use super::change::Change;
 use super::constants::{Constants, in_range};
-use crate::Setting;
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{Value, field};
@@ -20,11 +19,12 @@ const THRESHOLD: &str = "threshold";
 const WINDOW: &str = "window";
 const DEFAULT_WINDOW_NS: u64 = 60 * SECOND;
 
-const IGNORE_LISTS: [(&str, Type); 4] = [
-    ("ignore_clients", Type::Prefix),
-    ("ignore_servers", Type::Prefix),
-    ("ignore_users", Type::Text),
-    ("ignore_domains", Type::Text),
+type MakeLookup = fn(&[Constant]) -> Lookup;
+const IGNORE_LISTS: [(&str, Type, MakeLookup); 4] = [
+    ("ignore_clients", Type::Prefix, Lookup::any_of),
+    ("ignore_servers", Type::Prefix, Lookup::any_of),
+    ("ignore_users", Type::Text, Lookup::any_of),
+    ("ignore_domains", Type::Text, Lookup::domains),
 ];
 
 pub struct Settings {
@@ -34,8 +34,18 @@ pub struct Settings {
     params: Vec<Param>,
     retired: Vec<(Name, String)>,
     /// In the order of [`IGNORE_LISTS`].
-    ignored: [Vec<Constant>; 4],
+    ignored: [Vec<Addition>; 4],
 }
+
+/// What one change adds to an ignore list. It can be long, so all rules that get it share it.
+#[derive(Clone)]
+pub struct Addition {
+    lookup: Arc<Lookup>,
+    text: Arc<str>,
+}
+
+/// A setting's name, and the parts of its value, which commas join.
+pub type InForce = (String, Vec<Arc<str>>);
 
 struct Param {
     name: String,
@@ -106,29 +116,28 @@ impl Settings {
     }
 
     pub fn ignore_lists(&self) -> IgnoreLists {
-        let build = |list: &[Constant], lookup: fn(&[Constant]) -> Lookup| {
-            (!list.is_empty()).then(|| Arc::new(lookup(list)))
-        };
-        let [clients, servers, users, domains] = &self.ignored;
-        IgnoreLists {
-            clients: build(clients, Lookup::any_of),
-            servers: build(servers, Lookup::any_of),
-            users: build(users, Lookup::any_of),
-            domains: build(domains, Lookup::domains),
-        }
+        let [clients, servers, users, domains] =
+            self.ignored.each_ref().map(|list| match &list[..] {
+                [] => None,
+                [only] => Some(only.lookup.clone()),
+                all => {
+                    Some(Arc::new(Lookup::Any(all.iter().map(|it| it.lookup.clone()).collect())))
+                }
+            });
+        IgnoreLists { clients, servers, users, domains }
     }
 
-    pub fn in_force(&self) -> Vec<Setting> {
+    pub fn in_force(&self) -> Vec<InForce> {
         let mut settings = Vec::new();
         let mut add = |name, value: &dyn ToString| {
-            settings.push(Setting { name, value: value.to_string() });
+            settings.push((name, vec![value.to_string().into()]));
         };
         for Param { name, value, by_prefix, .. } in &self.params {
             add(name.clone(), value);
             by_prefix.iter().for_each(|(prefix, int)| add(format!("{name}@{prefix}"), int));
         }
-        for ((name, _), list) in IGNORE_LISTS.iter().zip(&self.ignored) {
-            add((*name).to_owned(), &Constant::List(list[..].into()));
+        for ((name, ..), list) in IGNORE_LISTS.iter().zip(&self.ignored) {
+            settings.push(((*name).to_owned(), list.iter().map(|it| it.text.clone()).collect()));
         }
         settings
     }
@@ -144,7 +153,8 @@ impl Settings {
     }
 
     /// The setting must be one of [`Self::names`].
-    pub fn change(&mut self, Change { name, prefixes, value, .. }: &Change) -> Checked<()> {
+    pub fn change(&mut self, change: &Change) -> Checked<()> {
+        let Change { name, prefixes, value, .. } = change;
         let param = self.params.iter_mut().find(|param| param.name == name.text);
         match (param, prefixes) {
             (Some(Param { value: Constant::Int(_), by_prefix, .. }), Some(prefixes)) => {
@@ -167,7 +177,17 @@ impl Settings {
                 self.constants.replace(&name.text, param.value.clone());
             }
             (None, None) => match IGNORE_LISTS.iter().position(|list| list.0 == name.text) {
-                Some(at) => self.ignored[at].extend(value.list(Some(IGNORE_LISTS[at].1.clone()))?),
+                Some(at) => {
+                    if change.addition.get().is_none() {
+                        let (_, ty, lookup) = &IGNORE_LISTS[at];
+                        let members = value.list(Some(ty.clone()))?;
+                        let lookup = Arc::new(lookup(&members));
+                        let text = Constant::List(members.into()).to_string().into();
+                        _ = change.addition.set(Addition { lookup, text });
+                    }
+                    let addition = change.addition.get().filter(|it| !it.text.is_empty());
+                    self.ignored[at].extend(addition.cloned());
+                }
                 None => self.enabled = value.one(&Type::Bool)? == Constant::Bool(true),
             },
         }

@@ -44,7 +44,7 @@ pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
         error => usage(error),
     })?;
     // A file that was saved empty must not turn all detection off.
-    if detector.program().rules().is_empty() {
+    if detector.program().rule_names().next().is_none() {
         return Err(usage("the rule files define no rule; `use builtin` keeps the built-in ones"));
     }
     Ok(detector)

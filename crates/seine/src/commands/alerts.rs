@@ -3,7 +3,7 @@ use std::net::IpAddr;
 use std::process::ExitCode;
 
 use seine_cluster::{Filter, SavedAlert, Search, Subject};
-use seine_console::{Results, SearchError, parse_time};
+use seine_console::{Results, SearchError, parse_start, parse_time};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
 use seine_model::Time;
@@ -45,7 +45,7 @@ pub struct Args {
     subject: Option<Subject>,
 
     /// Only those at or after this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    #[arg(long, value_name = "TIME", value_parser = parse_start)]
     since: Option<Time>,
 
     /// Only those before this time

@@ -57,10 +57,21 @@ impl Capture {
         to: ([u8; 4], u16),
         flags: u8,
     ) -> Self {
-        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0];
+        self.segment_with(after_us, from, to, flags, &[])
+    }
+
+    pub fn segment_with(
+        self,
+        after_us: u64,
+        from: ([u8; 4], u16),
+        to: ([u8; 4], u16),
+        flags: u8,
+        data: &[u8],
+    ) -> Self {
+        let ip = [0x45, 0, 0, 40 + data.len() as u8, 0, 0, 0, 0, 64, 6, 0, 0];
         let tcp = [0, 0, 0, 1, 0, 0, 0, 0, 0x50, flags, 1, 0, 0, 0, 0, 0];
         let ports = [from.1, to.1].map(u16::to_be_bytes).concat();
-        self.frame(after_us, &[&ip[..], &from.0, &to.0, &ports, &tcp].concat())
+        self.frame(after_us, &[&ip[..], &from.0, &to.0, &ports, &tcp, data].concat())
     }
 
     pub fn frame(mut self, after_us: u64, data: &[u8]) -> Self {

@@ -15,6 +15,11 @@ use crate::message::tuning::ms;
 /// Beyond this, alerts miss their promised second.
 const BEHIND_AFTER: Duration = ms(1_000);
 
+/// Unlike the lag, this sees the wait for the journal, and a backlog from before an election.
+fn misses_pace(leader: &Leader) -> bool {
+    leader.delay.is_paced && leader.delay.longest() > BEHIND_AFTER
+}
+
 pub(super) fn find(
     status: &Status,
     control: &Control,

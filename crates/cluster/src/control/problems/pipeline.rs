@@ -5,7 +5,7 @@ use std::time::Duration;
 use seine_capture::Refusal;
 use seine_model::SECOND;
 
-use super::BEHIND_AFTER;
+use super::{BEHIND_AFTER, misses_pace};
 use crate::control::pressure::SATURATED;
 use crate::control::{Control, Leader};
 use crate::message::problem::{Problem, ProblemKind as Kind, Severity};
@@ -24,12 +24,19 @@ pub(super) fn find(
     problems.extend(skips(status.skipped, control.acknowledged));
     problems.extend(refusals(status));
     problems.extend(lateness(status));
-    // A new leader has timed nothing yet, and knows a backlog only by the taps' clock.
-    let waited = leader.delay.present;
-    let is_explained = problems.iter().any(|problem| problem.kind.severity() == Severity::Failing);
-    if leader.gauge.pressure.has_open_tap && waited > 2 * BEHIND_AFTER && !is_explained {
+    let waited = leader.delay.longest();
+    let explains = |kind: Kind| kind.severity() == Severity::Failing && kind != Kind::ShardSlow;
+    let is_explained = problems.iter().any(|problem| explains(problem.kind));
+    if misses_pace(leader) && !is_explained {
         let text = format!("alerts are {:.1} s behind the taps", waited.as_secs_f64());
         problems.push(Kind::AlertsLate.of_cluster(text));
+    }
+    let is_fed = status.sources.iter().any(|source| !source.standing.is_sealed());
+    if let Some(percent) = leader.replies.mostly_unseen(now).filter(|_| is_fed) {
+        problems.push(Kind::RepliesUnseen.of_cluster(format!(
+            "no tap sees the server's side in {percent}% of new TCP conversations, so their \
+             logins go unread: mirror both directions"
+        )));
     }
     let withheld = leader.activity.withheld.as_ref();
     if let Some(events) = withheld.and_then(|count| count.if_grown_within(WITHHELD_SHOWS_FOR, now))

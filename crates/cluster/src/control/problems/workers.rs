@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::BEHIND_AFTER;
+use super::{BEHIND_AFTER, misses_pace};
 use crate::control::{Control, Leader};
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::Status;
@@ -35,7 +35,7 @@ pub(super) fn find(
         let text = format!("the worker node {name} did not advance, and gets no shards for now");
         problems.push(Kind::WorkerNodeStuck.of(name, text));
     }
-    let is_behind = u128::from(status.lag_ms) > BEHIND_AFTER.as_millis();
+    let is_behind = u128::from(status.lag_ms) > BEHIND_AFTER.as_millis() || misses_pace(leader);
     let lasting = scheduler.heard.values().filter(|heard| now - heard.slow_since >= BEHIND_AFTER);
     for beat in lasting.filter(|_| is_behind).map(|heard| &heard.beat) {
         let (name, Some(shard)) = (&beat.name, beat.slow_shard) else { continue };

@@ -27,8 +27,8 @@ pub(crate) enum Word {
         first: u128,
         last: u128,
     },
-    /// As it was typed, and as it reads if it was copied from a record, with `\xnn`.
-    Name([String; 2]),
+    /// As it was typed, as it reads if it was copied from a record, with `\xnn`, and undressed.
+    Name([String; 3]),
 }
 
 /// Addresses, prefixes, users and domains that an alert must all name, in any role.
@@ -68,15 +68,19 @@ impl FromStr for Subject {
 
 impl Word {
     fn typed(word: &str) -> Result<Self, String> {
-        if let Some((first, open)) = addresses(word) {
+        let plain = undressed(word);
+        if let Some((first, open)) = addresses(&plain).or_else(|| addresses(without_root(&plain))) {
             return Ok(Self::Addresses { first, last: first | open });
-        } else if is_broken_address(word) {
+        } else if is_broken_address(&plain) {
             let advice = "give a whole address, or a prefix such as 192.0.2.0/24";
             return Err(format!("{word:?} is not an address; {advice}"));
         }
-        let name = word.strip_prefix("*.").or(word.strip_prefix(['.', '@'])).unwrap_or(word);
-        let name = if name.is_empty() { word } else { name };
-        let spellings = [name.to_lowercase().into(), readable(name)];
+        let plain = if plain.is_empty() { word } else { &plain };
+        let [name, plain] = [word, plain].map(|word| {
+            let name = word.strip_prefix("*.").or(word.strip_prefix(['.', '@']));
+            name.filter(|name| !name.is_empty()).unwrap_or(word)
+        });
+        let spellings = [name.to_lowercase().into(), readable(name), readable(plain)];
         Ok(Self::Name(spellings.map(|name: Cow<str>| without_root(&name).into())))
     }
 
@@ -88,6 +92,28 @@ impl Word {
             (Self::Name(spellings), Term::Name(name)) => spellings.iter().any(|it| it == name),
             _ => false,
         }
+    }
+}
+
+/// A word without what reports and tickets put round and into it: quotes, brackets, the rest of a
+/// URL, and the `[.]` that keeps it from being a link.
+fn undressed(word: &str) -> String {
+    let mut word = word.to_lowercase().replace("\\.", ".");
+    for [open, close] in [['[', ']'], ['(', ')'], ['{', '}']] {
+        let signs = [".", ":", "::", "@", "/", "://"].map(|sign| (sign, sign));
+        for (written, sign) in signs.into_iter().chain([("dot", "."), ("at", "@")]) {
+            word = word.replace(&format!("{open}{written}{close}"), sign);
+        }
+    }
+    let word = word.trim_matches(|c| "\"'`“”‘’«»<>(){},;".contains(c));
+    let host = word.split_once("://").and_then(|(_, url)| url.split(['/', '?', '#']).next());
+    let word = host.unwrap_or(word);
+    match word.strip_prefix('[').and_then(|rest| rest.rsplit_once(']')) {
+        Some((inside, after)) if after.starts_with('/') => format!("{inside}{after}"),
+        Some((inside, after)) if after.is_empty() || after.starts_with([':', '.']) => {
+            inside.trim_matches(['[', ']', '"', '\'']).into()
+        }
+        _ => word.trim_matches(['[', ']', '"', '\'']).into(),
     }
 }
 
@@ -169,4 +195,30 @@ fn readable(word: &str) -> Cow<'_, str> {
     }
     let latin_1 = |_| bytes.iter().copied().map(char::from).collect::<String>().to_lowercase();
     str::from_utf8(&bytes).map_or_else(latin_1, str::to_lowercase).into()
+}
+
+#[test]
+fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
+    let v4 = [
+        "\"192.0.2.7\"",
+        "'192.0.2.7',",
+        "[192.0.2.7]",
+        "(192.0.2.7)",
+        "192.0.2[.]7",
+        "192.0.2.7.",
+    ];
+    let more = ["192(dot)0{.}2\\.7", "hxxp://192.0.2[.]7:80/a", "[\"192.0.2.7\"]", "“192.0.2.7”"];
+    for word in v4.into_iter().chain(more) {
+        assert_eq!(Word::typed(word), Word::typed("192.0.2.7"), "{word}");
+    }
+    for word in ["[2001:db8::1]", "[2001:db8::1]:22", "2001[:]db8[::]1", "<2001:DB8::1>"] {
+        assert_eq!(Word::typed(word), Word::typed("2001:db8::1"), "{word}");
+    }
+    assert_eq!(Word::typed("[2001:db8::]/32"), Word::typed("2001:db8::/32"));
+    assert!(Word::typed("\"192.0.2[.]\"").is_err());
+    for (word, name) in
+        [("\"*.Evil[.]example\"", "evil.example"), ("'admin'", "'admin'"), ("'", "'")]
+    {
+        assert!(Word::typed(word).unwrap().finds(Term::Name(name)), "{word}");
+    }
 }

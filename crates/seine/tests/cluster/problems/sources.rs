@@ -47,3 +47,18 @@ fn sources_that_do_not_begin_are_named_although_none_is_behind_another() {
     finish(ingest).exits(0);
     all_is_well(&lab);
 }
+
+#[test]
+fn replies_that_pass_no_tap_are_named() {
+    const SYN: u8 = 0x02;
+    const ACK: u8 = 0x10;
+    // Each client's handshake and first byte, and then time for the verdicts.
+    let requests = (1..=30).fold(Capture::new(), |capture, host| {
+        let (client, server) = (([10, 0, 0, host], 40_000), ([10, 0, 1, 1], 21));
+        let capture = capture.segment(host.into(), client, server, SYN);
+        capture.segment_with(host.into(), client, server, ACK, b"U")
+    });
+    let lab = Lab::up(Dir::new().with("up", requests.syn(5 * SECOND_US, 1).0), "--workers 1");
+    lab.seine("ingest -r up --more --wait").exits(0);
+    assert_eq!(shows(&lab, "replies_unseen", "")["keeping_up"], false);
+}
