@@ -23,24 +23,28 @@ impl Replies {
         self.recent.push_back((now, conversations));
     }
 
-    /// The percentage of recent conversations that showed no reply, if that is most of them.
+    /// The percentage of recent conversations that showed no reply, if most clients' did not.
     pub fn mostly_unseen(&self, now: Duration) -> Option<u64> {
-        let recent = || self.recent.iter().filter(|(at, _)| now - *at < SHOWS_FOR).map(|it| it.1);
-        let unseen = total(recent().map(|it| it.client_only));
-        let seen = total(recent().map(|it| it.both_sides));
-        let share = unseen as f64 / (unseen as f64 + seen as f64);
-        (unseen >= LEAST_UNSEEN && unseen > seen).then_some((100.0 * share) as u64)
+        let mut sum = Conversations::default();
+        self.recent.iter().filter(|(at, _)| now - *at < SHOWS_FOR).for_each(|it| sum += it.1);
+        let [unseen, seen] = [0, 1].map(|side| total(sum.0.map(|group| group[side].into())));
+        let votes: i32 = sum.0.iter().map(|[unseen, seen]| unseen.cmp(seen) as i32).sum();
+        (unseen >= LEAST_UNSEEN && votes > 0).then(|| 100 * unseen / (unseen + seen))
     }
 }
 
 #[test]
-fn only_a_recent_majority_of_some_size_counts() {
+fn only_a_recent_majority_of_some_size_counts_and_one_client_is_none() {
     let mut replies = Replies::default();
-    let mut after = |second, both_sides, client_only| {
-        replies.hear(Conversations { both_sides, client_only }, Duration::from_secs(second));
+    let mut after = |second, groups: [[u32; 2]; 3]| {
+        let mut conversations = Conversations::default();
+        conversations.0[..3].copy_from_slice(&groups);
+        replies.hear(conversations, Duration::from_secs(second));
         replies.mostly_unseen(Duration::from_secs(second))
     };
-    let verdicts =
-        [after(0, 0, 9), after(1, 10, 21), after(2, 20, 0), after(32, 0, 10), after(62, 0, 0)];
-    assert_eq!(verdicts, [None, Some(75), None, Some(100), None]);
+    assert_eq!(after(0, [[3, 0]; 3]), None);
+    assert_eq!(after(1, [[3, 2]; 3]), Some(75));
+    assert_eq!(after(31, [[1_000, 0], [0, 1], [0, 1]]), None);
+    assert_eq!(after(32, [[0, 0], [2, 0], [0, 0]]), Some(99));
+    assert_eq!(after(62, [[0, 0]; 3]), None);
 }

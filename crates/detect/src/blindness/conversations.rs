@@ -1,29 +1,30 @@
 //! How many TCP conversations show their server's side.
 
-use seine_model::{Event, EventData, proto};
+use seine_model::{Event, EventData, GOLDEN_RATIO, folded_multiply, proto};
 use serde::{Deserialize, Serialize};
 
-/// Tries that come to nothing are in neither count, so scans and floods change nothing.
+const GROUPS: usize = 16;
+
+/// For each group of clients, the conversations that showed no reply, and those that did. Tries
+/// that come to nothing are in neither count, and one busy client sways only its own group.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Conversations {
-    pub both_sides: u64,
-    pub client_only: u64,
-}
+pub struct Conversations(pub [[u32; 2]; GROUPS]);
 
 impl Conversations {
     #[inline(always)]
     pub(super) fn note(&mut self, event: &Event) {
         if let EventData::ContactMade { answered, .. } = event.data {
-            let is_tcp = event.endpoints.proto == proto::TCP;
-            self.both_sides += u64::from(is_tcp & answered);
-            self.client_only += u64::from(is_tcp & !answered);
+            let client = event.endpoints.client.0;
+            let hash = folded_multiply(client as u64 ^ (client >> 64) as u64, GOLDEN_RATIO);
+            let count = &mut self.0[(hash >> 32) as usize % GROUPS][usize::from(answered)];
+            *count = count.saturating_add((event.endpoints.proto == proto::TCP).into());
         }
     }
 }
 
 impl std::ops::AddAssign for Conversations {
     fn add_assign(&mut self, other: Self) {
-        self.both_sides += other.both_sides;
-        self.client_only += other.client_only;
+        let counts = self.0.as_flattened_mut().iter_mut().zip(other.0.as_flattened());
+        counts.for_each(|(count, more)| *count = count.saturating_add(*more));
     }
 }
