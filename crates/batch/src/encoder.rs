@@ -1,16 +1,18 @@
 use std::hint::select_unpredictable;
 
-use seine_model::{Needs, Packet, Stamp, Time, prefetch};
-use seine_protocols::Error as NeedsError;
+use seine_capture::{Frame, Source};
+use seine_model::{BURST, Needs, Packet, Places, Stamp, prefetch};
+use seine_protocols::{Error as NeedsError, Sieve};
 
 use crate::Sharder;
 use crate::draft::{Draft, Drafter};
 use crate::format::{Ends, kind};
-use crate::writer::{Writer, Written};
+use crate::writer::{SHORT_TAIL_BYTES, Writer, Written};
 
-/// Packets that come one by one wait in a small group while their places in the tuple tables load.
-const WAITING: usize = 32;
-const WAITING_SPILL_BYTES: usize = 4096;
+const NARROW_TUPLES: usize = 1 << 14;
+const WIDE_TUPLES: usize = 1 << 12;
+/// Places have 32 bits, so they start again after so many bytes.
+const FORGET_AFTER_BYTES: usize = 1 << 30;
 
 /// The frames of one source over some span of time, sorted by shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,7 +28,8 @@ pub struct Batch {
 /// Builds one source's batches.
 pub struct Encoder {
     drafter: Drafter,
-    waiting: Vec<(Stamp, Draft)>,
+    /// Those of the present burst.
+    drafts: [Draft; BURST],
     spill: Vec<u8>,
     open: Slices,
 }
@@ -34,8 +37,11 @@ pub struct Encoder {
 /// The batch so far.
 struct Slices {
     by_shard: Vec<Writer>,
-    narrow: Box<[Written<1>; 1 << 14]>,
-    wide: Box<[Written<4>; 1 << 12]>,
+    /// By a tuple's hash.
+    narrow: Box<[Written<1>; NARROW_TUPLES]>,
+    wide: Box<[Written<4>; WIDE_TUPLES]>,
+    /// Those of the batches whose tuples the tables can hold.
+    earlier_bytes: usize,
     last_shard: u16,
     bytes: usize,
     frames: u64,
@@ -44,17 +50,8 @@ struct Slices {
 
 impl Encoder {
     pub fn new(sharder: Sharder, needs: &Needs) -> Result<Self, NeedsError> {
-        let open = Slices {
-            by_shard: vec![Writer::default(); sharder.shards().into()],
-            narrow: Written::table(),
-            wide: Written::table(),
-            last_shard: 0,
-            bytes: 0,
-            frames: 0,
-            checksum: 0,
-        };
-        let drafter = Drafter::new(sharder, needs)?;
-        Ok(Self { drafter, waiting: Vec::new(), spill: Vec::new(), open })
+        let (drafter, open) = (Drafter::new(sharder, needs)?, Slices::new(sharder.shards().into()));
+        Ok(Self { drafter, drafts: [Draft::EMPTY; BURST], spill: Vec::new(), open })
     }
 
     /// Applies from the next frame on, also in the middle of a batch.
@@ -68,112 +65,148 @@ impl Encoder {
     }
 
     /// Adds an accepted frame. Stamps must ascend.
-    #[inline(always)]
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
-        let Some(packet) = packet else {
-            self.flush();
-            return self.open.put_empty(stamp.time, stamp.tie);
-        };
+        self.spill.clear();
         let draft = self.drafter.draft(packet, &mut self.spill);
-        self.prefetch(&draft);
-        self.waiting.push((stamp, draft));
-        if self.waiting.len() == WAITING || self.spill.len() >= WAITING_SPILL_BYTES {
-            self.flush();
-        }
+        self.spill.extend([0; SHORT_TAIL_BYTES]);
+        self.open.put(stamp, &draft, &self.spill);
     }
 
-    /// Writes the packets that wait.
+    /// Has `source` accept the frames at their own times, which must not descend. It writes the
+    /// same bytes as [`Self::push`] would for each, but faster.
+    pub fn accept(&mut self, source: &mut Source, frames: &[Frame]) {
+        frames.chunks(BURST).for_each(|burst| self.accept_burst(source, burst));
+    }
+
     #[inline(never)]
-    pub fn flush(&mut self) {
-        for (stamp, draft) in &self.waiting {
-            self.open.put(*stamp, draft, &self.spill);
+    fn accept_burst(&mut self, source: &mut Source, frames: &[Frame]) {
+        let Self { drafter, drafts, spill, open } = self;
+        let (mut sieve, mut caught) = (Sieve::default(), Places::default());
+        spill.clear();
+        let burst = source.accept_plain(
+            frames,
+            #[inline(always)]
+            |place, plain| {
+                let (draft, is_whole) = drafter.draft_bare(&plain.packet(), spill);
+                open.prefetch(&draft);
+                drafts[place] = draft;
+                caught.add_if(place, !is_whole);
+                sieve.add(place, &plain);
+            },
+        );
+        caught |= burst.others | sieve.sift(drafter.thinner());
+
+        // These change the thinner or the source, so they go in order.
+        while let Some(place) = caught.next() {
+            let stamp = burst.stamp(place);
+            drafts[place] = match sieve.plain(place) {
+                Some(plain) => {
+                    drafter.complete(drafts[place], &Packet { stamp, ..plain.packet() }, spill)
+                }
+                None => drafter.draft(source.decode(&frames[place], stamp).as_ref(), spill),
+            };
+            caught |= sieve.sift_again(drafter.thinner(), place);
         }
-        self.waiting.clear();
-        self.spill.clear();
+
+        spill.extend([0; SHORT_TAIL_BYTES]);
+        for (place, draft) in drafts[..frames.len()].iter().enumerate() {
+            open.put(burst.stamp(place), draft, spill);
+        }
     }
 
     pub(crate) fn drafter(&self) -> &Drafter {
         &self.drafter
     }
 
-    /// Adds a packet that [`Self::drafter`] has drafted into this spill.
+    /// Adds a packet that [`Self::drafter`] has drafted into this spill, which ends in a short
+    /// tail's worth of padding.
     pub(crate) fn push_draft(&mut self, stamp: Stamp, draft: &Draft, spill: &[u8]) {
-        self.flush();
         self.open.put(stamp, draft, spill);
     }
 
-    /// Starts loading what pushing this draft will read.
-    #[inline(always)]
-    fn prefetch(&self, draft: &Draft) {
-        let (Slices { narrow, wide, .. }, hash) = (&self.open, usize::from(draft.tuple_hash()));
-        let narrow = std::ptr::from_ref(&narrow[hash % narrow.len()]).cast::<u8>();
-        let wide = std::ptr::from_ref(&wide[hash % wide.len()]).cast();
-        prefetch(select_unpredictable(draft.kind() & kind::WIDE == 0, narrow, wide));
-        prefetch(&raw const self.open.by_shard[usize::from(draft.shard())]);
-    }
-
-    /// The size of the batch so far, which is a guess for the packets that wait.
+    /// The size of the batch so far.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.open.bytes + self.waiting.len() + self.spill.len()
+        self.open.bytes
     }
 
     /// The frames in the batch so far.
     pub fn frames(&self) -> u64 {
-        self.open.frames + self.waiting.len() as u64
+        self.open.frames
     }
 
     /// Ends the batch and starts the next.
     pub fn finish(&mut self) -> Batch {
-        self.flush();
-        let Slices { by_shard, bytes, frames, checksum, .. } = &mut self.open;
+        let Slices { by_shard, earlier_bytes, bytes, frames, checksum, .. } = &mut self.open;
         let data = Vec::with_capacity(*bytes);
         let mut batch = Batch { slices: Vec::new(), data, checksum: *checksum };
-        for (shard, slice) in by_shard.iter_mut().enumerate() {
-            if !slice.data.is_empty() {
-                batch.slices.push((shard as u16, slice.data.len() as u32));
-                batch.data.extend_from_slice(&slice.data);
-                slice.clear();
+        for (shard, writer) in by_shard.iter_mut().enumerate() {
+            if !writer.slice().is_empty() {
+                batch.slices.push((shard as u16, writer.slice().len() as u32));
+                batch.data.extend_from_slice(writer.slice());
+                writer.clear();
             }
         }
+        *earlier_bytes += *bytes;
         (*bytes, *frames, *checksum) = (0, 0, 0);
+        if *earlier_bytes > FORGET_AFTER_BYTES {
+            self.open = Slices::new(by_shard.len());
+        }
         batch
     }
 }
 
 impl Slices {
+    fn new(shards: usize) -> Self {
+        fn table<T: Clone, const LEN: usize>(unused: T) -> Box<[T; LEN]> {
+            vec![unused; LEN].try_into().ok().expect("the length is right")
+        }
+        Self {
+            by_shard: vec![Writer::default(); shards],
+            narrow: table(Written::UNUSED),
+            wide: table(Written::UNUSED),
+            earlier_bytes: 0,
+            last_shard: 0,
+            bytes: 0,
+            frames: 0,
+            checksum: 0,
+        }
+    }
+
+    /// Starts loading what putting this draft will read.
+    #[inline(always)]
+    fn prefetch(&self, draft: &Draft) {
+        let hash = usize::from(draft.tuple_hash());
+        let narrow = std::ptr::from_ref(&self.narrow[hash % NARROW_TUPLES]).cast::<u8>();
+        let wide = std::ptr::from_ref(&self.wide[hash % WIDE_TUPLES]).cast();
+        prefetch(select_unpredictable(draft.kind() & kind::WIDE == 0, narrow, wide));
+        prefetch(self.by_shard.as_ptr().wrapping_add(draft.shard().into()));
+    }
+
     #[inline(always)]
     fn put(&mut self, stamp: Stamp, draft: &Draft, spill: &[u8]) {
-        self.last_shard = draft.shard();
-        let slice = &mut self.by_shard[usize::from(draft.shard())];
-        let (start, hash) = (slice.data.len(), usize::from(draft.tuple_hash()));
-        let mut tail_at = draft.spill_at();
-        let ends = if draft.kind() & kind::WIDE == 0 {
-            let tuple = draft.tuple([draft.addresses]);
-            slice.put_head(stamp, draft.kind(), &tuple, &mut self.narrow[hash % self.narrow.len()]);
-            tuple.ends()
-        } else {
-            let words = spill[tail_at..][..size_of::<[u64; 4]>()].as_chunks().0;
-            let tuple = draft.tuple(std::array::from_fn(|word| u64::from_le_bytes(words[word])));
-            tail_at += size_of_val(words);
-            slice.put_head(stamp, draft.kind(), &tuple, &mut self.wide[hash % self.wide.len()]);
-            tuple.ends()
-        };
-        if draft.tail_bytes() > 0 {
-            slice.data.extend_from_slice(&spill[tail_at..][..draft.tail_bytes()]);
+        if draft.kind() == kind::NO_PACKET {
+            return self.put_empty(stamp);
         }
-        let bytes = slice.data.len() - start;
+        self.last_shard = draft.shard();
+        let (writer, hash) = (&mut self.by_shard[usize::from(draft.shard())], draft.tuple_hash());
+        let (head, tail) = ((stamp, draft.kind()), (&spill[draft.tail_at()..], draft.tail_bytes()));
+        let (bytes, ends) = if draft.kind() & kind::WIDE == 0 {
+            let (tuple, written) =
+                (draft.narrow(), &mut self.narrow[usize::from(hash) % NARROW_TUPLES]);
+            (writer.put(head, &tuple, written, tail), tuple.ends())
+        } else {
+            let (tuple, written) =
+                (draft.wide(spill), &mut self.wide[usize::from(hash) % WIDE_TUPLES]);
+            (writer.put(head, &tuple, written, tail), tuple.ends())
+        };
         self.count(bytes, ends.checksum(stamp));
     }
 
     /// Any shard can count a frame without a packet. The last one used has a slice open already.
     #[cold]
-    fn put_empty(&mut self, time: Time, tie: u32) {
-        let stamp = Stamp { time, source: 0, tie };
-        let slice = &mut self.by_shard[usize::from(self.last_shard)];
-        let start = slice.data.len();
-        slice.put_empty(stamp);
-        let bytes = slice.data.len() - start;
+    fn put_empty(&mut self, stamp: Stamp) {
+        let bytes = self.by_shard[usize::from(self.last_shard)].put_empty(stamp);
         self.count(bytes, Ends::of(None).checksum(stamp));
     }
 

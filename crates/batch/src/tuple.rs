@@ -60,10 +60,4 @@ impl<const N: usize> Tuple<N> {
         };
         Ends::new(addresses, self.ports as u16 ^ (self.ports >> 16) as u16)
     }
-
-    #[inline(always)]
-    pub fn write(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(self.addresses.map(u64::to_le_bytes).as_flattened());
-        out.extend_from_slice(&self.ports.to_le_bytes());
-    }
 }

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use seine_model::{Needs, Stamp, Time};
 
 use crate::draft::Draft;
+use crate::writer::SHORT_TAIL_BYTES;
 use crate::{Batch, Cursor, Encoder, Record, Sharder, SliceError};
 
 /// The frames of some batches of one source, back in the order of their capture.
 pub struct Unsharded {
     encoder: Encoder,
-    frames: Vec<(Stamp, Option<Draft>)>,
+    frames: Vec<(Stamp, Draft)>,
     spill: Vec<u8>,
 }
 
@@ -33,8 +34,10 @@ impl Unsharded {
             while !cursor.is_empty() {
                 let (kind, tail) = cursor.read_with_tail(&mut record)?;
                 let (drafter, packet) = (self.encoder.drafter(), &record.packet);
-                let draft =
-                    record.has_packet.then(|| drafter.copy(packet, kind, tail, &mut self.spill));
+                let draft = match record.has_packet {
+                    true => drafter.copy(packet, kind, tail, &mut self.spill),
+                    false => Draft::EMPTY,
+                };
                 self.frames.push((packet.stamp, draft));
             }
         }
@@ -48,15 +51,13 @@ impl Unsharded {
 
     /// Gives each frame its time, or leaves it out. The times must not descend.
     pub fn encode(mut self, times: impl Iterator<Item = Option<Time>>) -> Batch {
+        self.spill.extend([0; SHORT_TAIL_BYTES]);
         let mut last: Option<Stamp> = None;
         for ((_, draft), time) in self.frames.iter().zip(times) {
             let Some(time) = time else { continue };
             let tie = last.filter(|last| last.time == time).map_or(0, |last| last.tie + 1);
             let stamp = *last.insert(Stamp { time, source: 0, tie });
-            match draft {
-                Some(draft) => self.encoder.push_draft(stamp, draft, &self.spill),
-                None => self.encoder.push(stamp, None),
-            }
+            self.encoder.push_draft(stamp, draft, &self.spill);
         }
         self.encoder.finish()
     }

@@ -19,34 +19,13 @@ fn needs(whole_headers: bool) -> Needs {
     needs
 }
 
-fn encoders(sharder: Sharder, needs: &Needs) -> [Encoder; 2] {
-    [(); 2].map(|()| Encoder::new(sharder, needs).unwrap())
-}
-
-fn push(encoder: &mut Encoder, frames: &[Frame]) {
+fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
     for frame in frames {
         let packet = frame.packet.as_ref().map(|(packet, payload)| Packet { payload, ..*packet });
         encoder.push(frame.stamp, packet.as_ref());
     }
-    assert_eq!(encoder.frames(), frames.len() as u64);
-}
-
-/// Up to 31 packets wait. The guess for each may lack its head, or count addresses that a repeat omits.
-const GUESS_ERROR_BYTES: usize = 31 * 32;
-
-/// A flush must make the size exact, and leave the batch the same.
-fn encode([encoder, flushed]: &mut [Encoder; 2], frames: &[Frame]) -> Batch {
-    push(encoder, frames);
-    let (guess, batch) = (encoder.bytes(), encoder.finish());
-    assert!(
-        guess.abs_diff(batch.data.len()) <= GUESS_ERROR_BYTES,
-        "{guess} for {}",
-        batch.data.len()
-    );
-    push(flushed, frames);
-    flushed.flush();
-    assert_eq!((flushed.bytes(), flushed.frames()), (batch.data.len(), frames.len() as u64));
-    assert!(flushed.finish() == batch);
+    let (size, batch) = ((encoder.bytes(), encoder.frames()), encoder.finish());
+    assert_eq!(size, (batch.data.len(), frames.len() as u64));
     batch
 }
 
@@ -215,9 +194,9 @@ proptest! {
     fn workers_read_what_they_are_promised(trace in traces(), shards in 1..5u16, whole: bool) {
         let (sharder, needs) = (Sharder::new(7, shards), needs(whole));
         let mut thinner = Thinner::new(&needs, 0).unwrap();
-        let mut encoders = encoders(sharder, &needs);
+        let mut encoder = Encoder::new(sharder, &needs).unwrap();
         for frames in trace.chunks(50) {
-            let batch = encode(&mut encoders, frames);
+            let batch = encode(&mut encoder, frames);
             let (mut rest, mut checksum, mut read) = (&batch.data[..], 0, Vec::new());
             for &(shard, len) in &batch.slices {
                 let slice = decode(rest.split_off(..len as usize).unwrap(), &mut checksum).unwrap();
@@ -238,8 +217,8 @@ proptest! {
         trace in traces(),
         damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..30),
     ) {
-        let mut encoders = encoders(Sharder::new(7, 1), &needs(true));
-        let data = encode(&mut encoders, &trace).data;
+        let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(true)).unwrap();
+        let data = encode(&mut encoder, &trace).data;
         for (at, byte) in damage.into_iter().filter(|_| !data.is_empty()) {
             let (mut damaged, at) = (data.clone(), at.index(data.len()));
             damaged[at] = byte;
@@ -298,18 +277,18 @@ fn the_longest_frame_is_shipped_whole() {
     let fragment = Some(Fragment { id: 1, offset_bytes: 8, more: false });
     let header = Packet { fragment, len: u32::MAX, ..frames[0].packet.as_ref().unwrap().0 };
     frames[0].packet = Some((header, payload));
-    let mut encoders = encoders(Sharder::new(7, 1), &needs(false));
+    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false)).unwrap();
     let mut thinner = Thinner::new(&needs(false), 0).unwrap();
     let promised = frames.iter().map(|frame| shipped(frame, &mut thinner, false)).collect();
-    assert!(decode(&encode(&mut encoders, &frames).data, &mut 0) == Ok(promised));
+    assert!(decode(&encode(&mut encoder, &frames).data, &mut 0) == Ok(promised));
 }
 
 #[test]
 fn the_checksum_tells_a_lost_frame_from_a_doubled_one() {
-    let mut encoders = encoders(Sharder::new(7, 1), &needs(false));
+    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false)).unwrap();
     let frames = login();
     let doubled = [frames[0].clone(), frames[0].clone()];
-    assert_ne!(encode(&mut encoders, &frames).checksum, encode(&mut encoders, &doubled).checksum);
+    assert_ne!(encode(&mut encoder, &frames).checksum, encode(&mut encoder, &doubled).checksum);
 }
 
 #[test]

@@ -4,6 +4,8 @@ use std::hint::select_unpredictable;
 use seine_model::{SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::Frame;
+
 /// A frame at most this far behind its source's latest time takes that time.
 const MAX_STEP_BACK: Time = SECOND;
 /// A frame further ahead than this is believed only if the next frame bears it out.
@@ -70,6 +72,13 @@ impl Clock {
             return Err(Refusal::Future);
         }
         Ok(time.max(self.latest))
+    }
+
+    /// The time that a frame would take, or why it is refused. Below `promised`, it is late.
+    #[inline]
+    pub fn admit_from(&self, promised: Time, frame: &Frame) -> Result<Time, Refusal> {
+        let time = self.admit(frame.time, frame.next_time)?;
+        if time < promised { Err(Refusal::Late) } else { Ok(time) }
     }
 
     #[inline]

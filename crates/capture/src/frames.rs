@@ -1,4 +1,7 @@
-use crate::{Buffered, Counters, Frame, ReadError, Run};
+use arrayvec::ArrayVec;
+use seine_model::BURST;
+
+use crate::{Counters, Frame, ReadError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next<'a> {
@@ -9,23 +12,21 @@ pub enum Next<'a> {
     End,
 }
 
+/// Takes a burst of frames, which it may change, and says how many of the first it has read.
+pub type Borrower<'a> = &'a mut dyn FnMut(&mut [Frame]) -> usize;
+
 /// The frames of one tap, in the order of capture.
 pub trait Frames: Send {
     /// After an error, a file or pipe gives [`Next::End`].
     fn next(&mut self) -> Result<Next<'_>, ReadError>;
 
-    /// The next frames, as far as they are in memory and a hot loop can have them without a call
-    /// for each. Those that it does not take stay unread.
-    fn buffered(&mut self) -> Option<Buffered<'_>> {
-        None
+    /// Shows the next frames, as far as they are in memory, and returns how many were read. The
+    /// rest stay unread. There are at most `most`, and all are of one file.
+    fn lend(&mut self, _most: usize, _borrower: Borrower) -> usize {
+        0
     }
 
-    /// The same, for a live capture's ring.
-    fn run(&mut self) -> Option<Run<'_>> {
-        None
-    }
-
-    /// The bytes that frames from [`Self::buffered`] lie in. They stay until [`Self::next`] is called.
+    /// The bytes that frames from [`Self::lend`] lie in. They stay until [`Self::next`] is called.
     fn buffer(&self) -> &[u8] {
         &[]
     }
@@ -57,49 +58,51 @@ pub enum Offered<S> {
     End,
 }
 
-/// Gives at most `most` frames to `take`, until that returns something. It is the fast way to
-/// read, if `take` is inlined.
+/// For [`Frames::lend`]: shows a burst of these frames, unless there are none.
+#[inline(always)]
+pub fn lend<'a>(frames: impl Iterator<Item = Frame<'a>>, borrower: Borrower) -> usize {
+    let mut burst = ArrayVec::<_, BURST>::new();
+    frames.take(BURST).for_each(|frame| burst.push(frame));
+    if burst.is_empty() { 0 } else { borrower(&mut burst) }
+}
+
+/// Gives at most `most` frames to `take` in bursts, until that returns the place of the last frame
+/// to be read, and a reason.
+pub fn offer_bursts<S>(
+    frames: &mut dyn Frames,
+    mut most: usize,
+    mut take: impl FnMut(&mut [Frame]) -> Option<(usize, S)>,
+) -> Result<Offered<S>, ReadError> {
+    let later_files = frames.later_files();
+    while most > 0 && frames.later_files() == later_files {
+        let mut stop = None;
+        let mut read = frames.lend(most, &mut |burst| {
+            stop = take(burst);
+            stop.as_ref().map_or(burst.len(), |(last, _)| last + 1)
+        });
+        if read == 0 {
+            (stop, read) = match frames.next()? {
+                Next::Frame(frame) => (take(&mut [frame]), 1),
+                Next::Idle => return Ok(Offered::Idle),
+                Next::End => return Ok(Offered::End),
+            };
+        }
+        if let Some((_, stop)) = stop {
+            return Ok(Offered::Stopped(stop));
+        }
+        most -= read;
+    }
+    Ok(Offered::Enough)
+}
+
+/// The same, one frame at a time.
 #[inline(always)]
 pub fn offer<S>(
     frames: &mut dyn Frames,
-    mut most: usize,
+    most: usize,
     mut take: impl FnMut(&Frame) -> Option<S>,
 ) -> Result<Offered<S>, ReadError> {
-    let later_files = frames.later_files();
-    loop {
-        if frames.later_files() != later_files {
-            return Ok(Offered::Enough);
-        }
-        if let Some(mut buffered) = frames.buffered() {
-            while most > 0
-                && let Some(frame) = buffered.next()
-            {
-                if let Some(stop) = take(&frame) {
-                    return Ok(Offered::Stopped(stop));
-                }
-                most -= 1;
-            }
-        }
-        if let Some(mut run) = frames.run() {
-            while most > 0
-                && let Some(frame) = run.next()
-            {
-                if let Some(stop) = take(&frame) {
-                    return Ok(Offered::Stopped(stop));
-                }
-                most -= 1;
-            }
-        }
-        if most == 0 {
-            return Ok(Offered::Enough);
-        }
-        match frames.next()? {
-            Next::Frame(frame) => match take(&frame) {
-                Some(stop) => return Ok(Offered::Stopped(stop)),
-                None => most -= 1,
-            },
-            Next::Idle => return Ok(Offered::Idle),
-            Next::End => return Ok(Offered::End),
-        }
-    }
+    offer_bursts(frames, most, |burst| {
+        burst.iter().enumerate().find_map(|(place, frame)| Some((place, take(frame)?)))
+    })
 }

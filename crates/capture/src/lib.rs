@@ -11,11 +11,11 @@ mod read;
 mod source;
 mod wait;
 
-pub use clock::Refusal;
+pub use clock::{Clock, Refusal};
 pub use counts::Counts;
 pub use error::{Fault, ReadError, ResumeError};
-pub use frames::{Frames, Next, Offered, offer};
-pub use live::{Counters, HANDOVER_DELAY, RING_BYTES, Run, default_ring_bytes, open_live};
-pub use read::{Buffered, allow_mapping, open};
+pub use frames::{Borrower, Frames, Next, Offered, lend, offer, offer_bursts};
+pub use live::{Counters, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, open_live};
+pub use read::{allow_mapping, open};
 pub use seine_decode::{Frame, Undecoded, UnknownZones, Zones, link};
-pub use source::Source;
+pub use source::{Burst, Source};

@@ -20,7 +20,7 @@ use seine_model::Packet;
 pub use defrag::{Datagram, Defragmenter, Key};
 pub use frame::{Frame, link};
 pub use link_layer::ether;
-pub use plain::plain;
+pub use plain::{plain, plain_burst};
 pub use undecoded::Undecoded;
 pub use zones::{UnknownZones, Zones};
 

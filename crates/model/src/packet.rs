@@ -16,6 +16,8 @@ pub mod tcp {
     pub const PSH: u8 = 0x08;
     pub const ACK: u8 = 0x10;
     pub const URG: u8 = 0x20;
+    /// Those that say more than that the stream goes on.
+    pub const CONTROL: u8 = SYN | FIN | RST | URG;
 }
 
 /// The innermost IP packet of a frame.

@@ -4,7 +4,8 @@ use crate::{Addr, Packet, TcpHeader, proto};
 /// keep in registers.
 #[derive(Clone, Copy, Debug)]
 pub struct Plain<'a> {
-    pub addresses: Addresses,
+    pub src: Addr,
+    pub dst: Addr,
     /// The source's is the high half.
     pub ports: u32,
     pub zone: u32,
@@ -20,14 +21,6 @@ pub struct Plain<'a> {
     pub header_len: u32,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub enum Addresses {
-    /// The source's is the high half.
-    V4(u64),
-    /// The source's is first.
-    V6(Addr, Addr),
-}
-
 impl<'a> Plain<'a> {
     #[inline(always)]
     pub fn src_port(&self) -> u16 {
@@ -41,15 +34,11 @@ impl<'a> Plain<'a> {
 
     #[inline(always)]
     pub fn packet(&self) -> Packet<'a> {
-        let (src, dst) = match self.addresses {
-            Addresses::V4(both) => (Addr::v4((both >> 32) as u32), Addr::v4(both as u32)),
-            Addresses::V6(src, dst) => (src, dst),
-        };
         let (header, payload) =
             self.segment.split_at(self.segment.len().min(self.header_len as usize));
         Packet {
-            src,
-            dst,
+            src: self.src,
+            dst: self.dst,
             zone: self.zone,
             proto: if self.is_tcp { proto::TCP } else { proto::UDP },
             src_port: self.src_port(),

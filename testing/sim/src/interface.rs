@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use seine_capture::{Counters, Frame, Frames, Next, ReadError};
+use seine_capture::{Borrower, Counters, Frame, Frames, Next, ReadError, lend};
 use seine_model::Time;
 
 use crate::traffic::Captured;
@@ -85,13 +85,21 @@ impl Interface {
     }
 }
 
+fn frame(wire: &[Captured], (at, time): (usize, Time)) -> Frame<'_> {
+    Frame { time, next_time: None, ..wire[at].frame() }
+}
+
 impl Frames for Interface {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
         self.receive();
         self.surroundings.lock().is_idle = self.ring.is_empty();
-        let frame =
-            |(at, time): (usize, Time)| Frame { time, next_time: None, ..self.wire[at].frame() };
-        Ok(self.ring.pop_front().map(frame).map_or(Next::Idle, Next::Frame))
+        Ok(self.ring.pop_front().map_or(Next::Idle, |held| Next::Frame(frame(&self.wire, held))))
+    }
+
+    fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        let read = lend(self.ring.iter().take(most).map(|&held| frame(&self.wire, held)), borrower);
+        self.ring.drain(..read);
+        read
     }
 
     fn counters(&mut self) -> Option<Counters> {

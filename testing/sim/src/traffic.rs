@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fastrand::Rng;
-use seine_capture::{Frame, Frames, Next, ReadError};
+use seine_capture::{Borrower, Frame, Frames, Next, ReadError, lend};
 use seine_model::{SECOND, Time, proto, tcp};
 
 use crate::scenario::pick;
@@ -126,6 +126,15 @@ impl Frames for File {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
         self.read += 1;
         Ok(self.frames.get(self.read - 1).map_or(Next::End, |next| Next::Frame(next.frame())))
+    }
+
+    /// Bursts of every length, which never hold a file's last frame.
+    fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        let in_file = self.frames_per_file - 1 - self.read % self.frames_per_file;
+        let unread = self.frames.iter().skip(self.read).take(most.min(in_file).min(self.read % 97));
+        let read = lend(unread.map(Captured::frame), borrower);
+        self.read += read;
+        read
     }
 
     fn later_files(&self) -> usize {

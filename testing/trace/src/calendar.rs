@@ -211,13 +211,18 @@ impl Due {
         self.taken == self.page.keys.len()
     }
 
-    /// The next packet and its time. There must be one.
+    /// The next packets and their times.
     #[inline]
-    pub fn take(&mut self) -> (Time, Stored, &Heads) {
-        let key = self.page.keys[self.taken];
-        self.taken += 1;
-        let packet = self.page.packets[(key & ((1 << PLACE_BITS) - 1)) as usize];
-        (self.start + (key >> (TAP_BITS + PLACE_BITS)), packet, &self.page.heads)
+    pub fn packets(&self) -> impl Iterator<Item = (Time, Stored, &Heads)> {
+        self.page.keys[self.taken..].iter().map(|key| {
+            let packet = self.page.packets[(key & ((1 << PLACE_BITS) - 1)) as usize];
+            (self.start + (key >> (TAP_BITS + PLACE_BITS)), packet, &self.page.heads)
+        })
+    }
+
+    #[inline]
+    pub fn pass(&mut self, packets: usize) {
+        self.taken += packets;
     }
 }
 

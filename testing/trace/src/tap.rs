@@ -1,4 +1,5 @@
-use seine_capture::{Frame, Frames, Next, ReadError, link};
+use seine_capture::{Borrower, Frame, Frames, Next, ReadError, lend, link};
+use seine_model::{BURST, Time};
 
 use crate::calendar::{Calendar, Due, Sight};
 use crate::scene::{Actor, Slice};
@@ -11,7 +12,8 @@ pub struct Tap {
     actors: Vec<Box<dyn Actor>>,
     calendar: Calendar,
     due: Due,
-    joiner: Joiner,
+    /// One for each frame of a burst.
+    joiners: Vec<Joiner>,
 }
 
 impl Tap {
@@ -23,7 +25,7 @@ impl Tap {
             actors,
             calendar: Calendar::new(spec, sight),
             due: Due::default(),
-            joiner: Joiner::new(spec.cut),
+            joiners: vec![Joiner::new(spec.cut); BURST],
         }
     }
 
@@ -49,9 +51,27 @@ impl Frames for Tap {
         if self.due.is_empty() && !self.refill() {
             return Ok(Next::End);
         }
-        let (elapsed, packet, heads) = self.due.take();
-        let time = self.spec.start_time() + elapsed;
-        let (data, wire_len) = self.joiner.join(packet, heads);
-        Ok(Next::Frame(Frame { time, link: link::ETHERNET, data, wire_len, next_time: None }))
+        let frame = frames(&self.due, &mut self.joiners, self.spec.start_time()).next();
+        self.due.pass(1);
+        Ok(frame.map_or(Next::End, Next::Frame))
     }
+
+    fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        let read =
+            lend(frames(&self.due, &mut self.joiners, self.spec.start_time()).take(most), borrower);
+        self.due.pass(read);
+        read
+    }
+}
+
+#[inline(always)]
+fn frames<'a>(
+    due: &Due,
+    joiners: &'a mut [Joiner],
+    start: Time,
+) -> impl Iterator<Item = Frame<'a>> {
+    due.packets().zip(joiners).map(move |((elapsed, packet, heads), joiner)| {
+        let (data, wire_len) = joiner.join(packet, heads);
+        Frame { time: start + elapsed, link: link::ETHERNET, data, wire_len, next_time: None }
+    })
 }

@@ -6,9 +6,7 @@ use seine_model::{Time, prefetch};
 
 use crate::Frame;
 
-/// A frame's headers start to load this many frames before its turn.
-const PREFETCHED_FRAMES: usize = 12;
-const PREFETCHED_LINES: usize = 3;
+const PREFETCHED_LINES: usize = 2;
 pub const LINE_BYTES: usize = 64;
 
 /// Memory that the kernel will fill with frames.
@@ -79,40 +77,7 @@ impl Found {
     }
 
     #[inline(always)]
-    fn prefetch(&self) {
+    pub fn prefetch(&self) {
         (0..PREFETCHED_LINES).for_each(|line| prefetch(self.data.wrapping_add(line * LINE_BYTES)));
-    }
-}
-
-/// Some frames of a ring. Those that are not taken stay unread.
-pub struct Run<'a> {
-    found: &'a [Found],
-    read: &'a mut usize,
-}
-
-impl<'a> Run<'a> {
-    /// # Safety
-    /// As for [`Found::frame`].
-    #[inline]
-    pub(super) unsafe fn new(found: &'a [Found], read: &'a mut usize) -> Self {
-        if *read == 0 {
-            found.iter().take(PREFETCHED_FRAMES).for_each(Found::prefetch);
-        }
-        Self { found, read }
-    }
-}
-
-impl<'a> Iterator for Run<'a> {
-    type Item = Frame<'a>;
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<Frame<'a>> {
-        let found = self.found.get(*self.read)?;
-        if let Some(later) = self.found.get(*self.read + PREFETCHED_FRAMES) {
-            later.prefetch();
-        }
-        *self.read += 1;
-        // SAFETY: the maker of the run has promised it.
-        Some(unsafe { found.frame() })
     }
 }

@@ -23,7 +23,6 @@ mod watcher;
 use std::time::Duration;
 
 pub use self::counters::Counters;
-pub use self::feed::Run;
 pub use self::memory::{RING_BYTES, default_ring_bytes};
 use self::reader::Reader;
 use self::watcher::Watcher;

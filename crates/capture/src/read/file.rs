@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use super::input::{Input, Unread};
+use super::input::Input;
 use super::pcap::{self, Pcap};
 use super::pcapng::Pcapng;
 use super::raw::RawInput;
@@ -56,27 +56,29 @@ impl CaptureFile {
         Ok(file)
     }
 
-    /// A record's bytes, until the next call to [`Self::step`].
-    #[inline(always)]
-    pub fn data(&self, record: &Record) -> &[u8] {
-        self.input.taken(record.data_at, record.data_len as usize)
+    /// Adds the next records up to this many in all, while that takes no reading and all is well.
+    pub fn buffered_records(&mut self, most: usize, records: &mut Vec<Record>) {
+        if let Format::Pcap(pcap) = self.format
+            && pcap.is_usual()
+        {
+            let mut in_memory = self.input.in_memory();
+            while records.len() < most
+                && let Parsed::Frame { record, bytes } =
+                    pcap.assume_usual().parse(in_memory.unread())
+            {
+                records.push(Record { data_at: in_memory.take(bytes) + record.data_at, ..record });
+            }
+        }
+        while records.len() < most
+            && let Ok(Some(record)) = self.parse()
+        {
+            records.push(record);
+        }
     }
 
-    /// The next record, if that takes no reading and all is well.
-    #[inline(always)]
-    pub fn buffered_record(&mut self) -> Option<Record> {
-        self.parse().ok()?
-    }
-
+    /// Where the records' bytes are, until the next call to [`Self::step`].
     pub fn buffer(&self) -> &[u8] {
         self.input.bytes()
-    }
-
-    pub fn usual_pcap(&mut self) -> Option<(Pcap, Unread<'_>)> {
-        match self.format {
-            Format::Pcap(pcap) if pcap.is_usual() => Some((pcap, self.input.in_memory())),
-            _ => None,
-        }
     }
 
     pub fn step(&mut self) -> Result<Step, ReadError> {

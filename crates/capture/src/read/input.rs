@@ -49,11 +49,6 @@ impl<'a> Unread<'a> {
         }
         self.start - bytes
     }
-
-    #[inline(always)]
-    pub fn taken(&self, at: usize, bytes: usize) -> &'a [u8] {
-        &self.bytes[at..][..bytes]
-    }
 }
 
 impl Drop for Unread<'_> {
@@ -88,7 +83,7 @@ impl Input {
         &self.bytes()[self.start..self.end]
     }
 
-    /// Returns where the bytes are for [`Self::taken`], until the next [`Self::refill`].
+    /// Returns where they are in [`Self::bytes`], until the next [`Self::refill`].
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> usize {
         self.in_memory().take(bytes)
@@ -104,11 +99,6 @@ impl Input {
             is_mapped: self.map.is_some(),
             fetched: &mut self.fetched,
         }
-    }
-
-    #[inline(always)]
-    pub fn taken(&self, at: usize, bytes: usize) -> &[u8] {
-        &self.bytes()[at..at + bytes]
     }
 
     /// The stream's offset at the first unread byte.

@@ -1,6 +1,5 @@
 //! Frames from files, directories and pipes.
 
-mod buffered;
 mod directory;
 mod file;
 mod input;
@@ -12,9 +11,10 @@ mod record;
 
 use std::path::{Path, PathBuf};
 
+use seine_model::BURST;
+
 use crate::clock::Clock;
-use crate::{Frames, Next, ReadError};
-pub use buffered::Buffered;
+use crate::{Borrower, Frames, Next, ReadError, lend};
 use file::{CaptureFile, Step};
 pub use mapped::allow_mapping;
 use record::Record;
@@ -33,7 +33,7 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
         pipe_clock: file.is_pipe.then(Clock::default),
         file: Some(file),
         later_files,
-        ahead: None,
+        ahead: Vec::new(),
         held: None,
         held_data: Vec::new(),
         owes_idle: false,
@@ -41,14 +41,14 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
     }))
 }
 
-/// Reads one record ahead, to give each frame the stamp of the next.
+/// Reads at least one record ahead, to give each frame the stamp of the next.
 struct FileFrames {
     /// `None` once all input has ended.
     file: Option<CaptureFile>,
     /// The next is last.
     later_files: Vec<PathBuf>,
-    /// The next frame to give, while it is in the file's buffer.
-    ahead: Option<Record>,
+    /// The next frames to give, while they are in the file's buffer.
+    ahead: Vec<Record>,
     /// The next frame to give, once it was copied to `held_data` so that the buffer could refill.
     held: Option<Record>,
     held_data: Vec<u8>,
@@ -62,20 +62,19 @@ struct FileFrames {
 
 impl Frames for FileFrames {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
-        if let (Some(record), Some(file)) = (self.ahead, &mut self.file)
-            && let Some(following) = file.buffered_record()
-        {
-            self.ahead = Some(following);
-            let data = self.file.as_ref().map_or(&[][..], |file| file.data(&record));
-            return Ok(Next::Frame(record.frame(data, Some(following), self.pipe_clock.as_mut())));
-        }
-        self.next_after_refill()
+        self.look_ahead(1);
+        let [record, following, ..] = self.ahead[..] else { return self.next_after_refill() };
+        self.pass(1);
+        Ok(Next::Frame(record.frame(record.data(self.buffer()), Some(&following))))
     }
 
-    fn buffered(&mut self) -> Option<Buffered<'_>> {
-        let (ahead, (pcap, in_memory)) = (self.ahead?, self.file.as_mut()?.usual_pcap()?);
-        let (readers_ahead, pipe_clock) = (&mut self.ahead, self.pipe_clock.as_mut());
-        Some(Buffered { pcap, in_memory, ahead, readers_ahead, pipe_clock })
+    fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        self.look_ahead(most.min(BURST));
+        let (buffer, pairs) = (self.buffer(), self.ahead.windows(2).take(most));
+        let read =
+            lend(pairs.map(|two| two[0].frame(two[0].data(buffer), Some(&two[1]))), borrower);
+        self.pass(read);
+        read
     }
 
     fn buffer(&self) -> &[u8] {
@@ -88,18 +87,33 @@ impl Frames for FileFrames {
 }
 
 impl FileFrames {
+    /// Finds so many frames and the one after them, as far as they are in the buffer.
+    fn look_ahead(&mut self, frames: usize) {
+        if let Some(file) = self.file.as_mut().filter(|_| !self.ahead.is_empty()) {
+            file.buffered_records(frames + 1, &mut self.ahead);
+        }
+    }
+
+    fn pass(&mut self, frames: usize) {
+        if self.pipe_clock.is_some() {
+            let pairs = self.ahead.windows(2).take(frames);
+            pairs.for_each(|two| two[0].pass(Some(&two[1]), &mut self.pipe_clock));
+        }
+        self.ahead.drain(..frames);
+    }
+
     #[cold]
     fn next_after_refill(&mut self) -> Result<Next<'_>, ReadError> {
         if std::mem::take(&mut self.owes_idle) {
             return Ok(Next::Idle);
         }
         loop {
-            if let (Some(record), Some(file)) = (self.ahead.take(), &self.file) {
-                file.data(&record).clone_into(&mut self.held_data);
+            if let (Some(record), Some(file)) = (self.ahead.pop(), &self.file) {
+                record.data(file.buffer()).clone_into(&mut self.held_data);
                 self.held = Some(record);
             }
             match (self.step(), self.held) {
-                (Step::Record(following), _) => self.ahead = Some(following),
+                (Step::Record(following), _) => self.ahead.push(following),
                 (Step::Idle, Some(held))
                     if self.pipe_clock.is_some_and(|clock| !clock.doubts(held.time)) =>
                 {
@@ -110,8 +124,8 @@ impl FileFrames {
                 (Step::End, None) => return self.error.take().map_or(Ok(Next::End), Err),
             }
             if let Some(record) = self.held.take() {
-                let frame = record.frame(&self.held_data, self.ahead, self.pipe_clock.as_mut());
-                return Ok(Next::Frame(frame));
+                record.pass(self.ahead.first(), &mut self.pipe_clock);
+                return Ok(Next::Frame(record.frame(&self.held_data, self.ahead.first())));
             }
         }
     }

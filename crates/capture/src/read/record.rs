@@ -19,22 +19,25 @@ pub struct Record {
 }
 
 impl Record {
-    /// Also moves the clock on, as the frame will move its source's.
     #[inline(always)]
-    pub fn frame<'a>(
-        self,
-        data: &'a [u8],
-        next: Option<Self>,
-        clock: Option<&mut Clock>,
-    ) -> Frame<'a> {
+    pub fn data(self, buffer: &[u8]) -> &[u8] {
+        &buffer[self.data_at..][..self.data_len as usize]
+    }
+
+    #[inline(always)]
+    pub fn frame<'a>(self, data: &'a [u8], next: Option<&Self>) -> Frame<'a> {
         let Self { time, link, wire_len, .. } = self;
-        let next_time = next.map(|next| next.time);
+        Frame { time, link, data, wire_len, next_time: next.map(|next| next.time) }
+    }
+
+    /// Moves the clock on, as the frame will move its source's.
+    #[inline(always)]
+    pub fn pass(self, next: Option<&Self>, clock: &mut Option<Clock>) {
         if let Some(clock) = clock
-            && let Ok(time) = clock.admit(time, next_time)
+            && let Ok(time) = clock.admit(self.time, next.map(|next| next.time))
         {
             clock.stamp(time);
         }
-        Frame { time, link, data, wire_len, next_time }
     }
 }
 

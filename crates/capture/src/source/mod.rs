@@ -4,7 +4,7 @@ mod saved;
 mod tunnel_fragments;
 
 use seine_decode as decode;
-use seine_model::{Addr, Packet, Stamp, Time};
+use seine_model::{Addr, BURST, Packet, Places, Plain, Stamp, Time};
 
 use crate::clock::Clock;
 use crate::{Counts, Frame, Refusal, Zones};
@@ -26,6 +26,21 @@ pub struct Source {
     obsolete_keys: Vec<Vec<u8>>,
 }
 
+/// A burst that a source has accepted.
+pub struct Burst<'a> {
+    frames: &'a [Frame<'a>],
+    ties: [u32; BURST],
+    /// The frames that are not plain, which [`Source::decode`] must have, in order.
+    pub others: Places,
+}
+
+impl Burst<'_> {
+    #[inline(always)]
+    pub fn stamp(&self, place: usize) -> Stamp {
+        Stamp { time: self.frames[place].time, source: 0, tie: self.ties[place] }
+    }
+}
+
 impl Source {
     pub fn new(zones: Zones) -> Self {
         Self { zones, ..Self::default() }
@@ -36,15 +51,19 @@ impl Source {
         self.clock.latest()
     }
 
+    /// A copy, with which the frames of a burst can be judged before any is accepted.
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
     pub fn counts(&self) -> &Counts {
         &self.counts
     }
 
-    /// The time that a frame would take, or why it is refused. Below `promised`, it is late.
+    /// See [`Clock::admit_from`].
     #[inline]
     pub fn admit(&self, frame: &Frame, promised: Time) -> Result<Time, Refusal> {
-        let time = self.clock.admit(frame.time, frame.next_time)?;
-        if time < promised { Err(Refusal::Late) } else { Ok(time) }
+        self.clock.admit_from(promised, frame)
     }
 
     /// Takes a frame at the time that [`Self::admit`] gave. The stamp's `source` is 0.
@@ -74,12 +93,30 @@ impl Source {
         );
         match plain {
             Some(outcome) => outcome,
-            // Passing the parts lets the caller keep a frame in registers.
-            None => then(
-                stamp,
-                self.accept_any(frame.link, frame.data, frame.wire_len, time, stamp.tie),
-            ),
+            None => then(stamp, self.decode(frame, stamp)),
         }
+    }
+
+    /// Takes at most a [`BURST`] of frames, whose times are those that [`Self::admit`] would give.
+    /// `take` gets the plain packets with their places, in no order.
+    #[inline(always)]
+    pub fn accept_plain<'a>(
+        &mut self,
+        frames: &'a [Frame<'a>],
+        take: impl FnMut(usize, Plain<'a>),
+    ) -> Burst<'a> {
+        let (mut ties, mut clock) = ([0; BURST], self.clock);
+        ties.iter_mut().zip(frames).for_each(|(tie, frame)| *tie = clock.stamp(frame.time).tie);
+        let others = decode::plain_burst(frames, self.zones, take);
+        self.counts.ip_frames += (frames.len() - others.len()) as u64;
+        self.clock = clock;
+        Burst { frames, ties, others }
+    }
+
+    /// The packet of one of a burst's other frames.
+    #[inline(always)]
+    pub fn decode<'a>(&'a mut self, frame: &Frame<'a>, stamp: Stamp) -> Option<Packet<'a>> {
+        self.accept_any(frame.link, frame.data, frame.wire_len, stamp.time, stamp.tie)
     }
 
     /// The addresses of the packet that a frame holds. For a tunnel's fragment, the outer ones.
@@ -90,6 +127,7 @@ impl Source {
             .or_else(|| decode::any(frame, self.zones, &mut 0, &mut 0).ok().map(pair))
     }
 
+    /// Passing the parts lets the caller keep a frame in registers.
     #[inline(never)]
     fn accept_any<'a>(
         &'a mut self,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use seine_batch::{Encoder, Sharder};
-use seine_capture::{Frame, Refusal, Source};
+use seine_capture::{Clock, Frame, Refusal, Source};
 use seine_detect::{BlindSpot, Group, Grouper, Groups, Share};
 use seine_model::{Needs, SECOND, Time};
 use seine_rules::Program;
@@ -98,25 +98,29 @@ impl Intake {
         self.not_after = time;
     }
 
-    #[inline]
     pub fn admit(&self, frame: &Frame) -> Result<Time, Refusal> {
+        self.admit_after(&self.clock(), frame)
+    }
+
+    /// A copy of the source's, to be moved on by each frame of a burst that will be accepted.
+    pub fn clock(&self) -> Clock {
+        self.source.clock()
+    }
+
+    #[inline(always)]
+    pub fn admit_after(&self, clock: &Clock, frame: &Frame) -> Result<Time, Refusal> {
         if frame.time > self.not_after {
             return Err(Refusal::Future);
         }
-        self.source.admit(frame, self.promised).map_err(|reason| match reason {
-            Refusal::OutOfOrder if self.source.latest() < self.ended_at => Refusal::Late,
+        clock.admit_from(self.promised, frame).map_err(|reason| match reason {
+            Refusal::OutOfOrder if clock.latest() < self.ended_at => Refusal::Late,
             reason => reason,
         })
     }
 
-    #[inline(always)]
-    pub fn accept(&mut self, frame: &Frame, time: Time) {
-        self.source.accept_then(
-            frame,
-            time,
-            #[inline(always)]
-            |stamp, packet| self.encoder.push(stamp, packet.as_ref()),
-        );
+    /// Their times must be those at which they were admitted.
+    pub fn accept(&mut self, frames: &[Frame]) {
+        self.encoder.accept(&mut self.source, frames);
     }
 
     #[inline]

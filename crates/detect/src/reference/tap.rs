@@ -156,11 +156,10 @@ impl Tap {
         (self.filled, self.taken) = (0, 0);
         let Some(mut frames) = self.frames.take() else { return false };
         let (buffer, frames_before) = (addresses(frames.buffer()), progress.frames);
-        if let Some(buffered) = frames.buffered() {
-            for frame in buffered.take(LOOK_AHEAD) {
-                self.take_frame(&frame, &buffer, flows, progress);
-            }
-        }
+        frames.lend(LOOK_AHEAD, &mut |burst| {
+            burst.iter().for_each(|frame| self.take_frame(frame, &buffer, flows, progress));
+            burst.len()
+        });
         // Reading on could move the buffer.
         if progress.frames > frames_before {
             self.frames = Some(frames);

@@ -46,6 +46,8 @@ pub(super) struct Table {
     entries: HashTable<Entry>,
     /// How many watched entries have each hash. A count that is full stays so until a sweep.
     watched: Box<[u8; WATCH_COUNTS]>,
+    /// It changes whenever a key may have come to be watched.
+    pub watches_begun: u32,
     capacity: usize,
     swept_at: u32,
 }
@@ -54,7 +56,14 @@ impl Table {
     pub fn new(secret: u64) -> Self {
         let secret = split_mix(!secret);
         let watched = Box::new([0; WATCH_COUNTS]);
-        Self { secret, entries: HashTable::new(), watched, capacity: MAX_DIRECTIONS, swept_at: 0 }
+        Self {
+            secret,
+            entries: HashTable::new(),
+            watched,
+            watches_begun: 0,
+            capacity: MAX_DIRECTIONS,
+            swept_at: 0,
+        }
     }
 
     pub fn limit(&mut self, directions: usize) {
@@ -90,6 +99,8 @@ impl Table {
         let Some(entry) = self.entries.find_mut(key, |entry| entry.key == key) else { return };
         let was_watched = std::mem::replace(&mut entry.is_watched, !entry.direction.is_unread());
         let count = &mut self.watched[key as usize % WATCH_COUNTS];
+        self.watches_begun =
+            self.watches_begun.wrapping_add((entry.is_watched & !was_watched).into());
         if *count < u8::MAX {
             *count = *count + u8::from(entry.is_watched) - u8::from(was_watched);
         }

@@ -113,15 +113,17 @@ impl Heads {
 
 /// Joins heads to bodies. The buffer's second half holds the opaque body and is never written, so
 /// most frames cost one copy of fixed size.
+#[derive(Clone)]
+#[repr(align(64))]
 pub struct Joiner {
-    buffer: Box<[u8; 2 * ROOM_BYTES]>,
+    buffer: [u8; 2 * ROOM_BYTES],
     corpus: &'static [u8],
     cut: bool,
 }
 
 impl Joiner {
     pub fn new(cut: bool) -> Self {
-        let mut buffer = Box::new([0; 2 * ROOM_BYTES]);
+        let mut buffer = [0; 2 * ROOM_BYTES];
         buffer[ROOM_BYTES..].copy_from_slice(&CORPUS[..ROOM_BYTES]);
         // The first byte of a QUIC packet with a short header.
         buffer[ROOM_BYTES] = 0x52;

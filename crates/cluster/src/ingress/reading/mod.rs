@@ -4,7 +4,7 @@ mod known;
 mod resuming;
 mod v1;
 
-use seine_capture::{Frame, Frames, Offered, ReadError, offer};
+use seine_capture::{Frame, Frames, Offered, ReadError, offer_bursts};
 use seine_model::Time;
 
 use self::known::KnownFiles;
@@ -118,17 +118,25 @@ impl From<Tap> for Reading {
 
 impl Reading {
     /// Offers frames to `take` until it returns a stop, and with it whether it took that frame.
-    /// It yields between two files.
-    #[inline(always)]
     fn each(
         &mut self,
         mut take: impl FnMut(&Frame, &mut FileMark) -> Option<(Stop, bool)>,
     ) -> Stop {
+        self.each_burst(|burst, mark| {
+            burst.iter().enumerate().find_map(|(place, frame)| Some((place, take(frame, mark)?)))
+        })
+    }
+
+    /// The same in bursts, where a stop comes with its frame's place. It yields between two files.
+    fn each_burst(
+        &mut self,
+        mut take: impl FnMut(&mut [Frame], &mut FileMark) -> Option<(usize, (Stop, bool))>,
+    ) -> Stop {
         if let Some(held) = self.held.take() {
-            let outcome = take(&held.frame(), &mut self.mark);
-            self.held = matches!(outcome, Some((_, false))).then_some(held);
+            let outcome = take(&mut [held.frame()], &mut self.mark);
+            self.held = matches!(outcome, Some((_, (_, false)))).then_some(held);
             self.taken += u64::from(self.held.is_none());
-            if let Some((stop, _)) = outcome {
+            if let Some((_, (stop, _))) = outcome {
                 return stop;
             }
         }
@@ -138,19 +146,18 @@ impl Reading {
             (self.later_files, self.file_began_at) = (self.frames.later_files(), self.taken);
             return Stop::Yielded;
         }
-        let offered = offer(
-            &mut *self.frames,
-            FRAMES_AT_ONCE,
-            #[inline(always)]
-            |frame| {
-                self.bytes += frame.data.len() as u64;
-                self.taken += 1;
-                let (stop, is_taken) = take(frame, &mut self.mark)?;
-                self.held = (!is_taken).then(|| ReadAhead::new(frame));
-                self.taken -= u64::from(!is_taken);
-                Some(stop)
-            },
-        );
+        let offered = offer_bursts(&mut *self.frames, FRAMES_AT_ONCE, |burst| {
+            let bytes =
+                |frames: &[Frame]| frames.iter().map(|it| it.data.len() as u64).sum::<u64>();
+            self.bytes += bytes(burst);
+            self.taken += burst.len() as u64;
+            let (place, (stop, is_taken)) = take(burst, &mut self.mark)?;
+            self.held = (!is_taken).then(|| ReadAhead::new(&burst[place]));
+            let unread = &burst[place + 1..];
+            self.bytes -= bytes(unread);
+            self.taken -= unread.len() as u64 + u64::from(!is_taken);
+            Some((place, stop))
+        });
         self.is_dry = matches!(offered, Ok(Offered::Idle));
         match offered {
             Ok(Offered::Stopped(stop)) => stop,
@@ -168,21 +175,30 @@ impl Reading {
         if !self.is_at_new_frames(intake) {
             return Stop::Yielded;
         }
-        self.each(
-            #[inline(always)]
-            |frame, mark| {
-                match intake.admit(frame) {
-                    Ok(time) if time >= permit.gate => return Some((Stop::Gate, false)),
-                    Ok(time) if permit.takes(intake, frame, mark.frames + 1, time) => {
-                        intake.accept(frame, time);
+        self.each_burst(|burst, mark| {
+            // The frames to accept gather at the front.
+            let (mut clock, mut accepted, mut early) = (intake.clock(), 0, None);
+            for place in 0..burst.len() {
+                let frame = burst[place];
+                match intake.admit_after(&clock, &frame) {
+                    Ok(time) if time >= permit.gate => {
+                        early = Some((place, (Stop::Gate, false)));
+                        break;
+                    }
+                    Ok(time) if permit.takes(intake, &frame, mark.frames + 1, time) => {
+                        clock.stamp(time);
+                        burst[accepted] = Frame { time, ..frame };
+                        accepted += 1;
                     }
                     Ok(_) => {}
                     Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
                 }
-                mark.add(frame);
-                (intake.bytes() >= permit.batch_bytes).then_some((Stop::Full, true))
-            },
-        )
+                mark.add(&frame);
+            }
+            intake.accept(&burst[..accepted]);
+            let is_full = intake.bytes() >= permit.batch_bytes;
+            early.or(is_full.then_some((burst.len() - 1, (Stop::Full, true))))
+        })
     }
 
     pub(super) fn is_pipe(&self) -> bool {
