@@ -14,8 +14,9 @@ use crate::Fault;
 
 /// The name that stands for every interface.
 const ANY: &str = "any";
-/// A machine may have thousands of interfaces, so a capture of one lists them less often.
-const LOOKS_FOR_A_SURVEY: u32 = 5;
+/// A machine may have thousands of interfaces, so a capture of one then lists them less often.
+const LINKS_FOR_A_LOOK: usize = 100;
+const MOST_LOOKS_FOR_A_SURVEY: usize = 4;
 /// These count all that their parts receive, also what they discard.
 const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 
@@ -39,7 +40,8 @@ pub struct Device {
     all: Vec<Link>,
     passed: Vec<Link>,
     cards: Vec<Card>,
-    looks: u32,
+    /// Since then.
+    looks: usize,
     has_flapped: bool,
     series: u64,
 }
@@ -108,6 +110,12 @@ impl Device {
         mirror::host_use(&mut self.netlink, &link, &self.all)
     }
 
+    /// It must be a mirror port with a hook.
+    pub fn are_frames_unwanted(&mut self) -> io::Result<bool> {
+        let Some(link) = self.named().cloned() else { return Ok(false) };
+        mirror::are_frames_unwanted(&mut self.netlink, &link)
+    }
+
     /// Whether the last look took in more than the interface itself.
     pub fn has_surveyed(&self) -> bool {
         self.looks == 0
@@ -150,7 +158,8 @@ impl Device {
     pub fn follow(&mut self) -> io::Result<Change> {
         let change = if self.name == ANY { Change::None } else { self.follow_named()? };
         self.looks += 1;
-        if self.name == ANY || self.looks >= LOOKS_FOR_A_SURVEY || !matches!(change, Change::None) {
+        let is_due = self.looks >= (self.all.len() / LINKS_FOR_A_LOOK).min(MOST_LOOKS_FOR_A_SURVEY);
+        if self.name == ANY || is_due || !matches!(change, Change::None) {
             self.survey()?;
         }
         Ok(change)

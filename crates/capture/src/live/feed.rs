@@ -21,6 +21,9 @@ pub trait Inlet: Send {
 
     /// It must be called before 4 billion more frames have come.
     fn totals(&mut self) -> Totals;
+
+    /// It is called at each look. Frames for other hosts that are unwanted need go no further.
+    fn tend(&mut self, _are_frames_unwanted: bool) {}
 }
 
 /// The reader's end of a feed.

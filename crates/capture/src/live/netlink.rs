@@ -13,7 +13,8 @@ const REPLY_BYTES: usize = 32 << 10;
 /// The sizes of `ifinfomsg` and `if_stats_msg`. Both have the interface's index at offset 4.
 const LINK_HEADER_BYTES: usize = 16;
 const STATS_HEADER_BYTES: usize = 12;
-/// The size of `ifaddrmsg` and of `tcmsg`, which have it there too.
+/// The sizes of `ndmsg`, `ifaddrmsg` and `tcmsg`, which have it there too.
+const NEIGHBOUR_HEADER_BYTES: usize = 12;
 const ADDRESS_HEADER_BYTES: usize = 8;
 const QUEUE_HEADER_BYTES: usize = 20;
 const QUEUE_PARENT_AT: usize = 12;
@@ -39,6 +40,7 @@ pub struct Link {
     pub parent: Option<u32>,
     pub carrier_changes: u32,
     flags: u32,
+    promiscuity: u32,
 }
 
 impl Link {
@@ -49,6 +51,11 @@ impl Link {
 
     pub fn has_carrier(&self) -> bool {
         self.flags & libc::IFF_LOWER_UP as u32 != 0
+    }
+
+    /// How many captures and interfaces keep it promiscuous. An operator's setting is none of them.
+    pub fn listeners(&self) -> u32 {
+        self.promiscuity.saturating_sub((self.flags & libc::IFF_PROMISC as u32 != 0).into())
     }
 
     pub fn is_loopback(&self) -> bool {
@@ -93,8 +100,11 @@ pub struct Netlink {
 
 impl Netlink {
     pub fn open() -> io::Result<Self> {
-        let route = Some(libc::NETLINK_ROUTE.into());
-        let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, route)?;
+        Self::open_to(libc::NETLINK_ROUTE)
+    }
+
+    fn open_to(service: libc::c_int) -> io::Result<Self> {
+        let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, Some(service.into()))?;
         Ok(Self { socket, reply: vec![0; REPLY_BYTES] })
     }
 
@@ -132,6 +142,19 @@ impl Netlink {
         };
         let question = [0; ADDRESS_HEADER_BYTES];
         Ok(!self.ask(libc::RTM_GETADDR, libc::NLM_F_DUMP, &question, own)?.is_empty())
+    }
+
+    /// Whether it takes frames for another address than its own, and other than a group's.
+    pub fn has_other_mac_address(&mut self, link: &Link) -> io::Result<bool> {
+        let single = |body: &[u8]| {
+            let address = attribute(body.get(NEIGHBOUR_HEADER_BYTES..)?, libc::NDA_LLADDR)?;
+            (read(body, 4) == Some(link.index) && address.first()? & 1 == 0).then_some(())
+        };
+        let family = [libc::AF_BRIDGE as u8, 0, 0, 0];
+        let question = [family, link.index.to_ne_bytes(), [0; 4], [0; 4]];
+        Ok(!self
+            .ask(libc::RTM_GETNEIGH, libc::NLM_F_DUMP, question.as_flattened(), single)?
+            .is_empty())
     }
 
     /// Whether it has a place for traffic control's filters.
@@ -189,6 +212,16 @@ impl Netlink {
     }
 }
 
+/// Whether nftables has a table whose chains see frames as they come from an interface.
+pub fn has_device_firewall() -> bool {
+    let list_tables = (libc::NFNL_SUBSYS_NFTABLES << 8 | libc::NFT_MSG_GETTABLE) as u16;
+    let family = [libc::NFPROTO_NETDEV as u8, 0, 0, 0];
+    // A kernel that cannot be asked has no nftables.
+    Netlink::open_to(libc::NETLINK_NETFILTER)
+        .and_then(|mut it| it.ask(list_tables, libc::NLM_F_DUMP, &family, |_| Some(())))
+        .is_ok_and(|tables| !tables.is_empty())
+}
+
 fn link(body: &[u8]) -> Option<Link> {
     let (attributes, index) = (body.get(LINK_HEADER_BYTES..)?, read(body, 4)?);
     let number = |kind| read::<u32>(attribute(attributes, kind)?, 0);
@@ -206,6 +239,7 @@ fn link(body: &[u8]) -> Option<Link> {
         parent: number(libc::IFLA_LINK).filter(|&parent| parent != index && !is_beside),
         carrier_changes: number(libc::IFLA_CARRIER_CHANGES).unwrap_or(0),
         flags: read(body, 8)?,
+        promiscuity: number(libc::IFLA_PROMISCUITY).unwrap_or(u32::MAX),
     })
 }
 

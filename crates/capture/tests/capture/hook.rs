@@ -167,7 +167,7 @@ fn senders_that_overrun_a_ring_for_many_laps_spoil_no_frame_and_each_drop_is_cou
 
 #[test]
 #[ignore = "needs root"]
-fn a_hook_moves_to_its_large_ring_with_no_frame_lost_repeated_or_overtaken() {
+fn a_hooks_ring_grows_with_no_frame_lost_repeated_or_overtaken() {
     in_own_namespace(|| {
         add_veth();
         assert!(ip("link set tap mtu 65000") && ip("link set far mtu 65000"));
@@ -339,5 +339,158 @@ fn a_hook_shows_the_machines_own_multicast_once() {
         let everyone = std::net::SocketAddr::from(([255; 4], 9));
         socket.send_to(b"hello", &everyone.into()).unwrap();
         assert_eq!((drain(&mut *frames).len(), bound_sockets().len()), (1, 0));
+    });
+}
+
+/// Moves this thread to one of the cores that it may use.
+fn move_to_core(cores: &[usize], draw: u32) {
+    // SAFETY: a set is plain data, and the pointer and length are those of `core`.
+    unsafe {
+        let mut core: libc::cpu_set_t = std::mem::zeroed();
+        libc::CPU_SET(
+            cores[draw.wrapping_mul(2_654_435_761) as usize / 256 % cores.len()],
+            &mut core,
+        );
+        assert_eq!(libc::sched_setaffinity(0, size_of_val(&core), &core), 0);
+    }
+}
+
+fn cores() -> Vec<usize> {
+    // SAFETY: as above.
+    unsafe {
+        let mut all: libc::cpu_set_t = std::mem::zeroed();
+        assert_eq!(libc::sched_getaffinity(0, size_of_val(&all), &mut all), 0);
+        (0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &all)).collect()
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn frames_that_come_by_many_cores_are_read_as_they_came() {
+    const FRAMES: u32 = 30_000;
+    in_own_namespace(|| {
+        add_veth();
+        let (mut frames, cores, mut next) = (hooked(64 << 20), cores(), 0);
+        let mut note = |frame: &Frame| {
+            assert_eq!(checked(frame).1, next);
+            next += 1;
+        };
+        thread::scope(|scope| {
+            let sender = scope.spawn(|| {
+                let sockets = [sender(c"far"), sender(c"tap")];
+                for number in 0..FRAMES {
+                    move_to_core(&cores, number / 50);
+                    let socket = &mut &sockets[usize::from(number % 7 == 0)];
+                    socket.write_all(&numbered(0, number)).unwrap();
+                }
+            });
+            while !sender.is_finished() {
+                read(&mut *frames, &mut note);
+            }
+        });
+        read(&mut *frames, &mut note);
+        assert_eq!((next, counters(&mut *frames).ring_percent), (FRAMES, 0));
+    });
+}
+
+/// A frame keeps its time of departure across a veth pair, and that then serves as its stamp.
+fn send_stamped(socket: &Socket, frame: &[u8], stamp: u64) {
+    let (level, fd) = (libc::SOL_SOCKET, socket.as_raw_fd());
+    let clock = libc::sock_txtime { clockid: libc::CLOCK_REALTIME, flags: 0 };
+    let (value, len) = ((&raw const clock).cast(), size_of_val(&clock) as u32);
+    // SAFETY: the pointer and length are those of `clock`.
+    assert_eq!(unsafe { libc::setsockopt(fd, level, libc::SO_TXTIME, value, len) }, 0);
+    let (len, kind) = (24usize.to_ne_bytes(), libc::SCM_TXTIME.to_ne_bytes());
+    let control = join![len, level.to_ne_bytes(), kind, stamp.to_ne_bytes()];
+    let parts = [std::io::IoSlice::new(frame)];
+    socket.sendmsg(&socket2::MsgHdr::new().with_buffers(&parts).with_control(&control), 0).unwrap();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_clock_that_jumps_mixes_no_lanes_and_a_stray_stamp_holds_none_back() {
+    const MS: i64 = 1_000_000;
+    const HOUR: i64 = 3_600_000 * MS;
+    // The kernel allows no time from before it started.
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64 + 2 * HOUR;
+    let read_order = move |shift: &dyn Fn(u32) -> i64| {
+        let (mut frames, socket, mut order) = (hooked(16 << 20), sender(c"far"), Vec::new());
+        for numbers in [0..100, 100..400] {
+            thread::scope(|scope| {
+                let stamps = numbers.map(|it| (it, start + i64::from(it) * MS + shift(it)));
+                let (stamps, cores, socket) = (Vec::from_iter(stamps), cores(), &socket);
+                scope.spawn(move || {
+                    for (number, stamp) in stamps {
+                        move_to_core(&cores[..cores.len().min(4)], number / 3);
+                        send_stamped(socket, &numbered(0, number), stamp as u64);
+                    }
+                });
+            });
+            read(&mut *frames, |frame| order.push(checked(frame).1));
+        }
+        order
+    };
+    in_own_namespace(move || {
+        add_veth();
+        for jump in [HOUR, -HOUR, -3_000 * MS] {
+            let order = read_order(&|number| if number >= 250 { jump } else { 0 });
+            assert_eq!(order, Vec::from_iter(0..400), "{jump}");
+            let mut order = read_order(&|number| if number % 90 == 7 { jump } else { 0 });
+            order.sort_unstable();
+            assert_eq!(order, Vec::from_iter(0..400), "{jump}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_frame_for_another_host_ends_at_the_hook_only_while_nothing_else_can_want_it() {
+    // The kernel counts a frame that has got past the hook and found no protocol.
+    let goes_on = |destination: u8| {
+        let dropped = || {
+            let table = std::fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+            let row = table.lines().find(|row| row.trim_start().starts_with("tap:")).unwrap();
+            row.split_whitespace().nth(4).unwrap().to_owned()
+        };
+        let before = dropped();
+        inject(c"far", &join![[destination; 6], [4; 6], [0x88, 0xb5], [0; 50]]);
+        dropped() != before
+    };
+    fn run(line: &str) {
+        let (program, arguments) = line.split_once(' ').unwrap();
+        output(program, arguments);
+    }
+    in_own_namespace(move || {
+        add_veth();
+        let mut frames = hooked(16 << 20);
+        let mut becomes = |wanted: bool| _ = await_counters(&mut *frames, |_| goes_on(2) == wanted);
+        becomes(false);
+        assert!(goes_on(255));
+        for [begin, end] in [
+            [
+                "bridge fdb add 06:06:06:06:06:06 dev tap",
+                "bridge fdb del 06:06:06:06:06:06 dev tap",
+            ],
+            ["nft add table netdev early", "nft delete table netdev early"],
+        ] {
+            run(begin);
+            becomes(true);
+            run(end);
+            becomes(false);
+        }
+        let one_protocol = Some(i32::from(0x0800u16.to_be()).into());
+        let others: [&dyn Fn() -> Box<dyn Send>; 3] =
+            [&|| Box::new(hooked(16 << 20)), &|| Box::new(plain(16 << 20)), &|| {
+                Box::new(Socket::new(Domain::PACKET, Type::RAW, one_protocol).unwrap())
+            }];
+        for other in others {
+            let other = other();
+            becomes(true);
+            drop(other);
+            becomes(false);
+        }
+        run("ip link set tap promisc on");
+        thread::sleep(Duration::from_millis(300));
+        becomes(false);
     });
 }

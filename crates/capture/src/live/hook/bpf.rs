@@ -46,17 +46,45 @@ pub fn is_permitted() -> bool {
     effective.is_some_and(|bits| bits & SYS_ADMIN_OR_BPF != 0)
 }
 
-/// An element's size must be a multiple of 8.
-pub fn array(element_bytes: usize, count: usize) -> io::Result<Array> {
-    let map = make(bpf_cmd::BPF_MAP_CREATE, |request| {
-        request.__bindgen_anon_1.map_type = bpf_map_type::BPF_MAP_TYPE_ARRAY as u32;
+fn map(
+    kind: bpf_map_type,
+    element_bytes: usize,
+    count: usize,
+    more: impl FnOnce(&mut bpf_attr),
+) -> io::Result<OwnedFd> {
+    make(bpf_cmd::BPF_MAP_CREATE, |request| {
+        request.__bindgen_anon_1.map_type = kind as u32;
         request.__bindgen_anon_1.key_size = size_of::<u32>() as u32;
         request.__bindgen_anon_1.value_size = element_bytes as u32;
         request.__bindgen_anon_1.max_entries = count as u32;
-        request.__bindgen_anon_1.map_flags = MAPPABLE;
         request.__bindgen_anon_1.map_name = name();
+        more(request);
+    })
+}
+
+/// It has room for so many arrays like this one.
+pub fn directory(like: &Array, count: usize) -> io::Result<OwnedFd> {
+    map(bpf_map_type::BPF_MAP_TYPE_ARRAY_OF_MAPS, size_of::<u32>(), count, |request| {
+        request.__bindgen_anon_1.inner_map_fd = like.map.as_raw_fd() as u32;
+    })
+}
+
+pub fn enter(directory: &OwnedFd, number: usize, array: &Array) -> io::Result<()> {
+    let (key, value) = (number as u32, array.map.as_raw_fd());
+    let outcome = call(bpf_cmd::BPF_MAP_UPDATE_ELEM, |request| {
+        request.__bindgen_anon_2.map_fd = directory.as_raw_fd() as u32;
+        request.__bindgen_anon_2.key = &raw const key as u64;
+        request.__bindgen_anon_2.__bindgen_anon_1.value = &raw const value as u64;
+    });
+    outcome.map(drop)
+}
+
+/// It has one element.
+pub fn array(bytes: usize) -> io::Result<Array> {
+    let map = map(bpf_map_type::BPF_MAP_TYPE_ARRAY, bytes, 1, |request| {
+        request.__bindgen_anon_1.map_flags = MAPPABLE;
     })?;
-    let memory = MmapOptions::new().len(element_bytes * count).map_raw(&map)?;
+    let memory = MmapOptions::new().len(bytes).map_raw(&map)?;
     // Some kernels would map each page when it is first read, and others refuse this advice.
     for at in (0..memory.len()).step_by(MAPPED_AT_ONCE_BYTES) {
         let bytes = MAPPED_AT_ONCE_BYTES.min(memory.len() - at);
@@ -87,6 +115,10 @@ pub fn attach(program: &OwnedFd, interface: u32, direction: Direction) -> io::Re
 
 /// Whether the interface has a program that is not a Seine's. Only root may ask whose one is.
 pub fn has_stranger(interface: u32, direction: Direction) -> bool {
+    programs(interface, direction).any(|id| name_of(id).is_ok_and(|its| its != name()))
+}
+
+pub fn programs(interface: u32, direction: Direction) -> impl Iterator<Item = u32> {
     let mut ids = [0u32; MOST_PROGRAMS];
     let _ = call(bpf_cmd::BPF_PROG_QUERY, |request| {
         request.query.__bindgen_anon_1.target_ifindex = interface;
@@ -94,7 +126,7 @@ pub fn has_stranger(interface: u32, direction: Direction) -> bool {
         request.query.prog_ids = ids.as_mut_ptr() as u64;
         request.query.__bindgen_anon_2.count = MOST_PROGRAMS as u32;
     });
-    ids.iter().take_while(|&&id| id != 0).any(|&id| name_of(id).is_ok_and(|its| its != name()))
+    ids.into_iter().take_while(|&id| id != 0)
 }
 
 fn name_of(id: u32) -> io::Result<[libc::c_char; 16]> {
