@@ -216,9 +216,8 @@ pub(super) fn blind_spots_fit_the_losses(
         let (spots, losses) = (Vec::from_iter(spots), Vec::from_iter(losses));
         Promise::Vigilant.broken(format!("{}; spots {spots:?}; losses {losses:?}", broken.detail))
     })?;
-    // Wrong clocks move a try away from its answer. So does a file that is read before its time,
-    // once it has drawn a tap's time ahead of the wire.
-    if record.clocks_were_set || scenario.has_unpaced_file() && wires.iter().any(|it| it.leads) {
+    // Wrong clocks move a try away from its answer.
+    if record.clocks_were_set {
         return Ok(());
     }
     no_loss_accuses(scenario, record, (accounts, &wires, receipt), &seen)
@@ -338,10 +337,19 @@ fn no_loss_accuses(
                 })
         })
     };
+    // No real file holds a try before it is made, so its answer cannot wait on a tap that the file
+    // has drawn ahead of the wire.
+    let is_from_the_future = |alert: &Alert| {
+        let mut sources = scenario.sources.iter().zip(wires);
+        let has_try = |wire: &Wire| wire.accepted.contains(&wait_of(alert).start);
+        wires.iter().any(|wire| wire.leads)
+            && sources.any(|(source, wire)| source.feed == Feed::File && has_try(wire))
+    };
     let is_false = |alert: &&Alert| match alert.rule.as_str() {
         _ if !(from..files_until).contains(&alert.time) => false,
         // A SYN that goes round in a loop is no client's try.
         _ if wires.iter().any(|wire| wire.repeats.contains(&wait_of(alert).start)) => false,
+        _ if is_from_the_future(alert) => false,
         "unconfirmed" if alert.time >= until => false,
         // A SYN that its client never follows up is a miss, whether or not it was answered.
         "failed" => !is_true(&["failed", "missed", "refused"], alert),
