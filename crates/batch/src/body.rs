@@ -8,10 +8,8 @@
 //!
 //! Captured bytes outside the pieces cannot change an event, and are read back as `FILLER`.
 
-use std::ops::Range;
-
 use seine_model::{Checksum, Packet, TcpHeader, proto, put_varint, tcp};
-use seine_protocols::FILLER;
+use seine_protocols::{FILLER, Shipment};
 
 use crate::format::Fields;
 
@@ -24,7 +22,8 @@ const HAS_SUM: u8 = 1 << 7;
 static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
 #[inline]
-pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, kept: &[Range<u32>]) {
+pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
+    let Shipment { ranges: kept, checksum: (checksum, sum) } = shipment;
     if packet.proto == proto::TCP {
         out.extend_from_slice(&packet.seq.to_le_bytes());
     }
@@ -36,7 +35,6 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, kept: &[Range<u32>]) {
         put_varint(out, captured);
     }
     if has_header(packet) {
-        let (checksum, sum) = packet.checksum_and_sum();
         out.extend_from_slice(&[packet.ttl, checksum as u8 | if sum > 0 { HAS_SUM } else { 0 }]);
         out.extend_from_slice(&packet.ack().unwrap_or(0).to_le_bytes());
         if sum > 0 {

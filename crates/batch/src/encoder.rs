@@ -101,7 +101,8 @@ impl Encoder {
             let stamp = burst.stamp(place);
             drafts[place] = match sieve.plain(place) {
                 Some(plain) => {
-                    drafter.complete(drafts[place], &Packet { stamp, ..plain.packet() }, spill)
+                    let packet = &Packet { stamp, ..plain.packet() };
+                    drafter.complete(drafts[place], packet, |thinner| sieve.thin(thinner, place, packet), spill)
                 }
                 None => drafter.draft(source.decode(&frames[place], stamp).as_ref(), spill),
             };

@@ -24,6 +24,11 @@ impl Places {
     }
 
     #[inline(always)]
+    pub fn has(self, place: usize) -> bool {
+        self.0 >> place & 1 != 0
+    }
+
+    #[inline(always)]
     pub fn after(self, place: usize) -> Self {
         Self(self.0 & !1 << place)
     }

@@ -27,9 +27,9 @@ pub(crate) struct Tcp {
     pub ports: &'static [u16],
     /// On any port: whether a direction is this protocol from a segment on.
     pub probe: fn(Segment) -> Probe,
-    /// Whether all that the probe knows starts with four bytes of ASCII text, which spares it most
+    /// Whether the probe may know a segment that has this byte at index 2 or 3. That spares it most
     /// ciphertext.
-    pub is_text: bool,
+    pub may_have: fn(usize, u8) -> bool,
     /// Server ports whose streams are nearly all ciphertext. They only help ingress to decide.
     pub encrypted_ports: &'static [u16],
     pub from_client: Reads,
@@ -40,11 +40,16 @@ impl Tcp {
     pub const DEFAULT: Self = Self {
         ports: &[],
         probe: |_| Probe::No,
-        is_text: false,
+        may_have: |_, _| true,
         encrypted_ports: &[],
         from_client: Reads::All,
         from_server: Reads::All,
     };
+    pub const TEXT: Self = Self { may_have: |_, byte| is_text(byte), ..Self::DEFAULT };
+}
+
+pub(crate) fn is_text(byte: u8) -> bool {
+    matches!(byte, b'\t'..=b'\r' | b' '..=b'~')
 }
 
 /// The first bytes of a segment.
@@ -70,7 +75,9 @@ pub(crate) enum Reads {
 /// Each datagram is recognised by itself.
 pub(crate) struct Udp {
     pub ports: &'static [u16],
-    /// Whether to read a datagram. It runs for every one, on any port, so it must say no quickly.
+    /// Whether a datagram off those ports may be read that has this byte at an index below 4.
+    pub may_have: fn(usize, u8) -> bool,
+    /// Whether to read a datagram.
     pub probe: fn(Datagram) -> bool,
     /// Picks the bytes that matter, those that make `probe` agree among them.
     pub keep: fn(&[u8], &mut Kept),

@@ -42,6 +42,12 @@ impl PortSet {
         Self(words)
     }
 
+    fn ports(&self) -> Vec<u16> {
+        let words = (0..).zip(self.0.iter()).filter(|(_, word)| **word != 0);
+        let ports = words.flat_map(|(at, _): (u16, _)| (0..64).map(move |bit| at * 64 + bit));
+        ports.filter(|&port| self.has(port)).collect()
+    }
+
     #[inline]
     fn has(&self, port: u16) -> bool {
         self.0[usize::from(port / 64)] >> (port % 64) & 1 != 0
@@ -202,15 +208,25 @@ impl Readers {
         answers.filter(|&(_, answer)| answer != Probe::No)
     }
 
-    pub(crate) fn keep_of_datagram(&self, packet: &Packet, kept: &mut Kept) {
+    /// For a whole packet that is not TCP. Says whether it is read at all.
+    pub(crate) fn keep_of_datagram(&self, packet: &Packet, kept: &mut Kept) -> bool {
         if packet.proto != proto::UDP {
-            return kept.add(0..QUOTE_BYTES);
+            kept.add(0..QUOTE_BYTES);
+            return self.notice(packet).is_some();
         } else if self.searches_datagram(packet) {
-            return kept.all();
+            kept.all();
+            return true;
         }
-        let services = self.services_of_datagram(packet).services();
-        let udp = services.filter_map(|service| service.registration().udp.as_ref());
-        udp.for_each(|udp| (udp.keep)(packet.payload, kept));
+        let services = self.services_of_datagram(packet);
+        Service::for_each(
+            #[inline(always)]
+            |service| {
+                if let Some(udp) = service.registration().udp.as_ref().filter(|_| services.has(service)) {
+                    (udp.keep)(packet.payload, kept);
+                }
+            },
+        );
+        !services.is_empty()
     }
 
     /// Reads a UDP datagram as far as it needs no other. Says whether [`Self::related_datagram`]
@@ -274,9 +290,13 @@ impl Readers {
         self.pattern_ports.has(port)
     }
 
-    #[inline]
-    pub(crate) fn is_encrypted(&self, port: u16) -> bool {
-        self.encrypted_ports.has(port)
+    /// The ports whose streams are read, are searched and are encrypted, and those whose datagrams are read.
+    pub(crate) fn listed_ports(&self) -> impl Iterator<Item = Vec<u16>> {
+        let udp = self.services.services().flat_map(|service| &service.registration().udp);
+        let mut of_datagrams = self.datagram_pattern_ports.ports();
+        of_datagrams.extend(udp.flat_map(|udp| udp.ports));
+        let of_streams = [&self.read_ports, &self.pattern_ports, &self.encrypted_ports];
+        of_streams.map(PortSet::ports).into_iter().chain([of_datagrams])
     }
 
     #[inline(always)]

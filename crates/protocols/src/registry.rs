@@ -118,11 +118,13 @@ impl From<Service> for ServiceId {
 
 /// Some protocols' directions, as one word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Sides(u64);
+pub(crate) struct Sides(pub u64);
 
-const _: () = assert!(2 * Service::ALL.len() <= u64::BITS as usize);
+const _: () = assert!(2 * Service::ALL.len() <= Sides::BITS as usize);
 
 impl Sides {
+    /// The prefilter has other uses for the rest.
+    pub const BITS: u32 = 56;
     pub const NONE: Self = Self(0);
     /// Those that are read over TCP.
     pub const ALL: Self = Self::that_read(false);

@@ -1,17 +1,18 @@
 //! Asks every probe at once what a segment may begin.
 
-use std::ops::BitAnd;
 use std::sync::LazyLock;
 
 use crate::probe::PROBE_BYTES;
-use crate::protocol::{Reads, Segment};
+use crate::protocol::{Reads, Segment, is_text};
 use crate::registry::Sides;
 use crate::{Probe, Service};
 
-/// Which probes a first byte leaves in play, which a second, and which a third or fourth.
-/// Ciphertext nearly always fails here.
+/// Which probes each of the first four bytes leaves in play. Ciphertext nearly always fails here.
 #[derive(Debug)]
-pub(crate) struct Prefilter([[Sides; 256]; 3]);
+pub(crate) struct Prefilter([[u64; 256]; 4]);
+
+/// The probes that take any first word, and want white space after it.
+const WORDY: Sides = Sides(Sides::of(Service::Http, true).0 | Sides::both(Service::Imap).0);
 
 /// What the probes say of one segment, whichever side sent it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,43 +43,63 @@ pub(crate) fn limited(service: Service, from_client: bool, answer: Probe) -> Pro
 }
 
 impl Prefilter {
+    /// Among the marks: the directions of TCP, a bit for each protocol of UDP, and one for text.
+    pub const STREAMS: u64 = (1 << Sides::BITS) - 1;
+    pub const DATAGRAMS: u64 = !(Self::STREAMS | Self::TEXT);
+    pub const TEXT: u64 = 1 << 63;
+
     pub fn new(wanted: Sides) -> Box<Self> {
-        static OF_ALL: LazyLock<Prefilter> = LazyLock::new(Prefilter::of_all);
-        Box::new(Self(OF_ALL.0.map(|by_byte| by_byte.map(|sides| sides & wanted))))
+        static OF_STREAMS: LazyLock<Prefilter> = LazyLock::new(Prefilter::of_streams);
+        let mut all = Box::new(Self(OF_STREAMS.0.map(|by_byte| by_byte.map(|marks| marks & wanted.0))));
+        all.mark(Self::TEXT, |_, byte| is_text(byte) || byte == 0x7f);
+        let udp = wanted.services().flat_map(|service| &service.registration().udp);
+        (Sides::BITS..).zip(udp).for_each(|(bit, udp)| all.mark(1 << bit, udp.may_have));
+        all
     }
 
-    fn of_all() -> Self {
-        let [mut firsts, mut seconds, mut laters] = [[Sides::NONE; 256]; 3];
+    fn of_streams() -> Self {
+        let mut all = Self([[0; 256]; 4]);
         for (service, from_client) in Sides::ALL.iter() {
-            let side = Sides::of(service, from_client);
             let may_be = |bytes: &[u8]| {
                 probe(service, Segment { bytes, from_client, is_start: true }) != Probe::No
             };
-            let possible: Vec<u8> = (0..=u8::MAX).filter(|&first| may_be(&[first])).collect();
-            possible.iter().for_each(|&first| firsts[usize::from(first)] |= side);
-            let is_text = service.registration().tcp.as_ref().is_some_and(|tcp| tcp.is_text);
-            let later = (0..=u8::MAX)
-                .filter(|byte| !is_text || matches!(byte, b'\t'..=b'\r' | b' '..=b'~'));
-            later.for_each(|byte| laters[usize::from(byte)] |= side);
-            for second in 0..=u8::MAX {
-                if possible.iter().any(|&first| may_be(&[first, second])) {
-                    seconds[usize::from(second)] |= side;
-                }
-            }
+            let firsts: Vec<u8> = (0..=u8::MAX).filter(|&first| may_be(&[first])).collect();
+            all.mark(Sides::of(service, from_client).0, |at, byte| match at {
+                0 => firsts.contains(&byte),
+                1 => firsts.iter().any(|&first| may_be(&[first, byte])),
+                _ => service.registration().tcp.as_ref().is_some_and(|tcp| (tcp.may_have)(at, byte)),
+            });
         }
-        Self([firsts, seconds, laters])
+        all
+    }
+
+    fn mark(&mut self, mark: u64, may_have: impl Fn(usize, u8) -> bool) {
+        for (at, by_byte) in self.0.iter_mut().enumerate() {
+            let marks = by_byte.iter_mut().zip(0..=u8::MAX).filter(|&(_, byte)| may_have(at, byte));
+            marks.for_each(|(marks, _)| *marks |= mark);
+        }
+    }
+
+    #[inline(always)]
+    pub fn marks(&self, start: [u8; 4]) -> u64 {
+        self.marks_of(&start)
+    }
+
+    #[inline(always)]
+    fn marks_of(&self, bytes: &[u8]) -> u64 {
+        self.0.iter().zip(bytes).fold(u64::MAX, |all, (by_byte, &byte)| all & by_byte[usize::from(byte)])
     }
 
     /// All others say no to these bytes.
     #[inline(always)]
     pub fn candidates(&self, bytes: &[u8]) -> Sides {
-        let by_byte = |(at, &byte): (usize, &u8)| self.0[at.min(2)][usize::from(byte)];
-        match bytes.first_chunk::<4>() {
-            Some(start) => start.iter().enumerate().map(by_byte).fold(Sides::ALL, BitAnd::bitand),
-            None => {
-                bytes.iter().enumerate().map(by_byte).reduce(BitAnd::bitand).unwrap_or_default()
-            }
-        }
+        let marks = match bytes.first_chunk() {
+            Some(&start) => self.marks(start),
+            None if bytes.is_empty() => 0,
+            None => self.marks_of(bytes),
+        };
+        let sides = Sides(marks & Self::STREAMS);
+        if !(sides & WORDY).is_empty() && ends_word_badly(bytes) { sides.without(WORDY) } else { sides }
     }
 
     #[inline]
@@ -98,6 +119,17 @@ impl Prefilter {
     }
 }
 
+/// Whether the first byte that is no part of a word is soon there, and is no white space.
+#[inline]
+fn ends_word_badly(bytes: &[u8]) -> bool {
+    const EACH: u128 = u128::MAX / 0xff;
+    let Some(&start) = bytes.first_chunk::<16>() else { return false };
+    let word = u128::from_le_bytes(start);
+    // A borrow or a carry can only mark bytes after the first one that is marked.
+    let others = (word.wrapping_sub(EACH * 0x21) | word.wrapping_add(EACH) | word) & (EACH * 0x80);
+    start.get(others.trailing_zeros() as usize / 8).is_some_and(|byte| !byte.is_ascii_whitespace())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -111,7 +143,22 @@ mod tests {
             !prefilter.candidates(&fastrand::Rng::with_seed(seed).u32(..).to_le_bytes()).is_empty()
         };
         let passed = (0..100_000).filter(passes).count();
-        assert!(passed < 6000, "{passed}");
+        assert!(passed < 4000, "{passed}");
+    }
+
+    #[test]
+    fn it_stops_nothing_that_a_probe_may_know() {
+        let words = b"GET /| HTTP/1.1|a1| LOGIN |* OK |\r\n|\t| |\0|\0\0|\x01|\x0a8.0|\x7f|\xff|\x0b|USER|~~~~~~~~";
+        let (words, mut rng) = (Vec::from_iter(words.split(|&byte| byte == b'|')), fastrand::Rng::with_seed(1));
+        let prefilter = Prefilter::new(Sides::ALL);
+        for _ in 0..100_000 {
+            let bytes = Vec::from_iter((0..rng.u8(1..9)).flat_map(|_| words[rng.usize(..words.len())]).copied());
+            let stopped = Sides::ALL.without(prefilter.candidates(&bytes));
+            for (service, from_client) in stopped.iter() {
+                let answer = probe(service, Segment { bytes: &bytes, from_client, is_start: true });
+                assert!(answer <= Probe::More, "{service:?} {}", bytes.escape_ascii());
+            }
+        }
     }
 
     /// A false yes would make ingress ship the rest of a transfer.

@@ -10,7 +10,7 @@ use seine_model::{
     Addr, Checksum, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp, TcpHeader, Time,
     Value, proto,
 };
-use seine_protocols::{FILLER, Thinner};
+use seine_protocols::{FILLER, Shipment, Thinner};
 
 pub const MS: Time = 1_000_000;
 pub const CLIENT: Addr = Addr::v4(0xc000_0209);
@@ -83,11 +83,7 @@ impl Sent {
     /// As a worker gets it from the source that `thinner` belongs to, if rules read lengths.
     pub fn shipped(&self, thinner: &mut Thinner) -> Self {
         let packet = self.packet();
-        let is_plain =
-            packet.fragment.is_none() && [proto::TCP, proto::UDP].contains(&packet.proto);
-        let Some(kept) =
-            (!is_plain || !thinner.passes(&packet)).then(|| thinner.thin(&packet)).flatten()
-        else {
+        let Some(Shipment { ranges: kept, checksum: weighed }) = thinner.thin(&packet) else {
             let (seq, ttl, tcp_header) = Default::default();
             let header = Packet { seq, ttl, tcp_header, is_header_only: true, ..self.header };
             return Self { header, payload: Vec::new() };
@@ -96,7 +92,11 @@ impl Sent {
         for range in kept.iter().map(|range| range.start as usize..range.end as usize) {
             payload[range.clone()].copy_from_slice(&self.payload[range]);
         }
-        Self { header: self.header, payload }
+        let mut header = self.header;
+        if let TcpHeader::Decoded { checksum, sum, .. } = &mut header.tcp_header {
+            (*checksum, *sum) = weighed;
+        }
+        Self { header, payload }
     }
 }
 

@@ -47,6 +47,12 @@ fn has_usual_query_header(message: &[u8]) -> bool {
     matches!(message, [_, _, 1, 0 | 0x10 | 0x20 | 0x30, 0, 1, ..])
 }
 
+fn may_have(at: usize, byte: u8) -> bool {
+    let mut header = [0, 0, 1, 0, 0, 1];
+    header[at] = byte;
+    has_usual_query_header(&header)
+}
+
 /// Off its port, DNS must differ from NetBIOS, whose names have one label.
 fn has_usual_question(message: &[u8]) -> bool {
     walk_question(message, |_| {}).is_some_and(|Question { name_end, labels, .. }| {
@@ -139,7 +145,7 @@ impl Dns {
         name: "dns",
         events: &[EventKind::Nxdomain, EventKind::DnsQuery, EventKind::DnsAnswered],
         tcp: Some(Tcp { ports: PORTS, probe: probe_stream, ..Tcp::DEFAULT }),
-        udp: Some(Udp { ports: PORTS, probe, keep, read: Some(read) }),
+        udp: Some(Udp { ports: PORTS, may_have, probe, keep, read: Some(read) }),
     };
 }
 

@@ -39,7 +39,7 @@ impl Ftp {
             EventKind::LongSession,
             EventKind::PortAnnounced,
         ],
-        tcp: Some(Tcp { ports: &[21], probe, is_text: true, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp { ports: &[21], probe, ..Tcp::TEXT }),
         udp: None,
     };
 }

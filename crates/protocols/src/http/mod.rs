@@ -3,6 +3,7 @@
 mod authorization;
 mod head;
 mod message;
+mod quiet;
 mod syntax;
 mod thinning;
 pub(crate) mod v1;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::head::{Framing, Head, Request};
 use self::message::{Messages, Part};
+pub(crate) use self::quiet::{Quiet, keep_of_quiet, quiet_after};
 use crate::Service;
 use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Tcp};
 use crate::waiting::Waiting;
@@ -34,8 +36,7 @@ impl Http {
             probe: syntax::probe,
             from_client: Reads::Picked(thinning::keep_of_request),
             from_server: Reads::Picked(thinning::keep_of_response),
-            is_text: true,
-            ..Tcp::DEFAULT
+            ..Tcp::TEXT
         }),
         udp: None,
     };

@@ -94,7 +94,7 @@ fn keep_method_before(segment: &[u8], end: usize, kept: &mut Kept) {
 }
 
 /// Any number of them may come between messages.
-fn with_line_ends_before(segment: &[u8], start: usize) -> usize {
+pub(super) fn with_line_ends_before(segment: &[u8], start: usize) -> usize {
     start - run_before(segment, start, usize::MAX, is_line_end)
 }
 

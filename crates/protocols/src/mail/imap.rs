@@ -26,7 +26,7 @@ impl Imap {
     pub const REGISTRATION: Registration = Registration {
         name: "imap",
         events: LOGINS_AND_SESSIONS,
-        tcp: Some(Tcp { ports: &[143], probe, is_text: true, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp { ports: &[143], probe, ..Tcp::TEXT }),
         udp: None,
     };
 }

@@ -27,7 +27,7 @@ impl Pop3 {
     pub const REGISTRATION: Registration = Registration {
         name: "pop3",
         events: LOGINS_AND_SESSIONS,
-        tcp: Some(Tcp { ports: &[110], probe, is_text: true, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp { ports: &[110], probe, ..Tcp::TEXT }),
         udp: None,
     };
 }

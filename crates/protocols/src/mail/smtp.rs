@@ -26,7 +26,7 @@ impl Smtp {
     pub const REGISTRATION: Registration = Registration {
         name: "smtp",
         events: LOGINS_AND_SESSIONS,
-        tcp: Some(Tcp { ports: &[25, 587], probe, is_text: true, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp { ports: &[25, 587], probe, ..Tcp::TEXT }),
         udp: None,
     };
 }

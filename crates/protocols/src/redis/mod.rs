@@ -37,7 +37,7 @@ impl Redis {
     pub const REGISTRATION: Registration = Registration {
         name: "redis",
         events: LOGINS,
-        tcp: Some(Tcp { probe, is_text: true, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp { probe, ..Tcp::TEXT }),
         udp: None,
     };
 

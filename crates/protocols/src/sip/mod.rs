@@ -34,11 +34,11 @@ impl Sip {
         tcp: Some(Tcp {
             ports: PORTS,
             probe: |segment| head::probe(segment.bytes),
-            is_text: true,
-            ..Tcp::DEFAULT
+            ..Tcp::TEXT
         }),
         udp: Some(Udp {
             ports: PORTS,
+            may_have: |at, byte| byte.is_ascii_alphabetic() || at == 3 && b" \t/".contains(&byte),
             probe: |datagram| head::probe(datagram.payload) > Probe::More,
             keep,
             read: None,

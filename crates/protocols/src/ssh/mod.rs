@@ -59,8 +59,7 @@ impl Ssh {
             probe: |Segment { bytes, .. }| Probe::prefix(bytes, b"SSH-").up_to(MAX_LOGIN_BYTES),
             from_client: Reads::Picked(handshake::keep),
             from_server: Reads::Picked(handshake::keep),
-            is_text: true,
-            ..Tcp::DEFAULT
+            ..Tcp::TEXT
         }),
         udp: None,
     };

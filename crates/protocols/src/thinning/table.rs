@@ -1,37 +1,121 @@
 //! The directions that one source remembers.
+//!
+//! It is an extendible hash table: a key's first bits choose a segment, which is probed linearly. A
+//! segment that fills drops what has expired, and splits if that is not enough. So no step touches
+//! more than 128 KiB, and memory grows with the traffic.
 
-use hashbrown::HashTable;
-use seine_model::{Packet, SECOND, Time, folded_multiply, split_mix};
+use memmap2::{MmapMut, MmapOptions};
+use seine_model::{SECOND, Time, prefetch};
 
-use super::direction::Direction;
+use super::direction::{Direction, Phase};
 
-/// As many as fit a table of 2^20 places, which takes 51 MB.
-const MAX_DIRECTIONS: usize = 7 << 17;
+const SEGMENT_SLOTS: usize = 1 << 12;
+const SEGMENT_BYTES: usize = SEGMENT_SLOTS * size_of::<Slot>();
+const FULL_SLOTS: usize = SEGMENT_SLOTS * 3 / 4;
+/// A small table stays on small pages.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A table with no more segments keeps a direction that a reader may have however long it is idle,
+/// since bare ACKs keep its flow alive.
+const SPARE_SEGMENTS: usize = 512;
+const DETAILS_PER_BLOCK: usize = 1024;
 
-/// Ages are counted in ticks of about a second.
-const TICK_BITS: u32 = 30;
-const SWEEP_TICKS: u32 = 8;
-/// How long a direction is remembered without data. One that a reader may have is kept until room
-/// is needed, since bare ACKs keep its flow alive.
-const CLOSED_TICKS: u32 = 4;
-const AWAITED_TICKS: u32 = 30;
-const IDLE_TICKS: u32 = 300;
+/// Ages are counted in ticks of about two seconds. They wrap, which only makes a slot last longer.
+const TICK_BITS: u32 = 31;
+const AGE_BITS: u32 = 9;
+/// How long a direction is remembered without data.
+const CLOSED_TICKS: u32 = 3;
+const AWAITED_TICKS: u32 = 15;
+const IDLE_TICKS: u32 = 141;
 
 /// For this long after a flow begins, a source is sure to remember that a direction's first bytes
 /// are still to come.
-pub const START_WAIT: Time = (AWAITED_TICKS as Time - 1) * SECOND;
+pub const START_WAIT: Time = 29 * SECOND;
+const _: () = assert!(START_WAIT <= (AWAITED_TICKS as Time - 1) << TICK_BITS);
 
 /// Few enough to stay in the cache, and far more than are watched at once.
 const WATCH_COUNTS: usize = 1 << 15;
+/// Uploads have counts of their own, since the SYNs of any scan crowd them.
+const UPLOAD: u64 = 1 << 20;
 
-pub(super) struct Entry {
-    /// A keyed hash of the addresses, ports and zone. Nobody can choose two that are equal.
-    key: u64,
-    used_at: u32,
-    pub is_closed: bool,
-    is_watched: bool,
-    pub direction: Direction,
+/// A keyed hash of a direction's addresses, ports and zone. Nobody can choose two that are equal.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Key(u64);
+
+impl Key {
+    #[inline(always)]
+    pub fn new(hash: u64, is_upload: bool) -> Self {
+        Self(hash & !(flag::ALL | UPLOAD) | (u64::from(is_upload) * UPLOAD))
+    }
+
+    #[inline(always)]
+    fn home(self) -> usize {
+        (self.0 >> 8) as usize % SEGMENT_SLOTS
+    }
+
+    #[inline(always)]
+    fn watch(self) -> usize {
+        (self.0 / UPLOAD) as usize % WATCH_COUNTS
+    }
 }
+
+mod flag {
+    /// Never 0 in a slot that is used.
+    pub const PHASE: u64 = 7;
+    pub const KEEPS_DOUBT: u64 = 1 << 3;
+    pub const CLOSED: u64 = 1 << 4;
+    pub const WATCHED: u64 = 1 << 5;
+    /// The direction does not fit, and `seq` is its place among the details.
+    pub const DETAILED: u64 = 1 << 6;
+    pub const KNOWN: u64 = 1 << 7;
+    pub const ALL: u64 = 0xff;
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+struct Slot {
+    /// The key, and flags.
+    head: u64,
+    seq: u32,
+    /// The direction's run, and below it the tick of its last use.
+    run_and_tick: u32,
+}
+
+const _: () = assert!(Direction::MAX_RUN_BYTES.leading_zeros() >= AGE_BITS);
+
+impl Slot {
+    #[inline(always)]
+    fn key(self) -> Key {
+        Key(self.head & !flag::ALL)
+    }
+
+    #[inline(always)]
+    fn has(self, flag: u64) -> bool {
+        self.head & flag != 0
+    }
+
+    fn age(self, now: Time) -> u32 {
+        tick(now).wrapping_sub(self.run_and_tick) % (1 << AGE_BITS)
+    }
+
+    fn ticks_left(self, now: Time, has_spare_room: bool) -> u32 {
+        let life = match Phase::of(self.head & flag::PHASE) {
+            _ if self.has(flag::KNOWN) && (has_spare_room || self.age(now) < IDLE_TICKS) => u32::MAX,
+            Phase::Awaited | Phase::AwaitedUnsummed => AWAITED_TICKS,
+            phase if self.has(flag::CLOSED) && phase != Phase::Missed => CLOSED_TICKS,
+            _ => IDLE_TICKS,
+        };
+        life.saturating_sub(self.age(now))
+    }
+}
+
+#[inline(always)]
+fn tick(now: Time) -> u32 {
+    (now >> TICK_BITS) as u32 % (1 << AGE_BITS)
+}
+
+/// A slot's place, until the table next changes.
+#[derive(Clone, Copy)]
+pub(super) struct Place(usize);
 
 /// What was forgotten for want of room.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,118 +125,331 @@ pub(super) enum Loss {
     OfReader,
 }
 
+#[derive(Clone, Copy)]
+struct Segment {
+    used: u16,
+    /// How many first bits its keys share.
+    depth: u8,
+}
+
 pub(super) struct Table {
-    secret: [u64; 6],
-    entries: HashTable<Entry>,
-    /// How many watched entries have each hash. A count that is full stays so until a sweep.
-    watched: Box<[u8; WATCH_COUNTS]>,
+    /// All the room that it may ever use. Only the segments so far take memory.
+    room: MmapMut,
+    /// By a key's first `depth` bits: its segment.
+    directory: Vec<u32>,
+    depth: u8,
+    segments: Vec<Segment>,
+    full_slots: usize,
+    details: Details,
+    /// How many watched slots have each hash.
+    watched: Box<[u16; WATCH_COUNTS]>,
     /// It changes whenever a key may have come to be watched.
     pub watches_begun: u32,
-    capacity: usize,
-    swept_at: u32,
 }
 
 impl Table {
-    pub fn new(secret: u64) -> Self {
-        let secret = split_mix(!secret);
-        let watched = Box::new([0; WATCH_COUNTS]);
+    pub fn new(bytes: usize) -> Self {
+        let bytes = (bytes / SEGMENT_BYTES).max(1) * SEGMENT_BYTES;
+        let room = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
+        let room = room.expect("there is no address space for the table of directions");
+        #[cfg(target_os = "linux")]
+        if let Some(len @ 1..) = bytes.checked_sub(HUGE_PAGE_BYTES) {
+            _ = room.advise_range(memmap2::Advice::HugePage, HUGE_PAGE_BYTES, len);
+        }
         Self {
-            secret,
-            entries: HashTable::new(),
-            watched,
+            room,
+            directory: vec![0],
+            depth: 0,
+            segments: vec![Segment { used: 0, depth: 0 }],
+            full_slots: FULL_SLOTS,
+            details: Details::default(),
+            watched: Box::new([0; WATCH_COUNTS]),
             watches_begun: 0,
-            capacity: MAX_DIRECTIONS,
-            swept_at: 0,
         }
     }
 
-    pub fn limit(&mut self, directions: usize) {
-        self.capacity = directions.max(1);
-    }
-
-    /// The sender's port is the high half of `ports`.
-    #[inline(always)]
-    pub fn key(&self, packet: &Packet, ports: u32) -> u64 {
-        let [a, b, c, d, e, f] = self.secret;
-        let (src, dst) = (packet.src.0, packet.dst.0);
-        let src = folded_multiply(src as u64 ^ a, (src >> 64) as u64 ^ b);
-        let dst = folded_multiply(dst as u64 ^ c, (dst >> 64) as u64 ^ d);
-        let rest = u64::from(packet.zone) << 32 | u64::from(ports);
-        folded_multiply(src ^ dst ^ e, rest ^ f)
+    /// One with room for about this many directions.
+    pub fn for_directions(directions: usize) -> Self {
+        let full_slots = directions.clamp(1, FULL_SLOTS);
+        Self { full_slots, ..Self::new(directions / FULL_SLOTS * SEGMENT_BYTES) }
     }
 
     #[inline(always)]
-    pub fn get(&mut self, key: u64, now: Time) -> Option<&mut Entry> {
-        let entry = self.entries.find_mut(key, |entry| entry.key == key)?;
-        entry.used_at = (now >> TICK_BITS) as u32;
-        Some(entry)
+    fn slots(&self) -> &[Slot] {
+        // SAFETY: a mapping is aligned to a page, and any bytes are a slot.
+        unsafe { std::slice::from_raw_parts(self.room.as_ptr().cast(), self.room.len() / size_of::<Slot>()) }
     }
 
-    /// Says no for most keys that are not watched, without waiting for their entries to load.
     #[inline(always)]
-    pub fn may_be_watched(&self, key: u64) -> bool {
-        self.watched[key as usize % WATCH_COUNTS] > 0
+    fn slots_mut(&mut self) -> &mut [Slot] {
+        let len = self.room.len() / size_of::<Slot>();
+        // SAFETY: as above.
+        unsafe { std::slice::from_raw_parts_mut(self.room.as_mut_ptr().cast(), len) }
     }
 
-    /// Watches a direction from now on if any of its segments could be shipped, and else no more.
-    pub fn update_watch(&mut self, key: u64) {
-        let Some(entry) = self.entries.find_mut(key, |entry| entry.key == key) else { return };
-        let was_watched = std::mem::replace(&mut entry.is_watched, !entry.direction.is_unread());
-        let count = &mut self.watched[key as usize % WATCH_COUNTS];
-        self.watches_begun =
-            self.watches_begun.wrapping_add((entry.is_watched & !was_watched).into());
-        if *count < u8::MAX {
-            *count = *count + u8::from(entry.is_watched) - u8::from(was_watched);
+    #[inline(always)]
+    fn directory_index(&self, key: Key) -> usize {
+        (key.0 >> 1 >> (63 - self.depth)) as usize
+    }
+
+    #[inline(always)]
+    fn home(&self, key: Key) -> usize {
+        self.directory[self.directory_index(key)] as usize * SEGMENT_SLOTS + key.home()
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, key: Key) {
+        let home = self.slots().as_ptr().wrapping_add(self.home(key));
+        prefetch(home);
+        prefetch(home.wrapping_add(3));
+    }
+
+    /// Says no for most keys that are not watched, without waiting for their slots.
+    #[inline(always)]
+    pub fn may_be_watched(&self, key: Key) -> bool {
+        self.watched[key.watch()] != 0
+    }
+
+    #[inline(always)]
+    pub fn find(&self, key: Key) -> Option<Place> {
+        let at = self.probe(key);
+        (self.slots()[at].head != 0).then_some(Place(at))
+    }
+
+    /// The slot that has the key, or else the empty one that would.
+    #[inline(always)]
+    fn probe(&self, key: Key) -> usize {
+        let mut at = self.home(key);
+        while let slot = self.slots()[at]
+            && (slot.head != 0) & (slot.key().0 != key.0)
+        {
+            at = next(at);
         }
+        at
+    }
+
+    #[inline(always)]
+    pub fn get(&self, Place(at): Place) -> Direction {
+        let slot = self.slots()[at];
+        let direction = match slot.has(flag::DETAILED) {
+            true => self.details.get(slot.seq),
+            false => {
+                let phase = Phase::of(slot.head & flag::PHASE);
+                Direction::plain(phase, slot.seq, slot.run_and_tick >> AGE_BITS)
+            }
+        };
+        direction.with_marks(slot.has(flag::KEEPS_DOUBT), slot.has(flag::CLOSED))
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, Place(at): Place, direction: &Direction, now: Time) {
+        let old = self.slots()[at];
+        let bit = |is_set: bool, flag: u64| u64::from(is_set) * flag;
+        let mut head = old.head & (!flag::ALL | flag::WATCHED)
+            | direction.phase as u64
+            | bit(direction.keeps_doubt, flag::KEEPS_DOUBT)
+            | bit(direction.is_closed, flag::CLOSED);
+        let mut seq = direction.next_seq;
+        if old.has(flag::DETAILED) || !direction.is_plain() {
+            seq = self.details.set(old.has(flag::DETAILED).then_some(old.seq), direction);
+            head |= flag::DETAILED | bit(direction.is_known(), flag::KNOWN);
+        }
+        let run_and_tick = direction.run_bytes << AGE_BITS | tick(now);
+        self.slots_mut()[at] = Slot { head, seq, run_and_tick };
     }
 
     /// For a key that it lacks.
-    pub fn insert(&mut self, key: u64, direction: Direction, now: Time) -> Loss {
-        let now = (now >> TICK_BITS) as u32;
-        let is_due =
-            self.entries.len() >= self.capacity || now.wrapping_sub(self.swept_at) >= SWEEP_TICKS;
-        let loss = if is_due { self.sweep(now) } else { Loss::Harmless };
-        let entry = Entry { key, used_at: now, is_closed: false, is_watched: false, direction };
-        self.entries.insert_unique(key, entry, |entry| entry.key);
+    #[inline]
+    pub fn insert(&mut self, key: Key, direction: &Direction, is_watched: bool, now: Time) -> Loss {
+        let mut loss = Loss::Harmless;
+        while usize::from(self.segments[self.home(key) / SEGMENT_SLOTS].used) >= self.full_slots {
+            if self.make_room(key, now) == Loss::OfReader {
+                loss = Loss::OfReader;
+            }
+        }
+        let count = &mut self.watched[key.watch()];
+        self.watches_begun = self.watches_begun.wrapping_add((is_watched & (*count == 0)).into());
+        *count = count.saturating_add(is_watched.into());
+        let head = key.0 | (u64::from(is_watched) * flag::WATCHED);
+        let place = self.put(Slot { head, ..Slot::default() });
+        self.set(place, direction, now);
         loss
     }
 
+    #[inline(always)]
+    fn put(&mut self, slot: Slot) -> Place {
+        let at = self.probe(slot.key());
+        self.slots_mut()[at] = slot;
+        self.segments[at / SEGMENT_SLOTS].used += 1;
+        Place(at)
+    }
+
+    /// Moves later slots of its run up, so that no mark is left.
+    #[inline]
+    pub fn remove(&mut self, Place(mut gap): Place) {
+        self.release(self.slots()[gap]);
+        self.segments[gap / SEGMENT_SLOTS].used -= 1;
+        let (slots, mut at) = (self.slots_mut(), next(gap));
+        let behind = |at: usize, earlier: usize| at.wrapping_sub(earlier) % SEGMENT_SLOTS;
+        while slots[at].head != 0 {
+            if behind(at, slots[at].key().home()) >= behind(at, gap) {
+                (slots[gap], gap) = (slots[at], at);
+            }
+            at = next(at);
+        }
+        slots[gap] = Slot::default();
+    }
+
+    #[inline(always)]
+    fn release(&mut self, slot: Slot) {
+        let count = &mut self.watched[slot.key().watch()];
+        // A count that is full stays so.
+        *count -= u16::from(slot.has(flag::WATCHED) & (*count < u16::MAX));
+        if slot.has(flag::DETAILED) {
+            self.details.free.push(slot.seq);
+        }
+    }
+
+    /// Empties the key's segment, and puts back what is still needed.
     #[cold]
-    fn sweep(&mut self, now: u32) -> Loss {
+    fn make_room(&mut self, key: Key, now: Time) -> Loss {
+        let index = self.home(key) / SEGMENT_SLOTS;
+        let has_spare_room = self.segments.len() <= SPARE_SEGMENTS;
+        let mut slots = Vec::with_capacity(SEGMENT_SLOTS);
+        let segment = &mut self.slots_mut()[index * SEGMENT_SLOTS..][..SEGMENT_SLOTS];
+        slots.extend(segment.iter_mut().map(std::mem::take).filter(|slot| slot.head != 0));
+        self.segments[index].used = 0;
+        slots.retain(|&slot| {
+            let stays = slot.ticks_left(now, has_spare_room) > 0;
+            if !stays {
+                self.release(slot);
+            }
+            stays
+        });
         let mut loss = Loss::Harmless;
-        self.swept_at = now;
-        let time_left = |entry: &Entry| {
-            let kept_for = match entry.direction {
-                direction if direction.is_known() => u32::MAX,
-                direction if direction.is_awaited() => AWAITED_TICKS,
-                direction if entry.is_closed && !direction.is_in_doubt() => CLOSED_TICKS,
-                _ => IDLE_TICKS,
-            };
-            kept_for.saturating_sub(now.wrapping_sub(entry.used_at))
-        };
-        // A full table gives up the half that would have gone first, so a flood pushes out itself.
-        if self.entries.len() >= self.capacity {
-            let mut times =
-                Vec::from_iter(self.entries.iter().map(|each| (time_left(each), each.key)));
-            let middle = times.len() / 2;
-            let (time, key) = *times.select_nth_unstable(middle).1;
-            for entry in
-                self.entries.extract_if(|entry| (time_left(entry), entry.key) <= (time, key))
-            {
-                if entry.direction.is_known() && now.wrapping_sub(entry.used_at) < IDLE_TICKS {
+        if slots.len() > self.full_slots * 2 / 3 && !self.split(index, key) {
+            // It gives up the half that would have gone first, so a flood pushes out itself.
+            let kept = slots.len() / 2;
+            slots.select_nth_unstable_by_key(kept, |slot| (!slot.ticks_left(now, true), slot.head));
+            for slot in slots.split_off(kept) {
+                if slot.has(flag::KNOWN) && slot.age(now) < IDLE_TICKS {
                     loss = Loss::OfReader;
+                }
+                self.release(slot);
+            }
+        }
+        slots.into_iter().for_each(|slot| _ = self.put(slot));
+        loss
+    }
+
+    /// Gives half of a segment's keys to a new one, if there is room.
+    fn split(&mut self, index: usize, key: Key) -> bool {
+        let (new, depth) = (self.segments.len(), self.segments[index].depth + 1);
+        if (new + 1) * SEGMENT_BYTES + self.details.memory_bytes() > self.room.len() {
+            return false;
+        }
+        if depth > self.depth {
+            self.directory = self.directory.iter().flat_map(|&segment| [segment; 2]).collect();
+            self.depth = depth;
+        }
+        self.segments[index].depth = depth;
+        self.segments.push(Segment { used: 0, depth });
+        let half = 1 << (self.depth - depth);
+        let start = self.directory_index(key) / (2 * half) * (2 * half) + half;
+        self.directory[start..][..half].fill(new as u32);
+        true
+    }
+}
+
+#[inline(always)]
+fn next(at: usize) -> usize {
+    at / SEGMENT_SLOTS * SEGMENT_SLOTS + (at + 1) % SEGMENT_SLOTS
+}
+
+/// The few directions that have a hole or a reader off its ports. It grows by blocks, and never moves.
+#[derive(Default)]
+struct Details {
+    blocks: Vec<Vec<Direction>>,
+    free: Vec<u32>,
+}
+
+impl Details {
+    #[inline]
+    fn get(&self, at: u32) -> Direction {
+        self.blocks[at as usize / DETAILS_PER_BLOCK][at as usize % DETAILS_PER_BLOCK]
+    }
+
+    #[inline]
+    fn set(&mut self, at: Option<u32>, direction: &Direction) -> u32 {
+        let at = at.or_else(|| self.free.pop()).unwrap_or_else(|| self.grow(direction));
+        self.blocks[at as usize / DETAILS_PER_BLOCK][at as usize % DETAILS_PER_BLOCK] = *direction;
+        at
+    }
+
+    #[cold]
+    fn grow(&mut self, filling: &Direction) -> u32 {
+        let first = (self.blocks.len() * DETAILS_PER_BLOCK) as u32;
+        self.blocks.push(vec![*filling; DETAILS_PER_BLOCK]);
+        self.free.extend((first + 1..first + DETAILS_PER_BLOCK as u32).rev());
+        first
+    }
+
+    fn memory_bytes(&self) -> usize {
+        (self.blocks.len() * DETAILS_PER_BLOCK - self.free.len()) * size_of::<Direction>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    fn key(nth: u64) -> Key {
+        Key::new(seine_model::split_mix::<1>(nth)[0], false)
+    }
+
+    fn seen(seq: u32) -> Direction {
+        Direction::plain(Phase::Seen, seq, seq % 1000)
+    }
+
+    #[test]
+    fn it_agrees_with_a_map_while_it_grows() {
+        let (mut table, mut map, mut rng) = (Table::new(1 << 24), HashMap::new(), fastrand::Rng::with_seed(1));
+        for step in 0..400_000 {
+            let nth = rng.u64(..60_000);
+            let place = table.find(key(nth));
+            assert_eq!(place.map(|place| table.get(place).next_seq), map.get(&nth).copied());
+            assert!(nth % 2 == 0 || place.is_none() || table.may_be_watched(key(nth)));
+            map.insert(nth, step);
+            match place {
+                None => assert!(table.insert(key(nth), &seen(step), nth % 2 == 1, 0) == Loss::Harmless),
+                Some(place) if rng.bool() => table.set(place, &seen(step), 0),
+                Some(place) => {
+                    table.remove(place);
+                    map.remove(&nth);
                 }
             }
         }
-        self.entries.retain(|entry| time_left(entry) > 0);
-        self.watched.fill(0);
-        for entry in self.entries.iter().filter(|entry| entry.is_watched) {
-            let count = &mut self.watched[entry.key as usize % WATCH_COUNTS];
-            *count = count.saturating_add(1);
+        assert!(table.segments.len() >= 16);
+    }
+
+    #[test]
+    fn what_has_expired_makes_room_and_nothing_else_does() {
+        let mut table = Table::new(1 << 24);
+        for nth in 0..300_000 {
+            table.insert(key(nth), &Direction::awaited(0), true, nth * SECOND / 500);
         }
-        if self.entries.len() < self.entries.capacity() / 8 {
-            self.entries.shrink_to(2 * self.entries.len(), |entry| entry.key);
-        }
-        loss
+        assert!((300_000 - 29 * 500..300_000).all(|nth| table.find(key(nth)).is_some()));
+        assert!(table.segments.len() <= 16, "{}", table.segments.len());
+    }
+
+    #[test]
+    fn a_flood_that_fills_it_pushes_out_itself() {
+        let mut table = Table::new(4 * SEGMENT_BYTES);
+        (0..2000).for_each(|nth| _ = table.insert(key(nth), &seen(1), false, 0));
+        (2000..200_000).for_each(|nth| _ = table.insert(key(nth), &Direction::awaited(0), true, SECOND));
+        assert!((0..2000).all(|nth| table.find(key(nth)).is_some()));
+        assert_eq!(table.segments.len(), 4);
     }
 }
