@@ -96,13 +96,20 @@ impl Encoder {
         );
         caught |= burst.others | sieve.sift(drafter.thinner());
 
-        // These change the thinner or the source, so they go in order.
-        while let Some(place) = caught.next() {
+        // All but datagrams change the thinner or the source, so they go in order.
+        let mut datagrams = caught - (caught - sieve.datagrams());
+        caught = caught - datagrams;
+        while let Some(place) = datagrams.next().or_else(|| caught.next()) {
             let stamp = burst.stamp(place);
             drafts[place] = match sieve.plain(place) {
                 Some(plain) => {
                     let packet = &Packet { stamp, ..plain.packet() };
-                    drafter.complete(drafts[place], packet, |thinner| sieve.thin(thinner, place, packet), spill)
+                    drafter.complete(
+                        drafts[place],
+                        packet,
+                        |thinner| sieve.thin(thinner, place, packet),
+                        spill,
+                    )
                 }
                 None => drafter.draft(source.decode(&frames[place], stamp).as_ref(), spill),
             };

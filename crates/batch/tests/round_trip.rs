@@ -102,7 +102,8 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
     let may_be_tcp = is_tcp || packet.fragment.is_some() && packet.proto != proto::UDP;
     if let Some(kept) = kept.filter(|_| may_be_tcp && packet.len > 0) {
         let ((checksum, sum), ack) = (kept.checksum, packet.ack().unwrap_or(0));
-        header.tcp_header = seine_model::TcpHeader::Decoded { ack, urgent: packet.urgent(), checksum, sum };
+        header.tcp_header =
+            seine_model::TcpHeader::Decoded { ack, urgent: packet.urgent(), checksum, sum };
     } else {
         (header.ttl, header.tcp_header) = Default::default();
     }
@@ -112,7 +113,8 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
         payload.clear();
     } else if let Some(kept) = kept {
         for (at, byte) in (0..).zip(payload) {
-            *byte = if kept.ranges.iter().any(|range| range.contains(&at)) { *byte } else { FILLER };
+            *byte =
+                if kept.ranges.iter().any(|range| range.contains(&at)) { *byte } else { FILLER };
         }
     }
     if is_tcp && !whole_headers && header.flags & tcp::ACK != 0 {

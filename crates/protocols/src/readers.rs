@@ -221,7 +221,9 @@ impl Readers {
         Service::for_each(
             #[inline(always)]
             |service| {
-                if let Some(udp) = service.registration().udp.as_ref().filter(|_| services.has(service)) {
+                if let Some(udp) =
+                    service.registration().udp.as_ref().filter(|_| services.has(service))
+                {
                     (udp.keep)(packet.payload, kept);
                 }
             },

@@ -50,7 +50,8 @@ impl Prefilter {
 
     pub fn new(wanted: Sides) -> Box<Self> {
         static OF_STREAMS: LazyLock<Prefilter> = LazyLock::new(Prefilter::of_streams);
-        let mut all = Box::new(Self(OF_STREAMS.0.map(|by_byte| by_byte.map(|marks| marks & wanted.0))));
+        let mut all =
+            Box::new(Self(OF_STREAMS.0.map(|by_byte| by_byte.map(|marks| marks & wanted.0))));
         all.mark(Self::TEXT, |_, byte| is_text(byte) || byte == 0x7f);
         let udp = wanted.services().flat_map(|service| &service.registration().udp);
         (Sides::BITS..).zip(udp).for_each(|(bit, udp)| all.mark(1 << bit, udp.may_have));
@@ -67,7 +68,9 @@ impl Prefilter {
             all.mark(Sides::of(service, from_client).0, |at, byte| match at {
                 0 => firsts.contains(&byte),
                 1 => firsts.iter().any(|&first| may_be(&[first, byte])),
-                _ => service.registration().tcp.as_ref().is_some_and(|tcp| (tcp.may_have)(at, byte)),
+                _ => {
+                    service.registration().tcp.as_ref().is_some_and(|tcp| (tcp.may_have)(at, byte))
+                }
             });
         }
         all
@@ -87,7 +90,10 @@ impl Prefilter {
 
     #[inline(always)]
     fn marks_of(&self, bytes: &[u8]) -> u64 {
-        self.0.iter().zip(bytes).fold(u64::MAX, |all, (by_byte, &byte)| all & by_byte[usize::from(byte)])
+        self.0
+            .iter()
+            .zip(bytes)
+            .fold(u64::MAX, |all, (by_byte, &byte)| all & by_byte[usize::from(byte)])
     }
 
     /// All others say no to these bytes.
@@ -99,7 +105,11 @@ impl Prefilter {
             None => self.marks_of(bytes),
         };
         let sides = Sides(marks & Self::STREAMS);
-        if !(sides & WORDY).is_empty() && ends_word_badly(bytes) { sides.without(WORDY) } else { sides }
+        if !(sides & WORDY).is_empty() && ends_word_badly(bytes) {
+            sides.without(WORDY)
+        } else {
+            sides
+        }
     }
 
     #[inline]
@@ -149,10 +159,13 @@ mod tests {
     #[test]
     fn it_stops_nothing_that_a_probe_may_know() {
         let words = b"GET /| HTTP/1.1|a1| LOGIN |* OK |\r\n|\t| |\0|\0\0|\x01|\x0a8.0|\x7f|\xff|\x0b|USER|~~~~~~~~";
-        let (words, mut rng) = (Vec::from_iter(words.split(|&byte| byte == b'|')), fastrand::Rng::with_seed(1));
+        let (words, mut rng) =
+            (Vec::from_iter(words.split(|&byte| byte == b'|')), fastrand::Rng::with_seed(1));
         let prefilter = Prefilter::new(Sides::ALL);
         for _ in 0..100_000 {
-            let bytes = Vec::from_iter((0..rng.u8(1..9)).flat_map(|_| words[rng.usize(..words.len())]).copied());
+            let bytes = Vec::from_iter(
+                (0..rng.u8(1..9)).flat_map(|_| words[rng.usize(..words.len())]).copied(),
+            );
             let stopped = Sides::ALL.without(prefilter.candidates(&bytes));
             for (service, from_client) in stopped.iter() {
                 let answer = probe(service, Segment { bytes: &bytes, from_client, is_start: true });

@@ -52,7 +52,9 @@ fn version_begun(segment: &[u8]) -> usize {
 #[inline]
 fn may_hold_version(segment: &[u8]) -> bool {
     const BLOCK_BYTES: usize = 64;
-    let Some(last) = segment.len().checked_sub(BLOCK_BYTES + VERSION.len() - 1) else { return true };
+    let Some(last) = segment.len().checked_sub(BLOCK_BYTES + VERSION.len() - 1) else {
+        return true;
+    };
     with_wide_vectors(
         #[inline(always)]
         || {

@@ -31,11 +31,7 @@ impl Sip {
     pub const REGISTRATION: Registration = Registration {
         name: "sip",
         events: LOGINS,
-        tcp: Some(Tcp {
-            ports: PORTS,
-            probe: |segment| head::probe(segment.bytes),
-            ..Tcp::TEXT
-        }),
+        tcp: Some(Tcp { ports: PORTS, probe: |segment| head::probe(segment.bytes), ..Tcp::TEXT }),
         udp: Some(Udp {
             ports: PORTS,
             may_have: |at, byte| byte.is_ascii_alphabetic() || at == 3 && b" \t/".contains(&byte),

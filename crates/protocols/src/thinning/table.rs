@@ -99,7 +99,9 @@ impl Slot {
 
     fn ticks_left(self, now: Time, has_spare_room: bool) -> u32 {
         let life = match Phase::of(self.head & flag::PHASE) {
-            _ if self.has(flag::KNOWN) && (has_spare_room || self.age(now) < IDLE_TICKS) => u32::MAX,
+            _ if self.has(flag::KNOWN) && (has_spare_room || self.age(now) < IDLE_TICKS) => {
+                u32::MAX
+            }
             Phase::Awaited | Phase::AwaitedUnsummed => AWAITED_TICKS,
             phase if self.has(flag::CLOSED) && phase != Phase::Missed => CLOSED_TICKS,
             _ => IDLE_TICKS,
@@ -177,7 +179,12 @@ impl Table {
     #[inline(always)]
     fn slots(&self) -> &[Slot] {
         // SAFETY: a mapping is aligned to a page, and any bytes are a slot.
-        unsafe { std::slice::from_raw_parts(self.room.as_ptr().cast(), self.room.len() / size_of::<Slot>()) }
+        unsafe {
+            std::slice::from_raw_parts(
+                self.room.as_ptr().cast(),
+                self.room.len() / size_of::<Slot>(),
+            )
+        }
     }
 
     #[inline(always)]
@@ -415,7 +422,8 @@ mod tests {
 
     #[test]
     fn it_agrees_with_a_map_while_it_grows() {
-        let (mut table, mut map, mut rng) = (Table::new(1 << 24), HashMap::new(), fastrand::Rng::with_seed(1));
+        let (mut table, mut map, mut rng) =
+            (Table::new(1 << 24), HashMap::new(), fastrand::Rng::with_seed(1));
         for step in 0..400_000 {
             let nth = rng.u64(..60_000);
             let place = table.find(key(nth));
@@ -423,7 +431,9 @@ mod tests {
             assert!(nth % 2 == 0 || place.is_none() || table.may_be_watched(key(nth)));
             map.insert(nth, step);
             match place {
-                None => assert!(table.insert(key(nth), &seen(step), nth % 2 == 1, 0) == Loss::Harmless),
+                None => {
+                    assert!(table.insert(key(nth), &seen(step), nth % 2 == 1, 0) == Loss::Harmless)
+                }
                 Some(place) if rng.bool() => table.set(place, &seen(step), 0),
                 Some(place) => {
                     table.remove(place);
@@ -448,7 +458,8 @@ mod tests {
     fn a_flood_that_fills_it_pushes_out_itself() {
         let mut table = Table::new(4 * SEGMENT_BYTES);
         (0..2000).for_each(|nth| _ = table.insert(key(nth), &seen(1), false, 0));
-        (2000..200_000).for_each(|nth| _ = table.insert(key(nth), &Direction::awaited(0), true, SECOND));
+        (2000..200_000)
+            .for_each(|nth| _ = table.insert(key(nth), &Direction::awaited(0), true, SECOND));
         assert!((0..2000).all(|nth| table.find(key(nth)).is_some()));
         assert_eq!(table.segments.len(), 4);
     }

@@ -201,7 +201,8 @@ impl Tap {
         });
         let next_seq = &mut self.next_seq[usize::from(packet.src_port == CLIENT_PORT)];
         let seq = std::mem::replace(next_seq, *next_seq + packet.len);
-        let kept = thinner.thin(&Packet { seq, ..packet }).map_or(&[][..], |shipment| shipment.ranges);
+        let kept =
+            thinner.thin(&Packet { seq, ..packet }).map_or(&[][..], |shipment| shipment.ranges);
         assert!(
             kept.iter()
                 .all(|range| !range.is_empty() && range.end as usize <= packet.payload.len())
