@@ -161,9 +161,12 @@ impl Conversation {
         emit: Emit,
     ) {
         let mut joined = [0; PROBE_BYTES];
-        let filled = joined.iter_mut().zip(before.iter().chain(bytes));
-        let len = filled.map(|(place, &byte)| *place = byte).count();
-        let segment = Segment { bytes: &joined[..len], from_client, is_start: true };
+        let len = (before.len() + bytes.len()).min(PROBE_BYTES);
+        if !before.is_empty() {
+            joined.iter_mut().zip(before.iter().chain(bytes)).for_each(|(place, &byte)| *place = byte);
+        }
+        let start = if before.is_empty() { &bytes[..len] } else { &joined[..len] };
+        let segment = Segment { bytes: start, from_client, is_start: true };
         let is_unread = self.readers.iter().all(|each| each.left[usize::from(from_client)] == 0);
         let (mut wants_more, at_limit) = (false, if is_unread { Probe::YES } else { Probe::No });
         for (service, answer) in readers.probe(self.server_port, segment) {

@@ -70,6 +70,25 @@ pub(crate) fn is_blank(byte: u8) -> bool {
     matches!(byte, b' ' | b'\t'..=b'\r')
 }
 
+/// How many of the first bytes pass `test`, which must have no branches.
+#[inline(always)]
+pub(crate) fn run_of(bytes: &[u8], test: impl Fn(u8) -> bool) -> usize {
+    let (blocks, rest) = bytes.as_chunks::<16>();
+    for (nth, block) in blocks.iter().enumerate() {
+        let mut marks = [0u8; 16];
+        marks.iter_mut().zip(block).for_each(|(mark, &byte)| *mark = u8::from(!test(byte)).wrapping_neg());
+        if let marks @ 1.. = u128::from_le_bytes(marks) {
+            return nth * 16 + marks.trailing_zeros() as usize / 8;
+        }
+    }
+    blocks.len() * 16 + rest.iter().take_while(|&&byte| test(byte)).count()
+}
+
+#[inline(always)]
+pub(crate) fn is_graphic(byte: u8) -> bool {
+    byte.wrapping_sub(b'!') <= b'~' - b'!'
+}
+
 /// Whether `words` are in `text`, in either case.
 pub(crate) fn contains(text: &[u8], words: &str) -> bool {
     text.windows(words.len()).any(|window| window.eq_ignore_ascii_case(words.as_bytes()))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use seine_model::{EventData, EventKind, EventSet, Limits, Needs, Packet, Pattern, proto, tcp};
 
 use crate::patterns::{Error, Patterns};
-use crate::protocol::{Datagram, Segment};
+use crate::protocol::{Datagram, Segment, Udp};
 use crate::registry::Sides;
 use crate::signature::{Prefilter, probe};
 use crate::thinning::Kept;
@@ -217,30 +217,22 @@ impl Readers {
             kept.all();
             return true;
         }
-        let services = self.services_of_datagram(packet);
-        Service::for_each(
-            #[inline(always)]
-            |service| {
-                if let Some(udp) =
-                    service.registration().udp.as_ref().filter(|_| services.has(service))
-                {
-                    (udp.keep)(packet.payload, kept);
-                }
-            },
-        );
-        !services.is_empty()
+        let mut is_read = false;
+        self.for_each_of_datagram(packet, |_, udp| {
+            (udp.keep)(packet.payload, kept);
+            is_read = true;
+        });
+        is_read
     }
 
     /// Reads a UDP datagram as far as it needs no other. Says whether [`Self::related_datagram`]
     /// has more to read of it.
     pub fn datagram(&self, packet: &Packet, emit: &mut impl FnMut(Finding)) -> bool {
         let mut needs_others = false;
-        for service in self.services_of_datagram(packet).services() {
-            match service.registration().udp.as_ref().and_then(|udp| udp.read) {
-                Some(read) => read(packet.payload, &mut self.only_wanted(emit)),
-                None => needs_others = true,
-            }
-        }
+        self.for_each_of_datagram(packet, #[inline(always)] |_, udp| match udp.read {
+            Some(read) => read(packet.payload, &mut self.only_wanted(emit)),
+            None => needs_others = true,
+        });
         needs_others
     }
 
@@ -264,6 +256,15 @@ impl Readers {
     #[inline(always)]
     fn services_of_datagram(&self, packet: &Packet) -> Sides {
         let mut found = Sides::NONE;
+        self.for_each_of_datagram(packet, |service, _| found |= Sides::both(service));
+        found
+    }
+
+    /// Visits the protocols that read a UDP datagram.
+    #[inline(always)]
+    fn for_each_of_datagram(&self, packet: &Packet, mut visit: impl FnMut(Service, &'static Udp)) {
+        let marks = packet.payload.first_chunk().map_or(0, |&start| self.prefilter.marks(start));
+        let is_marked = marks & Prefilter::DATAGRAMS != 0;
         Service::for_each(
             #[inline(always)]
             |service| {
@@ -279,12 +280,12 @@ impl Readers {
                     to_port: is_listed(packet.dst_port),
                     wanted: self.wanted,
                 };
-                if self.services.has(service) && (udp.probe)(datagram) {
-                    found |= Sides::both(service);
+                let may_be_read = datagram.from_port | datagram.to_port | is_marked;
+                if may_be_read & self.services.has(service) && (udp.probe)(datagram) {
+                    visit(service, udp);
                 }
             },
         );
-        found
     }
 
     #[inline]

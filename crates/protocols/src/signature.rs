@@ -105,10 +105,9 @@ impl Prefilter {
             None => self.marks_of(bytes),
         };
         let sides = Sides(marks & Self::STREAMS);
-        if !(sides & WORDY).is_empty() && ends_word_badly(bytes) {
-            sides.without(WORDY)
-        } else {
-            sides
+        match bytes.first_chunk() {
+            Some(start) if !(sides & WORDY).is_empty() => sides.without(ruled_out_by_words(start)),
+            _ => sides,
         }
     }
 
@@ -129,15 +128,23 @@ impl Prefilter {
     }
 }
 
-/// Whether the first byte that is no part of a word is soon there, and is no white space.
+/// Those of [`WORDY`] that say no for what follows the first word. That is most, of any page's text.
 #[inline]
-fn ends_word_badly(bytes: &[u8]) -> bool {
+fn ruled_out_by_words(start: &[u8; 16]) -> Sides {
     const EACH: u128 = u128::MAX / 0xff;
-    let Some(&start) = bytes.first_chunk::<16>() else { return false };
-    let word = u128::from_le_bytes(start);
+    let bytes = u128::from_le_bytes(*start);
     // A borrow or a carry can only mark bytes after the first one that is marked.
-    let others = (word.wrapping_sub(EACH * 0x21) | word.wrapping_add(EACH) | word) & (EACH * 0x80);
-    start.get(others.trailing_zeros() as usize / 8).is_some_and(|byte| !byte.is_ascii_whitespace())
+    let not_graphic = (bytes.wrapping_sub(EACH * 0x21) | bytes.wrapping_add(EACH) | bytes) & (EACH * 0x80);
+    let word_bytes = not_graphic.trailing_zeros() as usize / 8;
+    let Some(&[end, next]) = start.get(word_bytes..word_bytes + 2) else { return Sides::NONE };
+    let only_if = |is_out: bool, sides: Sides| sides.0 * u64::from(is_out);
+    let (has_word, letter) = (word_bytes > 0, next.to_ascii_uppercase());
+    let may_be_keyword = matches!(letter, b'A' | b'C' | b'I' | b'L' | b'N' | b'O' | b'S');
+    Sides(
+        only_if(!end.is_ascii_whitespace(), WORDY)
+            | only_if(has_word & !matches!(end, b' ' | b'\t'), Sides::of(Service::Http, true))
+            | only_if(!may_be_keyword, Sides::both(Service::Imap)),
+    )
 }
 
 #[cfg(test)]
@@ -158,7 +165,7 @@ mod tests {
 
     #[test]
     fn it_stops_nothing_that_a_probe_may_know() {
-        let words = b"GET /| HTTP/1.1|a1| LOGIN |* OK |\r\n|\t| |\0|\0\0|\x01|\x0a8.0|\x7f|\xff|\x0b|USER|~~~~~~~~";
+        let words = b"GET /| HTTP/1.1|a1| LOGIN |* OK |* CAPABILITY | NO [AUTH| id (| STARTTLS | AUTHENTICATE |\r\n|\t| |\0|\0\0|\x01|\x0a8.0|\x7f|\xff|\x0b|USER|~~~~~~~~";
         let (words, mut rng) =
             (Vec::from_iter(words.split(|&byte| byte == b'|')), fastrand::Rng::with_seed(1));
         let prefilter = Prefilter::new(Sides::ALL);

@@ -15,8 +15,9 @@ pub(super) fn number_at(message: &[u8], at: usize) -> Option<u16> {
     message.get(at..)?.first_chunk().copied().map(u16::from_be_bytes)
 }
 
-/// Visits the labels of the first question. With a byte each, they fit in [`MAX_NAME_BYTES`].
-pub(super) fn walk_question(message: &[u8], mut visit: impl FnMut(&[u8])) -> Option<Question> {
+/// Visits the place and length of each label of the first question. With a byte each, they fit in [`MAX_NAME_BYTES`].
+#[inline(always)]
+pub(super) fn walk_question(message: &[u8], mut visit: impl FnMut(usize, usize)) -> Option<Question> {
     if number_at(message, 4)? == 0 {
         return None;
     }
@@ -28,7 +29,8 @@ pub(super) fn walk_question(message: &[u8], mut visit: impl FnMut(&[u8])) -> Opt
                 return Some(Question { name_end, labels, compressed: pointers > 0 });
             }
             len @ 1..64 if name_bytes + len + 1 < MAX_NAME_BYTES => {
-                visit(message.get(at + 1..at + 1 + len)?);
+                message.get(at + len)?;
+                visit(at + 1, len);
                 name_bytes += len + 1;
                 labels += 1;
                 at += len + 1;

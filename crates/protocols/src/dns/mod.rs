@@ -55,7 +55,7 @@ fn may_have(at: usize, byte: u8) -> bool {
 
 /// Off its port, DNS must differ from NetBIOS, whose names have one label.
 fn has_usual_question(message: &[u8]) -> bool {
-    walk_question(message, |_| {}).is_some_and(|Question { name_end, labels, .. }| {
+    walk_question(message, |_, _| {}).is_some_and(|Question { name_end, labels, .. }| {
         labels > 1 && number_at(message, name_end + 2) == Some(INTERNET_CLASS)
     })
 }
@@ -97,9 +97,10 @@ fn read(message: &[u8], emit: Emit) {
     }
     let is_query = kind == Some(EventKind::DnsQuery);
     let mut name = Name::new();
-    let question = walk_question(message, |label| name.push(label));
-    let name = if question.is_some() { name.finish() } else { &[] };
-    let (domain, registered_domain) = (last_two_labels(name), registered_domain(name));
+    let (question, name) = name.read(message).unzip();
+    let name = name.unwrap_or_default();
+    let domain = last_two_labels(name);
+    let registered_domain = registered_domain(name, domain);
     let data = match question {
         Some(question) if is_query => {
             let query_type = number_at(message, question.name_end).unwrap_or(0);
@@ -118,7 +119,7 @@ fn keep(message: &[u8], kept: &mut Kept) {
     if kind == Some(EventKind::DnsAnswered) {
         return kept.add(2..4);
     }
-    match walk_question(message, |_| {}) {
+    match walk_question(message, |_, _| {}) {
         Some(Question { name_end, compressed: false, .. }) => {
             let type_and_class_bytes = if kind == Some(EventKind::DnsQuery) { 4 } else { 0 };
             kept.add(2..6);

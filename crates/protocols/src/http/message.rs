@@ -94,6 +94,12 @@ impl Word {
     }
 }
 
+/// Whether a line among the headers that starts so can be empty, folded or a header that matters.
+#[inline]
+fn may_begin_known_line(byte: u8) -> bool {
+    byte <= b' ' || matches!(byte.to_ascii_lowercase(), b'a' | b'c' | b'p' | b't')
+}
+
 impl Messages {
     /// Reads to the end of the next head, and gives it. Call [`Self::begin_body`] if it has a body.
     pub fn next(&mut self, bytes: &mut &[u8], of_request: bool, key: PasswordKey) -> Option<Head> {
@@ -108,6 +114,15 @@ impl Messages {
                 }
                 (_, Line::Rest | Line::AfterSize(_)) if byte != b'\n' => {
                     *bytes = &bytes[memchr::memchr(b'\n', bytes).unwrap_or(bytes.len())..];
+                }
+                (Part::Headers, Line::Word) if self.word.len == 0 && !may_begin_known_line(byte) => {
+                    self.head.iter_mut().for_each(|head| head.end_value());
+                    self.line = Line::Rest;
+                }
+                (Part::Start, Line::Word) if !of_request && self.word.len == 0 && syntax::status(bytes).is_some() => {
+                    let status = syntax::status(bytes).unwrap_or_default();
+                    *bytes = &bytes[STATUS_BYTES..];
+                    self.line = self.begin_head(Head::of_response(status));
                 }
                 (Part::Headers, Line::Word)
                     if self.word.len > 0 && self.word.continue_name(bytes) => {}

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Probe;
-use crate::lines::{is_one_of, number};
+use crate::lines::{is_graphic, number, run_of};
 use crate::protocol::Segment;
 
 pub(super) const VERSION: &[u8] = b"HTTP/";
@@ -16,8 +16,7 @@ pub(super) const MAX_CHUNK_DIGITS: usize = 16;
 pub(super) const STALE: &[u8] = b"stale=true";
 pub(super) const STALE_NAME_BYTES: usize = "stale=".len();
 
-const METHODS: &str = "GET HEAD POST PUT DELETE CONNECT OPTIONS TRACE PATCH PROPFIND PROPPATCH \
-    MKCOL COPY MOVE LOCK UNLOCK REPORT SEARCH QUERY";
+const METHODS: [&str; 19] = ["GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "OPTIONS", "TRACE", "PATCH", "PROPFIND", "PROPPATCH", "MKCOL", "COPY", "MOVE", "LOCK", "UNLOCK", "REPORT", "SEARCH", "QUERY"];
 pub(super) const MAX_METHOD_BYTES: usize = "PROPPATCH".len();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +63,7 @@ pub(super) fn starts_target(byte: u8) -> bool {
 }
 
 pub(super) fn is_known_method(word: &[u8]) -> bool {
-    is_one_of(word, METHODS)
+    METHODS.iter().any(|method| word.eq_ignore_ascii_case(method.as_bytes()))
 }
 
 /// The status code, if `line` starts a response.
@@ -84,13 +83,11 @@ pub(super) fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe 
         return Probe::prefix(bytes, b"HTTP/1.");
     }
     let mut rest = bytes;
-    let mut take = |test: fn(u8) -> bool| {
-        let len = rest.iter().take_while(|&&byte| test(byte)).count();
-        rest.split_off(..len).unwrap_or_default()
-    };
-    take(is_line_end);
-    let method = take(|byte| byte.is_ascii_graphic());
-    let (blanks, target) = (take(is_blank), take(|byte| byte.is_ascii_graphic()));
+    let mut take = |run: fn(&[u8]) -> usize| rest.split_off(..run(rest)).unwrap_or_default();
+    take(|rest| rest.iter().take_while(|&&byte| is_line_end(byte)).count());
+    let method = take(|rest| run_of(rest, is_graphic));
+    let blanks = take(|rest| rest.iter().take_while(|&&byte| is_blank(byte)).count());
+    let target = take(|rest| run_of(rest, is_graphic));
     let has_version = Probe::prefix(rest.trim_ascii_start(), b"HTTP/1.");
     // Text often looks like a method in small letters and a path, but seldom at a stream's start.
     let may_be_method =

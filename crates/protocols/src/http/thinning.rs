@@ -11,6 +11,7 @@ use super::syntax::{
     Header, MAX_CHUNK_DIGITS, MAX_METHOD_BYTES, MAX_WORD_BYTES, STALE, STALE_NAME_BYTES,
     STATUS_BYTES, VERSION, is_blank, is_line_end, starts_target,
 };
+use crate::lines::run_of;
 use crate::pairs::for_each_pair;
 use crate::thinning::{Kept, is_control, run};
 
@@ -124,13 +125,15 @@ fn keep_line_after(segment: &[u8], line_end: usize, of_request: bool, kept: &mut
 
 /// Keeps the text of a line, the byte that ends it, and its line end.
 fn keep_line_from(segment: &[u8], start: usize, kept: &mut Kept) {
-    let text_bytes = run(&segment[start..], usize::MAX, |byte| byte != b'\n' && !is_control(byte));
+    let text_bytes = run_of(&segment[start..], |byte| (byte != b'\n') & !is_control(byte));
     kept.add(start..start + text_bytes + 1);
     keep_line_end_from(segment, start + text_bytes, kept);
 }
 
 fn keep_line_end_from(segment: &[u8], start: usize, kept: &mut Kept) {
-    if let Some(end) = memchr(b'\n', &segment[start..]).map(|end| start + end) {
+    let rest = &segment[start..];
+    let end = if rest.first() == Some(&b'\n') { Some(0) } else { memchr(b'\n', rest) };
+    if let Some(end) = end.map(|end| start + end) {
         kept.add(with_returns_before(segment, end)..end + 1);
     }
 }

@@ -7,7 +7,7 @@ use super::literal::{Literals, Piece};
 use super::{USEFUL_TEXT_BYTES, blames_credentials, is_verdict};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
-use crate::lines::{Lines, after, is_one_of, split_word};
+use crate::lines::{Lines, after, is_one_of, run_of, split_word};
 use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::{Probe, Service};
@@ -36,7 +36,7 @@ fn probe(Segment { bytes, from_client, .. }: Segment) -> Probe {
         true => &[" LOGIN ", " AUTHENTICATE ", " CAPABILITY ", " STARTTLS ", " NOOP ", " ID ("],
         false => &[" NO [AUTH"],
     };
-    match bytes.iter().position(|&byte| !is_tag_byte(byte)) {
+    match Some(run_of(bytes, is_tag_byte)).filter(|&end| end < bytes.len()) {
         None => Probe::More,
         Some(end) if bytes[end] != b'*' && !bytes[end].is_ascii_whitespace() => Probe::No,
         Some(0) if from_client => Probe::No,

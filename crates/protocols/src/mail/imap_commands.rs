@@ -65,9 +65,10 @@ pub(super) enum Form {
 }
 
 /// RFC 9051 keeps these out of tags.
+#[inline(always)]
 pub(super) fn is_tag_byte(byte: u8) -> bool {
-    byte.is_ascii_graphic()
-        && !matches!(byte, b'(' | b')' | b'{' | b'%' | b'*' | b'"' | b'\\' | b'+')
+    let is_special = (byte.wrapping_sub(b'(') <= b'+' - b'(') | (byte == b'{') | (byte == b'%') | (byte == b'"') | (byte == b'\\');
+    crate::lines::is_graphic(byte) & !is_special
 }
 
 impl Commands {
