@@ -163,7 +163,10 @@ impl Conversation {
         let mut joined = [0; PROBE_BYTES];
         let len = (before.len() + bytes.len()).min(PROBE_BYTES);
         if !before.is_empty() {
-            joined.iter_mut().zip(before.iter().chain(bytes)).for_each(|(place, &byte)| *place = byte);
+            joined
+                .iter_mut()
+                .zip(before.iter().chain(bytes))
+                .for_each(|(place, &byte)| *place = byte);
         }
         let start = if before.is_empty() { &bytes[..len] } else { &joined[..len] };
         let segment = Segment { bytes: start, from_client, is_start: true };

@@ -76,7 +76,10 @@ pub(crate) fn run_of(bytes: &[u8], test: impl Fn(u8) -> bool) -> usize {
     let (blocks, rest) = bytes.as_chunks::<16>();
     for (nth, block) in blocks.iter().enumerate() {
         let mut marks = [0u8; 16];
-        marks.iter_mut().zip(block).for_each(|(mark, &byte)| *mark = u8::from(!test(byte)).wrapping_neg());
+        marks
+            .iter_mut()
+            .zip(block)
+            .for_each(|(mark, &byte)| *mark = u8::from(!test(byte)).wrapping_neg());
         if let marks @ 1.. = u128::from_le_bytes(marks) {
             return nth * 16 + marks.trailing_zeros() as usize / 8;
         }

@@ -229,10 +229,14 @@ impl Readers {
     /// has more to read of it.
     pub fn datagram(&self, packet: &Packet, emit: &mut impl FnMut(Finding)) -> bool {
         let mut needs_others = false;
-        self.for_each_of_datagram(packet, #[inline(always)] |_, udp| match udp.read {
-            Some(read) => read(packet.payload, &mut self.only_wanted(emit)),
-            None => needs_others = true,
-        });
+        self.for_each_of_datagram(
+            packet,
+            #[inline(always)]
+            |_, udp| match udp.read {
+                Some(read) => read(packet.payload, &mut self.only_wanted(emit)),
+                None => needs_others = true,
+            },
+        );
         needs_others
     }
 

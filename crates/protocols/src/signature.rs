@@ -134,7 +134,8 @@ fn ruled_out_by_words(start: &[u8; 16]) -> Sides {
     const EACH: u128 = u128::MAX / 0xff;
     let bytes = u128::from_le_bytes(*start);
     // A borrow or a carry can only mark bytes after the first one that is marked.
-    let not_graphic = (bytes.wrapping_sub(EACH * 0x21) | bytes.wrapping_add(EACH) | bytes) & (EACH * 0x80);
+    let not_graphic =
+        (bytes.wrapping_sub(EACH * 0x21) | bytes.wrapping_add(EACH) | bytes) & (EACH * 0x80);
     let word_bytes = not_graphic.trailing_zeros() as usize / 8;
     let Some(&[end, next]) = start.get(word_bytes..word_bytes + 2) else { return Sides::NONE };
     let only_if = |is_out: bool, sides: Sides| sides.0 * u64::from(is_out);

@@ -17,7 +17,10 @@ pub(super) fn number_at(message: &[u8], at: usize) -> Option<u16> {
 
 /// Visits the place and length of each label of the first question. With a byte each, they fit in [`MAX_NAME_BYTES`].
 #[inline(always)]
-pub(super) fn walk_question(message: &[u8], mut visit: impl FnMut(usize, usize)) -> Option<Question> {
+pub(super) fn walk_question(
+    message: &[u8],
+    mut visit: impl FnMut(usize, usize),
+) -> Option<Question> {
     if number_at(message, 4)? == 0 {
         return None;
     }

@@ -27,7 +27,9 @@ impl Name {
         let question = walk_question(message, |at, label_bytes| {
             let place = &mut self.bytes[len..];
             match message[at..].first_chunk::<BLOCK_BYTES>() {
-                Some(block) if label_bytes <= BLOCK_BYTES => place[..BLOCK_BYTES].copy_from_slice(block),
+                Some(block) if label_bytes <= BLOCK_BYTES => {
+                    place[..BLOCK_BYTES].copy_from_slice(block)
+                }
                 _ => place[..label_bytes].copy_from_slice(&message[at..][..label_bytes]),
             }
             place[label_bytes] = b'.';
@@ -40,7 +42,11 @@ impl Name {
             let marks = block.iter().map(|&byte| u8::from((byte == b'.') | (byte == b'\\')));
             specials += usize::from(marks.sum::<u8>());
         }
-        let dotted = if specials == question.labels { &self.bytes[..len] } else { escape(message, &mut self.escaped) };
+        let dotted = if specials == question.labels {
+            &self.bytes[..len]
+        } else {
+            escape(message, &mut self.escaped)
+        };
         Some((question, &dotted[..dotted.len().saturating_sub(1)]))
     }
 }

@@ -115,11 +115,15 @@ impl Messages {
                 (_, Line::Rest | Line::AfterSize(_)) if byte != b'\n' => {
                     *bytes = &bytes[memchr::memchr(b'\n', bytes).unwrap_or(bytes.len())..];
                 }
-                (Part::Headers, Line::Word) if self.word.len == 0 && !may_begin_known_line(byte) => {
+                (Part::Headers, Line::Word)
+                    if self.word.len == 0 && !may_begin_known_line(byte) =>
+                {
                     self.head.iter_mut().for_each(|head| head.end_value());
                     self.line = Line::Rest;
                 }
-                (Part::Start, Line::Word) if !of_request && self.word.len == 0 && syntax::status(bytes).is_some() => {
+                (Part::Start, Line::Word)
+                    if !of_request && self.word.len == 0 && syntax::status(bytes).is_some() =>
+                {
                     let status = syntax::status(bytes).unwrap_or_default();
                     *bytes = &bytes[STATUS_BYTES..];
                     self.line = self.begin_head(Head::of_response(status));

@@ -67,7 +67,11 @@ pub(super) enum Form {
 /// RFC 9051 keeps these out of tags.
 #[inline(always)]
 pub(super) fn is_tag_byte(byte: u8) -> bool {
-    let is_special = (byte.wrapping_sub(b'(') <= b'+' - b'(') | (byte == b'{') | (byte == b'%') | (byte == b'"') | (byte == b'\\');
+    let is_special = (byte.wrapping_sub(b'(') <= b'+' - b'(')
+        | (byte == b'{')
+        | (byte == b'%')
+        | (byte == b'"')
+        | (byte == b'\\');
     crate::lines::is_graphic(byte) & !is_special
 }
 
