@@ -73,7 +73,8 @@ impl TapIngress {
         let told_at = if let Leaving::Stopped { at } = leaving { at } else { Duration::ZERO };
         let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
         let gives_up = is_stuck && (has_successor || !self.options.patient);
-        let is_level = self.writer.is_some() && self.settled.0 + SECOND >= time_now;
+        let recorded = self.recorder.as_ref().map_or(time_now, |recorder| recorder.cut_until());
+        let is_level = self.writer.is_some() && self.settled.0 + SECOND >= recorded;
         let ends = match leaving {
             Leaving::Displaced => false,
             Leaving::HandingOver => gives_up && self.spool.has_sibling,
