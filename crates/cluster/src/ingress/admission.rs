@@ -75,6 +75,31 @@ impl Permit<'_> {
         matches!(self.taken, Taken::All) || self.judge(intake, &{ *frame }, number, time)
     }
 
+    /// Gathers those to be accepted at the front, and shows `refused` the places of the others.
+    /// Their numbers follow `before`.
+    pub fn sift<'a, 'b>(
+        &mut self,
+        intake: &mut Intake,
+        frames: &'a mut [Frame<'b>],
+        before: u64,
+        mut refused: impl FnMut(usize),
+    ) -> &'a [Frame<'b>] {
+        if matches!(self.taken, Taken::All) {
+            return frames;
+        }
+        let mut taken = 0;
+        for place in 0..frames.len() {
+            let frame = frames[place];
+            if self.judge(intake, &frame, before + place as u64 + 1, frame.time) {
+                frames[taken] = frame;
+                taken += 1;
+            } else {
+                refused(place);
+            }
+        }
+        &frames[..taken]
+    }
+
     #[inline(never)]
     fn judge(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
         match &mut self.taken {

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use seine_capture::Frame;
 use seine_model::{SECOND, Time};
 
 use super::dating::Calibration;
@@ -152,6 +153,17 @@ impl TapClock {
         if self.outdated_since.take_if(|since| now - *since >= JUMP_SETTLES_IN).is_some() {
             self.correction = fitting;
         }
+    }
+
+    /// Gives frames their times, as far as their stamps tell no jump, and says how many have one.
+    pub fn date(&mut self, frames: &mut [Frame], possible: RangeInclusive<Time>) -> usize {
+        let (mut floor, ceiling) = possible.into_inner();
+        let dated = frames.iter_mut().map_while(|frame| {
+            floor = self.plain_time(frame.time, &(floor..=ceiling))?;
+            frame.time = floor;
+            Some(())
+        });
+        dated.count()
     }
 
     /// A frame's time if its stamp tells no jump. `possible` is from its source's time to now.

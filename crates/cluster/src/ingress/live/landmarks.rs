@@ -1,6 +1,7 @@
 //! Finds frames that a capture has seen only once, by which another can find its place.
 
 use foldhash::HashMap;
+use seine_capture::Frame;
 use seine_model::Time;
 
 use crate::message::tap::{Landmark, OVERLAP};
@@ -28,13 +29,17 @@ impl Landmarks {
         Self { highest_hash: u32::MAX, sightings: HashMap::default() }
     }
 
-    #[inline(always)]
-    pub fn follows(&self, hash: u32) -> bool {
-        hash <= self.highest_hash
+    /// The capture had read `before` frames before these.
+    pub fn note(&mut self, frames: &[Frame], hashes: &[u32], before: u64) {
+        for (place, &hash) in hashes.iter().enumerate() {
+            if hash <= self.highest_hash {
+                self.sight(hash, frames[place].time, before + place as u64 + 1);
+            }
+        }
     }
 
     #[inline(never)]
-    pub fn note(&mut self, hash: u32, time: Time, place: u64) {
+    fn sight(&mut self, hash: u32, time: Time, place: u64) {
         let recur = |last: &mut Sighting| {
             *last = Sighting { time, place, is_unique: last.time + OVERLAP < time };
         };
