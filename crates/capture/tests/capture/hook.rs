@@ -104,6 +104,9 @@ fn both_ways_give_the_same_frames_and_do_not_disturb_each_other() {
         let mut captures = [hooked(16 << 20), plain(16 << 20), hooked(16 << 20)];
         let mut sent = Vec::from_iter((0..600).map(|number| numbered(0, number)));
         sent.extend([vec![2; 14], ethernet(0x0800, &datagram(&[7; 60_000]))]);
+        // These fill one of the hook's shelves, or are just too long for it.
+        sent.extend((32_640..32_700).map(|len| ethernet(0x0800, &datagram(&vec![len as u8; len]))));
+        sent.extend((0..3_000).map(|number| vec![number as u8; 14]));
         let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
         let began = now();
         for end in [c"far", c"tap"] {

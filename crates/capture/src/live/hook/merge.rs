@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use seine_model::{SECOND, Time, prefetch};
 
-use super::pool::{FIRST_SLOT, Pool, SENT, Slot};
+use super::pool::{Pool, SENT, SHELF_BYTES, Slot};
 use crate::link;
 use crate::live::feed::{Found, LINE_BYTES, Ring};
 use crate::live::memory::BLOCK_BYTES;
@@ -62,11 +62,14 @@ pub struct Merge {
 unsafe impl Send for Merge {}
 
 impl Cursor {
-    fn enter(&mut self, pool: &Pool, place: u64) -> io::Result<()> {
-        self.data = pool.block(place).ok_or_else(malformed)?;
-        self.slot = self.data.wrapping_add(FIRST_SLOT).cast();
-        self.block = (place / BLOCK_BYTES as u64) as u32;
-        (0..PREFETCHED_SLOTS).step_by(4).for_each(|ahead| prefetch(self.slot.wrapping_sub(ahead)));
+    fn enter(&mut self, pool: &Pool, place: usize, bytes: usize) -> io::Result<()> {
+        self.data = pool.shelf(place, bytes).ok_or_else(malformed)?;
+        self.slot = self.data.wrapping_add(bytes - size_of::<Slot>()).cast();
+        self.block = (place / BLOCK_BYTES) as u32;
+        let has_next = !(place + bytes).is_multiple_of(BLOCK_BYTES);
+        for slot in [self.slot, self.slot.wrapping_byte_add(usize::from(has_next) * SHELF_BYTES)] {
+            (0..PREFETCHED_SLOTS).step_by(4).for_each(|ahead| prefetch(slot.wrapping_sub(ahead)));
+        }
         Ok(())
     }
 
@@ -74,13 +77,14 @@ impl Cursor {
     #[inline(always)]
     fn next_slot(&mut self, pool: &Pool, spent: &mut Vec<u32>) -> io::Result<Slot> {
         loop {
-            // SAFETY: it lies in its block, and the kernel wrote it before it counted the frame.
+            // SAFETY: it lies on its shelf, and the kernel wrote it before it counted the frame.
             let slot = unsafe { self.slot.read() };
             if slot.len != 0 {
                 return Ok(slot);
             }
-            spent.push(self.block);
-            self.enter(pool, slot.time)?;
+            let block = self.block;
+            self.enter(pool, slot.time as usize, slot.wire_len as usize)?;
+            spent.extend((block != self.block).then_some(block));
         }
     }
 
@@ -108,7 +112,7 @@ impl Merge {
         let cursor = |lane| {
             let (block, data, slot, found, due, shown) = Default::default();
             let mut cursor = Cursor { block, data, slot, found, due, shown };
-            cursor.enter(&pool, (lane * BLOCK_BYTES) as u64).map(|()| cursor)
+            cursor.enter(&pool, lane * BLOCK_BYTES, SHELF_BYTES).map(|()| cursor)
         };
         let cursors = (0..pool.lane_count).map(cursor).collect::<io::Result<_>>()?;
         let (ranks, origin, last, due, began, spent, freed) = Default::default();

@@ -2,8 +2,9 @@
 //!
 //! Each processor writes to a *lane* of its own, so no frame touches a line that another processor
 //! writes. A lane is a chain of blocks from one pool, so a single busy one can use all the memory.
-//! In a block, frames go up from the start, each on a new cache line, and their slots go down
-//! from the end. A *place* counts bytes from the start of the first block.
+//! A block is filled one *shelf* at a time. On a shelf, frames go up from the start, each on a new
+//! cache line, and their slots go down from the end. A *place* counts bytes from the start of the
+//! first block.
 
 use std::os::fd::OwnedFd;
 use std::sync::OnceLock;
@@ -16,6 +17,8 @@ use crate::live::memory::BLOCK_BYTES;
 
 /// The pool grows by so much at a time, since the kernel can take seconds to allocate all of it.
 const MOST_SEGMENT_BYTES: usize = 32 << 20;
+/// A shelf fits the first cache. A frame that is too long for one makes a whole block its shelf.
+pub const SHELF_BYTES: usize = 32 << 10;
 /// Ends the stack of free blocks. It also masks a block's number.
 pub const NO_BLOCK: u32 = (1 << 24) - 1;
 /// The bit of a slot's `len` that marks a frame which this machine sent.
@@ -45,11 +48,12 @@ pub struct Lane {
     /// The places of the next frame and its slot.
     pub data: AtomicU64,
     pub slot: AtomicU64,
+    pub shelf_end: AtomicU64,
     /// The program's room for the key of a look-up.
     pub key: AtomicU32,
 }
 
-/// One without a length ends its block, and has the place of the next block for a time.
+/// One without a length ends its shelf. Its `time` is the next one's place, and its `wire_len` the size.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Slot {
@@ -57,8 +61,6 @@ pub struct Slot {
     pub wire_len: u32,
     pub len: u32,
 }
-
-pub const FIRST_SLOT: usize = BLOCK_BYTES - size_of::<Slot>();
 
 pub struct Pool {
     pub control: Array,
@@ -92,8 +94,9 @@ impl Pool {
         let _ = pool.segments[0].set(first);
         pool.control().free.store(NO_BLOCK.into(), Relaxed);
         for (lane, start) in pool.lanes().iter().zip((0..).step_by(BLOCK_BYTES)) {
-            lane.data.store(start, Relaxed);
-            lane.slot.store(start + FIRST_SLOT as u64, Relaxed);
+            lane.data.store(start as u64, Relaxed);
+            lane.slot.store((start + SHELF_BYTES - size_of::<Slot>()) as u64, Relaxed);
+            lane.shelf_end.store((start + SHELF_BYTES) as u64, Relaxed);
         }
         Ok(pool)
     }
@@ -137,12 +140,12 @@ impl Pool {
         });
     }
 
-    /// `None` if there is no block at this place.
-    pub fn block(&self, place: u64) -> Option<*const u8> {
-        let (segment, at) =
-            (place as usize / self.segment_bytes, place as usize % self.segment_bytes);
+    /// `None` if there can be no shelf of this size at this place.
+    pub fn shelf(&self, place: usize, bytes: usize) -> Option<*const u8> {
+        let (segment, at) = (place / self.segment_bytes, place % self.segment_bytes);
         let memory = &self.segments.get(segment)?.get()?.memory;
-        at.is_multiple_of(BLOCK_BYTES).then(|| memory.as_ptr().wrapping_add(at))
+        let is_shelf = [SHELF_BYTES, BLOCK_BYTES].contains(&bytes) && at.is_multiple_of(bytes);
+        is_shelf.then(|| memory.as_ptr().wrapping_add(at))
     }
 
     pub fn control(&self) -> &Control {
