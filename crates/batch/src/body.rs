@@ -8,7 +8,7 @@
 //!
 //! Captured bytes outside the pieces cannot change an event, and are read back as `FILLER`.
 
-use seine_model::{Checksum, Packet, TcpHeader, proto, put_varint, tcp};
+use seine_model::{Body, Checksum, Packet, TcpHeader, proto, put_varint, tcp};
 use seine_protocols::{FILLER, Shipment};
 
 use crate::format::Fields;
@@ -34,7 +34,7 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
     if cut {
         put_varint(out, captured);
     }
-    if has_header(packet) {
+    if has_header(packet.proto, packet.fragment.is_some(), packet.len) {
         out.extend_from_slice(&[packet.ttl, checksum as u8 | if sum > 0 { HAS_SUM } else { 0 }]);
         out.extend_from_slice(&packet.ack().unwrap_or(0).to_le_bytes());
         if sum > 0 {
@@ -54,11 +54,9 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
 }
 
 #[inline(always)]
-fn has_header(packet: &Packet) -> bool {
+fn has_header(protocol: u8, is_fragment: bool, len: u32) -> bool {
     // In an IPv6 fragment, TCP may follow another header.
-    let may_be_tcp =
-        packet.proto == proto::TCP || packet.fragment.is_some() && packet.proto != proto::UDP;
-    may_be_tcp && packet.len > 0
+    (protocol == proto::TCP || is_fragment && protocol != proto::UDP) && len > 0
 }
 
 /// Where a checked payload is in its slice.
@@ -69,25 +67,29 @@ pub(crate) struct StoredPayload {
     at: usize,
 }
 
-/// Fills in `seq`, `len` and a stand-in for the payload, and checks and passes over the real one.
+/// Gives a body with a stand-in for the payload, and checks and passes over the real one.
 #[inline(always)]
-pub(crate) fn read(fields: &mut Fields, version: u8, packet: &mut Packet) -> Option<StoredPayload> {
-    if packet.proto == proto::TCP {
-        packet.seq = u32::from_le_bytes(fields.array()?);
+pub(crate) fn read(
+    fields: &mut Fields,
+    version: u8,
+    (protocol, flags, is_fragment): (u8, u8, bool),
+) -> Option<(Body<'static>, StoredPayload)> {
+    let mut body = Body::default();
+    if protocol == proto::TCP {
+        body.seq = u32::from_le_bytes(fields.array()?);
     }
-    packet.len = fields.varint()?;
+    body.len = fields.varint()?;
     let shape = fields.varint()?;
-    let captured = if shape & 1 == 1 { fields.varint()? } else { packet.len };
-    packet.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
-    if has_header(packet) && version > 1 {
+    let captured = if shape & 1 == 1 { fields.varint()? } else { body.len };
+    body.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
+    if has_header(protocol, is_fragment, body.len) && version > 1 {
         let [ttl, bits] = fields.array()?;
         let checksum = *[Checksum::Wrong, Checksum::Unknown, Checksum::Right]
             .get(usize::from(bits & !HAS_SUM))?;
         let ack = u32::from_le_bytes(fields.array()?);
         let sum = if bits & HAS_SUM != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-        let urgent =
-            if packet.flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-        (packet.ttl, packet.tcp_header) = (ttl, TcpHeader::Decoded { ack, urgent, checksum, sum });
+        let urgent = if flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
+        (body.ttl, body.tcp_header) = (ttl, TcpHeader::Decoded { ack, urgent, checksum, sum });
     }
     let payload = StoredPayload { captured, pieces: shape >> 1, at: fields.at };
     let mut end = 0;
@@ -95,7 +97,7 @@ pub(crate) fn read(fields: &mut Fields, version: u8, packet: &mut Packet) -> Opt
         let (skipped, bytes) = piece(fields)?;
         end += skipped + bytes.len();
     }
-    (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some(payload)
+    (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some((body, payload))
 }
 
 #[inline(always)]

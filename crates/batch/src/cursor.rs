@@ -1,39 +1,38 @@
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use seine_model::{Addr, Fragment, Packet, Stamp, Time};
+use seine_model::{Addr, Body, Fragment, Packet, Stamp, Time};
 
 use crate::body::{self, StoredPayload};
-use crate::format::{self, CLASSES, CLASSES_V1, Class, Ends, Fields, SliceError, extra, kind};
-use crate::repeats::{Id, Repeats, Sum};
+use crate::format::{self, CLASSES, CLASSES_V1, Class, Ends, Fields, SliceError, Sum, extra, kind};
 
 const PREFETCH_LINES: usize = 16;
 
 /// Reads one slice. It can stop at any frame and go on later.
 #[derive(Clone, Debug)]
 pub struct Cursor {
-    slice: Bytes,
-    version: u8,
-    place: Place,
+    pub(crate) slice: Bytes,
+    pub(crate) version: u8,
+    pub(crate) place: Place,
 }
 
 /// How far a cursor has read.
 #[derive(Clone, Copy, Debug)]
-pub struct Place {
+pub(crate) struct Place {
     /// Just past the stamp in `head`.
-    at: usize,
-    clock: Clock,
+    pub at: usize,
+    pub clock: Clock,
     /// Where the last packet's tuple is.
-    tuple_at: usize,
+    pub tuple_at: usize,
     /// Whether there is a frame at `clock`.
-    head: Result<bool, SliceError>,
+    pub head: Result<bool, SliceError>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Clock {
-    time: Time,
-    tick_ns: u64,
-    tie: u32,
+pub(crate) struct Clock {
+    pub time: Time,
+    pub tick_ns: u64,
+    pub tie: u32,
 }
 
 /// One frame. It borrows nothing, so a reader can decode ahead of what it applies.
@@ -43,17 +42,8 @@ pub struct Record {
     pub packet: Packet<'static>,
     /// If not, only `packet.stamp` has a meaning.
     pub has_packet: bool,
-    pub(crate) id: Id,
-    payload: StoredPayload,
+    pub(crate) payload: StoredPayload,
     pub(crate) ends: Ends,
-}
-
-impl Place {
-    /// The next frame's stamp, or at the slice's end the last one's, with source 0.
-    #[inline]
-    pub fn stamp(&self) -> Stamp {
-        self.clock.stamp()
-    }
 }
 
 impl Record {
@@ -61,14 +51,6 @@ impl Record {
     #[inline]
     pub fn sum(&self) -> Sum {
         Sum::of(self.ends, self.packet.stamp)
-    }
-
-    #[inline(always)]
-    fn set_class(&mut self, class: &Class, kind: u8, tuple_at: usize) {
-        (self.packet.proto, self.packet.flags, self.packet.len) =
-            (class.proto, class.flags, class.has_data.into());
-        let (id, is_bare) = (Id::of(kind | kind::REPEATED, tuple_at), kind & kind::BODY == 0);
-        self.id = select_unpredictable(class.repeats & is_bare, id, Id::default());
     }
 }
 
@@ -84,16 +66,6 @@ impl Cursor {
         };
         let version = slice.first().copied().unwrap_or(format::VERSION);
         Self { place: Place { at: fields.at, clock, tuple_at: 0, head }, version, slice }
-    }
-
-    #[inline]
-    pub fn place(&self) -> Place {
-        self.place
-    }
-
-    /// Goes back to one of its own places.
-    pub fn rewind(&mut self, place: Place) {
-        self.place = place;
     }
 
     /// Starts loading the next frames.
@@ -130,40 +102,6 @@ impl Cursor {
         head.map(drop)
     }
 
-    /// The short cut for a packet that is no more than its tuple and its class, as most are. It
-    /// reads what [`read`](Self::read) would, or else nothing. `take` is compiled for each family.
-    #[inline(always)]
-    pub fn read_bare(&mut self, take: impl FnOnce(&Record)) -> bool {
-        match self.slice.get(self.place.at) {
-            Some(&kind) if kind & kind::WIDE == 0 => self.read_bare_as::<false>(kind, take),
-            Some(&kind) => self.read_bare_as::<true>(kind, take),
-            None => None,
-        }
-        .is_some()
-    }
-
-    #[inline(always)]
-    fn read_bare_as<const WIDE: bool>(
-        &mut self,
-        kind: u8,
-        take: impl FnOnce(&Record),
-    ) -> Option<()> {
-        let Place { at, clock, mut tuple_at, head } = self.place;
-        let class = CLASSES.get(usize::from(kind & (kind::CLASS | kind::BODY)))?;
-        (head == Ok(true) && self.version > 1 && kind != kind::NO_PACKET).then_some(())?;
-        let mut fields = Fields { data: &self.slice, at: at + 1 };
-        let packet = Packet { stamp: clock.stamp(), is_header_only: true, ..Packet::default() };
-        let mut record = Record { packet, has_packet: true, ..Record::default() };
-        read_tuple_as::<WIDE>(&mut fields, &mut tuple_at, kind, &mut record.packet)?;
-        let stamp = u64::from_le_bytes(*self.slice.get(fields.at..)?.first_chunk()?);
-        let (clock, width) = clock.after_common_stamp(stamp)?;
-        record.ends = Ends::of(Some(&record.packet));
-        record.set_class(class, kind, tuple_at);
-        self.place = Place { at: fields.at + width, clock, tuple_at, head };
-        take(&record);
-        Some(())
-    }
-
     /// The same as `read`, and gives the record's kind and its bytes after the tuple.
     pub(crate) fn read_with_tail(
         &mut self,
@@ -183,45 +121,6 @@ impl Cursor {
         Ok((kind, &self.slice[head.at..whole.at]))
     }
 
-    /// Passes over the expected repeats that come next and before `end`, and adds them to `sum`. It
-    /// leaves the slice's last frame, and any before a rare form of stamp, to [`read`](Self::read).
-    #[inline(always)]
-    pub fn pass_repeats(&mut self, repeats: &mut Repeats, end: Time, sum: &mut Sum) {
-        if self.slice.get(self.place.at).is_some_and(|&kind| may_repeat(kind)) {
-            self.pass_some_repeats(repeats, end, sum);
-        }
-    }
-
-    /// Out of line, so that its loop has all the registers.
-    #[inline(never)]
-    fn pass_some_repeats(&mut self, repeats: &mut Repeats, end: Time, sum: &mut Sum) {
-        let Place { mut at, mut clock, mut tuple_at, .. } = self.place;
-        let (data, mut passed) = (&self.slice[..], *sum);
-        let Some(last_word) = data.len().checked_sub(8).filter(|_| self.place.head == Ok(true))
-        else {
-            return;
-        };
-        while at <= last_word
-            && clock.time < end
-            && let Some(&word) = data[at..].first_chunk::<8>()
-            && may_repeat(word[0])
-        {
-            seine_model::prefetch(data.as_ptr().wrapping_add(at + 768));
-            let word = u64::from_le_bytes(word);
-            let (kind, distance) = (word as u8, (word >> 8) as u16);
-            let (earlier, stamp_at, stamp) = select_unpredictable(
-                kind & kind::SAME != 0,
-                (tuple_at, at + 1, word >> 8),
-                ((at + 1).wrapping_sub(distance.into()), at + 3, word >> 24),
-            );
-            let Some((next, width)) = clock.after_common_stamp(stamp) else { break };
-            let Some(repeat) = repeats.note(Id::of(kind, earlier), clock.stamp()) else { break };
-            passed += repeat;
-            (at, clock, tuple_at) = (stamp_at + width, next, earlier);
-        }
-        (self.place, *sum) = (Place { at, clock, tuple_at, head: Ok(true) }, passed);
-    }
-
     /// The payload of a record that this cursor read.
     #[inline]
     pub fn payload<'a>(&'a self, record: &Record, scratch: &'a mut Vec<u8>) -> &'a [u8] {
@@ -237,7 +136,7 @@ impl Clock {
 
     /// Moves to the next record's stamp, and says whether there is one.
     #[inline(always)]
-    fn advance(&mut self, fields: &mut Fields) -> Option<bool> {
+    pub fn advance(&mut self, fields: &mut Fields) -> Option<bool> {
         let word = fields.peek();
         if fields.at == fields.data.len() {
             return Some(false);
@@ -263,13 +162,10 @@ impl Clock {
     #[inline(always)]
     fn after_common_stamp(self, word: u64) -> Option<(Self, usize)> {
         let (time, width) = self.after_ticks(word)?;
-        match word as u32 >> 2 & 3 {
-            format::LONG_TIE => {
-                let tie = (word >> (8 * width)) as u8;
-                (tie < 0x80).then_some((Self { time, tie: tie.into(), ..self }, width + 1))
-            }
-            tie => Some((Self { time, tie, ..self }, width)),
-        }
+        let (short, long) = (word as u32 >> 2 & 3, u32::from((word >> (8 * width)) as u8));
+        let is_long = short == format::LONG_TIE;
+        let tie = select_unpredictable(is_long, long, short);
+        (tie < 0x80).then_some((Self { time, tie, ..self }, width + usize::from(is_long)))
     }
 
     /// The time after a short stamp, and its width without a long tie.
@@ -280,11 +176,6 @@ impl Clock {
         let ticks = (word as u32 & MASKS.get(extra_bytes)?) >> 4;
         Some((self.time.checked_add(u64::from(ticks) * self.tick_ns)?, 2 + extra_bytes))
     }
-}
-
-#[inline(always)]
-fn may_repeat(kind: u8) -> bool {
-    kind & (kind::REPEATED | kind::BODY) == kind::REPEATED
 }
 
 #[inline(always)]
@@ -305,45 +196,43 @@ fn read_record(
     let (class, has_body) = (kind & kind::CLASS, kind & kind::BODY != 0);
     packet.is_header_only = !has_body;
     match if version == 1 { &CLASSES_V1 } else { &CLASSES }.get(usize::from(class)) {
-        Some(common) => record.set_class(common, kind, *tuple_at),
+        Some(&Class { proto, flags, has_data }) => {
+            (packet.proto, packet.flags, packet.len) = (proto, flags, has_data.into())
+        }
         None => [packet.proto, packet.flags] = fields.array()?,
     }
-    let packet = &mut record.packet;
     if class == kind::WITH_EXTRAS {
         read_extras(fields, packet)?;
     }
     if has_body {
-        record.payload = body::read(fields, version, packet)?;
+        let (seq, len, ttl, tcp_header, payload);
+        (Body { seq, len, ttl, tcp_header, payload }, record.payload) =
+            body::read(fields, version, (packet.proto, packet.flags, packet.fragment.is_some()))?;
+        *packet = Packet { seq, len, ttl, tcp_header, payload, ..*packet };
     }
     Some(())
 }
 
+/// Passes over a tuple or its distance, and moves `at` to where the tuple is.
 #[inline(always)]
-fn read_tuple(fields: &mut Fields, at: &mut usize, kind: u8, packet: &mut Packet) -> Option<()> {
-    match kind & kind::WIDE {
-        0 => read_tuple_as::<false>(fields, at, kind, packet),
-        _ => read_tuple_as::<true>(fields, at, kind, packet),
-    }
+pub(crate) fn find_tuple(fields: &mut Fields, at: &mut usize, kind: u8) -> Option<()> {
+    let [repeated, same, wide] =
+        [kind::REPEATED, kind::SAME, kind::WIDE].map(|bit| kind & bit != 0);
+    let tuple_bytes =
+        select_unpredictable(wide, format::WIDE_TUPLE_BYTES, format::NARROW_TUPLE_BYTES);
+    let distance = select_unpredictable(repeated, usize::from(fields.peek() as u16), 0);
+    *at = select_unpredictable(same, *at, fields.at.wrapping_sub(distance));
+    fields.bytes(select_unpredictable(repeated, 2 * usize::from(!same), tuple_bytes)).map(drop)
 }
 
 #[inline(always)]
-fn read_tuple_as<const WIDE: bool>(
-    fields: &mut Fields,
-    at: &mut usize,
-    kind: u8,
-    packet: &mut Packet,
-) -> Option<()> {
-    let [repeated, same] = [kind::REPEATED, kind::SAME].map(|bit| kind & bit != 0);
-    let tuple_bytes = if WIDE { format::WIDE_TUPLE_BYTES } else { format::NARROW_TUPLE_BYTES };
-    let distance = select_unpredictable(repeated, usize::from(fields.peek() as u16), 0);
-    *at = select_unpredictable(same, *at, fields.at.wrapping_sub(distance));
+fn read_tuple(fields: &mut Fields, at: &mut usize, kind: u8, packet: &mut Packet) -> Option<()> {
+    find_tuple(fields, at, kind)?;
     let tuple = fields.data.get(*at..)?;
-    fields.bytes(select_unpredictable(repeated, 2 * usize::from(!same), tuple_bytes))?;
-
     // Indexing by direction avoids a branch that would be mispredicted half the time.
     let sender = usize::from(kind & kind::REVERSED != 0);
     let ports: &[u8; 4];
-    if WIDE {
+    if kind & kind::WIDE != 0 {
         let tuple: &[u8; format::WIDE_TUPLE_BYTES] = tuple.first_chunk()?;
         let end = |side: usize| Addr(u128::from_le_bytes(tuple.as_chunks().0[side]));
         (packet.src, packet.dst, ports) = (end(sender), end(1 - sender), tuple.last_chunk()?);

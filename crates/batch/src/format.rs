@@ -63,13 +63,11 @@ pub(crate) struct Class {
     pub flags: u8,
     /// In a TCP segment without a body.
     pub has_data: bool,
-    /// Whether, without a body, a second one only keeps its flow alive.
-    pub repeats: bool,
 }
 
 impl Class {
     pub const fn new(proto: u8, flags: u8, has_data: bool) -> Self {
-        Self { proto, flags, has_data, repeats: proto == proto::UDP || flags == tcp::ACK }
+        Self { proto, flags, has_data }
     }
 }
 
@@ -133,6 +131,29 @@ impl Ends {
     pub fn checksum(self, stamp: Stamp) -> u64 {
         let ends = self.0.wrapping_add(u64::from(stamp.tie) << 1);
         folded_multiply(stamp.time ^ GOLDEN_RATIO, ends ^ !GOLDEN_RATIO)
+    }
+}
+
+/// A count of frames, and the wrapping sum of their checksums.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sum {
+    pub frames: u64,
+    pub checksum: u64,
+}
+
+impl Sum {
+    #[inline(always)]
+    pub(crate) fn of(ends: Ends, stamp: Stamp) -> Self {
+        Self { frames: 1, checksum: ends.checksum(stamp) }
+    }
+}
+
+impl std::ops::AddAssign for Sum {
+    #[inline(always)]
+    fn add_assign(&mut self, more: Self) {
+        // A checkpoint can start the count anywhere.
+        self.frames = self.frames.wrapping_add(more.frames);
+        self.checksum = self.checksum.wrapping_add(more.checksum);
     }
 }
 

@@ -1,8 +1,11 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use seine_batch::{Batch, Cursor, Encoder, Record, Repeats, Sharder, SliceError, Sum};
-use seine_model::{Addr, EventKind, Fragment, Needs, Packet, SECOND, Stamp, TcpHeader, proto, tcp};
+use seine_batch::{Batch, Cursor, Encoder, Record, Sharder, SliceError, Sum, Unpacked};
+use seine_model::{
+    Addr, Bodies, Body, Endpoints, EventKind, Fragment, Needs, Packet, SECOND, Stamp, TcpHeader,
+    mark, proto, tcp,
+};
 use seine_protocols::{FILLER, Thinner};
 
 /// A frame that owns its payload.
@@ -29,17 +32,19 @@ fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
     batch
 }
 
-/// Passing over repeats must give the same sum or error, and end each run at a packet like its first.
+/// Unpacking into bursts must give the same packets and sum, or the same error.
 fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
-    let (read, passed) = (read_each(slice), pass_repeats(slice));
-    assert_eq!(read.as_ref().map(|(_, sum)| sum), passed.as_ref().map(|(_, sum)| sum));
+    let read = read_each(slice);
+    let packets = read.clone().map(|(mut frames, sum)| {
+        frames.retain(|frame| frame.packet.is_some());
+        // Only damage leaves a fragment without a body, and it gets an empty one.
+        for (packet, _) in frames.iter_mut().filter_map(|frame| frame.packet.as_mut()) {
+            packet.is_header_only &= packet.fragment.is_none();
+        }
+        (frames, sum)
+    });
+    [1, 1000, u64::MAX].into_iter().for_each(|span| assert_eq!(unpack(slice, span), packets));
     let (frames, sum) = read?;
-    for (first, last) in passed?.0 {
-        let mut then = frames.iter().filter(|frame| frame.stamp.time == last);
-        assert!(then.any(|Frame { stamp, packet }| {
-            *packet == Some((Packet { stamp: *stamp, ..first }, Vec::new()))
-        }));
-    }
     *checksum = checksum.wrapping_add(sum.checksum);
     Ok(frames)
 }
@@ -60,36 +65,45 @@ fn read_each(slice: &[u8]) -> Result<(Vec<Frame>, Sum), SliceError> {
     Ok((frames, sum))
 }
 
-/// A packet, and the time of its last repeat.
-type Run = (Packet<'static>, u64);
-
-fn pass_repeats(slice: &[u8]) -> Result<(Vec<Run>, Sum), SliceError> {
-    let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
-    let (mut repeats, mut record, mut sum) =
-        (Repeats::default(), Record::default(), Sum::default());
-    let mut firsts = Vec::new();
-    while !cursor.is_empty() {
-        let (mut short_cut, mut bare) = (cursor.clone(), None);
-        assert_eq!(short_cut.read_bare(|record| bare = Some(*record)), bare.is_some());
-        if bare.is_some() {
-            cursor.read(&mut record).unwrap();
-            assert_eq!(
-                format!("{:?}", (bare, short_cut.place())),
-                format!("{:?}", (Some(record), cursor.place()))
-            );
-        } else {
-            assert_eq!(format!("{:?}", short_cut.place()), format!("{:?}", cursor.place()));
-            cursor.read(&mut record)?;
+/// The packets of a slice, from bursts of at most `span`.
+fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
+    let (mut cursor, mut unpacked) =
+        (Cursor::new(Bytes::copy_from_slice(slice)), Unpacked::default());
+    let (mut frames, mut sum, mut scratch) = (Vec::new(), Sum::default(), Vec::new());
+    while let Some(first) = cursor.peek()? {
+        sum += unpacked.read(&mut cursor, 0, first.time.saturating_add(span))?;
+        let Unpacked { burst, bodies, .. } = &unpacked;
+        for (arrival, at) in burst.arrivals.iter().zip(0..) {
+            let series = burst.series[arrival.series as usize];
+            assert!(series.last >= arrival.time && series.marks & arrival.marks == arrival.marks);
+            let mut ends @ Endpoints { client, server, client_port, server_port, .. } =
+                burst.ends(arrival.series);
+            assert!((client, client_port) <= (server, server_port));
+            if arrival.has(mark::FROM_HIGH) {
+                (ends.client, ends.client_port, ends.server, ends.server_port) =
+                    (server, server_port, client, client_port);
+            }
+            let (body, payload) = match arrival.has(mark::BODY) {
+                true => (
+                    *bodies.sketch(arrival.detail),
+                    bodies.payload(arrival.detail, &mut scratch).to_vec(),
+                ),
+                false => (Body { len: arrival.detail, ..Body::default() }, Vec::new()),
+            };
+            let fragment = burst.fragments.iter().find(|part| part.0 == at).map(|part| part.1);
+            let packet = Packet { fragment, ..arrival.packet(&ends, &body) };
+            let tcp_header = match packet.tcp_header {
+                TcpHeader::Decoded { ack, urgent, checksum, sum } => {
+                    TcpHeader::Decoded { ack, urgent, checksum, sum }
+                }
+                _ => TcpHeader::default(),
+            };
+            let header = Packet { payload: &[], tcp_header, ..packet };
+            frames.push(Frame { stamp: arrival.stamp(), packet: Some((header, payload)) });
         }
-        sum += record.sum();
-        if let Ok(number) = firsts.len().try_into() {
-            repeats.expect(number, &record, true);
-            firsts.push(record.packet);
-        }
-        cursor.pass_repeats(&mut repeats, u64::MAX, &mut sum);
+        unpacked.clear();
     }
-    let runs = (0..=u8::MAX).zip(firsts);
-    Ok((runs.filter_map(|(number, first)| Some((first, repeats.forget(number)?))).collect(), sum))
+    Ok((frames, sum))
 }
 
 /// What a worker is promised.

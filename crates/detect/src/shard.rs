@@ -2,30 +2,23 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seine_batch::{Cursor, Repeats, SliceError, Sum};
+use seine_batch::{Cursor, SliceError, Sum, Unpacked};
 use seine_flow::Flows;
-use seine_model::{Event, EventKind, Time, prefetch_whole};
+use seine_model::{Event, Time, prefetch_whole};
 use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::blindness::BlindSpots;
-use crate::lane::{Lane, LaneReader, Run, Stored};
-use crate::tournament::Tournament;
+use crate::lane::Lane;
 use crate::{Conversations, Detector, Grouper, Loss, Ranking};
 
 /// Version 1 had no blind spots, and version 2 did not know their sources.
 const VERSION: u8 = 3;
 
-/// Buffers that stay in the cache from one shard to the next.
-#[derive(Default)]
-struct Scratch {
-    /// By lane.
-    readers: Vec<LaneReader>,
-    repeats: Box<Repeats>,
-    payload: Vec<u8>,
-}
+/// A burst of about this many packets, and its flows, stay in the cache.
+const BURST_PACKETS: u64 = 2048;
 
-thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
+thread_local!(static UNPACKED: RefCell<Unpacked> = RefCell::default());
 
 /// The flows and local rule state of one share of all address pairs.
 pub struct Shard {
@@ -34,6 +27,8 @@ pub struct Shard {
     blind: BlindSpots,
     rules: Local,
     applied: Sum,
+    /// The packet time in which a burst lately came together. It changes speed only.
+    pace: Time,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +64,14 @@ impl Shard {
     pub fn new(detector: Arc<Detector>, secret: u64) -> Self {
         let rules = Local::new(detector.program().clone(), secret);
         let blind = BlindSpots::new(Grouper::key_of(secret));
-        Self { detector, flows: Flows::new(secret), blind, rules, applied: Sum::default() }
+        Self {
+            detector,
+            flows: Flows::new(secret),
+            blind,
+            rules,
+            applied: Sum::default(),
+            pace: Time::MAX,
+        }
     }
 
     /// Takes the parts of these that lie in `span`, which must be run next.
@@ -109,71 +111,35 @@ impl Shard {
         lanes.iter().filter_map(|lane| lane.slices.front()).for_each(prefetch_whole);
         self.flows.prefetch_roots();
         lanes.iter().filter_map(|lane| lane.slices.front()).for_each(Cursor::prefetch);
-        self.flows.prefetch_timers(span.end);
-        if lanes.iter().any(|lane| !lane.slices.is_empty()) {
-            SCRATCH.with_borrow_mut(|scratch| self.apply_frames(scratch, lanes, &span, out))?;
-        }
-        let Self { detector, flows, blind, rules, .. } = self;
-        let limits = &detector.needs().limits;
+        self.flows.prefetch_timers();
+        let Self { detector, flows, blind, rules, applied, pace } = self;
+        let (config, limits) = (&detector.config, &detector.needs().limits);
         let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.event(event, out));
-        flows.advance(&detector.config, span.end, emit);
+        let mut start = span.start;
+        while let Some(first) = next_time(lanes, start)?.filter(|&first| first < span.end) {
+            let until = span.end.min(first.saturating_add(config.longest_burst().min(*pace)));
+            let packets = UNPACKED.with_borrow_mut(|unpacked| {
+                let packets = unpack(lanes, first..until, unpacked).map(|sum| {
+                    *applied += sum;
+                    flows.burst(
+                        config,
+                        (&mut unpacked.burst, &unpacked.bodies),
+                        first..until,
+                        emit,
+                    );
+                    sum.frames
+                });
+                unpacked.clear();
+                packets
+            })?;
+            if packets > BURST_PACKETS || until < span.end {
+                *pace = ((until - first) * BURST_PACKETS / packets.max(1)).max(1);
+            }
+            start = until;
+        }
+        flows.advance(config, span.end, emit);
         self.blind.advance(span.end);
         self.rules.expire(span.end);
-        Ok(())
-    }
-
-    #[inline(never)]
-    fn apply_frames(
-        &mut self,
-        Scratch { readers, repeats, payload }: &mut Scratch,
-        lanes: &mut [Lane],
-        span: &Range<Time>,
-        out: &mut impl Updates,
-    ) -> Result<(), SliceError> {
-        let Self { detector, flows, blind, rules, applied } = self;
-        let (config, limits) = (&detector.config, &detector.needs().limits);
-        readers.resize_with(readers.len().max(lanes.len()), LaneReader::default);
-        let readers = &mut readers[..lanes.len()];
-        let mut repeats = (!config.wants(EventKind::Packet)).then_some(&mut **repeats);
-        let mut merge = Tournament::new(lanes.len());
-        for (index, (reader, lane)) in readers.iter_mut().zip(&mut *lanes).enumerate() {
-            lane.skip_to(span.start)?;
-            reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
-            merge.set(index, reader.next_stamp());
-        }
-        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.event(event, out));
-        let is_alone = readers.iter().filter_map(LaneReader::next_stamp).count() == 1;
-        while let Some(index) = merge.first() {
-            let (reader, lane) = (&mut readers[index], &mut lanes[index]);
-            let taken = reader.take_runs(
-                #[inline(always)]
-                |run, records| {
-                    let rest = Stored { run, records, lane, scratch: payload };
-                    let steady_until = flows.lazy_packet(config, &run.head, rest, emit);
-                    (!is_alone | (steady_until < span.end)).then_some(steady_until)
-                },
-            );
-            let Some((steady_until, Run { head, .. })) = taken else {
-                *applied += reader.finish(flows, config);
-                reader.read_ahead(lane, span.end, flows, repeats.as_deref_mut())?;
-                merge.set(index, reader.next_stamp());
-                continue;
-            };
-            // A fragment does not show its ports, so it may belong to any flow.
-            let (now, flow) = (head.stamp, (!head.is_fragment).then_some(head.hash()));
-            merge.set(index, reader.next_stamp());
-            if steady_until < span.end
-                && readers.iter().any(|reader| reader.may_have_passed_over(flow, steady_until))
-            {
-                // For the rest of the span, so that no traffic makes it read a frame thrice.
-                repeats = None;
-                for (index, (reader, lane)) in readers.iter_mut().zip(&mut *lanes).enumerate() {
-                    *applied += reader.rewind(lane, now, flows, config)?;
-                    reader.read_ahead(lane, span.end, flows, None)?;
-                    merge.set(index, reader.next_stamp());
-                }
-            }
-        }
         Ok(())
     }
 
@@ -239,6 +205,27 @@ impl Shard {
         let (flows, rules) =
             bytes.split_at_checked(flow_bytes as usize).ok_or(ShardError::Malformed)?;
         let rules = Local::load(detector.program().clone(), secret, rules)?;
-        Ok(Self { detector, flows: Flows::load(flows)?, blind, rules, applied })
+        let flows = Flows::load(flows, &detector.needs().limits)?;
+        Ok(Self { detector, flows, blind, rules, applied, pace: Time::MAX })
     }
+}
+
+/// The time of the first frame from `start` on.
+fn next_time(lanes: &mut [Lane], start: Time) -> Result<Option<Time>, SliceError> {
+    let mut next = None;
+    for lane in lanes {
+        next = next.into_iter().chain(lane.skip_to(start)?).min();
+    }
+    Ok(next)
+}
+
+/// Reads the lanes in the order of their ranks.
+fn unpack(lanes: &mut [Lane], span: Range<Time>, into: &mut Unpacked) -> Result<Sum, SliceError> {
+    let mut ranked = Vec::from_iter(lanes.iter_mut().filter(|lane| !lane.slices.is_empty()));
+    ranked.sort_by_key(|lane| lane.rank);
+    let mut sum = Sum::default();
+    for lane in ranked {
+        sum += lane.read(span.clone(), into)?;
+    }
+    Ok(sum)
 }

@@ -156,7 +156,7 @@ impl Trace {
         let emit = &mut |event: &Event| rules.event(event, &mut alerts);
         self.packets.sort_by_key(|packet| packet.stamp);
         for packet in &self.packets {
-            flows.packet(&config, packet, flows.prefetch(packet), emit);
+            flows.packet(&config, packet, emit);
         }
         flows.advance(&config, self.packets.last().unwrap().stamp.time + SECOND + 1, emit);
         let mut named = Vec::from_iter(alerts.iter().map(|a| format!("{} {}", a.rule, a.subject)));

@@ -93,7 +93,7 @@ fn compare_on(packets: &[Packet], slice_frames: usize, rng: &mut fastrand::Rng) 
         let emit = &mut |event: &Event| rules.event(event, &mut expected);
         let due = rest.split_off(..rest.partition_point(|packet| packet.stamp.time < end));
         for packet in due.unwrap() {
-            flows.packet(&config, packet, flows.prefetch(packet), emit);
+            flows.packet(&config, packet, emit);
         }
         flows.advance(&config, end, emit);
         assert_eq!((got, shard.flow_counts()), (expected, flows.counts()), "seed {seed} at {end}");

@@ -1,5 +1,7 @@
-use seine_model::{EventKind, EventSet, Limits, Needs};
+use seine_model::{EventKind, EventSet, Limits, Needs, SECOND, Time};
 use seine_protocols::{Error, Readers};
+
+use crate::steps::Steps;
 
 /// What one rule set asks of flows.
 #[derive(Debug)]
@@ -13,6 +15,7 @@ pub struct Config {
     /// Whether an answer or a refusal waits for its timer.
     pub(crate) delays_contacts: bool,
     pub(crate) limits: Limits,
+    pub(crate) steps: Steps,
 }
 
 impl Config {
@@ -25,6 +28,7 @@ impl Config {
             lengths: needs.lengths,
             delays_contacts: needs.scores,
             limits: needs.limits,
+            steps: Steps::default(),
         })
     }
 
@@ -40,5 +44,16 @@ impl Config {
     #[inline]
     pub fn wants(&self, kind: EventKind) -> bool {
         self.events.has(kind)
+    }
+
+    #[inline]
+    pub(crate) fn wants_contacts(&self) -> bool {
+        self.wants(EventKind::ContactMade)
+    }
+
+    /// Within this time no timer that a packet sets falls due, and no flow that has had one falls idle.
+    pub fn longest_burst(&self) -> Time {
+        let Limits { attempt, hole, tcp_idle, other_idle, .. } = self.limits;
+        [attempt, hole, tcp_idle, other_idle].into_iter().fold(SECOND, Time::min)
     }
 }

@@ -6,16 +6,15 @@
 //! For rules that keep scores, the timer that finds a silence also reports an answer or a refusal.
 //! They see contacts in the order of their tries, so the misses of a burst do not follow its answers.
 
-use seine_model::{Event, EventData, proto, tcp};
+use seine_model::{EventData, proto, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
-use crate::head::Head;
-use crate::key::{Key, Side};
-use crate::output::Output;
+use crate::key::Side;
+use crate::life::{Input, Life};
 
 /// Without a handshake, this many packets with no answer are a conversation whose other half the
 /// tap does not see. Scanners repeat a probe fewer times.
-pub const CONVERSATION_PACKETS: u8 = 4;
+const CONVERSATION_PACKETS: u8 = 4;
 
 const ONE_PACKET: u16 = 1 << bit::UNANSWERED.trailing_zeros();
 const HANDSHAKE: u16 = bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK;
@@ -32,12 +31,6 @@ pub fn is_awaited(flow: &Flow) -> bool {
     flow.has(bit::UNANSWERED)
 }
 
-/// Whether even a packet like the last one may make the contact.
-#[inline]
-pub fn counts_packets(flow: &Flow) -> bool {
-    is_awaited(flow) && !flow.has(HANDSHAKE)
-}
-
 /// Lets a flow go on with the try of a failed attempt that it replaces, and make good its miss.
 #[inline]
 pub fn inherit(flow: &mut Flow, replaced: &Flow) {
@@ -52,89 +45,81 @@ fn opener(flow: &Flow) -> Side {
     if flow.has(HANDSHAKE) { flow.client() } else { Side::high_if(!flow.has(bit::SENT)) }
 }
 
-/// Takes a later packet of a flow that awaits its contact, before the flow has noted it.
-#[inline]
-pub fn packet<K: Key>(
-    flow: &mut Flow,
-    (packet, segment): (&Head, Option<Segment>),
-    sender: Side,
-    output: &mut Output<K, impl FnMut(&Event)>,
-) {
-    let opener = opener(flow);
-    let (from_opener, has_handshake) = (sender == opener, flow.has(HANDSHAKE));
-    let answered = !from_opener || flow.has(of(!opener, bit::SENT));
-    let is_made = match segment {
-        Some(Segment::Reset) if answered && !has_handshake => {
-            // Once both sides have sent, nothing says which of them began.
-            report(flow, opener, true, output);
-            return flow.state &= !bit::UNANSWERED;
+impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
+    /// Takes a later packet of a flow that awaits its contact, before the flow has noted it.
+    #[inline(always)]
+    pub fn weigh(&mut self, packet: Input, segment: Option<Segment>) {
+        let (opener, flow) = (opener(&self.flow), &mut self.flow);
+        let (from_opener, has_handshake) = (packet.sender == opener, flow.has(HANDSHAKE));
+        let answered = !from_opener || flow.has(of(!opener, bit::SENT));
+        let is_made = match segment {
+            Some(Segment::Reset) if answered && !has_handshake => {
+                // Once both sides have sent, nothing says which of them began.
+                self.report(opener, true);
+                return self.flow.state &= !bit::UNANSWERED;
+            }
+            _ if has_handshake && flow.has(bit::CLOSED) => false,
+            // A health check aborts a connection that it has made, which acknowledges the answer. The
+            // RST of a half-open scan comes from a host that knows of no connection, and has no ACK.
+            Some(Segment::Reset) => from_opener && answered && packet.flags & tcp::ACK != 0,
+            // Two taps may show the last two steps of a handshake in either order.
+            _ if !from_opener => !has_handshake || flow.has(bit::CLIENT_ACKED),
+            Some(Segment::Ack) if answered || packet.has_data => true,
+            // A dead host is no more alive for being pinged again.
+            _ if has_handshake || !matches!(packet.proto, proto::TCP | proto::UDP) => false,
+            _ if flow.state & bit::UNANSWERED == bit::UNANSWERED => true,
+            _ => return flow.state += ONE_PACKET,
+        };
+        if !is_made {
+            return;
         }
-        _ if has_handshake && flow.has(bit::CLOSED) => false,
-        // A health check aborts a connection that it has made, which acknowledges the answer. The
-        // RST of a half-open scan comes from a host that knows of no connection, and has no ACK.
-        Some(Segment::Reset) => from_opener && answered && packet.flags & tcp::ACK != 0,
-        // Two taps may show the last two steps of a handshake in either order.
-        _ if !from_opener => !has_handshake || flow.has(bit::CLIENT_ACKED),
-        Some(Segment::Ack) if answered || packet.len > 0 => true,
-        // A dead host is no more alive for being pinged again.
-        _ if has_handshake || !matches!(packet.proto, proto::TCP | proto::UDP) => false,
-        _ if flow.state & bit::UNANSWERED == bit::UNANSWERED => true,
-        _ => return flow.state += ONE_PACKET,
-    };
-    if !is_made {
-        return;
+        flow.state &= !bit::UNANSWERED;
+        if !flow.has(bit::DUE) {
+            self.event(opener, made(answered));
+        } else if self.is_stray() {
+            // A connection that is met in mid-stream says nothing of how its client fares.
+            self.flow.state &= !bit::DUE;
+        } else if !self.config.delays_contacts {
+            self.flow.state &= !bit::DUE;
+            self.event(opener, made(answered));
+        }
     }
-    flow.state &= !bit::UNANSWERED;
-    if !flow.has(bit::DUE) {
-        output.event(flow, opener, made(answered));
-    } else if is_stray(flow, output) {
-        // A connection that is met in mid-stream says nothing of how its client fares.
-        flow.state &= !bit::DUE;
-    } else if !output.config.delays_contacts {
-        flow.state &= !bit::DUE;
-        output.event(flow, opener, made(answered));
-    }
-}
 
-/// Says what has come of a try so far, unless that has been said.
-#[inline]
-pub fn report<K: Key>(
-    flow: &mut Flow,
-    opener: Side,
-    refused: bool,
-    output: &mut Output<K, impl FnMut(&Event)>,
-) {
-    if !flow.has(bit::DUE) {
-        return;
+    /// Says what has come of a try so far, unless that has been said.
+    #[inline(always)]
+    pub fn report(&mut self, opener: Side, refused: bool) {
+        if !self.flow.has(bit::DUE) {
+            return;
+        }
+        self.flow.state &= !bit::DUE;
+        let answered = self.flow.has(of(!opener, bit::SENT));
+        let verdict = match is_awaited(&self.flow) | self.flow.has_failed() {
+            false => made(answered),
+            true => EventData::ContactMissed {
+                stray: self.is_stray(),
+                refused,
+                followed_up: self.flow.has(bit::CLIENT_ACKED) & !answered,
+                repeated: false,
+            },
+        };
+        self.event(opener, verdict);
     }
-    flow.state &= !bit::DUE;
-    let answered = flow.has(of(!opener, bit::SENT));
-    let verdict = match is_awaited(flow) || flow.has_failed() {
-        false => made(answered),
-        true => EventData::ContactMissed {
-            stray: is_stray(flow, output),
-            refused,
-            followed_up: flow.has(bit::CLIENT_ACKED) && !answered,
-            repeated: false,
-        },
-    };
-    output.event(flow, opener, verdict);
-}
 
-/// Reports a handshake that has ended, without waiting for its timer.
-#[inline]
-pub fn report_early<K: Key>(flow: &mut Flow, output: &mut Output<K, impl FnMut(&Event)>) {
-    if !is_stray(flow, output) {
-        report(flow, flow.client(), flow.has(bit::CLOSED), output);
+    /// Reports a handshake that has ended, without waiting for its timer.
+    #[inline(always)]
+    pub fn report_early(&mut self) {
+        if !self.is_stray() {
+            self.report(self.flow.client(), self.flow.has(bit::CLOSED));
+        }
+    }
+
+    #[inline(always)]
+    fn is_stray(&self) -> bool {
+        !self.flow.has(HANDSHAKE) & !self.flow.has_failed() & (self.proto == proto::TCP)
     }
 }
 
 /// The history fills in the rest.
 fn made(answered: bool) -> EventData<'static> {
     EventData::ContactMade { answered, late: false, stray: false }
-}
-
-#[inline]
-fn is_stray<K: Key, E>(flow: &Flow, output: &Output<K, E>) -> bool {
-    !flow.has(HANDSHAKE) && !flow.has_failed() && output.key.ends().proto == proto::TCP
 }

@@ -31,17 +31,19 @@ pub mod bit {
     pub const DUE: u16 = 1 << 15;
 }
 
-/// A flow in 18 bytes. The default, with no state, is that of an empty slot.
+/// A flow in 19 bytes. The default is blank: it has no state, and was forgotten long ago.
 #[derive(Clone, Copy, Default)]
-#[repr(C, packed(2))]
+#[repr(C, packed)]
 pub struct Flow {
-    pub state: u16,
-    /// When it is forgotten. From then on it counts as absent, though its slot may linger.
+    /// When it is forgotten. From then on it counts as absent, though its record may linger.
     pub deadline: Time,
     /// Tells it from other flows with its key. See [`serial`].
     pub serial: u32,
     /// See [`bit::HAS_SEQ`] and [`bit::HAS_SESSION`].
     pub reading: u32,
+    pub state: u16,
+    /// In this burst, its packets must be taken one by one.
+    pub is_stirred: bool,
 }
 
 impl Flow {
@@ -61,13 +63,6 @@ impl Flow {
         !self.has(of(Side::Low, bit::SENT) | of(Side::High, bit::SENT))
     }
 
-    /// Ends an attempt that has failed. Its session must have been released.
-    #[inline]
-    pub fn fail(&mut self, until: Time) {
-        self.state = self.state & (bit::CLIENT_IS_HIGH | bit::DUE) | bit::CLOSED;
-        self.deadline = until;
-    }
-
     #[inline]
     pub fn session(&self) -> Option<u32> {
         self.has(bit::HAS_SESSION).then_some(self.reading)
@@ -77,13 +72,11 @@ impl Flow {
 /// The serial of a flow that starts `now`: the time in milliseconds, or the number after that of
 /// the flow which it replaces, if that is later. It depends on the packets of this key alone, so it
 /// is the same in every table, however that was saved and loaded.
-#[inline]
-pub fn serial(now: Time, replaced: Option<&Flow>) -> u32 {
+#[inline(always)]
+pub fn serial(now: Time, replaced: Option<u32>) -> u32 {
     let clock = (now / (SECOND / 1000)) as u32;
-    match replaced {
-        Some(old) if old.serial.wrapping_sub(clock) as i32 >= 0 => old.serial.wrapping_add(1),
-        _ => clock,
-    }
+    let lead = replaced.unwrap_or(clock.wrapping_sub(1)).wrapping_sub(clock) as i32;
+    clock.wrapping_add((lead.max(-1) as u32).wrapping_add(1))
 }
 
 /// One side's copy of a bit that each side has.

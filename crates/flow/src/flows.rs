@@ -1,250 +1,244 @@
+use std::cell::RefCell;
+
 use seine_decode::Defragmenter;
-use seine_model::{Event, Moment, Packet, SECOND, Time};
+use seine_model::{Bodies, Body, Burst, Event, Narrow, Packet, SECOND, Time, Wide};
 use seine_protocols::PasswordKey;
 
-use crate::family::{Common, Family};
-use crate::head::{AnyKey, Head, Rest};
+use crate::family::{Family, FlowReaper};
 use crate::history::History;
-use crate::key::{Narrow, Seed, Wide};
+use crate::key::Seed;
+use crate::plan::Plan;
 use crate::sessions::Sessions;
-use crate::table::Table;
-use crate::{Config, Counts};
+use crate::timers::Timers;
+use crate::turns::Turns;
+use crate::{Config, Counts, fragments};
 
-/// How often, in packet time, a share of the table is swept. Each visit to a small table waits for
+/// How often, in packet time, a share of each table is swept. Each visit to a small table waits for
 /// memory as long as it sweeps, and a large one must not pause for long.
 const SWEEP_INTERVAL: Time = SECOND;
-const LARGE_SWEEP_INTERVAL: Time = SECOND / 4;
+const LARGE_SWEEP_INTERVAL: Time = SECOND / 8;
 const LARGE_FLOWS: u64 = 1 << 16;
 
-/// Every open flow of some address pairs. Packets must come in merge order.
-///
-/// The default has a random secret, and allocates nothing.
+/// Timers that are due before any packet fire so many at a time.
+const TIMERS_AT_ONCE: usize = 512;
+/// A thread gives up its buffers after a burst with more packets and timers than this.
+const KEPT_SCRATCH: usize = 1 << 16;
+
 #[derive(Default)]
+struct Scratch {
+    plan: Plan,
+    payload: Vec<u8>,
+    /// For callers that have none.
+    burst: Burst,
+}
+
+thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
+
+/// Every open flow of some address pairs.
+///
+/// The default has a random secret. A new one allocates nothing.
 pub struct Flows {
-    pub(crate) common: Common,
+    pub(crate) seed: Seed,
     pub(crate) narrow: Family<Narrow>,
     pub(crate) wide: Family<Wide>,
+    pub(crate) timers: Timers,
     pub(crate) history: History,
+    pub(crate) sessions: Sessions,
     pub(crate) fragments: Defragmenter,
+    pub(crate) counts: Counts,
     /// Every timer due before this time has fired.
     pub(crate) now: Time,
     pub(crate) swept_at: Time,
-    pub(crate) next_sweep: Time,
+    /// No open flow has a later deadline: of other protocols, and of TCP.
+    pub(crate) latest_deadlines: [Time; 2],
+}
+
+impl Default for Flows {
+    fn default() -> Self {
+        Self::with_seed(Seed::default())
+    }
 }
 
 impl Flows {
     /// Flows whose memory use and saved bytes repeat from run to run, as their events always do.
     pub fn new(secret: u64) -> Self {
-        let seed = Seed::new(secret);
-        Self { common: Common::new(seed), history: History::new(seed), ..Self::default() }
+        Self::with_seed(Seed::new(secret))
+    }
+
+    pub(crate) fn with_seed(seed: Seed) -> Self {
+        let (history, sessions) = (History::new(seed), Sessions::new(seed.password_key()));
+        let (narrow, wide, timers, fragments, counts, now, swept_at, latest_deadlines) =
+            Default::default();
+        Self {
+            seed,
+            narrow,
+            wide,
+            timers,
+            history,
+            sessions,
+            fragments,
+            counts,
+            now,
+            swept_at,
+            latest_deadlines,
+        }
     }
 
     /// Replaces the key of passwords' digests, which otherwise comes from the secret. It is not saved.
     pub fn set_password_key(&mut self, key: [u64; 2]) {
-        self.common.sessions.key = PasswordKey(key);
-    }
-
-    #[inline(always)]
-    pub fn head(&self, packet: &Packet) -> Head {
-        Head::of(packet, &self.common.seed)
-    }
-
-    /// Starts loading a packet's flow. Each of these waits for its page to be found, so they cost
-    /// least with little work between them.
-    #[inline(always)]
-    pub fn prefetch_head(&self, head: &Head) {
-        match head.key {
-            AnyKey::Narrow(_) => self.narrow.table.prefetch(head.hash),
-            AnyKey::Wide(_) => self.wide.table.prefetch(head.hash),
-        }
-    }
-
-    /// Both of those.
-    #[inline(always)]
-    pub fn prefetch(&self, packet: &Packet) -> Head {
-        let head = self.head(packet);
-        self.prefetch_head(&head);
-        head
+        self.sessions.key = PasswordKey(key);
     }
 
     /// Starts loading what leads to the tables and the timers.
     pub fn prefetch_roots(&self) {
-        self.narrow.timers.prefetch_root();
-        self.wide.timers.prefetch_root();
-        [&self.narrow.table, &self.history.narrow].into_iter().for_each(Table::prefetch_root);
-        [&self.wide.table, &self.history.wide].into_iter().for_each(Table::prefetch_root);
+        self.timers.prefetch_root();
+        self.narrow.prefetch_root();
+        self.wide.prefetch_root();
+        self.history.memories.table.prefetch_root();
     }
 
-    /// Starts loading the flows of the first timers. From now on, it does so only for timers that
-    /// are due before `end`, since it will then be left alone for a while.
-    pub fn prefetch_timers(&mut self, end: Time) {
-        self.common.prefetch_before = end;
-        self.narrow.timers.prefetch_first(end);
-        self.wide.timers.prefetch_first(end);
-        self.narrow.prefetch_timers(&self.common, &self.history);
-        self.wide.prefetch_timers(&self.common, &self.history);
+    /// Starts loading the first timers.
+    pub fn prefetch_timers(&self) {
+        self.timers.prefetch_first();
     }
 
-    /// Fires the timers due by a packet's time, and then takes the packet.
-    #[inline]
-    pub fn packet(
-        &mut self,
-        config: &Config,
-        packet: &Packet,
-        head: Head,
-        emit: &mut impl FnMut(&Event),
-    ) {
-        self.lazy_packet(config, &head, (|| *packet, || packet.payload), emit);
-    }
-
-    /// The same, for a packet of which most often only the head matters.
+    /// Takes a burst, which it leaves empty, and the timers that are due before `until`.
     ///
-    /// Gives a time. Until then, a bare ACK or datagram like one that this packet's flow has had
-    /// only keeps the flow alive, unless a later packet of the flow gives an earlier time.
-    #[inline(always)]
-    pub fn lazy_packet<'a>(
+    /// The burst follows all earlier packets in merge order. Its packets are no older than `first`, and
+    /// older than `until`, which is at most [`Config::longest_burst`] later.
+    pub fn burst(
         &mut self,
         config: &Config,
-        head: &Head,
-        rest: impl Rest<'a>,
-        emit: &mut impl FnMut(&Event),
-    ) -> Time {
-        self.now = head.stamp.time;
-        if self.now >= self.common.next_upkeep {
-            self.upkeep(config, self.now, emit);
-        }
-        match head.is_fragment {
-            false => self.whole(config, head, rest, emit),
-            true => self.fragment(config, &rest.packet(), emit),
-        }
+        (burst, bodies): (&mut Burst, &dyn Bodies),
+        std::ops::Range { start: first, end: until }: std::ops::Range<Time>,
+        emit: &mut dyn FnMut(&Event),
+    ) {
+        debug_assert!(burst.arrivals.is_empty() || until - first <= config.longest_burst());
+        SCRATCH.with_borrow_mut(|scratch| {
+            loop {
+                let due = &mut scratch.plan.due;
+                due.clear();
+                due.extend(std::iter::from_fn(|| self.timers.pop(first)).take(TIMERS_AT_ONCE));
+                if due.len() < TIMERS_AT_ONCE {
+                    break due.extend(std::iter::from_fn(|| self.timers.pop(until)));
+                }
+                let (mut none, no_bodies) = (Burst::default(), &&[][..]);
+                self.take(config, scratch, (&mut none, no_bodies), (first, first), emit);
+            }
+            if !(burst.arrivals.is_empty() && scratch.plan.due.is_empty()) {
+                self.take(config, scratch, (burst, bodies), (first, until), emit);
+            }
+        });
+        self.now = self.now.max(until);
+        self.upkeep();
     }
 
-    /// Takes at once, by the time of the `last`, repeats of a packet that only kept its flow alive.
-    /// Later packets may have been taken already.
-    #[inline]
-    pub fn keep_alive(&mut self, config: &Config, head: &Head, last: Time) {
-        match &head.key {
-            AnyKey::Narrow(key) => self.narrow.keep_alive(config, (key, head), last),
-            AnyKey::Wide(key) => self.wide.keep_alive(config, (key, head), last),
-        }
-    }
-
-    #[cold]
-    fn fragment(
-        &mut self,
-        config: &Config,
-        packet: &Packet,
-        emit: &mut impl FnMut(&Event),
-    ) -> Time {
-        let Some(datagram) = self.fragments.push_keeping(packet, config.limits.fragments) else {
-            let expiry = self.now.saturating_add(config.limits.fragments);
-            self.common.next_upkeep = self.common.next_upkeep.min(expiry);
-            return Time::MAX;
-        };
-        match datagram.packet() {
-            Ok(whole) => self.whole(config, &self.head(&whole), (|| whole, || whole.payload), emit),
-            Err(_) => {
-                self.common.counts.bad_datagrams += 1;
-                Time::MAX
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn whole<'a>(
-        &mut self,
-        config: &Config,
-        head: &Head,
-        rest: impl Rest<'a>,
-        emit: &mut impl FnMut(&Event),
-    ) -> Time {
-        let emit = &mut |event: &Event| self.history.pass(config, event, emit);
-        match &head.key {
-            AnyKey::Narrow(key) => {
-                self.narrow.packet(&mut self.common, config, (key, head), rest, emit)
-            }
-            AnyKey::Wide(key) => {
-                self.wide.packet(&mut self.common, config, (key, head), rest, emit)
-            }
-        }
+    /// A burst of one packet.
+    pub fn packet(&mut self, config: &Config, packet: &Packet, emit: &mut dyn FnMut(&Event)) {
+        let mut burst = SCRATCH.with_borrow_mut(|scratch| std::mem::take(&mut scratch.burst));
+        burst.push(packet, (!packet.is_header_only || packet.fragment.is_some()).then_some(0));
+        let span = packet.stamp.time..packet.stamp.time.saturating_add(1);
+        self.burst(config, (&mut burst, &&[Body::of(packet)][..]), span, emit);
+        SCRATCH.with_borrow_mut(|scratch| scratch.burst = burst);
     }
 
     /// Fires the timers due before `until`. No later packet may be older than that.
-    #[inline]
-    pub fn advance(&mut self, config: &Config, until: Time, emit: &mut impl FnMut(&Event)) {
+    pub fn advance(&mut self, config: &Config, until: Time, emit: &mut dyn FnMut(&Event)) {
+        if self.timers.next_time() < until {
+            return self.burst(config, (&mut Burst::default(), &&[][..]), until..until, emit);
+        }
         self.now = self.now.max(until);
-        if until > self.common.next_upkeep {
-            self.upkeep(config, until - 1, emit);
-        }
+        self.upkeep();
     }
 
-    /// Fires the timers due up to and including `last`, and frees memory when that is due.
-    #[inline(never)]
-    fn upkeep(&mut self, config: &Config, last: Time, emit: &mut impl FnMut(&Event)) {
-        let time_of = |moment: Option<Moment>| moment.map_or(Time::MAX, |moment| moment.time);
-        let next_timer = loop {
-            match (self.narrow.timers.first(), self.wide.timers.first()) {
-                (Some(narrow), wide)
-                    if narrow.time <= last && wide.is_none_or(|wide| narrow <= wide) =>
-                {
-                    self.narrow.prefetch_later(&self.common, &self.history);
-                    let emit = &mut |event: &Event| self.history.pass(config, event, emit);
-                    self.narrow.fire(&mut self.common, config, emit);
-                }
-                (_, Some(wide)) if wide.time <= last => {
-                    self.wide.prefetch_later(&self.common, &self.history);
-                    let emit = &mut |event: &Event| self.history.pass(config, event, emit);
-                    self.wide.fire(&mut self.common, config, emit)
-                }
-                (narrow, wide) => break time_of(narrow).min(time_of(wide)),
-            }
-        };
-        self.fragments.expire(last);
-        self.common.counts.incomplete_datagrams = self.fragments.expired();
-        let next_timer = next_timer.min(self.fragments.next_expiry().unwrap_or(Time::MAX));
+    fn take(
+        &mut self,
+        config: &Config,
+        Scratch { plan, payload, .. }: &mut Scratch,
+        (burst, bodies): (&mut Burst, &dyn Bodies),
+        span: (Time, Time),
+        emit: &mut dyn FnMut(&Event),
+    ) {
+        let mut datagrams = Vec::new();
+        if !burst.fragments.is_empty() {
+            let fragments = (&mut self.fragments, config.limits.fragments);
+            datagrams =
+                fragments::reassemble(fragments, (burst, bodies), &mut self.counts, payload);
+        }
+        plan.find(self, config, burst);
+        plan.pick(self, config, burst, span);
+        let Self { timers, history, sessions, counts, .. } = self;
+        let emit = &mut |event: &mut Event| history.pass(config, event, emit);
+        let datagrams = &datagrams;
+        Turns {
+            config,
+            burst,
+            bodies,
+            datagrams,
+            sessions,
+            timers,
+            counts,
+            scratch: payload,
+            emit,
+        }
+        .take_all(plan);
+        plan.end(self);
+        if burst.arrivals.len() + plan.due.len() > KEPT_SCRATCH {
+            (*plan, *burst) = Default::default();
+        }
+        burst.clear();
+    }
 
-        let elapsed = last.saturating_sub(self.swept_at);
-        if last >= self.next_sweep {
-            self.swept_at = last;
+    /// Frees memory when that is due.
+    #[inline]
+    fn upkeep(&mut self) {
+        self.fragments.expire(self.now.saturating_sub(1));
+        self.counts.incomplete_datagrams = self.fragments.expired();
+        let elapsed = self.now - self.swept_at;
+        if elapsed >= SWEEP_INTERVAL
+            || elapsed >= LARGE_SWEEP_INTERVAL && self.open_flows() >= LARGE_FLOWS
+        {
             self.sweep(elapsed);
-            let is_large = self.open_flows() >= LARGE_FLOWS;
-            self.next_sweep =
-                last.saturating_add(if is_large { LARGE_SWEEP_INTERVAL } else { SWEEP_INTERVAL });
         }
-        self.common.next_upkeep = next_timer.min(self.next_sweep);
     }
 
+    #[inline(never)]
     fn sweep(&mut self, elapsed: Time) {
-        self.narrow.sweep(&mut self.common, self.swept_at, elapsed);
-        self.wide.sweep(&mut self.common, self.swept_at, elapsed);
-        self.history.sweep(self.swept_at, elapsed);
-        self.common.sessions.recount();
-        if self.common.sessions.is_sparse() {
-            let new = Sessions::new(self.common.sessions.key);
-            let mut old = std::mem::replace(&mut self.common.sessions, new);
+        self.swept_at = self.now;
+        let reaper =
+            &mut FlowReaper { seed: &self.seed, now: self.now, sessions: &mut self.sessions };
+        self.narrow.sweep(elapsed, reaper);
+        self.wide.sweep(elapsed, reaper);
+        self.timers.trim();
+        // A packet may yet come with the time of the last one.
+        self.history.memories.sweep(self.now - 1, elapsed);
+        self.sessions.recount();
+        if self.sessions.is_sparse() {
+            let new = Sessions::new(self.sessions.key);
+            let mut old = std::mem::replace(&mut self.sessions, new);
             if !old.is_empty() {
-                for flow in self.narrow.table.flows_mut().chain(self.wide.table.flows_mut()) {
-                    self.common.sessions.take_over(&mut old, flow);
-                }
+                self.narrow.change_each(|held| self.sessions.take_over(&mut old, &mut held.flow));
+                self.wide.change_each(|held| self.sessions.take_over(&mut old, &mut held.flow));
             }
         }
     }
 
-    /// The flows held. Those just forgotten count until they are swept: typically one in twenty.
+    /// The flows held. Those just forgotten count until they are swept: at most about one in twelve.
     pub fn open_flows(&self) -> u64 {
-        (self.narrow.table.len() + self.wide.table.len()) as u64
+        (self.narrow.len() + self.wide.len()) as u64
     }
 
     pub fn counts(&self) -> &Counts {
-        &self.common.counts
+        &self.counts
     }
 
     /// The memory that it holds beyond its own size.
     pub fn memory_bytes(&self) -> usize {
         self.narrow.memory_bytes()
             + self.wide.memory_bytes()
-            + self.common.sessions.memory_bytes()
-            + self.history.memory_bytes()
+            + self.timers.memory_bytes()
+            + self.sessions.memory_bytes()
+            + self.history.memories.table.memory_bytes()
             + self.fragments.memory_bytes()
     }
 }

@@ -5,15 +5,15 @@
 //! table of its own, and the store an update for each connection.
 
 use seine_model::{
-    Digest, Endpoints, Event, EventData, GOLDEN_RATIO, Packet, SECOND, Time, folded_multiply, proto,
+    Digest, Endpoints, Event, EventData, GOLDEN_RATIO, Limits, Packet, SECOND, Time,
+    folded_multiply, proto,
 };
-
 use seine_protocols::Service;
 
 use crate::Config;
 use crate::flow::{Flow, serial};
-use crate::key::{Key, Narrow, Seed, Wide};
-use crate::table::{Reaper, Slot, Table};
+use crate::key::{Ends, Seed, Side};
+use crate::memories::{Known, MS, Memories, Name};
 
 /// In the place of a protocol, in the key of some credentials. No event has it.
 const CREDENTIALS: u8 = u8::MAX;
@@ -27,203 +27,174 @@ const ROUTINE: Time = 300 * SECOND;
 const KNOWN_FOR: Time = 11;
 
 /// What a client last found at a service. Every entry of credentials has the first.
-const REACHED: u16 = 1;
+const REACHED: u8 = 1;
 /// Reached, and then tried in vain: the service has an outage.
-const LOST: u16 = 2;
-const MISSED: u16 = 4;
+const LOST: u8 = 2;
+const MISSED: u8 = 3;
 /// Missed, though only by stray segments.
-const STRAY: u16 = 8;
+const STRAY: u8 = 4;
 /// Not tried yet, and the server has asked for a connection there: a miss is no fault of the client.
-const ANNOUNCED: u16 = 16;
+const ANNOUNCED: u8 = 5;
 /// Not missed yet, and the server has said that it is closed.
-const CLOSED: u16 = 32;
+const CLOSED: u8 = 6;
 
-/// Each entry is kept as a flow would be, with the time of its last report as its serial.
-#[derive(Default)]
 pub struct History {
-    pub seed: Seed,
-    pub narrow: Table<Narrow>,
-    pub wide: Table<Wide>,
+    pub memories: Memories,
 }
 
 impl History {
     pub fn new(seed: Seed) -> Self {
-        Self { seed, narrow: Table::default(), wide: Table::default() }
+        Self { memories: Memories::new(seed) }
     }
 
-    /// Starts loading what a contact between these ends will look up.
+    /// Starts loading what a contact between these ends will look up, and gives a hash to go on with.
     #[inline(always)]
-    pub fn prefetch(&self, ends: &Endpoints) {
-        let key = service(ends);
-        match Narrow::fits(&key) {
-            true => self.narrow.prefetch(Narrow::of(&key).0.hash(&self.seed)),
-            false => self.wide.prefetch(Wide::of(&key).0.hash(&self.seed)),
-        }
+    pub fn prefetch_group(&self, ends: &Endpoints) -> u64 {
+        let hash = self.memories.hash(self.memories.service(ends));
+        self.memories.table.prefetch_group(hash);
+        hash
+    }
+
+    #[inline(always)]
+    pub fn prefetch_entry(&self, hash: u64) {
+        self.memories.table.prefetch_record(hash);
     }
 
     /// Passes an event on, marked or not at all where the past bears on it.
     #[inline(always)]
-    pub fn pass(&mut self, config: &Config, event: &Event, emit: &mut impl FnMut(&Event)) {
-        let mut event = *event;
-        if self.admits(config, &mut event) && config.handled.has(event.kind()) {
-            emit(&event);
+    pub fn pass(&mut self, config: &Config, event: &mut Event, emit: &mut dyn FnMut(&Event)) {
+        if self.admits(config, event) && config.handled.has(event.kind()) {
+            emit(event);
         }
     }
 
     #[inline(never)]
     fn admits(&mut self, config: &Config, event: &mut Event) -> bool {
-        let (ends, limits) = (&event.endpoints, &config.limits);
-        let now = event.moment.time - event.moment.time % (SECOND / 1000);
+        let (ends, now, limits) = (&event.endpoints, event.moment.time, &config.limits);
+        let memories = &mut self.memories;
         if let EventData::LoginSucceeded { user, routine, .. } = &mut event.data {
-            let account = credentials(ends, user, Digest::UNKNOWN);
-            *routine = self.find_or_add(&account, now, Some(REACHED), ROUTINE).is_some();
+            let account = credentials(memories, ends, user, Digest::UNKNOWN);
+            *routine = memories.find_or_add(account, now, Some(REACHED), ROUTINE).is_some();
         }
         match &mut event.data {
             EventData::ContactMade { late, stray, .. } => {
-                let (service, life) = (service(ends), limits.contact.saturating_mul(KNOWN_FOR));
-                let Some(known) = self.find_or_add(&service, now, Some(REACHED), life) else {
+                let (service, life) = (memories.service(ends), limits.contact * KNOWN_FOR);
+                let Some(mut known) = memories.find_or_add(service, now, Some(REACHED), life)
+                else {
                     return true;
                 };
-                (*late, *stray) = (known.has(MISSED | STRAY), known.state == STRAY);
-                let is_due = renew(known, now, limits.contact);
-                known.state = REACHED;
-                is_due
+                (*late, *stray) = (matches!(known.state(), MISSED | STRAY), known.state() == STRAY);
+                renew(&mut known, REACHED, limits.contact)
             }
             EventData::ContactMissed { stray, refused, repeated, .. } => {
                 // A stray segment to the higher port is a server's, and that port is no service.
                 let is_service = !*stray || ends.server_port <= ends.client_port;
-                let missed = is_service.then_some(if *stray { STRAY } else { MISSED });
-                let Some(known) = self.find_or_add(&service(ends), now, missed, limits.contact)
-                else {
-                    return true;
-                };
-                match known.state {
-                    CLOSED => (known.state, *refused) = (MISSED, true),
+                let (service, missed) =
+                    (memories.service(ends), if *stray { STRAY } else { MISSED });
+                let known = memories.find_or_add(
+                    service,
+                    now,
+                    is_service.then_some(missed),
+                    limits.contact,
+                );
+                let Some(mut known) = known else { return true };
+                let state = known.state();
+                match state {
+                    CLOSED => *refused = true,
                     // Rules may pass over a stray miss, so it does not stand for a real try.
-                    STRAY if !*stray => known.state = MISSED,
+                    STRAY if !*stray => {}
                     STRAY | MISSED => *repeated = true,
                     REACHED | LOST if !*stray => {
-                        renew(known, now, limits.contact);
+                        renew(&mut known, LOST, limits.contact);
                         event.data = EventData::ContactLost {};
-                        return std::mem::replace(&mut known.state, LOST) == REACHED;
+                        return state == REACHED;
                     }
                     _ => return false,
                 }
-                known.deadline = now.saturating_add(limits.contact);
+                known.set(if state == STRAY { missed } else { MISSED }, limits.contact);
                 true
             }
             &mut EventData::PortAnnounced { from_client, port } => {
-                let mut ends = Endpoints { server_port: port, ..*ends };
-                if from_client {
-                    std::mem::swap(&mut ends.client, &mut ends.server);
-                }
-                self.find_or_add(&service(&ends), now, Some(ANNOUNCED), limits.contact);
+                let ends = Ends(ends).endpoints(Side::high_if(from_client));
+                let service = memories.service(&Endpoints { server_port: port, ..ends });
+                memories.find_or_add(service, now, Some(ANNOUNCED), limits.contact);
                 true
             }
             &mut EventData::PortClosed { port } => {
-                let ends = Endpoints { server_port: port, proto: proto::UDP, ..*ends };
-                let life = limits.attempt.saturating_add(limits.linger);
-                self.find_or_add(&service(&ends), now, Some(CLOSED), life);
+                let service =
+                    memories.service(&Endpoints { server_port: port, proto: proto::UDP, ..*ends });
+                memories.find_or_add(service, now, Some(CLOSED), limits.attempt + limits.linger);
                 true
             }
             // SIP forbids a wrong password, and a call that the right one does not allow.
             EventData::LoginSucceeded { service, user, .. } if *service == Service::Sip.into() => {
-                let (account, life) = (credentials(ends, user, LET_IN), 2 * limits.credentials);
-                if let Some(known) = self.find_or_add(&account, now, Some(REACHED), life) {
-                    known.deadline = now.saturating_add(life);
-                }
+                let account = credentials(memories, ends, user, LET_IN);
+                remember(memories, account, now, 2 * limits.credentials);
                 true
             }
             EventData::LoginFailed { user, repeated: is_in_doubt @ true, .. } => {
                 *is_in_doubt = false;
-                self.find_or_add(&credentials(ends, user, LET_IN), now, None, 0).is_none()
+                memories
+                    .find_or_add(credentials(memories, ends, user, LET_IN), now, None, 0)
+                    .is_none()
             }
             EventData::LoginFailed { user, password, repeated, .. }
             | EventData::LoginSucceeded { user, password, repeated, .. }
                 if *password != Digest::UNKNOWN =>
             {
-                let credentials = credentials(ends, user, *password);
-                let known = self.find_or_add(&credentials, now, Some(REACHED), limits.credentials);
-                *repeated = known.is_some();
-                if let Some(known) = known {
-                    known.deadline = now.saturating_add(limits.credentials);
-                }
+                let credentials = credentials(memories, ends, user, *password);
+                *repeated = remember(memories, credentials, now, limits.credentials);
                 true
             }
             _ => true,
         }
     }
 
-    /// Gives the key's entry. If it has none, it gets one for `life`, if a state is given for that.
-    #[inline(always)]
-    fn find_or_add(
-        &mut self,
-        key: &Packet,
-        now: Time,
-        state: Option<u16>,
-        life: Time,
-    ) -> Option<&mut Flow> {
-        let (deadline, serial) = (now.saturating_add(life), serial(now, None));
-        let new = state.map(|state| Flow { state, deadline, serial, reading: 0 });
-        match Narrow::fits(key) {
-            true => find_or_add(&mut self.narrow, Narrow::of(key).0, &self.seed, now, new),
-            false => find_or_add(&mut self.wide, Wide::of(key).0, &self.seed, now, new),
-        }
-    }
-
-    pub fn sweep(&mut self, now: Time, elapsed: Time) {
-        let reaper = &mut Reaper { seed: &self.seed, now, release: |_: &Flow| {} };
-        self.narrow.sweep(elapsed, reaper);
-        self.wide.sweep(elapsed, reaper);
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.narrow.memory_bytes() + self.wide.memory_bytes()
+    /// Takes an entry as versions 2 and 3 saved it: as a flow, whose serial is the time of its last
+    /// report. A client's port was 0, or 1 where the service's was.
+    pub fn convert(&mut self, ends: &Endpoints, entry: &Flow, now: Time, limits: &Limits) {
+        let has_ports = matches!(ends.proto, proto::TCP | proto::UDP);
+        let service = Ends(ends).endpoints(Side::high_if((ends.client_port == 0) != has_ports));
+        let since_report = Time::from(serial(now, None).wrapping_sub(entry.serial)) * MS;
+        let (state, left) = (entry.state.trailing_zeros() as u8 + 1, entry.deadline - now);
+        let (name, life) = match (ends.proto, state) {
+            (CREDENTIALS, _) => (self.memories.hashed(ends), left),
+            (_, REACHED | LOST) => {
+                let life = (limits.contact * KNOWN_FOR).saturating_sub(since_report);
+                (self.memories.service(&service), life.max(left))
+            }
+            _ => (self.memories.service(&service), left),
+        };
+        self.memories.find_or_add(name, now, Some(state.min(CLOSED)), life);
     }
 }
 
-/// Notes a use of a service that is known to be there, unless one was noted within `contact`.
-fn renew(known: &mut Flow, now: Time, contact: Time) -> bool {
-    let clock = serial(now, None);
-    let since_report = Time::from(clock.wrapping_sub(known.serial)) * (SECOND / 1000);
-    let is_due = !known.has(REACHED | LOST) || since_report >= contact;
-    if is_due {
-        known.deadline = now.saturating_add(contact.saturating_mul(KNOWN_FOR));
-        known.serial = clock;
-    }
-    is_due
-}
-
+/// Notes a use of a service that is known to be there. Says whether the last was noted over `contact` ago.
 #[inline(always)]
-fn find_or_add<'a, K: Key>(
-    table: &'a mut Table<K>,
-    key: K,
-    seed: &Seed,
-    now: Time,
-    new: Option<Flow>,
-) -> Option<&'a mut Flow> {
-    let spot = table.find(&key, key.hash(seed));
-    if table.flow(spot).is_some_and(|entry| entry.deadline > now) {
-        return table.flow(spot);
+fn renew(known: &mut Known, state: u8, contact: Time) -> bool {
+    let (life, left) = (contact * KNOWN_FOR, known.left());
+    let is_recent =
+        matches!(known.state(), REACHED | LOST) && (life - contact + 1..=life).contains(&left);
+    if !is_recent || known.state() != state {
+        known.set(state, if is_recent { left } else { life });
     }
-    table.insert(Slot { key, flow: new? }, spot, &mut Reaper { seed, now, release: |_: &Flow| {} });
-    None
+    !is_recent
 }
 
-/// The key of a client and a service. Its two ports always differ, which keeps the direction.
-#[inline(always)]
-fn service(ends: &Endpoints) -> Packet<'static> {
-    let &Endpoints { client: src, server: dst, server_port: dst_port, proto, zone, .. } = ends;
-    let src_port = u16::from(dst_port == 0);
-    Packet { src, dst, src_port, dst_port, proto, zone, ..Packet::default() }
+/// Keeps a name for `life` from now, and says whether it was known.
+fn remember(memories: &mut Memories, name: Name, now: Time, life: Time) -> bool {
+    let known = memories.find_or_add(name, now, Some(REACHED), life);
+    known.map(|mut known| known.set(REACHED, life)).is_some()
 }
 
-/// The key of what a client has sent to a server, on any port: 64 bits of a hash, in the places of
-/// the ports and the zone. The digest is keyed, so nobody can aim for a collision.
-fn credentials(ends: &Endpoints, user: &[u8], password: Digest) -> Packet<'static> {
+/// The name of what a client has sent to a server, on any port. It holds 64 bits of a hash, in the places
+/// of the ports and the zone. The digest is keyed, so nobody can aim for a collision.
+fn credentials(memories: &Memories, ends: &Endpoints, user: &[u8], password: Digest) -> Name {
     let &Endpoints { client: src, server: dst, zone, .. } = ends;
     let words = user.iter().map(|&byte| byte.into()).chain([zone.into(), (src < dst).into()]);
     let hash = words.fold(password.0, |hash, word: u64| folded_multiply(hash ^ word, GOLDEN_RATIO));
     let (src_port, dst_port, zone) = (hash as u16, (hash >> 16) as u16, (hash >> 32) as u32);
-    Packet { src, dst, src_port, dst_port, proto: CREDENTIALS, zone, ..Packet::default() }
+    let packet =
+        Packet { src, dst, src_port, dst_port, proto: CREDENTIALS, zone, ..Packet::default() };
+    memories.hashed(&packet.ordered_ends().0)
 }

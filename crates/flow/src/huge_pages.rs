@@ -3,7 +3,7 @@
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Allocates a table on huge pages where it spans any, which spares a page walk for each lookup.
-pub fn table_of<T: Clone + Default>(len: usize) -> Box<[T]> {
+pub fn table_of<T: Clone + Default>(len: usize) -> Vec<T> {
     let mut table = Vec::<T>::with_capacity(len);
     let start = table.as_mut_ptr().cast::<u8>();
     let skipped = start.align_offset(HUGE_PAGE_BYTES);
@@ -16,5 +16,5 @@ pub fn table_of<T: Clone + Default>(len: usize) -> Box<[T]> {
         }
     }
     table.resize(len, T::default());
-    table.into_boxed_slice()
+    table
 }

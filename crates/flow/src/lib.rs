@@ -3,6 +3,9 @@
 //! [`Flows`] gives the same events whether it holds all traffic or one shard's address pairs, and
 //! wherever calls to `advance`, `save` and `load` fall. Each flow carries the exact time at which
 //! it is forgotten, and lookups honour that time; the sweep that frees memory changes no answer.
+//!
+//! Packets come in bursts. `plan` finds a burst's flows and applies the packets that only keep them
+//! alive. `turns` takes the rest in order, by the rules in `life` and `contact`.
 
 mod config;
 mod contact;
@@ -12,25 +15,30 @@ mod duplex;
 mod family;
 mod flow;
 mod flows;
-mod head;
+mod fragments;
+mod group;
 mod held;
 mod history;
 mod huge_pages;
 mod key;
+mod life;
+mod memories;
 mod output;
+mod plan;
 mod saved;
+mod saved_v3;
 mod session;
 mod session_v1;
 mod session_v2;
 mod sessions;
+mod steps;
 mod stream;
 mod table;
 mod timers;
+mod turns;
 
 pub use config::Config;
-pub use contact::CONVERSATION_PACKETS;
 pub use counts::Counts;
 pub use flows::Flows;
-pub use head::{Head, Rest};
 pub use saved::LoadError;
 pub use seine_protocols::Error;

@@ -1,9 +1,9 @@
-//! Builds events, and passes on those that some rule wants.
+//! Builds the readers' events, and passes on those that some rule wants.
 
 use seine_model::{Event, EventData, Moment};
 
 use crate::flow::{Flow, bit, of};
-use crate::key::{Key, Side};
+use crate::key::{Ends, Side};
 use crate::{Config, contact};
 
 fn has_shaken_hands(flow: &Flow) -> bool {
@@ -18,14 +18,14 @@ pub fn has_only_replies(flow: &Flow) -> bool {
 }
 
 /// Where the events of one flow at one moment go.
-pub struct Output<'a, K, E> {
+pub struct Output<'a> {
     pub config: &'a Config,
-    pub key: K,
+    pub key: Ends<'a>,
     pub moment: Moment,
-    pub emit: &'a mut E,
+    pub emit: &'a mut dyn FnMut(&mut Event),
 }
 
-impl<K: Key, E: FnMut(&Event)> Output<'_, K, E> {
+impl Output<'_> {
     /// `client` may differ from the flow's.
     #[inline(always)]
     pub fn event(&mut self, flow: &mut Flow, client: Side, mut data: EventData) {
@@ -38,17 +38,7 @@ impl<K: Key, E: FnMut(&Event)> Output<'_, K, E> {
         }
         if self.config.wants(data.kind()) {
             let (moment, endpoints) = (self.moment, self.key.endpoints(client));
-            (self.emit)(&Event { moment, endpoints, flow_serial: flow.serial, data });
+            (self.emit)(&mut Event { moment, endpoints, flow_serial: flow.serial, data });
         }
-    }
-
-    #[inline]
-    pub fn packet(&mut self, flow: &mut Flow, sender: Side, flags: u8, len: u32) {
-        let (client, length) = (flow.client(), if self.config.lengths { len } else { 0 });
-        self.event(
-            flow,
-            client,
-            EventData::Packet { from_client: sender == client, flags, length },
-        );
     }
 }

@@ -1,52 +1,30 @@
 //! The saved form of [`Flows`].
 //!
-//! A version byte and a header come first, then for each size of key its flows and its timers, then
-//! the history, and last the fragments.
+//! A version byte and a header come first, then the narrow flows, the wide ones, the history, the
+//! timers and the fragments.
 //!
-//! A flow is its key, its state, the time that it has left, its serial, and such other fields as
-//! its state says are in use. Flows are in table order, so saving and loading touch memory in sequence.
+//! A flow is its key, its state, the time that it has left, its serial, and such other fields as its
+//! state says are in use.
+//! Records are in table order, so saving and loading touch memory in sequence.
 
-use seine_model::{Stamp, Time};
+use seine_model::{Limits, Narrow, Stamp, Time, Tuple, Wide, proto};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::family::{Common, Family};
-use crate::flow::{Flow, bit, serial};
-use crate::history::History;
+use crate::family::{Family, FlowReaper, Record};
+use crate::flow::{Flow, bit};
 use crate::key::{Key, Seed, Side, number};
+use crate::memories::{Entry, MS};
 use crate::session::Session;
-use crate::table::{Slot, Table};
+use crate::sessions::Sessions;
 use crate::timers::{Purpose, Timer};
-use crate::{Counts, Flows, session_v1, session_v2};
+use crate::{Counts, Flows, saved_v3};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
 const TIME_BYTES: usize = 5;
-
-/// Version 1 counted flows, and saved a serial only where a rule or a timer could hold it.
-mod v1 {
-    use super::{Counts, Deserialize, Seed, Time, bit};
-
-    /// An event had carried the serial.
-    pub const NAMED: u16 = 1 << 13;
-    pub const KEEPS_SERIAL: u16 = NAMED | bit::PENDING | bit::HAS_SESSION;
-
-    #[derive(Deserialize)]
-    pub struct Header {
-        seed: Seed,
-        now: Time,
-        _last_serial: u32,
-        counts: Counts,
-    }
-
-    impl From<Header> for super::Header {
-        fn from(Header { seed, now, counts, .. }: Header) -> Self {
-            Self { seed, now, counts }
-        }
-    }
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -63,6 +41,7 @@ struct Header {
     seed: Seed,
     now: Time,
     counts: Counts,
+    epoch: u64,
 }
 
 /// A timer after its key. Its age is how long before the header's time it was set.
@@ -77,185 +56,210 @@ struct SavedTimer {
 }
 
 impl Flows {
-    /// Appends everything needed to go on from here.
     pub fn save(&self, out: &mut Vec<u8>) {
-        let Common { seed, counts, .. } = self.common;
+        let &Self { seed, now, counts, .. } = self;
+        out.reserve(self.memory_bytes() * 2 / 3);
         out.push(VERSION);
-        put(out, &Header { seed, now: self.now, counts });
-        self.narrow.save(&self.common, self.now, out);
-        self.wide.save(&self.common, self.now, out);
-        self.history.narrow.save(&self.common, self.now, out);
-        self.history.wide.save(&self.common, self.now, out);
-        put(out, &self.fragments);
-    }
-
-    /// Takes exactly what [`Self::save`] appended.
-    pub fn load(bytes: &[u8]) -> Result<Self, LoadError> {
-        let (&version, bytes) = bytes.split_first().ok_or(LoadError::Damaged)?;
-        let mut input = Input { version, bytes };
-        let Header { seed, now, counts } = match version {
-            1 => input.value::<v1::Header>()?.into(),
-            2..=VERSION => input.value()?,
-            other => return Err(LoadError::Version(other)),
-        };
-        let mut common = Common { counts, ..Common::new(seed) };
-        let narrow = Family::load(&mut common, now, &mut input)?;
-        let wide = Family::load(&mut common, now, &mut input)?;
-        let mut history = History::new(seed);
-        if version > 1 {
-            history.narrow = Table::load(&mut common, now, &mut input)?;
-            history.wide = Table::load(&mut common, now, &mut input)?;
-        }
-        let fragments = input.value()?;
-        match input.bytes {
-            [] => Ok(Self {
-                common,
-                narrow,
-                wide,
-                history,
-                fragments,
-                now,
-                swept_at: now,
-                next_sweep: now,
-            }),
-            _ => Err(LoadError::Damaged),
-        }
-    }
-}
-
-impl<K: Key> Family<K> {
-    fn save(&self, common: &Common, now: Time, out: &mut Vec<u8>) {
-        self.table.save(common, now, out);
+        put(out, &Header { seed, now, counts, epoch: self.history.memories.epoch });
+        save_family(&self.narrow, &self.sessions, now, out);
+        save_family(&self.wide, &self.sessions, now, out);
+        counted(out, |out| {
+            let start = out.len();
+            self.history.memories.save(now.saturating_sub(1), out);
+            (out.len() - start) / Entry::SAVED_BYTES
+        });
         put(out, &self.timers.queues().len());
         for queue in self.timers.queues() {
             put(out, &(queue.delay, queue.timers.len()));
-            for &Timer { key, sender, serial, purpose, cause } in &queue.timers {
+            for &Timer { ends, sender, serial, purpose, cause } in &queue.timers {
                 let (age, source, tie) = (now.wrapping_sub(cause.time), cause.source, cause.tie);
-                key.save(out);
+                out.push(Narrow::fits(&ends).into());
+                match Narrow::fits(&ends) {
+                    true => save_key(&Narrow::of(&ends), out),
+                    false => save_key(&Wide::of(&ends), out),
+                }
                 put(out, &SavedTimer { sender, serial, purpose, age, source, tie });
             }
         }
+        put(out, &self.fragments);
     }
 
-    fn load(common: &mut Common, now: Time, input: &mut Input) -> Result<Self, LoadError> {
-        let mut family = Self { table: Table::load(common, now, input)?, ..Self::default() };
+    /// Takes exactly what [`Self::save`] appended. `limits` are those under which it was saved.
+    pub fn load(saved: &[u8], limits: &Limits) -> Result<Self, LoadError> {
+        let (&version, bytes) = saved.split_first().ok_or(LoadError::Damaged)?;
+        let input = &mut Input { version, bytes };
+        let mut flows = match version {
+            1..VERSION => saved_v3::load(input, limits)?,
+            VERSION => Self::load_tables(input)?,
+            other => return Err(LoadError::Version(other)),
+        };
+        (flows.fragments, flows.swept_at) = (input.value()?, flows.now);
+        note_deadlines(&flows.narrow, &mut flows.latest_deadlines);
+        note_deadlines(&flows.wide, &mut flows.latest_deadlines);
+        input.bytes.is_empty().then_some(flows).ok_or(LoadError::Damaged)
+    }
+
+    fn load_tables(input: &mut Input) -> Result<Self, LoadError> {
+        let Header { seed, now, counts, epoch } = input.value()?;
+        if epoch > now / MS {
+            return Err(LoadError::Damaged);
+        }
+        let mut flows = Self { now, counts, ..Self::with_seed(seed) };
+        let reaper = &mut FlowReaper { seed: &seed, now, sessions: &mut flows.sessions };
+        load_family(&mut flows.narrow, reaper, input)?;
+        load_family(&mut flows.wide, reaper, input)?;
+        let memories = &mut flows.history.memories;
+        memories.epoch = epoch;
+        let entries = input.number(4)? as usize;
+        memories.load(input.take(entries * Entry::SAVED_BYTES)?.as_chunks().0);
         for _ in 0..input.value::<usize>()? {
             let (delay, timers): (Time, usize) = input.value()?;
             for _ in 0..timers {
-                let key = K::load(input.take(K::SAVED_BYTES)?);
-                let SavedTimer { sender, serial, purpose, age, source, tie } = input.value()?;
-                let cause = Stamp { time: now.wrapping_sub(age), source, tie };
-                family.timers.set(delay, Timer { key, sender, serial, purpose, cause });
+                let timer = match input.number(1)? {
+                    0 => input.timer::<Wide>(now)?,
+                    _ => input.timer::<Narrow>(now)?,
+                };
+                flows.timers.set(delay, timer);
             }
         }
-        Ok(family)
+        Ok(flows)
     }
 }
 
-impl<K: Key> Table<K> {
-    fn save(&self, common: &Common, now: Time, out: &mut Vec<u8>) {
-        out.reserve(self.len() * (K::SAVED_BYTES + 2 + TIME_BYTES + 4));
-        let count_at = out.len();
-        out.extend_from_slice(&[0; 4]);
-        let mut count = 0u32;
-        self.slots().filter(|slot| slot.flow.deadline >= now).for_each(|slot| {
-            slot.key.save(out);
-            save_flow(&slot.flow, common, now, out);
-            count += 1;
-        });
-        out[count_at..][..4].copy_from_slice(&count.to_le_bytes());
-    }
-
-    fn load(common: &mut Common, now: Time, input: &mut Input) -> Result<Self, LoadError> {
-        let count = input.number(4)? as usize;
-        if count > input.bytes.len() / K::SAVED_BYTES {
-            return Err(LoadError::Damaged);
-        }
-        let mut table = Self::with_room(count);
-        for _ in 0..count {
-            let key = K::load(input.take(K::SAVED_BYTES)?);
-            let flow = load_flow(common, now, input)?;
-            table.add(Slot { key, flow }, &mut common.reaper(now));
-        }
-        Ok(table)
-    }
+fn note_deadlines<K: Key>(family: &Family<K>, latest: &mut [Time; 2]) {
+    family.records().for_each(|Record { flow, key }| {
+        let latest = &mut latest[usize::from(key.ends().proto == proto::TCP)];
+        *latest = (flow.deadline * Time::from(!flow.has(bit::CLOSED))).max(*latest);
+    });
 }
 
-#[inline]
-fn save_flow(flow: &Flow, common: &Common, now: Time, out: &mut Vec<u8>) {
-    let left = flow.deadline - now;
+/// Puts the number that `write` returns before what it writes.
+fn counted(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> usize) {
+    let at = out.len();
+    out.extend_from_slice(&[0; 4]);
+    let count = write(out) as u32;
+    out[at..][..4].copy_from_slice(&count.to_le_bytes());
+}
+
+#[inline(always)]
+fn save_key<K: Key>(key: &K, out: &mut Vec<u8>) {
+    let mut bytes = [0; Wide::SAVED_BYTES];
+    key.save(&mut bytes);
+    out.extend_from_slice(&bytes[..K::SAVED_BYTES]);
+}
+
+fn save_family<K: Key>(family: &Family<K>, sessions: &Sessions, now: Time, out: &mut Vec<u8>) {
+    counted(out, |out| {
+        let alive = family
+            .records()
+            .filter(|Record { flow, .. }| (flow.deadline >= now) & (flow.state != 0));
+        alive.fold(0, |count, Record { flow, key }| {
+            save_key(key, out);
+            save_flow(flow, sessions, now, out);
+            count + 1
+        })
+    });
+}
+
+#[inline(always)]
+fn save_flow(flow: &Flow, sessions: &Sessions, now: Time, out: &mut Vec<u8>) {
     out.extend_from_slice(&flow.state.to_le_bytes());
+    let left = flow.deadline - now;
     out.extend_from_slice(&left.min(LONG_TIME).to_le_bytes()[..TIME_BYTES]);
     if left >= LONG_TIME {
         out.extend_from_slice(&left.to_le_bytes());
     }
     out.extend_from_slice(&flow.serial.to_le_bytes());
-    if let Some(session) = common.sessions.get(flow) {
+    if let Some(session) = sessions.get(flow) {
         put(out, session);
-    } else if flow.has(bit::HAS_SEQ) {
+    } else {
+        // A store and a truncation cost less than a branch on a coin toss.
         out.extend_from_slice(&flow.reading.to_le_bytes());
+        out.truncate(out.len() - 4 * usize::from(!flow.has(bit::HAS_SEQ)));
     }
 }
 
-#[inline]
-fn load_flow(common: &mut Common, now: Time, input: &mut Input) -> Result<Flow, LoadError> {
-    let mut flow = Flow { state: input.number(2)? as u16, ..Flow::default() };
-    let left = match input.number(TIME_BYTES)? {
-        LONG_TIME => input.number(8)?,
-        left => left,
-    };
-    flow.deadline = now.checked_add(left).ok_or(LoadError::Damaged)?;
-    let has_serial = input.version > 1 || flow.has(v1::KEEPS_SERIAL);
-    flow.serial = if has_serial { input.number(4)? as u32 } else { serial(now, None) };
-    if input.version == 1 {
-        flow.state &= !v1::NAMED;
+pub(crate) fn load_family<K: Key>(
+    family: &mut Family<K>,
+    reaper: &mut FlowReaper,
+    input: &mut Input,
+) -> Result<(), LoadError> {
+    let count = input.count::<K>()?;
+    family.reserve(count, reaper);
+    for _ in 0..count {
+        let key = K::load(input.take(K::SAVED_BYTES)?);
+        let flow = input.flow(reaper.sessions, reaper.now)?;
+        family.add(key.hash(reaper.seed), Record { flow, key }, reaper);
     }
-    if input.version == 2 {
-        // This bit said that a miss had been reported, and an answer was reported at once.
-        let is_due = flow.has(bit::UNANSWERED) && !flow.has(bit::DUE);
-        flow.state = flow.state & !bit::DUE | if is_due { bit::DUE } else { 0 };
-    }
-    if flow.state == 0 {
-        return Err(LoadError::Damaged);
-    }
-    if flow.has(bit::HAS_SESSION) {
-        let session = match input.version {
-            1 => input.value::<session_v1::Session>()?.into(),
-            2 => input.value::<session_v2::Session>()?.into(),
-            _ => input.value()?,
-        };
-        let session = Some(session).filter(Session::is_sound).ok_or(LoadError::Damaged)?;
-        common.sessions.attach(&mut flow, session);
-    } else if flow.has(bit::HAS_SEQ) {
-        flow.reading = input.number(4)? as u32;
-    }
-    Ok(flow)
+    Ok(())
 }
 
 fn put(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, out).expect("writing plain data to memory cannot fail");
 }
 
-struct Input<'a> {
-    version: u8,
+pub(crate) struct Input<'a> {
+    pub version: u8,
     bytes: &'a [u8],
 }
 
 impl<'a> Input<'a> {
-    #[inline]
-    fn take(&mut self, len: usize) -> Result<&'a [u8], LoadError> {
+    #[inline(always)]
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8], LoadError> {
         self.bytes.split_off(..len).ok_or(LoadError::Damaged)
     }
 
-    #[inline]
-    fn number(&mut self, len: usize) -> Result<u64, LoadError> {
+    #[inline(always)]
+    pub fn number(&mut self, len: usize) -> Result<u64, LoadError> {
         Ok(number(self.take(len)?) as u64)
     }
 
-    fn value<T: DeserializeOwned>(&mut self) -> Result<T, LoadError> {
+    pub fn value<T: DeserializeOwned>(&mut self) -> Result<T, LoadError> {
         let (value, rest) =
             postcard::take_from_bytes(self.bytes).map_err(|_| LoadError::Damaged)?;
         self.bytes = rest;
         Ok(value)
+    }
+
+    /// How many records with such keys follow.
+    pub fn count<K: Key>(&mut self) -> Result<usize, LoadError> {
+        let count = self.number(4)? as usize;
+        Some(count).filter(|_| count <= self.bytes.len() / K::SAVED_BYTES).ok_or(LoadError::Damaged)
+    }
+
+    pub fn timer<K: Key>(&mut self, now: Time) -> Result<Timer, LoadError> {
+        let ends = K::load(self.take(K::SAVED_BYTES)?).ends();
+        let SavedTimer { sender, serial, purpose, age, source, tie } = self.value()?;
+        let cause = Stamp { time: now.wrapping_sub(age), source, tie };
+        Ok(Timer { ends, sender, serial, purpose, cause })
+    }
+
+    /// What follows a flow's key.
+    #[inline(always)]
+    pub fn flow(&mut self, sessions: &mut Sessions, now: Time) -> Result<Flow, LoadError> {
+        let mut flow = Flow { state: self.number(2)? as u16, ..Flow::default() };
+        if flow.state == 0 {
+            return Err(LoadError::Damaged);
+        }
+        let left = match self.number(TIME_BYTES)? {
+            LONG_TIME => self.number(8)?,
+            left => left,
+        };
+        flow.deadline = now.checked_add(left).ok_or(LoadError::Damaged)?;
+        match self.version {
+            1 | 2 => saved_v3::convert_flow(&mut flow, now, self)?,
+            _ => flow.serial = self.number(4)? as u32,
+        }
+        if flow.has(bit::HAS_SESSION) {
+            let session = match self.version {
+                VERSION => self.value()?,
+                _ => saved_v3::session(self)?,
+            };
+            let session = Some(session).filter(Session::is_sound).ok_or(LoadError::Damaged)?;
+            sessions.attach(&mut flow, session);
+        } else if flow.has(bit::HAS_SEQ) {
+            flow.reading = self.number(4)? as u32;
+        }
+        Ok(flow)
     }
 }

@@ -51,6 +51,7 @@ struct Fingerprint {
 }
 
 /// When to call [`Session::give_up`], and with what.
+#[derive(Clone, Copy)]
 pub struct Wait {
     pub seq: u32,
     pub delay: Time,

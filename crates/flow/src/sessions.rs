@@ -2,20 +2,22 @@
 
 use std::ops::{Deref, DerefMut};
 
-use seine_model::{Event, Packet, SECOND, tcp};
+use seine_model::{Packet, SECOND, prefetch, prefetch_whole, tcp};
 use seine_protocols::{Context, Finding, PasswordKey, Readers, START_WAIT};
 
 use crate::Counts;
 use crate::duplex::{Duplex, Reading, is_copy};
 use crate::flow::{Flow, bit, of, serial};
-use crate::head::{Head, Rest};
-use crate::key::{Key, Side};
+use crate::key::Side;
 use crate::output::{Output, has_only_replies};
 use crate::session::{Session, Wait};
 
 /// Counting what readers hold takes time in proportion to it, so from this size on it is done once
 /// a second, and not for each packet.
 const LARGE_READER_BYTES: u32 = 2048;
+
+/// How many loads lie between a flow and the state of its readers.
+pub const PREFETCH_DEPTH: u8 = 3;
 
 /// A session, and its memory as last counted.
 struct Metered {
@@ -76,14 +78,25 @@ impl Sessions {
         Self { key, slots: Vec::new(), free: Vec::new(), stale: Vec::new(), held_bytes: 0 }
     }
 
+    /// Starts one of the loads that lead to a flow's readers, once those before it have arrived.
+    #[inline(always)]
+    pub fn prefetch(&self, index: u32, depth: u8) {
+        let Some(slot) = self.slots.get(index as usize) else { return };
+        match depth {
+            0 => prefetch(slot),
+            1 => slot.as_deref().into_iter().for_each(prefetch_whole),
+            _ => slot.iter().for_each(|session| session.duplex.conversation.prefetch()),
+        }
+    }
+
     /// Reads a UDP datagram. Only a protocol that relates it to others needs a session.
     #[inline(never)]
-    pub fn datagram<K: Key>(
+    pub fn datagram(
         &mut self,
         flow: &mut Flow,
         packet: &Packet,
         sender: Side,
-        output: &mut Output<K, impl FnMut(&Event)>,
+        output: &mut Output,
     ) {
         let (readers, context) = (output.config.readers(), self.context(flow, output));
         let mut found = |flow: &mut Flow, Finding { data, from_client }: Finding| {
@@ -104,26 +117,26 @@ impl Sessions {
         }
     }
 
-    fn context<K, E>(&self, flow: &Flow, output: &Output<K, E>) -> Context {
+    fn context(&self, flow: &Flow, output: &Output) -> Context {
         Context { now: output.moment.time, key: self.key, is_one_way: has_only_replies(flow) }
     }
 
     /// Reads a TCP segment without RST that has data or a SYN. Says when to [`Self::give_up`], if
     /// it leaves bytes waiting.
     #[inline(always)]
-    pub fn segment<'a, K: Key>(
+    pub fn segment<'a>(
         &mut self,
         flow: &mut Flow,
-        (head, rest): (&Head, impl Rest<'a>),
+        (sketch, payload): (&Packet<'a>, impl FnOnce() -> &'a [u8]),
+        sender: Side,
         counts: &mut Counts,
-        output: &mut Output<K, impl FnMut(&Event)>,
+        output: &mut Output,
     ) -> Option<Wait> {
-        let (readers, is_syn) = (output.config.readers(), head.flags & tcp::SYN != 0);
-        let ((sketch, payload), sender) = (rest.parts(), head.sender);
+        let (readers, is_syn) = (output.config.readers(), sketch.flags & tcp::SYN != 0);
         if let Some(session) = flow.session().and_then(|index| self.slots[index as usize].as_mut())
             && !is_syn
             && let from_client = sender == client(flow, session)
-            && session.pass_over(output.config, from_client, &sketch())
+            && session.pass_over(output.config, from_client, sketch)
         {
             return None;
         }
@@ -136,17 +149,17 @@ impl Sessions {
         if awaits_nothing & !has_port && !readers.may_know(payload) {
             return None;
         }
-        self.read_segment(flow, &Packet { payload, ..sketch() }, sender, counts, output)
+        self.read_segment(flow, &Packet { payload, ..*sketch }, sender, counts, output)
     }
 
     #[inline(never)]
-    fn read_segment<K: Key>(
+    fn read_segment(
         &mut self,
         flow: &mut Flow,
         packet: &Packet,
         sender: Side,
         counts: &mut Counts,
-        output: &mut Output<K, impl FnMut(&Event)>,
+        output: &mut Output,
     ) -> Option<Wait> {
         if packet.flags & tcp::SYN != 0 && !self.synchronise(flow, packet, sender) {
             if self.get(flow).is_some_and(|session| session.is_open) {
@@ -233,13 +246,13 @@ impl Sessions {
     }
 
     /// Stops waiting for whatever the sender's bytes at `seq` wait for.
-    pub fn give_up<K: Key>(
+    pub fn give_up(
         &mut self,
         flow: &mut Flow,
         seq: u32,
         sender: Side,
         counts: &mut Counts,
-        output: &mut Output<K, impl FnMut(&Event)>,
+        output: &mut Output,
     ) {
         let is_monologue = is_monologue(flow, sender, output);
         self.read(flow, sender, counts, output, |session, from_client, reading| {
@@ -252,13 +265,7 @@ impl Sessions {
 
     /// Tells a flow's readers, if it has any, of a FIN or a RST.
     #[inline]
-    pub fn end<K: Key>(
-        &mut self,
-        flow: &mut Flow,
-        sender: Side,
-        counts: &mut Counts,
-        output: &mut Output<K, impl FnMut(&Event)>,
-    ) {
+    pub fn end(&mut self, flow: &mut Flow, sender: Side, counts: &mut Counts, output: &mut Output) {
         if flow.has(bit::HAS_SESSION) {
             self.read(flow, sender, counts, output, Session::end);
         }
@@ -266,12 +273,12 @@ impl Sessions {
 
     /// Lets a TCP flow's session read. It is told whether `sender` is its client.
     #[inline]
-    fn read<K: Key, T>(
+    fn read<T>(
         &mut self,
         flow: &mut Flow,
         sender: Side,
         counts: &mut Counts,
-        output: &mut Output<K, impl FnMut(&Event)>,
+        output: &mut Output,
         read: impl FnOnce(&mut Session, bool, &mut Reading) -> T,
     ) -> Option<T> {
         let (config, context) = (output.config, self.context(flow, output));
@@ -394,7 +401,7 @@ pub fn await_start(flow: &mut Flow) {
 
 /// Whether nothing but its content suggests that a flow is a dialogue: no answer, handshake or port.
 /// Anyone can forge such flows, so their dialogues are dropped unless the other side turns up.
-fn is_monologue<K: Key, E>(flow: &Flow, sender: Side, output: &Output<K, E>) -> bool {
+fn is_monologue(flow: &Flow, sender: Side, output: &Output) -> bool {
     !flow.has(of(!sender, bit::SENT) | bit::BEGAN_WITH_SYN_ACK) && !has_port(flow, output)
 }
 
@@ -406,6 +413,6 @@ fn client(flow: &Flow, session: &Session) -> Side {
 
 /// Whether a flow's server port has readers of its own.
 #[inline]
-fn has_port<K: Key, E>(flow: &Flow, output: &Output<K, E>) -> bool {
+fn has_port(flow: &Flow, output: &Output) -> bool {
     output.config.readers().has_port(output.key.endpoints(flow.client()).server_port)
 }

@@ -1,78 +1,82 @@
-//! The flow table: linear probing over slots that hold whole flows, so that a lookup waits for
-//! memory once, at an address known in advance.
+//! A table of fixed records that expire. A look-up waits for two cache lines, its [`Group`] and its
+//! record, and each can be asked for in a pass of its own. No record moves until the table is resized.
 
 use std::hint::select_unpredictable;
 
 use seine_model::{SECOND, Time, prefetch, prefetch_whole};
 
-use crate::flow::Flow;
+use crate::group::{Group, NO_TAG, SLOTS, bits};
 use crate::huge_pages;
-use crate::key::{Key, Seed};
 
-/// Few probes run past this many cache lines.
-const PREFETCH_LINES: usize = 3;
+/// Loads, in percent. Outside `SPARSE..=CROWDED` a table is built anew at `FRESH`, so it grows by a
+/// quarter. At `SPARSE` a record of 32 bytes costs 76.
+const SPARSE: usize = 45;
+const FRESH: usize = 70;
+const CROWDED: usize = 88;
+/// So is one with this many full groups in a row, as ahead of a sweep that has freed much.
+const LONGEST_PROBE: usize = 16;
 
-const MIN_SLOTS: usize = 8;
-/// Loads, in percent. A table is resized when a full sweep leaves it outside `SPARSE..=ROOMY`, and
-/// gets that sweep when it reaches `CROWDED`. At `SPARSE` a 32-byte slot costs 80 bytes a flow.
-const SPARSE: usize = 40;
-const GROWN: usize = 44;
-const SHRUNK: usize = 52;
-const ROOMY: usize = 62;
-const CROWDED: usize = 70;
-
-/// A sweep of the whole table takes this much packet time: as long as lets a tenth of it expire.
+/// A sweep of the whole table takes as much packet time as lets one record in this many expire.
+const RECORDS_PER_REAPED: u64 = 6;
 const SHORTEST_LAP: Time = SECOND;
-const LONGEST_LAP: Time = 16 * SECOND;
 
-/// A table of this many flows splits into [`PARTS`], each of which resizes alone, so that neither
+/// A table of this many records splits into [`PARTS`], each of which is resized alone, so that neither
 /// the pause nor the spare copy is ever that of the whole.
-const SPLIT_FLOWS: usize = 1 << 20;
-const PARTS: usize = 16;
+const SPLIT_RECORDS: usize = 1 << 20;
+const PARTS: usize = 32;
 
+/// What a table needs to know of its records to move or free them.
+pub trait Reaper<R> {
+    const LONGEST_LAP: Time;
+
+    fn hash(&self, record: &R) -> u64;
+    fn has_expired(&self, record: &R) -> bool;
+    /// Lets go of what an expired record holds.
+    fn release(&mut self, _: &R) {}
+}
+
+/// Where a record is. It holds until the table is resized.
 #[derive(Clone, Copy, Default)]
-#[repr(C, align(32))]
-pub struct Slot<K> {
-    pub key: K,
-    pub flow: Flow,
+pub struct Place {
+    part: u32,
+    slot: u32,
 }
 
-impl<K> Slot<K> {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.flow.state == 0
+/// Where a hash is looked for first.
+pub struct Home<R> {
+    group: *const Group,
+    records: *mut R,
+    tag: u16,
+}
+
+impl<R> Home<R> {
+    /// The first record there that may have the hash, if any may. If none, an address that is worth loading.
+    ///
+    /// # Safety
+    /// The table must not have been resized since [`Table::homes`].
+    #[inline(always)]
+    pub unsafe fn guess(&self) -> (*mut R, bool) {
+        let (group, next) = (unsafe { &*self.group }, self.group.wrapping_add(1));
+        let same = group.having(self.tag);
+        let record = self.records.wrapping_add((same | 1 << SLOTS).trailing_zeros() as usize);
+        (select_unpredictable(same != 0, record, next.cast_mut().cast()), same != 0)
     }
 }
 
-/// Frees the flows that were forgotten before `now`, and tells `release` of each.
-pub struct Reaper<'a, F> {
-    pub seed: &'a Seed,
-    pub now: Time,
-    pub release: F,
-}
-
-/// Where a key is, or else where it would go. It holds until the table changes.
-#[derive(Clone, Copy)]
-pub struct Spot {
-    part: usize,
-    at: Result<usize, usize>,
-}
-
-#[derive(Default)]
-pub struct Table<K> {
+pub struct Table<R> {
     /// None, one or [`PARTS`], chosen by a hash's low bits.
-    parts: Vec<Part<K>>,
+    parts: Vec<Part<R>>,
 }
 
-impl<K: Key> Table<K> {
-    /// A table with room for this many flows.
-    pub fn with_room(flows: usize) -> Self {
-        let parts = if flows >= SPLIT_FLOWS { PARTS } else { flows.min(1) };
-        Self { parts: (0..parts).map(|_| Part::new(slots_for(flows / parts, SHRUNK))).collect() }
+impl<R> Default for Table<R> {
+    fn default() -> Self {
+        Self { parts: Vec::new() }
     }
+}
 
-    #[inline]
-    fn part_index(&self, hash: u64) -> usize {
+impl<R: Copy + Default> Table<R> {
+    #[inline(always)]
+    fn part_of(&self, hash: u64) -> usize {
         hash as usize & self.parts.len().wrapping_sub(1)
     }
 
@@ -81,254 +85,306 @@ impl<K: Key> Table<K> {
         self.parts.first().into_iter().for_each(prefetch_whole);
     }
 
+    #[inline(always)]
+    pub fn prefetch_group(&self, hash: u64) {
+        if let Some(part) = self.parts.get(self.part_of(hash)) {
+            prefetch(part.groups.as_ptr().wrapping_add(part.home(hash)));
+        }
+    }
+
+    /// Starts loading the record that most likely has this hash, or else the slot that one would get.
+    #[inline(always)]
+    pub fn prefetch_record(&self, hash: u64) {
+        let Some(part) = self.parts.get(self.part_of(hash)) else { return };
+        let (at, tag) = (part.home(hash), tag(hash));
+        let (same, free) = (part.groups[at].having(tag), part.groups[at].having(NO_TAG));
+        let lane = select_unpredictable(same != 0, same, free | 1 << SLOTS).trailing_zeros();
+        prefetch(part.records.as_ptr().wrapping_add(at * SLOTS + lane as usize));
+    }
+
     #[inline]
-    pub fn prefetch(&self, hash: u64) {
-        if let Some(part) = self.parts.get(self.part_index(hash)) {
-            let home = part.slots.as_ptr().wrapping_add(part.home(hash));
-            (0..PREFETCH_LINES).for_each(|line| prefetch(home.wrapping_byte_add(64 * line)));
+    pub fn has_parts(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    /// Gives the homes of some hashes, and starts loading them. With any hash, it must have parts.
+    #[inline(always)]
+    pub fn homes(&mut self, hashes: impl Iterator<Item = u64>, homes: &mut Vec<Home<R>>) {
+        let home = |(groups, records, len): (*const Group, *mut R, usize), hash| {
+            let at = home_among(len, hash);
+            prefetch(groups.wrapping_add(at));
+            Home {
+                group: groups.wrapping_add(at),
+                records: records.wrapping_add(at * SLOTS),
+                tag: tag(hash),
+            }
+        };
+        let roots = |part: &mut Part<R>| {
+            (part.groups.as_ptr(), part.records.as_mut_ptr(), part.groups.len())
+        };
+        homes.clear();
+        if let [part] = &mut self.parts[..] {
+            let roots = roots(part);
+            homes.extend(hashes.map(move |hash| home(roots, hash)));
+        } else {
+            homes.extend(
+                hashes.map(|hash| home(roots(&mut self.parts[hash as usize % PARTS]), hash)),
+            );
         }
     }
 
     #[inline(always)]
-    pub fn find(&mut self, key: &K, hash: u64) -> Spot {
-        self.find_flow(key, hash).0
+    pub fn at(&mut self, Place { part, slot }: Place) -> &mut R {
+        &mut self.parts[part as usize].records[slot as usize]
     }
 
-    /// Both [`Self::find`] and [`Self::flow`].
+    /// The same as a pointer, which later calls of this leave valid.
     #[inline(always)]
-    pub fn find_flow(&mut self, key: &K, hash: u64) -> (Spot, Option<&mut Flow>) {
-        let part = self.part_index(hash);
-        let Some(held) = self.parts.get_mut(part) else { return (Spot { part, at: Err(0) }, None) };
-        let at = held.bring_home(key, hash);
-        (Spot { part, at }, at.ok().map(|at| &mut held.slots[at].flow))
+    pub fn pointer(&mut self, Place { part, slot }: Place) -> *mut R {
+        let records = &mut self.parts[part as usize].records;
+        assert!((slot as usize) < records.len());
+        records.as_mut_ptr().wrapping_add(slot as usize)
     }
 
-    /// The flow at a spot, which may be a forgotten one.
-    #[inline]
-    pub fn flow(&mut self, Spot { part, at }: Spot) -> Option<&mut Flow> {
-        at.ok().map(|at| &mut self.parts[part].slots[at].flow)
+    /// The record that it finds may have expired.
+    #[inline(always)]
+    pub fn find(&self, hash: u64, is_meant: impl Fn(&R) -> bool) -> Option<Place> {
+        let index = self.part_of(hash);
+        let slot = self.parts.get(index)?.find(hash, is_meant)?;
+        Some(Place { part: index as u32, slot: slot as u32 })
     }
 
-    /// Adds a flow at its key's spot, or replaces the one there.
-    #[inline]
-    pub fn insert(
-        &mut self,
-        slot: Slot<K>,
-        mut spot: Spot,
-        reaper: &mut Reaper<impl FnMut(&Flow)>,
-    ) -> &mut Flow {
-        if self.parts.get(spot.part).is_none_or(Part::is_crowded) {
-            let hash = slot.key.hash(reaper.seed);
-            self.make_room(hash, reaper);
-            spot = self.find(&slot.key, hash);
-        }
-        self.parts[spot.part].put(slot, spot.at)
+    /// Adds a record whose key it lacks, unless that needs [`Self::make_room`].
+    #[inline(always)]
+    pub fn try_add(&mut self, hash: u64, record: R) -> Option<Place> {
+        let index = self.part_of(hash);
+        let part = self.parts.get_mut(index).filter(|part| part.has_room(1))?;
+        let slot = part.add(hash, record, LONGEST_PROBE)?;
+        Some(Place { part: index as u32, slot: slot as u32 })
     }
 
-    #[inline]
-    pub fn add(&mut self, slot: Slot<K>, reaper: &mut Reaper<impl FnMut(&Flow)>) {
-        let spot = self.find(&slot.key, slot.key.hash(reaper.seed));
-        self.insert(slot, spot, reaper);
-    }
-
-    #[cold]
-    fn make_room(&mut self, hash: u64, reaper: &mut Reaper<impl FnMut(&Flow)>) {
-        if self.parts.is_empty() {
-            self.parts = vec![Part::new(MIN_SLOTS)];
-        } else if self.parts.len() == 1 && self.len() >= SPLIT_FLOWS {
-            self.parts[0].sweep_all(reaper);
-            let whole = std::mem::replace(self, Self::with_room(self.len().max(SPLIT_FLOWS)));
-            for slot in whole.slots() {
-                self.add(*slot, reaper);
+    #[inline(always)]
+    pub fn add(&mut self, hash: u64, record: R, reaper: &mut impl Reaper<R>) -> Place {
+        loop {
+            match self.try_add(hash, record) {
+                Some(place) => return place,
+                None => self.make_room(hash, 1, reaper),
             }
         }
-        let index = self.part_index(hash);
-        if self.parts[index].is_crowded() {
-            self.parts[index].fit(reaper);
+    }
+
+    pub fn remove(&mut self, Place { part, slot }: Place, hash: u64) {
+        self.parts[part as usize].remove(slot as usize, hash);
+    }
+
+    /// Makes room for this hash, as one of so many to come.
+    #[cold]
+    pub fn make_room(&mut self, hash: u64, more: usize, reaper: &mut impl Reaper<R>) {
+        let index = self.part_of(hash);
+        match self.parts.len() {
+            PARTS => self.parts[index].rebuild(more.div_ceil(PARTS / 2), reaper),
+            1 if self.len() + more < SPLIT_RECORDS => self.parts[0].rebuild(more, reaper),
+            _ => self.reserve(more, reaper),
         }
+    }
+
+    /// Makes room for so many records with any hashes.
+    pub fn reserve<P: Reaper<R>>(&mut self, more: usize, reaper: &mut P) {
+        let total = self.len() + more;
+        let parts = if total >= SPLIT_RECORDS { PARTS } else { total.min(1) };
+        if parts > self.parts.len() {
+            let new = (0..parts).map(|_| Part::new(total / parts, P::LONGEST_LAP / 2));
+            for old in std::mem::replace(&mut self.parts, new.collect()) {
+                old.records().for_each(|record| _ = self.add(reaper.hash(record), *record, reaper));
+            }
+        }
+        let each = more / self.parts.len().max(1);
+        let crowded = self.parts.iter_mut().filter(|part| !part.has_room(each));
+        crowded.for_each(|part| part.rebuild(each, reaper));
     }
 
     /// Does the sweeping that `elapsed` packet time calls for.
-    pub fn sweep(&mut self, elapsed: Time, reaper: &mut Reaper<impl FnMut(&Flow)>) {
-        for part in &mut self.parts {
-            part.sweep(elapsed, reaper);
-        }
+    pub fn sweep(&mut self, elapsed: Time, reaper: &mut impl Reaper<R>) {
+        self.parts.iter_mut().for_each(|part| part.sweep(elapsed, reaper));
         if self.len() == 0 {
             *self = Self::default();
         }
     }
 
-    /// The slots in use, in an order that depends on the secret.
-    pub fn slots(&self) -> impl Iterator<Item = &Slot<K>> {
-        self.parts.iter().flat_map(|part| &part.slots).filter(|slot| !slot.is_empty())
+    /// In an order that depends on the secret.
+    #[inline(always)]
+    pub fn records(&self) -> impl Iterator<Item = &R> {
+        self.parts.iter().flat_map(Part::records)
     }
 
-    pub fn flows_mut(&mut self) -> impl Iterator<Item = &mut Flow> {
-        let slots = self.parts.iter_mut().flat_map(|part| &mut part.slots);
-        slots.filter(|slot| !slot.is_empty()).map(|slot| &mut slot.flow)
+    pub fn change_each(&mut self, mut change: impl FnMut(&mut R)) {
+        for Part { groups, records, .. } in &mut self.parts {
+            for (group, records) in groups.iter().zip(records.as_chunks_mut::<SLOTS>().0) {
+                bits(group.used()).for_each(|lane| change(&mut records[lane]));
+            }
+        }
     }
 
+    /// With those that have expired, and are not swept yet.
     pub fn len(&self) -> usize {
         self.parts.iter().map(|part| part.len).sum()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.parts.iter().map(|part| size_of_val(part) + size_of_val(&*part.slots)).sum()
+        let group_bytes = size_of::<Group>() + SLOTS * size_of::<R>();
+        self.parts.iter().map(|part| size_of_val(part) + part.groups.len() * group_bytes).sum()
     }
 }
 
-fn slots_for(flows: usize, load_percent: usize) -> usize {
-    (flows * 100 / load_percent).max(MIN_SLOTS)
+#[inline(always)]
+fn tag(hash: u64) -> u16 {
+    ((hash >> 8) as u16).max(NO_TAG + 1)
 }
 
-struct Part<K> {
-    /// Never full, so that every probe ends.
-    slots: Box<[Slot<K>]>,
+/// Homes keep their order at every size, so resizing reads and writes memory in sequence.
+#[inline(always)]
+fn home_among(groups: usize, hash: u64) -> usize {
+    (((hash >> 32) * groups as u64) >> 32) as usize
+}
+
+fn groups_for(records: usize) -> usize {
+    (records * 100).div_ceil(FRESH * SLOTS).max(1)
+}
+
+/// The slots in use whose records pass a test, found without a branch for each.
+#[inline(always)]
+fn passing<R>(group: &Group, records: &[R; SLOTS], test: impl Fn(&R) -> bool) -> u32 {
+    group.used() & records.iter().rfold(0, |bits, record| bits << 1 | u32::from(test(record)))
+}
+
+struct Part<R> {
+    groups: Vec<Group>,
+    /// [`SLOTS`] for each group.
+    records: Vec<R>,
     len: usize,
-    /// The next slot to sweep, and how many flows this lap has freed.
+    /// The next group to sweep, and how many records this lap has freed.
     hand: usize,
     reaped: usize,
     lap: Time,
 }
 
-impl<K: Key> Part<K> {
-    fn new(slots: usize) -> Self {
-        Self {
-            slots: huge_pages::table_of(slots),
-            len: 0,
-            hand: 0,
-            reaped: 0,
-            lap: LONGEST_LAP / 2,
-        }
+impl<R: Copy + Default> Part<R> {
+    fn new(records: usize, lap: Time) -> Self {
+        let groups = groups_for(records);
+        let (records, groups) =
+            (huge_pages::table_of(groups * SLOTS), huge_pages::table_of(groups));
+        Self { groups, records, len: 0, hand: 0, reaped: 0, lap }
     }
 
-    /// Homes keep their order at every size, so resizing reads and writes memory in sequence.
-    #[inline]
+    #[inline(always)]
     fn home(&self, hash: u64) -> usize {
-        ((u128::from(hash) * self.slots.len() as u128) >> 64) as usize
+        home_among(self.groups.len(), hash)
     }
 
-    #[inline]
+    #[inline(always)]
     fn after(&self, at: usize) -> usize {
-        if at + 1 == self.slots.len() { 0 } else { at + 1 }
+        if at + 1 == self.groups.len() { 0 } else { at + 1 }
     }
 
-    /// Where the key is, or else where it would go.
-    #[inline]
-    fn probe(&self, key: &K, hash: u64) -> Result<usize, usize> {
+    #[inline(always)]
+    fn has_room(&self, more: usize) -> bool {
+        (self.len + more) * 100 <= self.records.len() * CROWDED
+    }
+
+    #[inline(always)]
+    fn find(&self, hash: u64, is_meant: impl Fn(&R) -> bool) -> Option<usize> {
         let mut at = self.home(hash);
-        loop {
-            let slot = &self.slots[at];
-            if slot.key == *key {
-                return Ok(at);
-            } else if slot.is_empty() {
-                return Err(at);
+        for _ in 0..self.groups.len() {
+            let mut slots = bits(self.groups[at].having(tag(hash))).map(|lane| at * SLOTS + lane);
+            let found = slots.find(|&slot| is_meant(&self.records[slot]));
+            if found.is_some() || self.groups[at].passed == 0 {
+                return found;
             }
             at = self.after(at);
         }
+        None
     }
 
-    /// The same, but a key that is found changes places with the one at its home. So a busy flow is
-    /// found at the first try, with no branch mispredicted.
+    /// Gives up at so many full groups.
     #[inline(always)]
-    fn bring_home(&mut self, key: &K, hash: u64) -> Result<usize, usize> {
+    fn add(&mut self, hash: u64, record: R, patience: usize) -> Option<usize> {
         let home = self.home(hash);
-        if self.slots[home].key != *key {
-            let at = self.probe(key, hash)?;
-            self.slots.swap(home, at);
-        }
-        Ok(home)
+        let (mut at, mut passed) = (home, 0);
+        let lane = loop {
+            if let Some(lane) = bits(self.groups[at].having(NO_TAG)).next() {
+                break lane;
+            }
+            (at, passed) = (self.after(at), passed + 1);
+            (passed < patience).then_some(())?;
+        };
+        self.count_passes(home, at, 1);
+        self.groups[at].tags[lane] = tag(hash);
+        // SAFETY: each group has its slots. Unlike an index, this leaves pointers to the others valid.
+        unsafe { self.records.as_mut_ptr().add(at * SLOTS + lane).write(record) };
+        self.len += 1;
+        Some(at * SLOTS + lane)
     }
 
-    #[inline]
-    fn put(&mut self, slot: Slot<K>, at: Result<usize, usize>) -> &mut Flow {
-        let at = at.unwrap_or_else(|free| {
-            self.len += 1;
-            free
-        });
-        self.slots[at] = slot;
-        &mut self.slots[at].flow
-    }
-
-    /// Empties a slot, and moves back the flows that had been pushed past it.
-    fn vacate(&mut self, mut free: usize, seed: &Seed) {
-        let mut at = self.after(free);
-        while !self.slots[at].is_empty() {
-            let home = self.home(self.slots[at].key.hash(seed));
-            // A copy that should not move is overwritten later, which is cheaper than a branch.
-            self.slots[free] = self.slots[at];
-            free = select_unpredictable(at.wrapping_sub(home) >= at.wrapping_sub(free), at, free);
-            at = self.after(at);
-        }
-        self.slots[free] = Slot::default();
+    #[inline(always)]
+    fn remove(&mut self, slot: usize, hash: u64) {
+        self.count_passes(self.home(hash), slot / SLOTS, -1);
+        self.groups[slot / SLOTS].tags[slot % SLOTS] = NO_TAG;
         self.len -= 1;
     }
 
-    /// What this lap has freed still counts: the slots ahead of the hand are as dense as before.
-    #[inline]
-    fn is_crowded(&self) -> bool {
-        (self.len + self.reaped) * 100 >= self.slots.len() * CROWDED
+    #[inline(always)]
+    fn count_passes(&mut self, mut from: usize, to: usize, change: i16) {
+        while from != to {
+            self.groups[from].passed = self.groups[from].passed.wrapping_add_signed(change);
+            from = self.after(from);
+        }
     }
 
-    fn is_sparse(&self) -> bool {
-        self.len * 100 < self.slots.len() * SPARSE && self.slots.len() > MIN_SLOTS
+    fn records(&self) -> impl Iterator<Item = &R> {
+        let groups = self.groups.iter().zip(self.records.as_chunks::<SLOTS>().0);
+        groups.flat_map(|(group, records)| bits(group.used()).map(|lane| &records[lane]))
     }
 
-    fn sweep(&mut self, elapsed: Time, reaper: &mut Reaper<impl FnMut(&Flow)>) {
+    fn sweep<P: Reaper<R>>(&mut self, elapsed: Time, reaper: &mut P) {
         if elapsed >= self.lap {
-            self.sweep_all(reaper);
-        } else {
-            let share = (self.slots.len() as u64).saturating_mul(elapsed).div_ceil(self.lap);
-            self.sweep_to((self.hand + share as usize).min(self.slots.len()), reaper);
+            self.hand = 0;
         }
-        if self.is_sparse() {
-            self.fit(reaper);
-        }
-    }
-
-    fn sweep_all(&mut self, reaper: &mut Reaper<impl FnMut(&Flow)>) {
-        self.hand = 0;
-        self.sweep_to(self.slots.len(), reaper);
-    }
-
-    fn sweep_to(&mut self, end: usize, reaper: &mut Reaper<impl FnMut(&Flow)>) {
-        // An empty slot's deadline of 0 wraps round, which spares a branch that cannot be foreseen.
-        let limit = reaper.now.saturating_sub(1);
-        let forgotten = |slot: &Slot<K>| slot.flow.deadline.wrapping_sub(1) < limit;
-        while let Some(skipped) = self.slots[self.hand..end].iter().position(forgotten) {
-            self.hand += skipped;
-            (reaper.release)(&self.slots[self.hand].flow);
-            self.vacate(self.hand, reaper.seed);
-            self.reaped += 1;
-        }
+        let share = (self.groups.len() as u64).saturating_mul(elapsed).div_ceil(self.lap);
+        let end = self.hand.saturating_add(share as usize).min(self.groups.len());
+        self.reaped += self.reap(self.hand..end, reaper);
         self.hand = end;
-        if end == self.slots.len() {
-            let lap = self.lap.saturating_mul(self.len as u64) / (10 * self.reaped as u64 + 1);
-            self.lap = lap.clamp(SHORTEST_LAP, LONGEST_LAP);
-            (self.hand, self.reaped) = (0, 0);
+        if end == self.groups.len() {
+            let reaped = RECORDS_PER_REAPED * self.reaped as u64 + 1;
+            let lap = self.lap.saturating_mul(self.len as u64) / reaped;
+            (self.lap, self.hand, self.reaped) = (lap.clamp(SHORTEST_LAP, P::LONGEST_LAP), 0, 0);
+        }
+        if self.len * 100 < self.records.len() * SPARSE && groups_for(self.len) < self.groups.len()
+        {
+            self.rebuild(0, reaper);
         }
     }
 
-    /// Resizes to suit the open flows. A half-swept table is lopsided, and would pile up in a
-    /// smaller one, so all of it is swept first.
+    /// Frees the records of some groups that are due, and counts them.
+    fn reap(&mut self, groups: std::ops::Range<usize>, reaper: &mut impl Reaper<R>) -> usize {
+        let before = self.len;
+        for at in groups {
+            let records = &self.records.as_chunks().0[at];
+            for lane in
+                bits(passing(&self.groups[at], records, |record| reaper.has_expired(record)))
+            {
+                let record = &self.records[at * SLOTS + lane];
+                reaper.release(record);
+                self.remove(at * SLOTS + lane, reaper.hash(record));
+            }
+        }
+        before - self.len
+    }
+
+    /// Takes the size that suits its live records and so many more.
     #[cold]
-    fn fit(&mut self, reaper: &mut Reaper<impl FnMut(&Flow)>) {
-        self.sweep_all(reaper);
-        let load = match self.len * 100 > self.slots.len() * ROOMY {
-            true => GROWN,
-            false if self.is_sparse() => SHRUNK,
-            false => return,
-        };
-        let resized = Self { lap: self.lap, ..Self::new(slots_for(self.len, load)) };
-        let mut old = std::mem::replace(self, resized).slots;
-        // Whether a slot is empty is a coin toss, so the flows are gathered without a branch.
-        let mut flows = 0;
-        for at in 0..old.len() {
-            old[flows] = old[at];
-            flows += usize::from(!old[at].is_empty());
-        }
-        for slot in &old[..flows] {
-            self.put(*slot, self.probe(&slot.key, slot.key.hash(reaper.seed)));
-        }
+    fn rebuild(&mut self, more: usize, reaper: &mut impl Reaper<R>) {
+        self.reap(0..self.groups.len(), reaper);
+        let old = std::mem::replace(self, Self::new(self.len + more, self.lap));
+        old.records().for_each(|record| _ = self.add(reaper.hash(record), *record, usize::MAX));
     }
 }

@@ -75,6 +75,12 @@ impl Attached {
 }
 
 impl Conversation {
+    /// Starts loading its first reader.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.readers.first().into_iter().for_each(seine_model::prefetch_whole);
+    }
+
     pub(crate) fn new(server_port: u16, on_port: Sides, has_patterns: bool) -> Self {
         let mut readers = Vec::with_capacity(on_port.services().count());
         readers

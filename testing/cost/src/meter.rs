@@ -141,7 +141,7 @@ fn read(traffic: &Traffic) -> Cost {
     let (mut heap_bytes, mut latest) = (0, 0);
     traffic.for_each_packet(|packet| {
         heap_bytes += metered(&mut cost.steps, || {
-            flows.packet(config, packet, flows.prefetch(packet), &mut |_| {});
+            flows.packet(config, packet, &mut |_| {});
         });
         (cost.heap_bytes, latest) = (cost.heap_bytes.max(heap_bytes as u64), packet.stamp.time);
     });

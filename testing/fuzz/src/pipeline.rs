@@ -37,8 +37,7 @@ impl Inspector {
     }
 
     fn packet(&mut self, packet: &Packet) {
-        let hint = self.flows.prefetch(packet);
-        self.flows.packet(&CONFIG, packet, hint, &mut |event| note(event, &mut self.findings));
+        self.flows.packet(&CONFIG, packet, &mut |event| note(event, &mut self.findings));
     }
 
     fn finish(mut self, end: Time) -> Vec<String> {
@@ -78,7 +77,8 @@ impl Pipeline {
     pub fn reload(&mut self) {
         let mut saved = Vec::new();
         self.reference.flows.save(&mut saved);
-        self.reference.flows = Flows::load(&saved).expect("saved flows load");
+        self.reference.flows =
+            Flows::load(&saved, &CONFIG.needs().limits).expect("saved flows load");
     }
 
     /// Requires that both ways found the same, and says whether that was anything.

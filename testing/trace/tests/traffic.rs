@@ -101,7 +101,7 @@ fn held_flows_open_in_the_warm_up_and_outlive_the_timeout() {
     let (mut flows, mut fewest, mut held_logins) = (Flows::default(), u64::MAX, 0);
     let mut count = 0;
     for_each_packet(&spec, |packet, _| {
-        flows.packet(&config, packet, flows.prefetch(packet), &mut |event| {
+        flows.packet(&config, packet, &mut |event| {
             held_logins +=
                 u64::from(event.data.field("user").is_some_and(|user| user.text() == b"backup"));
         });

@@ -1,5 +1,5 @@
-//! The single-machine reference: one flow table and the unsliced program, fed one packet at a
-//! time. It knows nothing of shards or batches.
+//! The single-machine reference: one flow table and the unsliced program, fed bursts of
+//! packets. It knows nothing of shards or batches.
 
 mod summary;
 mod tap;
@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use seine_capture::{Frames, Zones};
-use seine_flow::{Flows, Head, Rest};
-use seine_model::{Alert, Event, SECOND, Time};
+use seine_flow::Flows;
+use seine_model::{Alert, Burst, Event, SECOND, Time};
 use seine_rules::Whole;
 
 pub use self::summary::{Refused, SourceSummary, Summary};
 use self::tap::Tap;
 use crate::blindness::BlindSpots;
-use crate::tournament::Tournament;
 use crate::{Detector, Loss, Receipt};
 
 /// How often, in packet time, rules free the state that has left their windows.
@@ -121,49 +120,55 @@ impl<F: FnMut(Alert)> Reference<F> {
         Self { detector, upcoming, flows, blind, rules, next_chore: 0, raised, alerts: 0, on_alert }
     }
 
-    /// Always serves the tap that is furthest behind. If that one has no packet ready, nothing
-    /// later is safe to apply, so it is waited for.
+    /// Always reads the tap that is furthest behind, and waits for it: nothing later is safe to apply.
     fn merge(&mut self, taps: &mut [Tap], options: &mut Options) {
-        let mut merge = Tournament::new(taps.len());
-        taps.iter().enumerate().for_each(|(index, tap)| merge.set(index, tap.next_stamp()));
         let (mut progress, mut next_report) = (Progress::default(), FRAMES_BETWEEN_REPORTS);
-        let alone = taps.len() == 1;
-        while let Some(index) = merge.first() {
-            let tap = &mut taps[index];
-            if tap.has_packet() {
-                tap.take_packets(
-                    alone,
-                    #[inline(always)]
-                    |head, rest| self.packet(head, rest),
-                );
-            } else if options.stop.load(Ordering::Relaxed) {
+        let mut burst = Burst::default();
+        loop {
+            let unread = taps.iter().filter_map(Tap::unread).min();
+            while self.apply(taps, unread.unwrap_or((Time::MAX, u16::MAX)), &mut burst) {}
+            let Some((time, rank)) = unread else { return };
+            let tap = &mut taps[usize::from(rank)];
+            if options.stop.load(Ordering::Relaxed) {
                 tap.end();
-            } else {
-                self.advance(tap.next_stamp().map_or(0, |stamp| stamp.time));
-                let idle = tap.read_ahead(&self.flows, &mut progress);
-                if idle || progress.frames >= next_report {
-                    self.flush();
-                    (options.on_progress)(progress);
-                    next_report = progress.frames + FRAMES_BETWEEN_REPORTS;
-                }
+                continue;
             }
-            merge.set(index, tap.next_stamp());
+            self.advance(time);
+            if tap.read_ahead(&mut progress) || progress.frames >= next_report {
+                self.flush();
+                (options.on_progress)(progress);
+                next_report = progress.frames + FRAMES_BETWEEN_REPORTS;
+            }
         }
     }
 
-    #[inline(always)]
-    fn packet<'a>(&mut self, head: &Head, rest: impl Rest<'a>) {
-        if head.stamp.time >= self.next_chore {
-            self.advance(head.stamp.time);
+    /// Applies the next burst of the packets up to a time and rank, and says whether there was one.
+    fn apply(&mut self, taps: &mut [Tap], last: (Time, u16), burst: &mut Burst) -> bool {
+        let next = (0..).zip(&*taps).filter_map(|(rank, tap)| Some((tap.next_time()?, rank))).min();
+        let Some((first, _)) = next.filter(|&next| next <= last) else { return false };
+        if first >= self.next_chore {
+            self.advance(first);
+        }
+        let next_change = self.upcoming.last().map_or(Time::MAX, |&(from, _)| from);
+        let end = first.saturating_add(self.detector.config.longest_burst()).min(next_change);
+        let (last, mut bodies) = (last.min(((end - 1).max(first), u16::MAX)), Vec::new());
+        let mut latest = first;
+        for tap in taps {
+            tap.take(last, burst, &mut bodies);
+            latest = burst.arrivals.last().map_or(latest, |arrival| arrival.time.max(latest));
         }
         let limits = &self.detector.needs().limits;
         let emit = &mut |event: &Event| {
             self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
         };
-        self.flows.lazy_packet(&self.detector.config, head, rest, emit);
-        if !self.raised.is_empty() {
-            self.hand_over();
-        }
+        self.flows.burst(
+            &self.detector.config,
+            (burst, &&bodies[..]),
+            first..latest.saturating_add(1),
+            emit,
+        );
+        self.hand_over();
+        true
     }
 
     /// Fires the timers due before `until`, each under the rules of its time.

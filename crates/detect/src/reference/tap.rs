@@ -3,14 +3,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer};
-use seine_flow::{Flows, Head, Rest};
-use seine_model::{Packet, SECOND, Stamp, TcpHeader, Time};
+use seine_model::{Body, Burst, Packet, SECOND, Stamp, TcpHeader, Time};
 
 use super::{Options, Progress, SourceSummary};
 use crate::{Detector, Grouper, RefusedRange};
 
-/// How many frames are decoded, and their flows prefetched, before the first is applied.
-const LOOK_AHEAD: usize = 64;
+/// How many frames are decoded before the first is applied.
+const LOOK_AHEAD: usize = 256;
 
 /// How far an idle live source's time stays behind the clock. The kernel stamps a frame some
 /// time before it hands it over, and such a frame must not be late.
@@ -32,55 +31,22 @@ pub(super) struct Tap {
     grouper: Grouper,
     /// Every detector that may meet a packet.
     detectors: Vec<Arc<Detector>>,
-    /// The first `filled` are in use.
-    ahead: Box<[Ahead; LOOK_AHEAD]>,
-    filled: usize,
+    ahead: Vec<Ahead>,
     taken: usize,
-    /// The packets ahead that have more than an `Ahead` holds, without their bytes.
-    odd: Vec<Packet<'static>>,
     payloads: Vec<u8>,
     summary: SourceSummary,
 }
 
 /// A packet that has outlived its frame.
-#[derive(Clone, Copy, Default)]
 struct Ahead {
-    head: Head,
-    seq: u32,
-    ttl: u8,
-    /// Its place among the odd ones.
-    odd: Option<u8>,
-    /// Where the TCP header is, and then the payload. Of a header alone, they may be nowhere.
+    /// Without its bytes.
+    packet: Packet<'static>,
+    /// Where the raw TCP header is, and then the payload. Of a header alone, they may be nowhere.
     start: usize,
     len: usize,
     header_len: u8,
     /// Whether they are in the tap's `payloads`, or still in its reader's buffer.
     is_copied: bool,
-}
-
-/// Where the rest of the packets ahead is.
-pub(super) struct Memory<'a> {
-    /// By whether they are copied.
-    bytes: [&'a [u8]; 2],
-    odd: &'a [Packet<'static>],
-}
-
-pub(super) struct Taken<'a>(&'a Ahead, &'a Memory<'a>);
-
-impl<'a> Rest<'a> for Taken<'a> {
-    #[inline(always)]
-    fn parts(self) -> (impl Fn() -> Packet<'a>, impl FnOnce() -> &'a [u8]) {
-        let Self(ahead, memory) = self;
-        let bytes = &memory.bytes[usize::from(ahead.is_copied)][ahead.start..][..ahead.len];
-        let (raw, payload) = bytes.split_at(ahead.header_len.into());
-        let sketch = move || match *ahead {
-            Ahead { odd: Some(odd), .. } => Packet { payload, ..memory.odd[usize::from(odd)] },
-            Ahead { seq, ttl, .. } => {
-                Packet { seq, ttl, tcp_header: TcpHeader::Raw(raw), payload, ..ahead.head.packet() }
-            }
-        };
-        (sketch, move || payload)
-    }
 }
 
 impl Tap {
@@ -99,9 +65,7 @@ impl Tap {
             listed,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
             detectors: options.schedule.iter().map(|(_, detector)| detector.clone()).collect(),
-            ahead: Box::new([Ahead::default(); LOOK_AHEAD]),
-            filled: 0,
-            odd: Vec::new(),
+            ahead: Vec::new(),
             taken: 0,
             payloads: Vec::new(),
             summary: SourceSummary { name, ..SourceSummary::default() },
@@ -117,47 +81,49 @@ impl Tap {
         self.promised
     }
 
-    #[inline]
-    pub fn has_packet(&self) -> bool {
-        self.taken < self.filled
+    /// The time of the next packet that it has read.
+    pub fn next_time(&self) -> Option<Time> {
+        self.ahead.get(self.taken).map(|ahead| ahead.packet.stamp.time)
     }
 
-    /// The next packet's stamp, or else the least that it can be. `None` after the last.
-    #[inline]
-    pub fn next_stamp(&self) -> Option<Stamp> {
-        if let Some(ahead) = self.ahead[..self.filled].get(self.taken) {
-            return Some(ahead.head.stamp);
-        }
-        let time = self.latest().unwrap_or(0).max(self.clock_time);
-        self.frames.is_some().then_some(Stamp { time, source: self.rank, tie: 0 })
+    /// The least time and rank that a packet can have which it has yet to read. `None` at its end.
+    pub fn unread(&self) -> Option<(Time, u16)> {
+        self.frames.is_some().then(|| (self.latest().unwrap_or(0).max(self.clock_time), self.rank))
     }
 
-    /// Takes the next packet, or `all` that are ready.
-    #[inline(always)]
-    pub fn take_packets(&mut self, all: bool, mut apply: impl FnMut(&Head, Taken)) {
-        let buffer = self.frames.as_ref().map_or(&[][..], |frames| frames.buffer());
-        let memory = Memory { bytes: [buffer, &self.payloads], odd: &self.odd };
-        let end = if all { self.filled } else { self.taken + 1 };
-        for ahead in &self.ahead[std::mem::replace(&mut self.taken, end)..end] {
-            apply(&ahead.head, Taken(ahead, &memory));
+    /// Adds the packets up to and including a time and rank.
+    pub fn take<'a>(
+        &'a mut self,
+        last: (Time, u16),
+        burst: &mut Burst,
+        bodies: &mut Vec<Body<'a>>,
+    ) {
+        let ahead = &self.ahead[self.taken..];
+        let count = ahead.partition_point(|ahead| (ahead.packet.stamp.time, self.rank) <= last);
+        self.taken += count;
+        let bytes =
+            [self.frames.as_ref().map_or(&[][..], |frames| frames.buffer()), &self.payloads];
+        for &Ahead { ref packet, start, len, header_len, is_copied } in &ahead[..count] {
+            burst.push(packet, (!packet.is_header_only).then_some(bodies.len() as u32));
+            if !packet.is_header_only {
+                let (raw, payload) =
+                    bytes[usize::from(is_copied)][start..][..len].split_at(header_len.into());
+                let tcp_header =
+                    if raw.is_empty() { packet.tcp_header } else { TcpHeader::Raw(raw) };
+                bodies.push(Body { tcp_header, payload, ..Body::of(packet) });
+            }
         }
     }
 
     /// Replaces the packets taken with the next few. Says whether the source went idle.
-    pub fn read_ahead(&mut self, flows: &Flows, progress: &mut Progress) -> bool {
-        let is_idle = self.read_frames(flows, progress);
-        self.ahead[..self.filled].iter().for_each(|ahead| flows.prefetch_head(&ahead.head));
-        is_idle
-    }
-
-    fn read_frames(&mut self, flows: &Flows, progress: &mut Progress) -> bool {
-        self.odd.clear();
+    pub fn read_ahead(&mut self, progress: &mut Progress) -> bool {
+        self.ahead.clear();
         self.payloads.clear();
-        (self.filled, self.taken) = (0, 0);
+        self.taken = 0;
         let Some(mut frames) = self.frames.take() else { return false };
         let (buffer, frames_before) = (addresses(frames.buffer()), progress.frames);
         frames.lend(LOOK_AHEAD, &mut |burst| {
-            burst.iter().for_each(|frame| self.take_frame(frame, &buffer, flows, progress));
+            burst.iter().for_each(|frame| self.take_frame(frame, &buffer, progress));
             burst.len()
         });
         // Reading on could move the buffer.
@@ -172,7 +138,7 @@ impl Tap {
             LOOK_AHEAD,
             #[inline(always)]
             |frame| {
-                self.take_frame(frame, &(0..0), flows, progress);
+                self.take_frame(frame, &(0..0), progress);
                 None::<()>
             },
         );
@@ -194,13 +160,7 @@ impl Tap {
 
     /// Bytes at the addresses of `buffer` stay there until their packet has been taken.
     #[inline(always)]
-    fn take_frame(
-        &mut self,
-        frame: &Frame,
-        buffer: &Range<usize>,
-        flows: &Flows,
-        progress: &mut Progress,
-    ) {
+    fn take_frame(&mut self, frame: &Frame, buffer: &Range<usize>, progress: &mut Progress) {
         progress.frames += 1;
         progress.captured_bytes += frame.data.len() as u64;
         self.summary.frames += 1;
@@ -222,17 +182,9 @@ impl Tap {
                     is_read |= detector.config.readers().may_read(&packet);
                 }
                 let stamp = Stamp { source: self.rank, ..stamp };
-                let packet = Packet { stamp, is_header_only: !is_read, ..packet };
-                let (raw, odd) = match (packet.tcp_header, packet.fragment) {
-                    (TcpHeader::Raw(raw), None) => (raw, None),
-                    _ => {
-                        let tcp_header = match packet.tcp_header {
-                            TcpHeader::Raw([]) => TcpHeader::default(),
-                            _ => packet.decoded_tcp_header(),
-                        };
-                        self.odd.push(Packet { payload: &[], tcp_header, ..packet });
-                        (&[][..], Some(self.odd.len() as u8 - 1))
-                    }
+                let (raw, tcp_header) = match packet.tcp_header {
+                    TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
+                    _ => (&[][..], packet.decoded_tcp_header()),
                 };
                 // Copying payloads would add a twentieth to the cost of a packet.
                 let payload = addresses(packet.payload);
@@ -247,12 +199,10 @@ impl Tap {
                         self.payloads.extend_from_slice(packet.payload);
                     }
                 }
-                let ahead = &mut self.ahead[self.filled];
-                self.filled += 1;
-                (ahead.seq, ahead.ttl, ahead.odd) = (packet.seq, packet.ttl, odd);
-                (ahead.start, ahead.len) = (start, raw.len() + packet.payload.len());
-                (ahead.header_len, ahead.is_copied) = (raw.len() as u8, is_copied);
-                ahead.head = flows.head(&packet);
+                let (len, header_len) = (raw.len() + packet.payload.len(), raw.len() as u8);
+                let packet =
+                    Packet { stamp, is_header_only: !is_read, tcp_header, payload: &[], ..packet };
+                self.ahead.push(Ahead { packet, start, len, header_len, is_copied });
             },
         );
     }

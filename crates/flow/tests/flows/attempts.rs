@@ -111,7 +111,7 @@ fn timers_stay_in_order_when_a_setting_shortens_them() {
     for (config, port) in configs.iter().zip([1, 2]) {
         let mut talk = Talk::tcp(port);
         let packet = talk.at(port.into()).flags(UP, SYN).last().packet();
-        flows.packet(config, &packet, flows.prefetch(&packet), &mut |_| unreachable!());
+        flows.packet(config, &packet, &mut |_| unreachable!());
     }
     flows.advance(&configs[1], 2000 * MS, &mut |event| times.push(event.moment.time / MS));
     assert_eq!(times, [102, 1001]);

@@ -173,7 +173,7 @@ fn an_acknowledgement_ends_the_doubt() {
         copies(&mut talk, DOWN, &[(REFUSAL, SOUND)]);
         copies(&mut talk, UP, &[(GUESS, quality)]);
         for packet in talk.trace.iter().map(Sent::packet) {
-            flows.packet(&config, &packet, flows.prefetch(&packet), &mut |_| {});
+            flows.packet(&config, &packet, &mut |_| {});
         }
         flows.memory_bytes()
     };

@@ -105,7 +105,7 @@ pub fn whole(config: &Config, trace: &[Sent], end: Time) -> (Vec<Seen>, Counts) 
     let (mut flows, mut events) = (Flows::default(), Vec::new());
     let mut emit = |event: &Event| events.push(Seen::of(event));
     for packet in trace.iter().map(Sent::packet) {
-        flows.packet(config, &packet, flows.prefetch(&packet), &mut emit);
+        flows.packet(config, &packet, &mut emit);
     }
     flows.advance(config, end, &mut emit);
     (events, *flows.counts())
@@ -129,8 +129,7 @@ pub fn sharded(config: &Config, trace: &[Sent], end: Time, rarity: u32) -> (Vec<
         if rng.u32(..rarity) == 0 {
             shards[index] = reloaded(&shards[index]);
         }
-        let hint = shards[index].prefetch(&packet);
-        shards[index].packet(config, &packet, hint, &mut emit);
+        shards[index].packet(config, &packet, &mut emit);
     }
     let mut counts = Counts::default();
     for mut flows in shards.iter().map(reloaded) {
@@ -147,8 +146,12 @@ pub fn saved(flows: &Flows) -> Vec<u8> {
     bytes
 }
 
+pub fn load(bytes: &[u8]) -> Result<Flows, seine_flow::LoadError> {
+    Flows::load(bytes, &Default::default())
+}
+
 pub fn reloaded(flows: &Flows) -> Flows {
-    Flows::load(&saved(flows)).unwrap()
+    load(&saved(flows)).unwrap()
 }
 
 /// The packets between one client and one server. Times are in milliseconds.

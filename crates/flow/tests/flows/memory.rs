@@ -12,7 +12,7 @@ fn replay(flows: &mut Flows, config: &Config, talk: &Talk, client: u32, time: Ti
         let swap = |addr| if addr == CLIENT { Addr::v4(client) } else { addr };
         let stamp = Stamp { time, ..packet.stamp };
         let packet = Packet { stamp, src: swap(packet.src), dst: swap(packet.dst), ..packet };
-        flows.packet(config, &packet, flows.prefetch(&packet), &mut |_| {});
+        flows.packet(config, &packet, &mut |_| {});
     }
 }
 
@@ -70,8 +70,7 @@ fn a_session_outlives_a_flood_of_others_whose_memory_comes_back() {
     survivor.say(UP, "USER ann\r\nPASS x\r\n").at(200_000).say(DOWN, "331 go on\r\n");
     survivor.at(400_000).say(DOWN, "530 no\r\n");
     for packet in survivor.trace.iter().map(Sent::packet) {
-        let hint = flows.prefetch(&packet);
-        flows.packet(&config, &packet, hint, &mut |event| users.push(Seen::of(event).text));
+        flows.packet(&config, &packet, &mut |event| users.push(Seen::of(event).text));
     }
     assert_eq!(users, [b"ann"]);
     assert!(flows.memory_bytes() < 4096, "{}", flows.memory_bytes());
@@ -85,7 +84,7 @@ fn a_password_key_outlives_the_sessions_that_it_was_set_for() {
         let (mut talk, mut digests) = (Talk::ftp(), Vec::new());
         talk.guess("ann").at(1_000_000).say(DOWN, "220 ready\r\n").guess("ann");
         for packet in talk.trace.iter().map(Sent::packet) {
-            flows.packet(&config, &packet, flows.head(&packet), &mut |event| {
+            flows.packet(&config, &packet, &mut |event| {
                 digests.extend(event.data.field("password").map(|digest| digest.number()));
             });
         }
@@ -105,7 +104,7 @@ fn scattered_bytes_cannot_grow_one_flow_without_bound() {
     }
     for (packet, index) in talk.trace.iter().map(Sent::packet).zip(0..) {
         let packet = Packet { stamp: Stamp { time: index * 50_000, ..packet.stamp }, ..packet };
-        flows.packet(&config, &packet, flows.prefetch(&packet), &mut |_| {});
+        flows.packet(&config, &packet, &mut |_| {});
         assert!(flows.memory_bytes() < 16 << 20);
     }
 }

@@ -12,8 +12,7 @@ use crate::random;
 fn feed(flows: &mut Flows, trace: &[Sent], events: &mut Vec<Seen>) {
     let config = config(&random::KINDS[3..]);
     for packet in trace.iter().map(Sent::packet) {
-        let hint = flows.prefetch(&packet);
-        flows.packet(&config, &packet, hint, &mut |event| events.push(Seen::of(event)));
+        flows.packet(&config, &packet, &mut |event| events.push(Seen::of(event)));
     }
 }
 
@@ -34,7 +33,7 @@ fn a_sample_of_version_1_opens() {
     let trace = sample_talk().trace;
     let after = &trace[trace.len() - 1..];
     let mut events = Vec::new();
-    let mut flows = Flows::load(&std::fs::read(path).unwrap()).unwrap();
+    let mut flows = load(&std::fs::read(path).unwrap()).unwrap();
     feed(&mut flows, after, &mut events);
     flows.advance(&config(&[AttemptFailed]), 9000 * MS, &mut |event| events.push(Seen::of(event)));
     let events: Vec<_> = events.iter().map(|seen| (seen.kind, &seen.text[..])).collect();
@@ -47,9 +46,9 @@ fn other_versions_and_cut_saves_are_refused() {
     let mut flows = Flows::new(1);
     feed(&mut flows, &sample_talk().trace, &mut Vec::new());
     let mut bytes = saved(&flows);
-    assert!((0..bytes.len()).all(|len| Flows::load(&bytes[..len]).is_err()));
+    assert!((0..bytes.len()).all(|len| load(&bytes[..len]).is_err()));
     bytes[0] = 200;
-    assert!(matches!(Flows::load(&bytes), Err(LoadError::Version(200))));
+    assert!(matches!(load(&bytes), Err(LoadError::Version(200))));
 }
 
 #[test]
@@ -63,7 +62,7 @@ fn damaged_saves_are_refused_or_run_without_a_panic() {
             let mut bytes = saved(&flows);
             let at = rng.usize(..bytes.len());
             bytes[at] = rng.u8(..);
-            let Ok(mut damaged) = Flows::load(&bytes) else {
+            let Ok(mut damaged) = load(&bytes) else {
                 refused += 1;
                 continue;
             };
@@ -90,7 +89,7 @@ fn a_sample_of_version_2_opens() {
         .say(DOWN, "200 ok\r\n331 go on\r\n530 no\r\n331 go on\r\n530 no\r\n");
 
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flows/sample-v2.bin");
-    let (mut flows, mut events) = (Flows::load(&std::fs::read(path).unwrap()).unwrap(), Vec::new());
+    let (mut flows, mut events) = (load(&std::fs::read(path).unwrap()).unwrap(), Vec::new());
     feed(&mut flows, &talk.trace[saved_packets..], &mut events);
     assert_eq!(Vec::from_iter(events.iter().map(|seen| &seen.text[..])), [b"ann", b"bob"]);
 }

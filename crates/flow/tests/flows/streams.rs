@@ -2,7 +2,7 @@
 
 use seine_flow::{Config, Flows};
 use seine_model::EventKind::*;
-use seine_model::{Direction, Event, Needs, Packet, Pattern};
+use seine_model::{Bodies, Body, Burst, Direction, Event, Needs, Pattern};
 
 use crate::harness::*;
 
@@ -114,8 +114,8 @@ fn a_syn_may_carry_data_and_a_reset_may_not() {
 fn events_as_rules_change<T>(talk: &Talk, configs: &[Config], show: fn(&Event) -> T) -> Vec<T> {
     let (mut flows, mut events) = (Flows::default(), Vec::new());
     for packet in talk.trace.iter().map(Sent::packet) {
-        let (config, hint) = (&configs[(packet.stamp.time / MS) as usize], flows.prefetch(&packet));
-        flows.packet(config, &packet, hint, &mut |event| events.push(show(event)));
+        let config = &configs[(packet.stamp.time / MS) as usize];
+        flows.packet(config, &packet, &mut |event| events.push(show(event)));
     }
     events
 }
@@ -141,13 +141,15 @@ fn only_bytes_outside_an_http_body_are_asked_for() {
     let config = config(&[LoginFailed]);
     let (mut flows, mut asked, mut users) = (Flows::default(), Vec::new(), Vec::new());
     for real in talk.trace.iter().map(Sent::packet) {
-        let packet = Packet { payload: &[0; 100][..real.payload.len()], ..real };
-        let payload = || {
-            asked.push(real.stamp.time / MS);
-            real.payload
-        };
+        let (time, mut burst) = (real.stamp.time, Burst::default());
+        let lazy = Lazy(
+            Body { payload: &[0; 100][..real.payload.len()], ..Body::of(&real) },
+            Some(real.payload).into(),
+        );
+        burst.push(&real, Some(0));
         let emit = &mut |event: &Event| users.push(Seen::of(event).text);
-        flows.lazy_packet(&config, &flows.head(&packet), (|| packet, payload), emit);
+        flows.burst(&config, (&mut burst, &lazy), time..time + 1, emit);
+        asked.extend(lazy.1.get().is_none().then_some(time / MS));
     }
     assert_eq!((asked, users), (vec![0, 0, 2, 3, 5], vec![b"ann".to_vec()]));
 }
@@ -166,4 +168,17 @@ fn a_new_pattern_searches_an_http_body_that_was_passed_over() {
     let searching = Needs { patterns: vec![pattern], ..needs(&[LoginFailed, StreamMatch]) };
     let configs = [config(&[LoginFailed]), Config::new(&searching).unwrap()];
     assert_eq!(events_as_rules_change(&talk, &configs, |event| event.kind()), [StreamMatch]);
+}
+
+/// A sketch, and its payload until that is asked for.
+struct Lazy<'a>(Body<'a>, std::cell::Cell<Option<&'a [u8]>>);
+
+impl Bodies for Lazy<'_> {
+    fn sketch(&self, _: u32) -> &Body<'_> {
+        &self.0
+    }
+
+    fn payload<'a>(&'a self, _: u32, _: &'a mut Vec<u8>) -> &'a [u8] {
+        self.1.take().unwrap()
+    }
 }

@@ -25,7 +25,7 @@ fn events(path: &Path, kind: EventKind) -> Vec<String> {
     while let Next::Frame(frame) = frames.next().unwrap() {
         let Ok(time) = source.admit(&frame, 0) else { continue };
         if let (_, Some(packet)) = source.accept(&frame, time) {
-            flows.packet(&config, &packet, flows.prefetch(&packet), &mut emit);
+            flows.packet(&config, &packet, &mut emit);
         }
     }
     found

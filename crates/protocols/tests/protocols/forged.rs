@@ -20,7 +20,7 @@ fn failures(port: u16, segments: &[Sent]) -> Vec<bool> {
         let packet =
             Packet { src, dst, flags, seq: next[own], ..segment(port, from_client, payload) };
         next[own] += packet.len + u32::from(flags & SYN != 0);
-        flows.packet(&config, &packet, flows.prefetch(&packet), &mut |event: &Event| {
+        flows.packet(&config, &packet, &mut |event: &Event| {
             if event.kind() == EventKind::LoginFailed {
                 found.push(event.data.field("spoofable").unwrap().number() != 0);
             }

@@ -1,0 +1,326 @@
+//! Reads slices into a [`Burst`].
+
+use bytes::Bytes;
+use seine_model::{Arrival, Bodies, Body, Burst, Narrow, Series, Time, Wide, mark};
+
+use crate::body::{self, StoredPayload};
+use crate::cursor::{Cursor, Record, find_tuple};
+use crate::format::{Ends, Fields, NARROW_TUPLE_BYTES, SliceError, Sum, WIDE_TUPLE_BYTES, kind};
+use crate::walk::{Id, MOST_RECORDS, Walker};
+
+/// It gives up its buffers after a burst with more packets than this.
+const KEPT_ARRIVALS: usize = 1 << 16;
+/// Between the places of two slices, so that no distance leads from one into another.
+const GAP: u64 = 1 << 17;
+
+/// The packets that some cursors have been read for.
+pub struct Unpacked {
+    pub burst: Burst,
+    pub bodies: StoredBodies,
+    walker: Box<Walker>,
+    /// The bytes of all slices so far.
+    base: u64,
+    /// Of the series that are being read. The first `count` are in use.
+    ids: Vec<Id>,
+    count: usize,
+    /// The narrow ones among them, and the wide.
+    families: [Vec<u32>; 2],
+    checks: Vec<Ends>,
+    /// The rare packets that get series of their own, each with its arrival.
+    odd: Vec<(usize, Record)>,
+}
+
+#[derive(Default)]
+pub struct StoredBodies {
+    /// Each with its slice.
+    bodies: Vec<(Body<'static>, StoredPayload, u32)>,
+    slices: Vec<Bytes>,
+}
+
+impl Bodies for StoredBodies {
+    fn sketch(&self, body: u32) -> &Body<'_> {
+        &self.bodies[body as usize].0
+    }
+
+    fn payload<'a>(&'a self, body: u32, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        let (_, payload, slice) = &self.bodies[body as usize];
+        payload.bytes(&self.slices[*slice as usize], scratch)
+    }
+}
+
+impl StoredBodies {
+    /// Takes one of the slice that is being read, and gives its number.
+    #[inline(always)]
+    fn add(&mut self, body: Body<'static>, payload: StoredPayload) -> u32 {
+        self.bodies.push((body, payload, self.slices.len() as u32));
+        self.bodies.len() as u32 - 1
+    }
+}
+
+impl Default for Unpacked {
+    fn default() -> Self {
+        let (burst, bodies, ids, count, families, checks, odd) = Default::default();
+        Self { burst, bodies, walker: Walker::new(), base: GAP, ids, count, families, checks, odd }
+    }
+}
+
+impl Unpacked {
+    pub fn clear(&mut self) {
+        if self.burst.arrivals.capacity() > KEPT_ARRIVALS || self.base >= 1 << 50 {
+            *self = Self::default();
+        }
+        self.burst.clear();
+        self.bodies.bodies.clear();
+        self.bodies.slices.clear();
+    }
+
+    /// Adds a cursor's frames before `until`, and gives their sum. After an error it must be cleared.
+    pub fn read(
+        &mut self,
+        cursor: &mut Cursor,
+        source: u16,
+        until: Time,
+    ) -> Result<Sum, SliceError> {
+        let (first_arrival, first_body) = (self.burst.arrivals.len(), self.bodies.bodies.len());
+        let (base, start, mut sum) = (self.base, cursor.place, Sum::default());
+        self.base += cursor.slice.len() as u64 + GAP;
+        self.count = 0;
+        self.odd.clear();
+        self.read_records(cursor, (source, until), base, &mut sum)?;
+        let first_series = self.burst.series.len();
+        if self.spell_out(&cursor.slice, base).is_none() {
+            // A host that talks to itself has its ends in any order, or else the slice is malformed.
+            let Burst { arrivals, series, narrow, wide, .. } = &mut self.burst;
+            arrivals.truncate(first_arrival);
+            series.truncate(first_series);
+            narrow.retain(|&(_, series)| (series as usize) < first_series);
+            wide.retain(|&(_, series)| (series as usize) < first_series);
+            self.bodies.bodies.truncate(first_body);
+            cursor.place = start;
+            sum = self.read_plainly(cursor, source, until)?;
+        } else {
+            sum += self.finish(first_arrival, first_series);
+        }
+        if self.bodies.bodies.len() > first_body {
+            self.bodies.slices.push(cursor.slice.clone());
+        }
+        Ok(sum)
+    }
+
+    /// The general path, which gives each packet a series of its own.
+    #[cold]
+    fn read_plainly(
+        &mut self,
+        cursor: &mut Cursor,
+        source: u16,
+        until: Time,
+    ) -> Result<Sum, SliceError> {
+        let (mut record, mut sum) = (Record::default(), Sum::default());
+        while cursor.peek()?.is_some_and(|stamp| stamp.time < until) {
+            cursor.read(&mut record)?;
+            sum += record.sum();
+            if record.has_packet {
+                record.packet.stamp.source = source;
+                let body = self.body_of(&record);
+                self.burst.push(&record.packet, body);
+            }
+        }
+        Ok(sum)
+    }
+
+    fn body_of(&mut self, Record { packet, payload, .. }: &Record) -> Option<u32> {
+        let has_body = !packet.is_header_only || packet.fragment.is_some();
+        has_body.then(|| self.bodies.add(Body::of(packet), *payload))
+    }
+
+    #[inline(never)]
+    fn read_records(
+        &mut self,
+        cursor: &mut Cursor,
+        (source, until): (u16, Time),
+        base: u64,
+        sum: &mut Sum,
+    ) -> Result<(), SliceError> {
+        while cursor.place.head? && cursor.place.clock.time < until {
+            if self.ids.len() <= self.count + MOST_RECORDS {
+                self.ids.resize(2 * (self.count + MOST_RECORDS), Id::default());
+            }
+            if cursor.version > 1 {
+                self.read_bare(cursor, (source, until), base);
+                if cursor.place.clock.time >= until
+                    || self.walker.has_ended_stretch(base, cursor.place.at)
+                {
+                    continue;
+                }
+            }
+            let kind = *cursor.slice.get(cursor.place.at).ok_or(SliceError::Malformed)?;
+            if cursor.version > 1 && self.walker.form(kind).marks != 0 {
+                self.read_common(cursor, kind, source, base).ok_or(SliceError::Malformed)?;
+            } else {
+                self.read_rare(cursor, kind, source, base, sum)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn read_bare(&mut self, cursor: &mut Cursor, (source, until): (u16, Time), base: u64) {
+        let (next, arrivals) =
+            ((self.burst.series.len() + self.count) as u32, &mut self.burst.arrivals);
+        arrivals.reserve(MOST_RECORDS);
+        let room = (
+            arrivals.spare_capacity_mut().first_chunk_mut(),
+            self.ids[self.count..].first_chunk_mut(),
+        );
+        let (Some(room), Some(ids)) = room else { return };
+        let (written, count) = self.walker.walk(
+            (&cursor.slice, base, &mut cursor.place),
+            (source, until, next),
+            room,
+            ids,
+        );
+        // SAFETY: the walk has written so many.
+        unsafe { arrivals.set_len(arrivals.len() + written) };
+        self.count += count;
+    }
+
+    /// A record with a common class, which most often has a body.
+    #[inline(always)]
+    fn read_common(&mut self, cursor: &mut Cursor, kind: u8, source: u16, base: u64) -> Option<()> {
+        let (form, place) = (self.walker.form(kind), &mut cursor.place);
+        let mut fields = Fields { data: &cursor.slice, at: place.at + 1 };
+        find_tuple(&mut fields, &mut place.tuple_at, kind)?;
+        let (mut detail, mut marks, proto) = (form.detail, form.marks, form.proto());
+        if kind & kind::BODY != 0 {
+            let (body, payload) =
+                body::read(&mut fields, cursor.version, (proto, marks as u8, false))?;
+            marks = marks & !mark::DATA | (u16::from(body.len > 0) * mark::DATA) | mark::BODY;
+            detail = self.bodies.add(body, payload);
+        }
+        let series = self.series(Id::new(base.wrapping_add(place.tuple_at as u64), kind, proto));
+        let (time, tie) = (place.clock.time, place.clock.tie);
+        self.burst.arrivals.push(Arrival { time, tie, series, detail, marks, source });
+        place.head = Ok(place.clock.advance(&mut fields)?);
+        place.at = fields.at;
+        Some(())
+    }
+
+    #[inline(never)]
+    fn read_rare(
+        &mut self,
+        cursor: &mut Cursor,
+        kind: u8,
+        source: u16,
+        base: u64,
+        sum: &mut Sum,
+    ) -> Result<(), SliceError> {
+        let mut record = Record::default();
+        cursor.read(&mut record)?;
+        record.packet.stamp.source = source;
+        let packet = &record.packet;
+        if !record.has_packet {
+            *sum += record.sum();
+        } else if packet.zone != 0 || packet.fragment.is_some() {
+            *sum += record.sum();
+            self.odd.push((self.burst.arrivals.len(), record));
+            self.burst.arrivals.push(Arrival { series: u32::MAX, ..Arrival::default() });
+        } else {
+            let series =
+                self.series(Id::new(base + cursor.place.tuple_at as u64, kind, packet.proto));
+            let body = self.body_of(&record);
+            self.burst.arrivals.push(Arrival::of(packet, series, kind & kind::REVERSED != 0, body));
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn series(&mut self, id: Id) -> u32 {
+        let (series, is_new) =
+            self.walker.series(id, (self.burst.series.len() + self.count) as u32);
+        self.ids[self.count] = id;
+        self.count += usize::from(is_new);
+        series
+    }
+
+    /// Adds the series that have ids, family by family. It gives up at a tuple that is not in order.
+    #[inline(never)]
+    fn spell_out(&mut self, slice: &[u8], base: u64) -> Option<()> {
+        let (ids, [narrow, wide]) = (&self.ids[..self.count], &mut self.families);
+        if narrow.len() < ids.len() {
+            [&mut *narrow, wide].into_iter().for_each(|own| own.resize(2 * ids.len(), 0));
+        }
+        let mut wides = 0;
+        for (index, id) in ids.iter().enumerate() {
+            (narrow[index - wides], wide[wides]) = (index as u32, index as u32);
+            wides += usize::from(id.is_wide());
+        }
+        let (first, burst) = (self.burst.series.len(), &mut self.burst);
+        burst.series.resize(first + ids.len(), Series::default());
+        self.checks.resize(ids.len(), Ends::default());
+        let (series, checks) =
+            (&mut burst.series[first..][..ids.len()], &mut self.checks[..ids.len()]);
+        let bytes = |id: Id| slice.get(id.place().wrapping_sub(base) as usize..);
+        let mut is_ordered = true;
+        let own = (burst.narrow.len()..).zip(&narrow[..ids.len() - wides]);
+        burst.narrow.extend(own.map(|(place, &index)| {
+            let (id, at) = (ids[index as usize], index as usize);
+            let bytes = bytes(id).and_then(<[u8]>::first_chunk).unwrap_or(&[0; NARROW_TUPLE_BYTES]);
+            let [low, high, ports] =
+                [0, 1, 2].map(|word| u32::from_le_bytes(bytes.as_chunks().0[word]));
+            is_ordered &= low < high;
+            (series[at], checks[at]) =
+                (Series::new(place, false, ports, id.proto()), check((low ^ high).into(), ports));
+            (
+                Narrow {
+                    addresses: u64::from(high) << 32 | u64::from(low),
+                    ports,
+                    proto: id.proto(),
+                },
+                first as u32 + index,
+            )
+        }));
+        let own = (burst.wide.len()..).zip(&wide[..wides]);
+        burst.wide.extend(own.map(|(place, &index)| {
+            let (id, at) = (ids[index as usize], index as usize);
+            let bytes = bytes(id).and_then(<[u8]>::first_chunk).unwrap_or(&[0; WIDE_TUPLE_BYTES]);
+            let [low, high] = [0, 1].map(|side| u128::from_le_bytes(bytes.as_chunks().0[side]));
+            let ports = u32::from_le_bytes(bytes.as_chunks().0[8]);
+            is_ordered &= (low < high) & ((low >> 32 != 0xffff) | (high >> 32 != 0xffff));
+            (series[at], checks[at]) =
+                (Series::new(place, true, ports, id.proto()), check((low ^ high) as u64, ports));
+            (Wide { low, high, ports, zone: 0, proto: id.proto() }, first as u32 + index)
+        }));
+        is_ordered.then_some(())
+    }
+
+    /// Tells each series of its packets, and gives the sum of all but the odd ones.
+    #[inline(never)]
+    fn finish(&mut self, first_arrival: usize, first_series: usize) -> Sum {
+        let arrivals = &self.burst.arrivals[first_arrival..];
+        let (series, mut checksum) = (&mut self.burst.series[first_series..], 0u64);
+        let checks = &self.checks[..series.len()];
+        for arrival in arrivals {
+            let at = (arrival.series as usize).wrapping_sub(first_series);
+            if at < series.len() {
+                series[at].add(arrival);
+                checksum = checksum.wrapping_add(checks[at].checksum(arrival.stamp()));
+            }
+        }
+        let sum = Sum { frames: (arrivals.len() - self.odd.len()) as u64, checksum };
+        let mut odd = std::mem::take(&mut self.odd);
+        for (at, record) in odd.drain(..) {
+            let body = self.body_of(&record);
+            self.burst.arrivals[at] = self.burst.arrival_for(&record.packet, body);
+            self.burst
+                .fragments
+                .extend(record.packet.fragment.map(|fragment| (at as u32, fragment)));
+        }
+        self.odd = odd;
+        sum
+    }
+}
+
+#[inline(always)]
+fn check(addresses: u64, ports: u32) -> Ends {
+    Ends::new(addresses, ports as u16 ^ (ports >> 16) as u16)
+}

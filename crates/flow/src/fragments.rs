@@ -1,0 +1,44 @@
+//! Puts a burst's datagrams together. That needs no flow, so it is done before any is looked up.
+
+use seine_decode::{Datagram, Defragmenter};
+use seine_model::{Bodies, Body, Burst, Packet, Time, mark};
+
+use crate::Counts;
+use crate::key::{Ends, Side};
+
+/// In an arrival's marks: its `detail` is its number among the datagrams.
+pub const REASSEMBLED: u16 = 1 << 15;
+
+/// A fragment that completes a datagram becomes that packet. Any other is left with no sender.
+#[cold]
+pub fn reassemble(
+    (fragments, life): (&mut Defragmenter, Time),
+    (burst, bodies): (&mut Burst, &dyn Bodies),
+    counts: &mut Counts,
+    scratch: &mut Vec<u8>,
+) -> Vec<Datagram> {
+    let mut datagrams = Vec::new();
+    let mut parts = std::mem::take(&mut burst.fragments);
+    parts.sort_by_key(|&(at, _)| burst.arrivals[at as usize].time);
+    for (at, fragment) in parts {
+        let arrival = burst.arrivals[at as usize];
+        let ends = Ends(&burst.ends(arrival.series))
+            .endpoints(Side::high_if(arrival.has(mark::FROM_HIGH)));
+        let body = Body {
+            payload: bodies.payload(arrival.detail, scratch),
+            ..*bodies.sketch(arrival.detail)
+        };
+        let packet = Packet { fragment: Some(fragment), ..arrival.packet(&ends, &body) };
+        burst.arrivals[at as usize].marks = 0;
+        burst.series[arrival.series as usize].marks = 0;
+        let Some(datagram) = fragments.push_keeping(&packet, life) else { continue };
+        let Ok(whole) = datagram.packet() else {
+            counts.bad_datagrams += 1;
+            continue;
+        };
+        burst.arrivals[at as usize] = burst.arrival_for(&whole, Some(datagrams.len() as u32));
+        burst.arrivals[at as usize].marks |= REASSEMBLED;
+        datagrams.push(datagram);
+    }
+    datagrams
+}

@@ -1,0 +1,224 @@
+//! The [history](crate::history)'s table: for each name, a state and a deadline in 16 bytes.
+
+use seine_model::{Endpoints, Narrow, SECOND, Time};
+
+use crate::key::Seed;
+use crate::table::{Reaper, Table};
+
+pub const MS: Time = SECOND / 1000;
+
+/// Deadlines are milliseconds from an epoch. It moves on in steps of this many, which is 99 days and
+/// leaves room for the longest life.
+const EPOCH_MS: u64 = 1 << 33;
+
+const NAME_BITS: u32 = 24;
+const STATE_AT: u32 = NAME_BITS;
+const DEADLINE_AT: u32 = STATE_AT + 3;
+const NAME_MASK: u64 = (1 << NAME_BITS) - 1;
+
+/// What an entry is about, in 88 bits. Those are the whole of an IPv4 client and service. Anything
+/// longer is hashed with a secret key, so that two names are equal by a chance of one in 2^86.
+#[derive(Clone, Copy)]
+pub struct Name(u64, u64);
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(16))]
+pub struct Entry {
+    name: u64,
+    /// From the low end: the rest of the name, the state and the deadline.
+    rest: u64,
+}
+
+impl Entry {
+    pub const SAVED_BYTES: usize = 16;
+
+    #[inline(always)]
+    fn name(&self) -> Name {
+        Name(self.name, self.rest & NAME_MASK)
+    }
+
+    #[inline(always)]
+    pub fn state(&self) -> u8 {
+        (self.rest >> STATE_AT) as u8 & 7
+    }
+
+    #[inline(always)]
+    fn deadline(&self) -> u64 {
+        self.rest >> DEADLINE_AT
+    }
+
+    #[inline(always)]
+    fn write(&mut self, state: u8, deadline: u64) {
+        let deadline = deadline.min(u64::MAX >> DEADLINE_AT) << DEADLINE_AT;
+        self.rest = deadline | u64::from(state) << STATE_AT | self.rest & NAME_MASK;
+    }
+}
+
+/// An entry that has not expired.
+pub struct Known<'a> {
+    entry: &'a mut Entry,
+    now: u64,
+}
+
+impl Known<'_> {
+    #[inline(always)]
+    pub fn state(&self) -> u8 {
+        self.entry.state()
+    }
+
+    /// How long it has to live.
+    #[inline(always)]
+    pub fn left(&self) -> Time {
+        (self.entry.deadline() - self.now) * MS
+    }
+
+    /// It gets this state, and lives so long from now.
+    #[inline(always)]
+    pub fn set(&mut self, state: u8, life: Time) {
+        self.entry.write(state, self.now + life / MS);
+    }
+}
+
+/// Frees the entries that have expired at `now`.
+struct EntryReaper<'a> {
+    seed: &'a Seed,
+    now: u64,
+}
+
+impl Reaper<Entry> for EntryReaper<'_> {
+    const LONGEST_LAP: Time = 64 * SECOND;
+
+    #[inline(always)]
+    fn hash(&self, entry: &Entry) -> u64 {
+        let Name(first, second) = entry.name();
+        self.seed.hash(first, second)
+    }
+
+    #[inline(always)]
+    fn has_expired(&self, entry: &Entry) -> bool {
+        entry.deadline() <= self.now
+    }
+}
+
+pub struct Memories {
+    pub table: Table<Entry>,
+    pub epoch: u64,
+    seed: Seed,
+    /// For the hash of long names.
+    keys: [u64; 12],
+}
+
+impl Memories {
+    pub fn new(seed: Seed) -> Self {
+        Self { table: Table::default(), epoch: 0, seed, keys: seed.spread() }
+    }
+
+    /// The name of a client and a service.
+    #[inline(always)]
+    pub fn service(&self, ends: &Endpoints) -> Name {
+        if !Narrow::fits(ends) {
+            return self.hashed(&Endpoints { client_port: 0, ..*ends });
+        }
+        let addresses = (ends.client.0 as u64) << 32 | u64::from(ends.server.0 as u32);
+        Name(addresses, u64::from(ends.proto) << 16 | u64::from(ends.server_port))
+    }
+
+    /// Two halves of 44 bits, each by NH (RFC 4418) and then a multiplication and a shift.
+    #[inline(always)]
+    pub fn hashed(&self, ends: &Endpoints) -> Name {
+        let ports = u64::from(ends.server_port) << 16 | u64::from(ends.client_port);
+        let (client, server) = (ends.client.0, ends.server.0);
+        let words = [
+            [client as u64, (client >> 64) as u64],
+            [server as u64, (server >> 64) as u64],
+            [u64::from(ends.zone) << 32 | ports, ends.proto.into()],
+        ];
+        let (keys, _) = self.keys.as_chunks::<2>();
+        let [first, second] = [0, 1].map(|half| {
+            let sum = words.iter().zip(&keys[half..]).fold(0u128, |sum, ([a, b], [j, k])| {
+                sum.wrapping_add(u128::from(a.wrapping_add(*j)) * u128::from(b.wrapping_add(*k)))
+            });
+            let [low, high] = keys[4 + half].map(u128::from);
+            (sum.wrapping_mul(high << 64 | low | 1) >> (128 - 44)) as u64
+        });
+        Name(first << 20 | second >> NAME_BITS, second & NAME_MASK)
+    }
+
+    #[inline(always)]
+    pub fn hash(&self, Name(first, second): Name) -> u64 {
+        self.seed.hash(first, second)
+    }
+
+    /// A time as deadlines are kept.
+    #[inline(always)]
+    fn clock(&mut self, now: Time) -> u64 {
+        if now / MS >= self.epoch + EPOCH_MS {
+            self.move_epoch(now / MS / EPOCH_MS * EPOCH_MS);
+        }
+        (now / MS).saturating_sub(self.epoch)
+    }
+
+    #[cold]
+    fn move_epoch(&mut self, epoch: u64) {
+        let moved = epoch - std::mem::replace(&mut self.epoch, epoch);
+        self.table.change_each(|entry| {
+            entry.write(entry.state(), entry.deadline().saturating_sub(moved));
+        });
+    }
+
+    /// Gives the name's entry. If it has none, it gets one for `life`, if a state is given for that.
+    #[inline(always)]
+    pub fn find_or_add(
+        &mut self,
+        name: Name,
+        now: Time,
+        state: Option<u8>,
+        life: Time,
+    ) -> Option<Known<'_>> {
+        let (now, hash) = (self.clock(now), self.hash(name));
+        let place = match self.table.find(hash, |entry| is_named(entry, name)) {
+            Some(place) if self.table.at(place).deadline() > now => {
+                return Some(Known { entry: self.table.at(place), now });
+            }
+            Some(place) => place,
+            None => {
+                let entry = state.map(|_| Entry { name: name.0, rest: name.1 })?;
+                self.table.add(hash, entry, &mut EntryReaper { seed: &self.seed, now })
+            }
+        };
+        Known { entry: self.table.at(place), now }.set(state?, life);
+        None
+    }
+
+    pub fn sweep(&mut self, now: Time, elapsed: Time) {
+        let now = self.clock(now);
+        self.table.sweep(elapsed, &mut EntryReaper { seed: &self.seed, now });
+    }
+
+    /// Appends the entries that have not expired.
+    pub fn save(&self, now: Time, out: &mut Vec<u8>) {
+        let now = (now / MS).saturating_sub(self.epoch);
+        self.table.records().filter(|entry| entry.deadline() > now).for_each(|entry| {
+            out.extend_from_slice([entry.name, entry.rest].map(u64::to_le_bytes).as_flattened());
+        });
+    }
+
+    pub fn load(&mut self, saved: &[[u8; Entry::SAVED_BYTES]]) {
+        self.reserve(saved.len());
+        let reaper = &mut EntryReaper { seed: &self.seed, now: 0 };
+        for both in saved.iter().copied().map(u128::from_le_bytes) {
+            let entry = Entry { name: both as u64, rest: (both >> 64) as u64 };
+            self.table.add(reaper.hash(&entry), entry, reaper);
+        }
+    }
+
+    /// Makes room for so many entries, which may come in the order of their hashes.
+    pub fn reserve(&mut self, more: usize) {
+        self.table.reserve(more, &mut EntryReaper { seed: &self.seed, now: 0 });
+    }
+}
+
+#[inline(always)]
+fn is_named(entry: &Entry, Name(first, second): Name) -> bool {
+    (entry.name ^ first) | (entry.rest & NAME_MASK ^ second) == 0
+}

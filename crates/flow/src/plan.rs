@@ -1,0 +1,194 @@
+//! The passes that prepare a burst: they find its flows, load all that its packets and timers will
+//! touch, and pick the few packets that must be taken one by one.
+//!
+//! Most series are *quiet*: their flows are steady, and their packets only move a deadline, in whatever
+//! order. Those cost one step for the whole series. Any other series *stirs* its flow.
+
+use std::hint::select_unpredictable;
+
+use seine_model::{Burst, EventKind, Narrow, Time, Wide, mark, proto};
+
+use crate::Config;
+use crate::family::{FlowReaper, Searches};
+use crate::flow::{Flow, bit};
+use crate::flows::Flows;
+use crate::key::Ends;
+use crate::life::{CONTROL, UNSETTLED};
+use crate::sessions::PREFETCH_DEPTH;
+use crate::timers::Timer;
+
+const _: () = assert!(mark::SENDERS >> 8 == bit::SENT | bit::SENT << 1);
+
+/// It holds nothing between bursts, so all flows of a thread share one, which stays in the cache.
+#[derive(Default)]
+pub struct Plan {
+    /// The timers that fire, with their times. Their series follow those of the packets.
+    pub due: Vec<(Time, Timer)>,
+    /// The arrivals that are taken one by one, in merge order.
+    pub turns: Vec<u32>,
+    /// By series.
+    flows: Vec<*mut Flow>,
+    /// By series: the marks that make one of its arrivals a turn.
+    wanted: Vec<u16>,
+    /// The series that have turns.
+    active: Vec<u32>,
+    narrow: Searches<Narrow>,
+    wide: Searches<Wide>,
+    services: Vec<u64>,
+    merged: Vec<u64>,
+}
+
+/// The flows of a burst's series, between [`Plan::find`] and [`Plan::end`].
+pub struct Found<'a>(&'a [*mut Flow]);
+
+impl Found<'_> {
+    #[inline(always)]
+    pub fn flow(&mut self, series: usize) -> &mut Flow {
+        // SAFETY: the pointer is to a record of a table that nothing else touches until the plan
+        // ends. Series may share a flow, but this lends only one at a time.
+        unsafe { &mut *self.0[series] }
+    }
+}
+
+impl Plan {
+    pub fn found(&self) -> Found<'_> {
+        Found(&self.flows)
+    }
+
+    /// Finds or makes a flow for each series and each due timer.
+    #[inline(never)]
+    pub fn find(&mut self, all: &mut Flows, config: &Config, burst: &mut Burst) {
+        let Flows { seed, narrow, wide, history, sessions, now, .. } = all;
+        self.services.clear();
+        for (_, timer) in &self.due {
+            let series = burst.series_for(burst.series.len(), &timer.ends);
+            burst.series.push(series);
+            if config.wants_contacts() {
+                self.services
+                    .push(history.prefetch_group(&Ends(&timer.ends).endpoints(timer.sender)));
+            }
+        }
+        let reaper = &mut FlowReaper { seed, now: *now, sessions };
+        self.flows.resize(burst.series.len(), std::ptr::null_mut());
+        self.narrow.begin(narrow, reaper, &burst.narrow);
+        self.wide.begin(wide, reaper, &burst.wide);
+        self.services.iter().for_each(|&hash| history.prefetch_entry(hash));
+        self.narrow.guess(&burst.narrow, &mut self.flows);
+        self.wide.guess(&burst.wide, &mut self.flows);
+        self.narrow.finish(narrow, reaper, &burst.narrow, &mut self.flows);
+        self.wide.finish(wide, reaper, &burst.wide, &mut self.flows);
+    }
+
+    /// Applies the quiet series of a burst, picks its turns, and starts loading their sessions.
+    #[inline(never)]
+    pub fn pick(
+        &mut self,
+        all: &mut Flows,
+        config: &Config,
+        burst: &Burst,
+        (first, until): (Time, Time),
+    ) {
+        // A quiet series only ever raises a deadline, but new rules may need it lowered.
+        let idle = [config.limits.other_idle, config.limits.tcp_idle];
+        let has_long_deadlines =
+            (0..2).any(|at| all.latest_deadlines[at] > first.saturating_add(idle[at]));
+        all.latest_deadlines = [0, 1].map(|at| {
+            until.saturating_sub(1).saturating_add(idle[at]).max(all.latest_deadlines[at])
+        });
+        let is_plain =
+            has_long_deadlines || config.wants(EventKind::Packet) || until >= Time::MAX / 2;
+        self.apply_quiet(burst, idle, if is_plain { None } else { Some(until) });
+        self.list_active(burst);
+        let (mut found, sessions) = (Found(&self.flows), &all.sessions);
+        self.merged.resize(self.active.len(), 0);
+        let mut reads = 0;
+        for &series in &self.active {
+            let flow = found.flow(series as usize);
+            flow.is_stirred = false;
+            self.merged[reads] = flow.reading.into();
+            reads += usize::from(flow.has(bit::HAS_SESSION));
+        }
+        let read = &self.merged[..reads];
+        let prefetch_sessions =
+            |depth| read.iter().for_each(|&index| sessions.prefetch(index as u32, depth));
+        prefetch_sessions(0);
+
+        self.turns.resize(burst.arrivals.len(), 0);
+        let (turns, wanted, mut count) = (&mut self.turns[..], &self.wanted[..], 0);
+        for (index, arrival) in burst.arrivals.iter().enumerate() {
+            turns[count] = index as u32;
+            count += usize::from(arrival.has(wanted[arrival.series as usize]));
+        }
+        self.turns.truncate(count);
+        (1..PREFETCH_DEPTH).for_each(prefetch_sessions);
+        if burst.arrivals.first().map(|first| first.source)
+            != burst.arrivals.last().map(|last| last.source)
+        {
+            self.merge(burst, first);
+        }
+    }
+
+    /// A series that looks quiet is applied at once. If another stirs its flow, its packets set the deadline
+    /// again. Without the burst's end, none is quiet.
+    #[inline(always)]
+    fn apply_quiet(&mut self, burst: &Burst, idle: [Time; 2], until: Option<Time>) {
+        let mut found = Found(&self.flows[..burst.series.len()]);
+        let (until, never) = (until.unwrap_or(0), u16::from(until.is_none()));
+        for (index, series) in
+            burst.series[..burst.series.len() - self.due.len()].iter().enumerate()
+        {
+            let (flow, senders) = (found.flow(index), (series.marks & mark::SENDERS) >> 8);
+            if senders == 0 {
+                continue;
+            }
+            let is_tcp = series.proto == proto::TCP;
+            let control = series.marks & select_unpredictable(is_tcp, CONTROL.into(), 0);
+            let flaws = (flow.state & (UNSETTLED | senders) ^ senders) | control | never;
+            let is_quiet = (flaws == 0) & (flow.deadline >= until);
+            let deadline = series.last.wrapping_add(idle[usize::from(is_tcp)]);
+            flow.deadline = select_unpredictable(is_quiet, deadline, 0).max(flow.deadline);
+            flow.is_stirred |= !is_quiet;
+        }
+    }
+
+    #[inline(always)]
+    fn list_active(&mut self, burst: &Burst) {
+        let series = &burst.series[..burst.series.len() - self.due.len()];
+        self.wanted.resize(series.len(), 0);
+        self.active.resize(series.len(), 0);
+        let (mut found, active, mut count) =
+            (Found(&self.flows[..series.len()]), &mut self.active[..], 0);
+        for (index, (series, wanted)) in series.iter().zip(&mut self.wanted).enumerate() {
+            let is_stirred = found.flow(index).is_stirred;
+            *wanted = select_unpredictable(is_stirred, mark::SENDERS, mark::BODY);
+            active[count] = index as u32;
+            count += usize::from(series.marks & *wanted != 0);
+        }
+        self.active.truncate(count);
+    }
+
+    /// Whether a series' packets must move their flow on, beside being read.
+    #[inline(always)]
+    pub fn is_stirred(&self, series: u32) -> bool {
+        self.wanted[series as usize] != mark::BODY
+    }
+
+    /// Sorts the turns by time. Among equal times they are in merge order already.
+    #[inline(never)]
+    fn merge(&mut self, burst: &Burst, first: Time) {
+        let key =
+            |&turn: &u32| (burst.arrivals[turn as usize].time - first) << 32 | u64::from(turn);
+        self.merged.clear();
+        self.merged.extend(self.turns.iter().map(key));
+        #[expect(clippy::stable_sort_primitive, reason = "it merges the runs that it finds")]
+        self.merged.sort();
+        self.turns.iter_mut().zip(&self.merged).for_each(|(turn, &key)| *turn = key as u32);
+    }
+
+    /// Gives the tables back.
+    pub fn end(&mut self, all: &mut Flows) {
+        self.flows.clear();
+        self.narrow.end(&mut all.narrow);
+        self.wide.end(&mut all.wide);
+    }
+}

@@ -1,0 +1,240 @@
+//! Takes the packets and timers that a [`Plan`] has picked, in merge order.
+
+use std::hint::select_unpredictable;
+
+use seine_decode::Datagram;
+use seine_model::{
+    Arrival, Bodies, Burst, Endpoints, Event, EventData, Moment, Packet, Time, mark, proto,
+};
+
+use crate::flow::{Flow, bit, serial};
+use crate::fragments::REASSEMBLED;
+use crate::key::{Ends, Side};
+use crate::life::{Life, effect};
+use crate::output::Output;
+use crate::plan::Plan;
+use crate::session::Wait;
+use crate::sessions::Sessions;
+use crate::steps::Case;
+use crate::timers::{Purpose, Timer, Timers};
+use crate::{Config, Counts};
+
+pub struct Turns<'a> {
+    pub config: &'a Config,
+    pub burst: &'a Burst,
+    pub bodies: &'a dyn Bodies,
+    pub datagrams: &'a [Datagram],
+    pub sessions: &'a mut Sessions,
+    pub timers: &'a mut Timers,
+    pub counts: &'a mut Counts,
+    pub scratch: &'a mut Vec<u8>,
+    pub emit: &'a mut dyn FnMut(&mut Event),
+}
+
+/// What a packet does to its flow.
+#[derive(Clone, Copy)]
+struct Step {
+    case: Case,
+    state: u16,
+    effects: u16,
+    deadline: Time,
+}
+
+impl Step {
+    #[inline(always)]
+    fn has(self, effects: u16) -> bool {
+        self.effects & effects != 0
+    }
+}
+
+#[inline(always)]
+fn sender(arrival: &Arrival) -> Side {
+    Side::high_if(arrival.has(mark::FROM_HIGH))
+}
+
+impl<'a> Turns<'a> {
+    #[inline(never)]
+    pub fn take_all(&mut self, plan: &Plan) {
+        let (burst, config, mut found) = (self.burst, self.config, plan.found());
+        let limits = &config.limits;
+        let lives = [0, limits.linger, limits.other_idle, limits.tcp_idle];
+        let (mut due, mut replies) = (&plan.due[..], 0);
+        let time_of = |due: &[(Time, Timer)]| due.first().map_or(Time::MAX, |due| due.0);
+        let mut next_timer = time_of(due);
+        for &turn in &plan.turns {
+            let arrival = &burst.arrivals[turn as usize];
+            while next_timer <= arrival.time
+                && let [timer, later @ ..] = due
+            {
+                self.fire(found.flow(burst.series.len() - due.len()), timer);
+                (due, next_timer) = (later, time_of(later));
+            }
+            let (series, flow) =
+                (&burst.series[arrival.series as usize], found.flow(arrival.series as usize));
+            let known =
+                select_unpredictable(flow.deadline > arrival.time, u16::MAX, bit::HAS_SESSION);
+            let case = Case::new(flow.state & known, series, arrival.marks);
+            let (state, effects) = config.step(case);
+            let life = effects & effect::LIFE;
+            let deadline = arrival.time.saturating_add(lives[usize::from(life)]);
+            let deadline = select_unpredictable(
+                (life != 0) & plan.is_stirred(arrival.series),
+                deadline,
+                flow.deadline,
+            );
+            replies += u64::from(effects & effect::REPLIES != 0);
+            if (effects & effect::RARE) | (arrival.marks & mark::BODY) != 0 {
+                self.take(flow, arrival, Step { case, state, effects, deadline });
+            } else {
+                (flow.state, flow.deadline) = (state, deadline);
+            }
+        }
+        for (timer, series) in due.iter().zip(burst.series.len() - due.len()..) {
+            self.fire(found.flow(series), timer);
+        }
+        self.counts.one_way_flows = self.counts.one_way_flows.saturating_sub(replies);
+    }
+
+    /// Takes a packet that does more than change a state and a deadline.
+    #[inline(never)]
+    fn take(&mut self, flow: &mut Flow, arrival: &Arrival, step: Step) {
+        let (ends, old) = (&self.burst.ends(arrival.series), *flow);
+        if step.has(effect::STARTS) {
+            flow.serial = serial(arrival.time, (old.deadline > arrival.time).then_some(old.serial));
+            self.counts.flows_started += 1;
+            self.counts.one_way_flows += 1;
+        }
+        (flow.state, flow.deadline) = (step.state, step.deadline);
+        if step.has(effect::SPEAKS) {
+            self.speak(ends, arrival, step.case, [old.serial, flow.serial]);
+        }
+        if step.has(effect::RELEASES) {
+            self.sessions.release(&old);
+        }
+        if step.has(effect::WAITS) {
+            let purpose =
+                select_unpredictable(ends.proto == proto::TCP, Purpose::Attempt, Purpose::Probe);
+            self.set_timer(flow, (ends, arrival), purpose, self.config.limits.attempt);
+        }
+        if step.has(effect::READS) & arrival.has(mark::BODY)
+            && let Some(Wait { seq, delay }) = self.read(flow, ends, arrival)
+            // If the flow ends at the same time, the timer that was set first wins.
+            && !(step.has(effect::WAS_CLOSED) && flow.deadline <= arrival.time.saturating_add(delay))
+        {
+            self.set_timer(flow, (ends, arrival), Purpose::Hole(seq), delay);
+        }
+        if step.has(effect::ENDS) {
+            let (config, key, moment) =
+                (self.config, Ends(ends), Moment::of_packet(arrival.stamp()));
+            let output = &mut Output { config, key, moment, emit: self.emit };
+            self.sessions.end(flow, sender(arrival), self.counts, output);
+        }
+    }
+
+    #[inline(always)]
+    fn set_timer(
+        &mut self,
+        flow: &Flow,
+        (&ends, arrival): (&Endpoints, &Arrival),
+        purpose: Purpose,
+        delay: Time,
+    ) {
+        let (sender, serial, cause) = (sender(arrival), flow.serial, arrival.stamp());
+        self.timers.set(delay, Timer { ends, sender, serial, purpose, cause });
+    }
+
+    /// Takes a step again the long way, for its events. `serials` are those before it and after it.
+    #[inline(never)]
+    fn speak(&mut self, ends: &Endpoints, arrival: &Arrival, case: Case, serials: [u32; 2]) {
+        let len = match self.config.lengths {
+            false => 0,
+            true if arrival.has(REASSEMBLED) => self.datagram(arrival).len,
+            true if arrival.has(mark::BODY) => self.bodies.sketch(arrival.detail).len,
+            true => arrival.detail,
+        };
+        let say = |client, mut data: EventData<'static>, is_new| {
+            if let EventData::Packet { length, .. } = &mut data {
+                *length = len;
+            }
+            let (moment, endpoints) =
+                (Moment::of_packet(arrival.stamp()), Ends(ends).endpoints(client));
+            (self.emit)(&mut Event {
+                moment,
+                endpoints,
+                flow_serial: serials[usize::from(is_new)],
+                data,
+            });
+        };
+        Life::new(self.config, case.state(), ends.proto, say).packet(case.input());
+    }
+
+    #[inline(never)]
+    fn fire(&mut self, flow: &mut Flow, (time, timer): &(Time, Timer)) {
+        let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
+        // A flow that is forgotten at this very time is so by a timer set no earlier than this.
+        if flow.serial != flow_serial || flow.deadline < *time {
+            return;
+        }
+        let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
+        if let Purpose::Hole(seq) = purpose {
+            let output = &mut Output { config, key, moment, emit: self.emit };
+            return self.sessions.give_up(flow, seq, sender, self.counts, output);
+        }
+        let say = |client, data, _| {
+            (self.emit)(&mut Event { moment, endpoints: key.endpoints(client), flow_serial, data });
+        };
+        let mut life = Life::new(config, flow.state, ends.proto, say);
+        life.timer(purpose, sender);
+        let (state, effects) = (life.flow.state, life.effects);
+        if effects & effect::RELEASES != 0 {
+            self.sessions.release(flow);
+        }
+        let closed = time.saturating_add(config.limits.linger);
+        flow.deadline = select_unpredictable(effects & effect::LIFE != 0, closed, flow.deadline);
+        flow.state = state;
+    }
+
+    /// Hands a packet to its readers, if it has any. Gives the timer that they need.
+    #[inline(always)]
+    fn read(&mut self, flow: &mut Flow, ends: &Endpoints, arrival: &Arrival) -> Option<Wait> {
+        let (config, key, sender, bodies) = (self.config, Ends(ends), sender(arrival), self.bodies);
+        let is_whole = arrival.has(REASSEMBLED);
+        let sketch = match is_whole {
+            true => self.datagram(arrival),
+            false => arrival.packet(&key.endpoints(sender), bodies.sketch(arrival.detail)),
+        };
+        let scratch = Some(&mut *self.scratch).filter(|_| !is_whole);
+        let payload =
+            || scratch.map_or(sketch.payload, |scratch| bodies.payload(arrival.detail, scratch));
+        let output =
+            &mut Output { config, key, moment: Moment::of_packet(sketch.stamp), emit: self.emit };
+        match ends.proto {
+            proto::TCP if !config.readers().may_read_segment(sketch.flags, sketch.len) => {}
+            proto::TCP => {
+                return self.sessions.segment(
+                    flow,
+                    (&sketch, payload),
+                    sender,
+                    self.counts,
+                    output,
+                );
+            }
+            proto::UDP => self.sessions.datagram(
+                flow,
+                &Packet { payload: payload(), ..sketch },
+                sender,
+                output,
+            ),
+            _ => {
+                let notice = config.readers().notice(&Packet { payload: payload(), ..sketch });
+                notice.into_iter().for_each(|data| output.event(flow, !sender, data));
+            }
+        }
+        None
+    }
+
+    #[cold]
+    fn datagram(&self, arrival: &Arrival) -> Packet<'a> {
+        self.datagrams[arrival.detail as usize].packet().unwrap_or_default()
+    }
+}

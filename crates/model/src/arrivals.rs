@@ -1,0 +1,238 @@
+//! Packets in the form that flows take them: a few hundred at a time, with each tuple set apart.
+
+use std::hint::select_unpredictable;
+
+use crate::{Addr, Endpoints, Fragment, Narrow, Packet, Stamp, TcpHeader, Time, Tuple, Wide};
+
+/// The packets of a short span of time. They come source by source, in the order of the sources'
+/// ranks, and each source's in its own order.
+#[derive(Default)]
+pub struct Burst {
+    pub arrivals: Vec<Arrival>,
+    pub series: Vec<Series>,
+    /// Each tuple with the series that has it.
+    pub narrow: Vec<(Narrow, u32)>,
+    pub wide: Vec<(Wide, u32)>,
+    /// The arrivals that are fragments. Each has a body, and a series of its own.
+    pub fragments: Vec<(u32, Fragment)>,
+}
+
+/// Some packets with one tuple. A flow may have several series in a burst.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct Series {
+    /// The time of its last packet.
+    pub last: Time,
+    /// Twice its tuple's place among the narrow ones, or one more than that among the wide.
+    pub tuple: u32,
+    /// Every mark that any of its packets has.
+    pub marks: u16,
+    pub proto: u8,
+    /// 0, 1 or 2, as the low side's port is below, at or above the other's.
+    pub port_order: u8,
+}
+
+/// One packet of a series.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Arrival {
+    pub time: Time,
+    pub tie: u32,
+    pub series: u32,
+    /// With [`mark::BODY`] its number among the [`Bodies`], and otherwise its length.
+    pub detail: u32,
+    pub marks: u16,
+    pub source: u16,
+}
+
+/// The bits of [`Arrival::marks`].
+pub mod mark {
+    /// As in a packet.
+    pub const FLAGS: u16 = 0xff;
+    pub const FROM_LOW: u16 = 1 << 8;
+    pub const FROM_HIGH: u16 = 1 << 9;
+    pub const SENDERS: u16 = FROM_LOW | FROM_HIGH;
+    /// Its length is not 0.
+    pub const DATA: u16 = 1 << 10;
+    /// It is more than a header.
+    pub const BODY: u16 = 1 << 11;
+}
+
+/// The fields of a packet that only its readers need.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Body<'a> {
+    pub seq: u32,
+    pub len: u32,
+    pub ttl: u8,
+    pub tcp_header: TcpHeader<'a>,
+    pub payload: &'a [u8],
+}
+
+/// The bodies of a burst's arrivals.
+pub trait Bodies {
+    /// With a stand-in for its payload, which is no longer than the real one.
+    fn sketch(&self, body: u32) -> &Body<'_>;
+
+    /// It is asked for only if it may matter.
+    fn payload<'a>(&'a self, body: u32, scratch: &'a mut Vec<u8>) -> &'a [u8];
+}
+
+impl Bodies for &[Body<'_>] {
+    fn sketch(&self, body: u32) -> &Body<'_> {
+        &self[body as usize]
+    }
+
+    fn payload<'a>(&'a self, body: u32, _: &'a mut Vec<u8>) -> &'a [u8] {
+        self.sketch(body).payload
+    }
+}
+
+impl<'a> Body<'a> {
+    #[inline(always)]
+    pub fn of(packet: &Packet<'a>) -> Self {
+        let &Packet { seq, len, ttl, tcp_header, payload, .. } = packet;
+        Self { seq, len, ttl, tcp_header, payload }
+    }
+}
+
+impl Arrival {
+    /// `body` is its number among the bodies, if it has one.
+    #[inline(always)]
+    pub fn of(packet: &Packet, series: u32, is_from_high: bool, body: Option<u32>) -> Self {
+        let Stamp { time, source, tie } = packet.stamp;
+        let marks = u16::from(packet.flags)
+            | (mark::FROM_LOW << u8::from(is_from_high))
+            | (u16::from(packet.len > 0) * mark::DATA)
+            | (u16::from(body.is_some()) * mark::BODY);
+        Self { time, tie, series, detail: body.unwrap_or(packet.len), marks, source }
+    }
+
+    #[inline(always)]
+    pub fn has(&self, marks: u16) -> bool {
+        self.marks & marks != 0
+    }
+
+    #[inline(always)]
+    pub fn stamp(&self) -> Stamp {
+        Stamp { time: self.time, source: self.source, tie: self.tie }
+    }
+
+    /// Its packet. The client of `ends` is its sender.
+    #[inline(always)]
+    pub fn packet<'a>(&self, ends: &Endpoints, body: &Body<'a>) -> Packet<'a> {
+        let &Endpoints {
+            client: src,
+            server: dst,
+            client_port: src_port,
+            server_port: dst_port,
+            proto,
+            zone,
+        } = ends;
+        let &Body { seq, len, ttl, tcp_header, payload } = body;
+        let (stamp, flags, is_header_only) =
+            (self.stamp(), self.marks as u8, !self.has(mark::BODY));
+        Packet {
+            stamp,
+            src,
+            dst,
+            zone,
+            proto,
+            src_port,
+            dst_port,
+            flags,
+            seq,
+            ttl,
+            tcp_header,
+            is_header_only,
+            len,
+            payload,
+            fragment: None,
+        }
+    }
+}
+
+impl Series {
+    /// One with no packets yet. `ports` are as a tuple has them.
+    #[inline(always)]
+    pub fn new(place: usize, is_wide: bool, ports: u32, proto: u8) -> Self {
+        let (low, high) = (ports as u16, (ports >> 16) as u16);
+        let (tuple, port_order) =
+            (2 * place as u32 + u32::from(is_wide), u8::from(low >= high) + u8::from(low > high));
+        Self { last: 0, tuple, marks: 0, proto, port_order }
+    }
+
+    /// Takes note of its next packet.
+    #[inline(always)]
+    pub fn add(&mut self, arrival: &Arrival) {
+        (self.last, self.marks) = (arrival.time, self.marks | arrival.marks);
+    }
+}
+
+impl Packet<'_> {
+    /// Its ends with the low side as client, and whether the high side has sent it.
+    #[inline(always)]
+    pub fn ordered_ends(&self) -> (Endpoints, bool) {
+        let &Packet { src, dst, src_port, dst_port, proto, zone, .. } = self;
+        let is_turned = (src > dst) | (src == dst) & (src_port > dst_port);
+        // A choice between 128 bits would be compiled to a branch, which is a coin toss.
+        let differ = (src.0 ^ dst.0) & u128::from(is_turned).wrapping_neg();
+        let (client, server) = (Addr(src.0 ^ differ), Addr(dst.0 ^ differ));
+        let (client_port, server_port) =
+            select_unpredictable(is_turned, (dst_port, src_port), (src_port, dst_port));
+        (Endpoints { client, server, client_port, server_port, proto, zone }, is_turned)
+    }
+}
+
+impl Burst {
+    /// Takes the tuple of the series with this index, whose client is the low side.
+    #[inline(always)]
+    pub fn series_for(&mut self, index: usize, ends: &Endpoints) -> Series {
+        if Narrow::fits(ends) {
+            let tuple = Narrow::of(ends);
+            self.narrow.push((tuple, index as u32));
+            Series::new(self.narrow.len() - 1, false, tuple.ports, tuple.proto)
+        } else {
+            let tuple = Wide::of(ends);
+            self.wide.push((tuple, index as u32));
+            Series::new(self.wide.len() - 1, true, tuple.ports, tuple.proto)
+        }
+    }
+
+    /// Gives a packet a series of its own, and returns its arrival.
+    #[inline(always)]
+    pub fn arrival_for(&mut self, packet: &Packet, body: Option<u32>) -> Arrival {
+        let ((ends, is_from_high), index) = (packet.ordered_ends(), self.series.len());
+        let mut series = self.series_for(index, &ends);
+        let arrival = Arrival::of(packet, index as u32, is_from_high, body);
+        series.add(&arrival);
+        self.series.push(series);
+        arrival
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, packet: &Packet, body: Option<u32>) {
+        if let Some(fragment) = packet.fragment {
+            self.fragments.push((self.arrivals.len() as u32, fragment));
+        }
+        let arrival = self.arrival_for(packet, body);
+        self.arrivals.push(arrival);
+    }
+
+    /// Those of a series, with the low side as client.
+    #[inline(always)]
+    pub fn ends(&self, series: u32) -> Endpoints {
+        let tuple = self.series[series as usize].tuple as usize;
+        match tuple % 2 {
+            0 => self.narrow[tuple / 2].0.ends(),
+            _ => self.wide[tuple / 2].0.ends(),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.arrivals.clear();
+        self.series.clear();
+        self.narrow.clear();
+        self.wide.clear();
+        self.fragments.clear();
+    }
+}
