@@ -4,6 +4,8 @@
 //! segment that fills drops what has expired, and splits if that is not enough. So no step touches
 //! more than 128 KiB, and memory grows with the traffic.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use memmap2::{MmapMut, MmapOptions};
 use seine_model::{SECOND, Time, prefetch};
 
@@ -18,6 +20,7 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// since bare ACKs keep its flow alive.
 const SPARE_SEGMENTS: usize = 512;
 const DETAILS_PER_BLOCK: usize = 1024;
+const BLOCK_BYTES: usize = DETAILS_PER_BLOCK * size_of::<Direction>();
 
 /// Ages are counted in ticks of about two seconds. They wrap, which only makes a slot last longer.
 const TICK_BITS: u32 = 31;
@@ -36,6 +39,15 @@ const _: () = assert!(START_WAIT <= (AWAITED_TICKS as Time - 1) << TICK_BITS);
 const WATCH_COUNTS: usize = 1 << 15;
 /// Uploads have counts of their own, since the SYNs of any scan crowd them.
 const UPLOAD: u64 = 1 << 20;
+
+/// What the tables of this process may take together, and what they have taken.
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(1 << 30);
+static TAKEN_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Sets the memory in which all later thinners of this process remember their directions.
+pub fn limit_thinning_memory(bytes: usize) {
+    LIMIT_BYTES.store(bytes, Relaxed);
+}
 
 /// A keyed hash of a direction's addresses, ports and zone. Nobody can choose two that are equal.
 #[derive(Clone, Copy, Debug, Default)]
@@ -149,8 +161,21 @@ pub(super) struct Table {
     pub watches_begun: u32,
 }
 
+impl Default for Table {
+    fn default() -> Self {
+        Self::new(LIMIT_BYTES.load(Relaxed))
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        let grown_bytes = (self.segments.len() - 1) * SEGMENT_BYTES;
+        TAKEN_BYTES.fetch_sub(grown_bytes + self.details.blocks.len() * BLOCK_BYTES, Relaxed);
+    }
+}
+
 impl Table {
-    pub fn new(bytes: usize) -> Self {
+    fn new(bytes: usize) -> Self {
         let bytes = (bytes / SEGMENT_BYTES).max(1) * SEGMENT_BYTES;
         let room = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
         let room = room.expect("there is no address space for the table of directions");
@@ -172,8 +197,9 @@ impl Table {
 
     /// One with room for about this many directions.
     pub fn for_directions(directions: usize) -> Self {
-        let full_slots = directions.clamp(1, FULL_SLOTS);
-        Self { full_slots, ..Self::new(directions / FULL_SLOTS * SEGMENT_BYTES) }
+        let mut table = Self::new(directions / FULL_SLOTS * SEGMENT_BYTES);
+        table.full_slots = directions.clamp(1, FULL_SLOTS);
+        table
     }
 
     #[inline(always)]
@@ -352,9 +378,11 @@ impl Table {
     /// Gives half of a segment's keys to a new one, if there is room.
     fn split(&mut self, index: usize, key: Key) -> bool {
         let (new, depth) = (self.segments.len(), self.segments[index].depth + 1);
-        if (new + 1) * SEGMENT_BYTES + self.details.memory_bytes() > self.room.len() {
+        let is_spent = TAKEN_BYTES.load(Relaxed) >= LIMIT_BYTES.load(Relaxed);
+        if is_spent || (new + 1) * SEGMENT_BYTES > self.room.len() {
             return false;
         }
+        TAKEN_BYTES.fetch_add(SEGMENT_BYTES, Relaxed);
         if depth > self.depth {
             self.directory = self.directory.iter().flat_map(|&segment| [segment; 2]).collect();
             self.depth = depth;
@@ -396,13 +424,10 @@ impl Details {
     #[cold]
     fn grow(&mut self, filling: &Direction) -> u32 {
         let first = (self.blocks.len() * DETAILS_PER_BLOCK) as u32;
+        TAKEN_BYTES.fetch_add(BLOCK_BYTES, Relaxed);
         self.blocks.push(vec![*filling; DETAILS_PER_BLOCK]);
         self.free.extend((first + 1..first + DETAILS_PER_BLOCK as u32).rev());
         first
-    }
-
-    fn memory_bytes(&self) -> usize {
-        (self.blocks.len() * DETAILS_PER_BLOCK - self.free.len()) * size_of::<Direction>()
     }
 }
 

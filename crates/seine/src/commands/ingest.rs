@@ -18,6 +18,9 @@ use crate::exit;
 use crate::progress::{self, Progress};
 use crate::succession::{Succession, announce_capture};
 
+/// The sources' directions may take a sixteenth of the machine: about 30 million in each GiB.
+const MEMORY_PER_THINNING_BYTE: u64 = 16;
+
 const EXAMPLES: &str = "\
 Examples:
   seine ingest --dir cluster -r east.pcap -r west.pcap --wait
@@ -130,6 +133,8 @@ fn tap(input: &Input) -> anyhow::Result<Tap> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (access, inputs) = (args.cluster.access()?, args.inputs.inputs_with(&args.ring)?);
+    let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
+    seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
     let sources = sources(&inputs)?;
     // Written before the run too, so that a wrong path costs no frames.
