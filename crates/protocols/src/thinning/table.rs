@@ -4,9 +4,10 @@
 //! segment that fills drops what has expired, and splits if that is not enough. So no step touches
 //! more than 128 KiB, and memory grows with the traffic.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::{MmapOptions, MmapRaw};
 use seine_model::{SECOND, Time, prefetch};
 
 use super::direction::{Direction, Phase};
@@ -16,6 +17,7 @@ const SEGMENT_BYTES: usize = SEGMENT_SLOTS * size_of::<Slot>();
 const FULL_SLOTS: usize = SEGMENT_SLOTS * 3 / 4;
 /// A small table stays on small pages.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+const AHEAD_BYTES: usize = 3 * HUGE_PAGE_BYTES;
 /// A table with no more segments keeps a direction that a reader may have however long it is idle,
 /// since bare ACKs keep its flow alive.
 const SPARE_SEGMENTS: usize = 512;
@@ -148,7 +150,7 @@ struct Segment {
 
 pub(super) struct Table {
     /// All the room that it may ever use. Only the segments so far take memory.
-    room: MmapMut,
+    room: Arc<MmapRaw>,
     /// By a key's first `depth` bits: its segment.
     directory: Vec<u32>,
     depth: u8,
@@ -184,7 +186,7 @@ impl Table {
             _ = room.advise_range(memmap2::Advice::HugePage, HUGE_PAGE_BYTES, len);
         }
         Self {
-            room,
+            room: Arc::new(room.into()),
             directory: vec![0],
             depth: 0,
             segments: vec![Segment { used: 0, depth: 0 }],
@@ -383,6 +385,7 @@ impl Table {
             return false;
         }
         TAKEN_BYTES.fetch_add(SEGMENT_BYTES, Relaxed);
+        self.prepare_after(new * SEGMENT_BYTES);
         if depth > self.depth {
             self.directory = self.directory.iter().flat_map(|&segment| [segment; 2]).collect();
             self.depth = depth;
@@ -393,6 +396,16 @@ impl Table {
         let start = self.directory_index(key) / (2 * half) * (2 * half) + half;
         self.directory[start..][..half].fill(new as u32);
         true
+    }
+
+    /// The kernel can take 10 ms to find a huge page, so another thread asks for each ahead of time.
+    fn prepare_after(&self, used_bytes: usize) {
+        #[cfg(target_os = "linux")]
+        if used_bytes % HUGE_PAGE_BYTES == HUGE_PAGE_BYTES / 2 && used_bytes + AHEAD_BYTES <= self.room.len() {
+            let (room, advice) = (self.room.clone(), memmap2::Advice::PopulateWrite);
+            let prepare = move || _ = room.advise_range(advice, used_bytes, AHEAD_BYTES);
+            _ = std::thread::Builder::new().spawn(prepare);
+        }
     }
 }
 
