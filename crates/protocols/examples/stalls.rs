@@ -21,7 +21,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let began = Instant::now();
         for nth in first..first + BURST as u64 {
             let (src, dst) = (Addr::v4(nth as u32), Addr::v4(1));
-            let mut syn = Packet { src, dst, proto: proto::TCP, flags: tcp::SYN, ..Packet::default() };
+            let mut syn =
+                Packet { src, dst, proto: proto::TCP, flags: tcp::SYN, ..Packet::default() };
             syn.stamp.time = nth * LIFE_SECONDS * SECOND / directions;
             thinner.thin(&syn);
         }

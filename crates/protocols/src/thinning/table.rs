@@ -401,7 +401,9 @@ impl Table {
     /// The kernel can take 10 ms to find a huge page, so another thread asks for each ahead of time.
     fn prepare_after(&self, used_bytes: usize) {
         #[cfg(target_os = "linux")]
-        if used_bytes % HUGE_PAGE_BYTES == HUGE_PAGE_BYTES / 2 && used_bytes + AHEAD_BYTES <= self.room.len() {
+        if used_bytes % HUGE_PAGE_BYTES == HUGE_PAGE_BYTES / 2
+            && used_bytes + AHEAD_BYTES <= self.room.len()
+        {
             let (room, advice) = (self.room.clone(), memmap2::Advice::PopulateWrite);
             let prepare = move || _ = room.advise_range(advice, used_bytes, AHEAD_BYTES);
             _ = std::thread::Builder::new().spawn(prepare);
