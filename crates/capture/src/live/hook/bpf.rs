@@ -4,13 +4,12 @@
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::{fs, io, mem};
 
-use aya_obj::generated::bpf_attach_type::{BPF_TCX_EGRESS, BPF_TCX_INGRESS, BPF_XDP};
+use aya_obj::generated::bpf_attach_type::{BPF_TCX_EGRESS, BPF_TCX_INGRESS};
 use aya_obj::generated::{
     BPF_F_BEFORE, bpf_attr, bpf_cmd, bpf_insn, bpf_map_type, bpf_prog_info, bpf_prog_type,
 };
 use memmap2::{Advice, MmapOptions, MmapRaw};
 
-const IN_DRIVER: u32 = 1 << 2;
 const MAPPABLE: u32 = 1 << 10;
 /// Other threads cannot get memory meanwhile.
 const MAPPED_AT_ONCE_BYTES: usize = 1 << 20;
@@ -23,13 +22,11 @@ const NAME: &[u8] = b"seine";
 pub enum Direction {
     Received,
     Sent,
-    /// In the driver, before the kernel has made its own record of a received frame.
-    Driver,
 }
 
 impl Direction {
     fn hook(self) -> u32 {
-        [BPF_TCX_INGRESS, BPF_TCX_EGRESS, BPF_XDP][self as usize] as u32
+        (if self == Self::Received { BPF_TCX_INGRESS } else { BPF_TCX_EGRESS }) as u32
     }
 }
 
@@ -96,13 +93,9 @@ pub fn array(bytes: usize) -> io::Result<Array> {
     Ok(Array { map, memory })
 }
 
-pub fn load(program: &[bpf_insn], direction: Direction) -> io::Result<OwnedFd> {
+pub fn load(program: &[bpf_insn]) -> io::Result<OwnedFd> {
     make(bpf_cmd::BPF_PROG_LOAD, |request| {
         request.__bindgen_anon_3.prog_type = bpf_prog_type::BPF_PROG_TYPE_SCHED_CLS as u32;
-        if direction == Direction::Driver {
-            request.__bindgen_anon_3.prog_type = bpf_prog_type::BPF_PROG_TYPE_XDP as u32;
-            request.__bindgen_anon_3.expected_attach_type = direction.hook();
-        }
         request.__bindgen_anon_3.insn_cnt = program.len() as u32;
         request.__bindgen_anon_3.insns = program.as_ptr() as u64;
         request.__bindgen_anon_3.license = c"".as_ptr() as u64;
@@ -116,8 +109,7 @@ pub fn attach(program: &OwnedFd, interface: u32, direction: Direction) -> io::Re
         request.link_create.__bindgen_anon_1.prog_fd = program.as_raw_fd() as u32;
         request.link_create.__bindgen_anon_2.target_ifindex = interface;
         request.link_create.attach_type = direction.hook();
-        request.link_create.flags =
-            if direction == Direction::Driver { IN_DRIVER } else { BPF_F_BEFORE };
+        request.link_create.flags = BPF_F_BEFORE;
     })
 }
 
