@@ -40,7 +40,7 @@ impl Audit {
         }
     }
 
-    /// How many more it has found. `counted` must be read before `shown`.
+    /// How many more it has found. `shown` must be read a while after `counted`.
     pub fn unshown(&mut self, counted: Statistics, shown: Shown) -> u64 {
         let received_before = std::mem::replace(&mut self.last_received, shown.received[0]);
         if self.settling > 0 {

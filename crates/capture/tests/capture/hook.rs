@@ -497,3 +497,37 @@ fn a_frame_for_another_host_ends_at_the_hook_only_while_nothing_else_can_want_it
         becomes(false);
     });
 }
+
+#[test]
+#[ignore = "needs root"]
+fn frames_that_always_queue_before_the_hook_are_not_taken_for_hidden_ones() {
+    in_own_namespace(|| {
+        add_veth();
+        // The kernel cuts each write into 64 datagrams, and counts all before it passes one on.
+        assert!(ip("link set far gso_max_segs 1") && ip("address add 192.0.2.1/24 dev far"));
+        assert!(ip("neighbour add 192.0.2.2 lladdr 02:02:02:02:02:02 dev far"));
+        let (mut frames, mut read_frames) = (hooked(96 << 20), 0);
+        let send = || {
+            let socket = std::net::UdpSocket::bind("192.0.2.1:0").unwrap();
+            let (fd, len) = (socket.as_raw_fd(), 1 as libc::c_int);
+            let value = (&raw const len).cast();
+            // SAFETY: the pointer and length are those of `len`.
+            assert_eq!(
+                unsafe { libc::setsockopt(fd, libc::SOL_UDP, libc::UDP_SEGMENT, value, 4) },
+                0
+            );
+            // All of them fit the ring.
+            (0..4_000).map(|_| socket.send_to(&[0; 64], "192.0.2.2:9").unwrap() as u64).sum::<u64>()
+        };
+        let mut sent = 0;
+        for _ in 0..4 {
+            thread::scope(|scope| {
+                let senders = [(); 4].map(|()| scope.spawn(send));
+                sent += senders.map(|sender| sender.join().unwrap()).iter().sum::<u64>();
+            });
+            read(&mut *frames, |_| read_frames += 1);
+        }
+        let counters = await_counters(&mut *frames, |it| it.seen == sent);
+        assert_eq!((read_frames, counters.kernel_drops, bound_sockets().len()), (sent, 0, 0));
+    });
+}
