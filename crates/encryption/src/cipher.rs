@@ -1,22 +1,21 @@
 //! The records of one file: AES-256-GCM, under a key that no other file has.
 
-use ring::aead::{Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce};
-
+use crate::gcm::{Gcm, NONCE_BYTES, TAG_BYTES};
 use crate::{Header, Key, random};
 
 /// A record is its ciphertext, its tag and its nonce. The nonce is random, because a counter would
 /// repeat after a crash, a truncation or a return to an old copy of the disk.
 pub struct FileCipher {
     header: Header,
-    key: LessSafeKey,
+    key: Gcm,
 }
 
 impl FileCipher {
     /// How much longer a record is than its plaintext.
-    pub const OVERHEAD: usize = MAX_TAG_LEN + NONCE_LEN;
+    pub const OVERHEAD: usize = TAG_BYTES + NONCE_BYTES;
 
     pub(crate) fn new(key: &Key, header: Header, name: &str) -> Self {
-        Self { header, key: LessSafeKey::new(key.for_file(&header.salt, name)) }
+        Self { header, key: Gcm::new(&key.for_file(&header.salt, name)) }
     }
 
     /// To be written at the start of the file.
@@ -29,20 +28,15 @@ impl FileCipher {
     pub fn encrypt(&self, position: u64, record: &mut [u8]) {
         let (text, room) = record.split_at_mut(record.len() - Self::OVERHEAD);
         let nonce = random();
-        let tag = self.key.seal_in_place_separate_tag(
-            Nonce::assume_unique_for_key(nonce),
-            Aad::from(position.to_le_bytes()),
-            text,
-        );
-        room[..MAX_TAG_LEN].copy_from_slice(tag.expect("a record is under 64 GiB").as_ref());
-        room[MAX_TAG_LEN..].copy_from_slice(&nonce);
+        let tag = self.key.encrypt(nonce, &position.to_le_bytes(), text);
+        room[..TAG_BYTES].copy_from_slice(&tag);
+        room[TAG_BYTES..].copy_from_slice(&nonce);
     }
 
     /// Decrypts in place, and returns the plaintext, which is the start of `record`. `None` if the
     /// record is damaged in any way, so it needs no checksum.
     pub fn decrypt<'a>(&self, position: u64, record: &'a mut [u8]) -> Option<&'a mut [u8]> {
         let (tagged, nonce) = record.split_last_chunk_mut()?;
-        let nonce = Nonce::assume_unique_for_key(*nonce);
-        self.key.open_in_place(nonce, Aad::from(position.to_le_bytes()), tagged).ok()
+        self.key.decrypt(*nonce, &position.to_le_bytes(), tagged)
     }
 }

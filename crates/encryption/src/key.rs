@@ -4,7 +4,6 @@ use std::path::Path;
 use std::time::SystemTime;
 use std::{fs, io};
 
-use ring::aead::{AES_256_GCM, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
 use crate::{Error, random};
@@ -86,10 +85,9 @@ impl Key {
         Some((issued, Self::from_secret(secret)))
     }
 
-    pub(crate) fn for_file(&self, salt: &[u8; 16], name: &str) -> UnboundKey {
+    pub(crate) fn for_file(&self, salt: &[u8; 16], name: &str) -> [u8; 32] {
         let key = Prk::new_less_safe(HKDF_SHA256, &self.secret);
-        let bytes = expand(&key, &[b"file", salt, name.as_bytes()]);
-        UnboundKey::new(&AES_256_GCM, &bytes).expect("the key has 256 bits")
+        expand(&key, &[b"file", salt, name.as_bytes()])
     }
 }
 

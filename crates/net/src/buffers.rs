@@ -1,75 +1,116 @@
 //! The memory of large frames, which is used again. The allocator would often give fresh pages,
-//! and a page fault costs more than receiving and decrypting the page.
+//! and a page fault costs more than receiving the page.
 
-use std::collections::{TryReserveError, VecDeque};
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
 const LARGE_BYTES: usize = 64 << 10;
+/// A disk can take bytes that start on a page with no copy.
+const PAGE_BYTES: usize = 4 << 10;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A huge page may be three quarters empty, so a backlog of frames is kept on small ones.
+const MAX_LENT_FOR_HUGE_PAGES: usize = 64 << 20;
 const MAX_SPARES: usize = 32;
 const MAX_SPARE_BYTES: usize = 64 << 20;
-const SPARE_LIFETIME: Duration = Duration::from_secs(2);
-
-/// Oldest first, each with the time when it came back.
-type Spares = Mutex<VecDeque<(Instant, Vec<u8>)>>;
+/// Longer than the time between two checkpoints.
+const SPARE_LIFETIME: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
-pub struct Buffers(Arc<Spares>);
+struct Stock {
+    /// Oldest first, each with the time when it came back.
+    spares: VecDeque<(Instant, MmapMut)>,
+    lent_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Buffers(Arc<Mutex<Stock>>);
+
+/// The room for one frame.
+pub enum Buffer {
+    Small(Vec<u8>),
+    Large(Loan),
+}
 
 impl Buffers {
-    /// An empty buffer with room for `len` bytes, and for twice that at most.
-    pub fn take(&self, len: usize) -> Result<Vec<u8>, TryReserveError> {
-        let mut room = len;
-        if len >= LARGE_BYTES {
-            let mut spares = self.0.lock();
-            let fits = |(_, spare): &(_, Vec<u8>)| (len..=2 * len).contains(&spare.capacity());
-            if let Some((_, spare)) = spares.iter().rposition(fits).and_then(|at| spares.remove(at))
-            {
-                return Ok(spare);
-            }
-            // So that it also serves the next frame, which may be a little longer.
-            room += len / 2;
+    /// In a large buffer, the byte at `aligned` starts a page.
+    pub fn take(&self, len: usize, aligned: usize) -> io::Result<Buffer> {
+        if len < LARGE_BYTES {
+            return Ok(Buffer::Small(vec![0; len]));
         }
+        let start = aligned.wrapping_neg() % PAGE_BYTES;
+        let mut stock = self.0.lock();
+        let is_huge = len > HUGE_PAGE_BYTES / 4 && stock.lent_bytes < MAX_LENT_FOR_HUGE_PAGES;
         // Address space only: pages are touched as the bytes arrive.
-        let mut buffer = Vec::new();
-        buffer.try_reserve_exact(room).map(|()| buffer)
-    }
-
-    /// The buffer comes back when the last part of the frame is dropped.
-    pub fn lend(&self, buffer: Vec<u8>) -> Bytes {
-        match buffer.len() {
-            ..LARGE_BYTES => buffer.into(),
-            _ => Bytes::from_owner(Loan { buffer, spares: Arc::downgrade(&self.0) }),
+        let room =
+            (len + PAGE_BYTES).next_power_of_two().max(HUGE_PAGE_BYTES * usize::from(is_huge));
+        let spare = stock.spares.iter().rposition(|(_, spare)| spare.len() == room);
+        let memory = match spare.and_then(|at| stock.spares.remove(at)) {
+            Some((_, spare)) => spare,
+            None => MmapMut::map_anon(room)?,
+        };
+        if is_huge && spare.is_none() {
+            // Only advice: a kernel without huge pages refuses it.
+            let _ = memory.advise(Advice::HugePage);
         }
+        stock.lent_bytes += room;
+        let (memory, stock) = (Some(memory), Arc::downgrade(&self.0));
+        Ok(Buffer::Large(Loan { memory, frame: start..start + len, stock }))
     }
 
     pub fn free_unused(&self, now: Instant) {
-        self.0.lock().retain(|(since, _)| now < *since + SPARE_LIFETIME);
+        self.0.lock().spares.retain(|(since, _)| now < *since + SPARE_LIFETIME);
     }
 }
 
-struct Loan {
-    buffer: Vec<u8>,
-    spares: Weak<Spares>,
+impl Buffer {
+    pub fn room(&mut self) -> &mut [u8] {
+        match self {
+            Self::Small(bytes) => bytes,
+            Self::Large(Loan { memory, frame, .. }) => {
+                memory.as_mut().map_or(&mut [], |memory| &mut memory[frame.clone()])
+            }
+        }
+    }
+
+    /// A large one comes back when the last part of the frame is dropped.
+    pub fn into_frame(self) -> Bytes {
+        match self {
+            Self::Small(bytes) => bytes.into(),
+            Self::Large(loan) => Bytes::from_owner(loan),
+        }
+    }
+}
+
+pub struct Loan {
+    /// `None` only while it is dropped.
+    memory: Option<MmapMut>,
+    frame: Range<usize>,
+    stock: Weak<Mutex<Stock>>,
 }
 
 impl AsRef<[u8]> for Loan {
     fn as_ref(&self) -> &[u8] {
-        &self.buffer
+        self.memory.as_ref().map_or(&[], |memory| &memory[self.frame.clone()])
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        let Some(spares) = self.spares.upgrade() else { return };
-        let mut spares = spares.lock();
-        self.buffer.clear();
-        spares.push_back((Instant::now(), std::mem::take(&mut self.buffer)));
+        let Some((stock, memory)) = self.stock.upgrade().zip(self.memory.take()) else { return };
+        let Stock { spares, lent_bytes } = &mut *stock.lock();
+        *lent_bytes -= memory.len();
+        if memory.len() <= MAX_SPARE_BYTES / 2 {
+            spares.push_back((Instant::now(), memory));
+        }
         while spares.len() > MAX_SPARES
-            || spares.iter().map(|(_, spare)| spare.capacity()).sum::<usize>() > MAX_SPARE_BYTES
+            || spares.iter().map(|(_, spare)| spare.len()).sum::<usize>() > MAX_SPARE_BYTES
         {
             spares.pop_front();
         }
@@ -81,10 +122,9 @@ mod tests {
     use super::*;
 
     fn frame(buffers: &Buffers, len: usize) -> Bytes {
-        let mut buffer = buffers.take(len).unwrap();
-        assert!(buffer.is_empty() && (len..=2 * len).contains(&buffer.capacity()));
-        buffer.resize(len, 7);
-        buffers.lend(buffer)
+        let frame = buffers.take(len, 100).unwrap().into_frame();
+        assert_eq!((frame.len(), frame[100..].as_ptr().addr() % PAGE_BYTES), (len, 0));
+        frame
     }
 
     #[test]
@@ -95,19 +135,19 @@ mod tests {
         assert_ne!(second.as_ptr(), address);
         drop(start);
         assert_ne!(frame(&buffers, LARGE_BYTES).as_ptr(), address, "it is far too large");
-        assert_eq!(buffers.0.lock().len(), 2);
+        assert_eq!(buffers.0.lock().spares.len(), 2);
         let third = frame(&buffers, 5 << 18);
-        assert_eq!((third.as_ptr(), buffers.0.lock().len()), (address, 1));
+        assert_eq!((third.as_ptr(), buffers.0.lock().spares.len()), (address, 1));
     }
 
     #[test]
     fn spares_are_limited_and_expire() {
         let buffers = Buffers::default();
-        for (len, kept) in [(LARGE_BYTES, MAX_SPARES), (2 << 20, MAX_SPARE_BYTES / (3 << 20))] {
+        for (len, kept) in [(LARGE_BYTES, MAX_SPARES), (3 << 20, MAX_SPARE_BYTES / (4 << 20))] {
             drop(Vec::from_iter((0..40).map(|_| frame(&buffers, len))));
-            assert_eq!(buffers.0.lock().len(), kept);
+            assert_eq!(buffers.0.lock().spares.len(), kept);
             buffers.free_unused(Instant::now() + SPARE_LIFETIME);
-            assert!(buffers.0.lock().is_empty());
+            assert!(buffers.0.lock().spares.is_empty());
         }
     }
 }

@@ -3,10 +3,8 @@
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use bytes::Bytes;
-
 use crate::Role;
-use crate::framing::Outbox;
+use crate::framing::{Frame, Outbox};
 use crate::session::{Progress, Session};
 
 /// Writes made before other connections, or the caller's own work, get their turn.
@@ -35,11 +33,11 @@ pub struct Connection {
 impl Connection {
     /// Queues a frame and, if nothing is ahead of it, writes it from the calling thread: most
     /// frames then cost no wake-up. Returns whether the reactor has to take over.
-    pub fn send(&mut self, parts: Vec<Bytes>) -> bool {
-        let is_small = parts.iter().map(Bytes::len).sum::<usize>() < SMALL_FRAME_BYTES;
+    pub fn send(&mut self, frame: Frame) -> bool {
+        let is_small = frame.bytes() < SMALL_FRAME_BYTES;
         let in_burst = is_small && self.last_send.is_some_and(|at| at.elapsed() < BURST_GAP);
         self.burst_frames = if in_burst { self.burst_frames + 1 } else { 0 };
-        self.hold(parts);
+        self.hold(frame);
         let needs_service = match self.burst_frames < MAX_BURST_WRITES {
             true => self.release(),
             false => mem::take(&mut self.is_held),
@@ -49,8 +47,8 @@ impl Connection {
     }
 
     /// Only queues a frame. Returns whether it is the first that waits for [`release`](Self::release).
-    pub fn hold(&mut self, parts: Vec<Bytes>) -> bool {
-        let length: usize = parts.iter().map(Bytes::len).sum();
+    pub fn hold(&mut self, frame: Frame) -> bool {
+        let length = frame.bytes();
         let peer = self.peer().unwrap_or(Role::Keeper);
         if length > crate::max_frame_bytes(Role::Keeper) {
             self.last_error = Some(format!("dropped a frame of {length} bytes: it is too large"));
@@ -61,7 +59,7 @@ impl Connection {
             return false;
         }
         let was_flushed = self.is_flushed();
-        self.outbox.push(length as u32, parts);
+        self.outbox.push(frame);
         self.is_held |= was_flushed;
         was_flushed
     }

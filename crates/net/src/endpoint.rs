@@ -21,7 +21,7 @@ use crate::health::CHECK_EARLY;
 use crate::pool::{NEVER, Pool, REACTOR, TaskId};
 use crate::reactor::{FLUSH_TIMEOUT, Reactor};
 use crate::tls::CredentialFile;
-use crate::{ConnectionId, Error, Role};
+use crate::{ConnectionId, Error, Frame, Role};
 
 /// A process that was just killed can give up its locks before its port.
 const PORT_FREED_WITHIN: Duration = Duration::from_secs(2);
@@ -134,20 +134,20 @@ impl Endpoint {
         id
     }
 
-    /// Sends `parts`, end to end, as one frame. It never waits for the network: the frame is
-    /// dropped if the connection is gone or its queue is over [`crate::max_queue_bytes`].
-    pub fn send(&self, connection: ConnectionId, parts: Vec<Bytes>) {
+    /// It never waits for the network: the frame is dropped if the connection is gone or its queue
+    /// is over [`crate::max_queue_bytes`].
+    pub fn send(&self, connection: ConnectionId, frame: impl Into<Frame>) {
         let shared = &self.0.shared;
-        if shared.find(connection).is_some_and(|found| found.lock().send(parts)) {
+        if shared.find(connection).is_some_and(|found| found.lock().send(frame.into())) {
             shared.ask_for_service(connection);
         }
     }
 
     /// The same from a task. The frame waits until the tasks that are ready have had their turns, or
     /// for a few milliseconds, and then leaves in one write with all the others for its peer.
-    pub fn send_soon(&self, connection: ConnectionId, parts: Vec<Bytes>) {
+    pub fn send_soon(&self, connection: ConnectionId, frame: impl Into<Frame>) {
         let shared = &self.0.shared;
-        if shared.find(connection).is_some_and(|found| found.lock().hold(parts)) {
+        if shared.find(connection).is_some_and(|found| found.lock().hold(frame.into())) {
             let mut held = shared.held.lock();
             held.push(connection);
             if held.len() == 1 {

@@ -1,29 +1,81 @@
-//! Frames in a byte stream: a little-endian `u32` length, then that many bytes.
+//! Frames in a connection. Within TLS, each has its length and that of its sealed end as
+//! little-endian `u32`s, and then its other bytes. The sealed end follows bare, between two records.
 
 use std::collections::VecDeque;
-use std::{io, mem};
+use std::io;
 
 use bytes::{Buf, Bytes};
 
-use crate::buffers::Buffers;
+use crate::buffers::{Buffer, Buffers};
 
 const HEADER_BYTES: usize = 4;
+/// Set in the length if the frame has a sealed end. A greeting never has, so every build reads it.
+const HAS_SEALED_END: u32 = 1 << 31;
 /// Charged for each queued part, so that a queue of tiny frames is bounded too.
 const PART_OVERHEAD_BYTES: usize = 64;
 
-/// Frames that wait to be encrypted.
+/// Parts that go end to end.
+#[derive(Clone, Debug, Default)]
+pub struct Frame {
+    pub parts: Vec<Bytes>,
+    /// So many bytes at the end are already encrypted, and their receiver authenticates them. The
+    /// connection does neither.
+    pub sealed_bytes: usize,
+}
+
+impl From<Vec<Bytes>> for Frame {
+    fn from(parts: Vec<Bytes>) -> Self {
+        Self { parts, sealed_bytes: 0 }
+    }
+}
+
+impl Frame {
+    pub fn bytes(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+}
+
+/// How bytes go to the socket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    Tls,
+    Bare,
+}
+
+/// Frames that wait for the socket.
 #[derive(Default)]
 pub struct Outbox {
-    parts: VecDeque<Bytes>,
+    parts: VecDeque<(Way, Bytes)>,
     bytes: usize,
 }
 
 impl Outbox {
     /// The frame's length must fit the header.
-    pub fn push(&mut self, length: u32, parts: Vec<Bytes>) {
-        self.parts.push_back(Bytes::copy_from_slice(&length.to_le_bytes()));
-        self.parts.extend(parts.into_iter().filter(|part| !part.is_empty()));
-        self.bytes += HEADER_BYTES + length as usize;
+    pub fn push(&mut self, frame: Frame) {
+        let length = frame.bytes();
+        let sealed = frame.sealed_bytes.min(length);
+        let header = match sealed {
+            0 => Bytes::copy_from_slice(&(length as u32).to_le_bytes()),
+            _ => [length as u32 | HAS_SEALED_END, sealed as u32]
+                .map(u32::to_le_bytes)
+                .concat()
+                .into(),
+        };
+        self.bytes += header.len() + length;
+        self.parts.push_back((Way::Tls, header));
+        let mut unsealed = length - sealed;
+        for mut part in frame.parts {
+            let front = part.split_to(unsealed.min(part.len()));
+            unsealed -= front.len();
+            let halves = [(Way::Tls, front), (Way::Bare, part)];
+            self.parts.extend(halves.into_iter().filter(|(_, half)| !half.is_empty()));
+        }
+    }
+
+    /// Puts finished records ahead of all else.
+    pub fn put_back(&mut self, records: Vec<u8>) {
+        self.bytes += records.len();
+        self.parts.push_front((Way::Bare, records.into()));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,15 +86,20 @@ impl Outbox {
         self.bytes + self.parts.len() * PART_OVERHEAD_BYTES
     }
 
-    /// The stream's next bytes, in pieces.
+    pub fn next_way(&self) -> Option<Way> {
+        self.parts.front().map(|(way, _)| *way)
+    }
+
+    /// The stream's next bytes, as far as they go the same way.
     pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
-        self.parts.iter().map(|part| &part[..])
+        let next = self.next_way();
+        self.parts.iter().take_while(move |(way, _)| Some(*way) == next).map(|(_, part)| &part[..])
     }
 
     /// Removes the stream's next `count` bytes.
     pub fn advance(&mut self, mut count: usize) {
         self.bytes -= count;
-        while let Some(part) = self.parts.front_mut() {
+        while let Some((_, part)) = self.parts.front_mut() {
             if count < part.len() {
                 return part.advance(count);
             }
@@ -62,50 +119,84 @@ pub struct Arrivals {
 /// Puts frames together again. It holds at most one unfinished frame.
 #[derive(Default)]
 pub struct Assembler {
-    header: [u8; HEADER_BYTES],
-    header_filled: usize,
-    frame: Vec<u8>,
+    header: Vec<u8>,
+    frame: Option<Unfinished>,
+}
+
+struct Unfinished {
+    buffer: Buffer,
+    filled: usize,
+    sealed_from: usize,
+    length: usize,
+}
+
+fn invalid(why: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
 impl Assembler {
     /// How much of the unfinished frame is known to be still to come.
     pub fn missing_bytes(&self) -> usize {
-        match self.header_filled {
-            HEADER_BYTES => u32::from_le_bytes(self.header) as usize - self.frame.len(),
-            _ => 0,
-        }
+        self.frame.as_ref().map_or(0, |frame| frame.length - frame.filled)
     }
 
+    /// Where the socket's next bytes belong, if they are bare.
+    pub fn bare_room(&mut self) -> Option<&mut [u8]> {
+        let frame = self.frame.as_mut().filter(|frame| frame.filled >= frame.sealed_from)?;
+        Some(&mut frame.buffer.room()[frame.filled..])
+    }
+
+    pub fn note_filled(&mut self, count: usize, arrivals: &mut Arrivals) {
+        self.frame.iter_mut().for_each(|frame| frame.filled += count);
+        let whole = self.frame.take_if(|frame| frame.filled == frame.length);
+        arrivals.frames.extend(whole.map(|frame| frame.buffer.into_frame()));
+    }
+
+    /// Takes what came within TLS.
     pub fn feed(
         &mut self,
         mut bytes: &[u8],
         max_frame_bytes: usize,
-        Arrivals { frames, buffers }: &mut Arrivals,
+        arrivals: &mut Arrivals,
     ) -> io::Result<()> {
         while !bytes.is_empty() {
-            let count = bytes.len().min(HEADER_BYTES - self.header_filled);
-            bytes.copy_to_slice(&mut self.header[self.header_filled..][..count]);
-            self.header_filled += count;
-            if self.header_filled < HEADER_BYTES {
-                break;
-            }
-            let length = u32::from_le_bytes(self.header) as usize;
-            if length > max_frame_bytes {
-                let why = format!("a frame of {length} bytes is over the limit, {max_frame_bytes}");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, why));
-            }
-            let missing = self.missing_bytes();
-            if self.frame.capacity() < length {
-                self.frame = buffers.take(length)?;
-            }
-            let (body, rest) = bytes.split_at(missing.min(bytes.len()));
-            self.frame.extend_from_slice(body);
-            bytes = rest;
-            if self.frame.len() == length {
-                frames.push(buffers.lend(mem::take(&mut self.frame)));
-                self.header_filled = 0;
-            }
+            let count = match &mut self.frame {
+                None => {
+                    self.header.extend(bytes.split_off(..1).unwrap_or_default());
+                    self.begin(max_frame_bytes, &arrivals.buffers)?;
+                    0
+                }
+                Some(frame) if frame.filled >= frame.sealed_from => {
+                    return Err(invalid("a record goes on where sealed bytes were due".into()));
+                }
+                Some(Unfinished { buffer, filled, sealed_from, .. }) => {
+                    let count = bytes.len().min(*sealed_from - *filled);
+                    bytes.copy_to_slice(&mut buffer.room()[*filled..][..count]);
+                    count
+                }
+            };
+            self.note_filled(count, arrivals);
         }
+        Ok(())
+    }
+
+    /// Makes room for the frame, if its header is whole.
+    fn begin(&mut self, max_frame_bytes: usize, buffers: &Buffers) -> io::Result<()> {
+        let mut words =
+            self.header.as_chunks::<HEADER_BYTES>().0.iter().map(|it| u32::from_le_bytes(*it));
+        let (length, sealed) = match (words.next(), words.next()) {
+            (Some(length @ ..HAS_SEALED_END), _) => (length as usize, 0),
+            (Some(length), Some(sealed)) => ((length - HAS_SEALED_END) as usize, sealed as usize),
+            _ => return Ok(()),
+        };
+        if length > max_frame_bytes {
+            let why = format!("a frame of {length} bytes is over the limit, {max_frame_bytes}");
+            return Err(invalid(why));
+        }
+        let sealed_from = length.saturating_sub(sealed);
+        let buffer = buffers.take(length, sealed_from)?;
+        self.frame = Some(Unfinished { buffer, filled: 0, sealed_from, length });
+        self.header.clear();
         Ok(())
     }
 }
@@ -122,27 +213,32 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn frames_survive_any_cuts(
-            sent in vec(vec(vec(any::<u8>(), 0..40), 0..4), 0..20),
+        fn frames_survive_any_cuts_and_only_their_sealed_ends_go_bare(
+            sent in vec((vec(vec(any::<u8>(), 0..40), 0..4), prop_oneof![Just(0), 0..60usize]), 0..20),
             cuts in vec(1..50usize, 1..10),
         ) {
-            let mut outbox = Outbox::default();
-            for parts in &sent {
-                let length = parts.concat().len() as u32;
-                outbox.push(length, parts.iter().cloned().map(Bytes::from).collect());
+            let (mut outbox, mut sealed, mut bare) = (Outbox::default(), Vec::new(), Vec::new());
+            for (parts, sealed_bytes) in sent.clone() {
+                let whole = parts.concat();
+                sealed.extend_from_slice(&whole[whole.len().saturating_sub(sealed_bytes)..]);
+                outbox.push(Frame { parts: parts.into_iter().map(Bytes::from).collect(), sealed_bytes });
             }
             let (mut assembler, mut received) = (Assembler::default(), Arrivals::default());
             for &cut in cuts.iter().cycle() {
+                let Some(way) = outbox.next_way() else { break };
                 let piece: Vec<u8> = outbox.pieces().flatten().copied().take(cut).collect();
                 outbox.advance(piece.len());
-                assembler.feed(&piece, 120, &mut received).unwrap();
-                if outbox.is_empty() {
-                    break;
+                if way == Way::Bare {
+                    assembler.bare_room().unwrap()[..piece.len()].copy_from_slice(&piece);
+                    assembler.note_filled(piece.len(), &mut received);
+                    bare.extend(piece);
+                } else {
+                    assembler.feed(&piece, 120, &mut received).unwrap();
                 }
             }
-            let whole: Vec<_> = sent.iter().map(|parts| parts.concat()).collect();
+            let whole: Vec<_> = sent.iter().map(|(parts, _)| parts.concat()).collect();
             prop_assert_eq!(received.frames, whole);
-            prop_assert_eq!(outbox.memory_bytes(), 0);
+            prop_assert_eq!((bare, outbox.memory_bytes()), (sealed, 0));
         }
 
         #[test]
@@ -151,7 +247,7 @@ mod tests {
         ) {
             let (mut assembler, mut got) = (Assembler::default(), Arrivals::default());
             let _ = noise.chunks(7).try_for_each(|piece| assembler.feed(piece, 100, &mut got));
-            prop_assert!(assembler.frame.capacity() <= 100);
+            prop_assert!(assembler.frame.is_none_or(|frame| frame.length <= 100));
             prop_assert!(got.frames.iter().all(|frame| frame.len() <= 100));
         }
     }

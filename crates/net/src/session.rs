@@ -12,9 +12,10 @@ use socket2::SockRef;
 
 use crate::Role;
 use crate::credential::Identity;
-use crate::framing::{Arrivals, Assembler, Outbox};
+use crate::framing::{Arrivals, Assembler, Outbox, Way};
 use crate::greeting::{BUILD_WITHOUT_GREETING, Greeting, OtherBuild};
 use crate::health::Health;
+use crate::record_ends::RecordEnds;
 use crate::socket::{self, TcpInfo};
 use crate::tls::{Configs, KEEPER_NAME, PROTOCOL};
 
@@ -43,8 +44,13 @@ pub struct Session {
     /// Known once the peer has also shown that it runs this build.
     peer: Option<Role>,
     assembler: Assembler,
+    record_ends: RecordEnds,
     health: Health,
     wake_bytes: usize,
+}
+
+fn pieces(outbox: &Outbox) -> Vec<IoSlice<'_>> {
+    outbox.pieces().take(MAX_PIECES_PER_WRITE).map(IoSlice::new).collect()
 }
 
 impl Session {
@@ -82,6 +88,7 @@ impl Session {
             identity: None,
             peer: None,
             assembler,
+            record_ends: RecordEnds::default(),
             health,
             wake_bytes: 1,
         })
@@ -93,23 +100,43 @@ impl Session {
 
     /// Reads once, and appends the frames that this completes, also when it then fails.
     pub fn read(&mut self, buffer: &mut [u8], arrivals: &mut Arrivals) -> io::Result<Progress> {
-        let count = match self.socket.read(buffer) {
+        let (read, room) = match self.assembler.bare_room() {
+            Some(room) => (self.socket.read(room), room.len()),
+            None => (self.socket.read(buffer), buffer.len()),
+        };
+        let count = match read {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer")),
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Progress::Waiting),
             Err(error) => return Err(error),
         };
-        let mut unread = &buffer[..count];
-        while !unread.is_empty() && self.tls.read_tls(&mut unread)? > 0 {
-            self.decrypt(arrivals)?;
+        match self.assembler.bare_room() {
+            Some(_) => self.assembler.note_filled(count, arrivals),
+            None => self.take(&buffer[..count], arrivals)?,
         }
-        let certain_to_come = self.assembler.missing_bytes().saturating_sub(RECORD_BYTES);
+        let unsure = if self.assembler.bare_room().is_some() { 0 } else { RECORD_BYTES };
+        let certain_to_come = self.assembler.missing_bytes().saturating_sub(unsure);
         let wake_bytes = certain_to_come.clamp(1, MAX_WAKE_BYTES);
         if mem::replace(&mut self.wake_bytes, wake_bytes) != wake_bytes {
             socket::wake_at(&self.socket, wake_bytes)?;
         }
         // A short read has emptied the socket, which saves asking again.
-        Ok(if count < buffer.len() { Progress::Waiting } else { Progress::More })
+        Ok(if count < room { Progress::Waiting } else { Progress::More })
+    }
+
+    fn take(&mut self, mut unread: &[u8], arrivals: &mut Arrivals) -> io::Result<()> {
+        while !unread.is_empty() {
+            if let Some(room) = self.assembler.bare_room() {
+                let count = unread.read(room)?;
+                self.assembler.note_filled(count, arrivals);
+                continue;
+            }
+            let mut piece = self.record_ends.take(&mut unread);
+            while !piece.is_empty() && self.tls.read_tls(&mut piece)? > 0 {
+                self.decrypt(arrivals)?;
+            }
+        }
+        Ok(())
     }
 
     fn decrypt(&mut self, arrivals: &mut Arrivals) -> io::Result<()> {
@@ -158,11 +185,30 @@ impl Session {
 
     /// Writes once. Frames stay in `outbox` until the peer is known and the socket has room.
     pub fn write(&mut self, outbox: &mut Outbox) -> io::Result<Progress> {
-        if !self.tls.wants_write() && self.peer.is_some() && !outbox.is_empty() {
-            let pieces: Vec<_> =
-                outbox.pieces().take(MAX_PIECES_PER_WRITE).map(IoSlice::new).collect();
-            let count = self.tls.writer().write_vectored(&pieces)?;
+        let is_open = |way, outbox: &Outbox| self.peer.is_some() && outbox.next_way() == Some(way);
+        if !self.tls.wants_write() && is_open(Way::Tls, outbox) {
+            let count = self.tls.writer().write_vectored(&pieces(outbox))?;
             outbox.advance(count);
+            if outbox.next_way() == Some(Way::Bare) {
+                // They leave in one write with the bare bytes, and nothing can come between.
+                let mut records = Vec::new();
+                while self.tls.write_tls(&mut records)? > 0 {}
+                outbox.put_back(records);
+            }
+        }
+        if is_open(Way::Bare, outbox) {
+            match self.socket.write_vectored(&pieces(outbox)) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return Ok(Progress::Waiting);
+                }
+                Err(error) => return Err(error),
+                Ok(count) => outbox.advance(count),
+            }
+            return Ok(if outbox.is_empty() && !self.tls.wants_write() {
+                Progress::Waiting
+            } else {
+                Progress::More
+            });
         }
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut self.socket) {

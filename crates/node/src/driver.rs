@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::status::RefusedPeer;
 use seine_cluster::{Actor, Address, EARLY, Input, Machine, Message, Now, Outbox, Peer};
-use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, OtherBuild, Role, Task};
+use seine_net::{ConnectionId, Endpoint, Frame, Greeting, Incoming, OtherBuild, Role, Task};
 
 use crate::inbox::{Inbox, Inputs};
 use crate::silence::why_silent;
@@ -154,13 +154,13 @@ impl Wire {
         }
     }
 
-    fn pass_on(&self, to: Peer, parts: Vec<Bytes>, may_wait: bool) {
+    fn pass_on(&self, to: Peer, frame: Frame, may_wait: bool) {
         match self.connection(to) {
             OWN_CONNECTION => {
-                receive(OWN_CONNECTION, Role::Keeper, &parts.concat().into(), &*self.deliver)
+                receive(OWN_CONNECTION, Role::Keeper, &frame.parts.concat().into(), &*self.deliver)
             }
-            connection if may_wait => self.endpoint.send_soon(connection, parts),
-            connection => self.endpoint.send(connection, parts),
+            connection if may_wait => self.endpoint.send_soon(connection, frame),
+            connection => self.endpoint.send(connection, frame),
         }
     }
 }
@@ -168,11 +168,15 @@ impl Wire {
 impl Outbox for Wire {
     fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
         let is_small = parts.iter().map(Bytes::len).sum::<usize>() <= MOST_HELD_BYTES;
-        self.pass_on(to, parts, self.holds_frames && is_small);
+        self.pass_on(to, parts.into(), self.holds_frames && is_small);
     }
 
     fn send_at_once(&mut self, to: Peer, parts: Vec<Bytes>) {
-        self.pass_on(to, parts, false);
+        self.pass_on(to, parts.into(), false);
+    }
+
+    fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, sealed_bytes: usize) {
+        self.pass_on(to, Frame { parts, sealed_bytes }, false);
     }
 }
 

@@ -44,7 +44,7 @@ impl Group {
     fn turn(&mut self) -> Result<(), Box<dyn Error>> {
         for from in 0..3 {
             let (now, mut sent) = (self.start.elapsed(), Vec::new());
-            self.replicas[from].drive(now, &mut |to, parts| sent.push((to, parts)))?;
+            self.replicas[from].drive(now, &mut |to, parts, _| sent.push((to, parts)))?;
             while let Some(Committed::Entry { index, .. } | Committed::Snapshot { index, .. }) =
                 self.replicas[from].poll_committed()?
             {

@@ -1,6 +1,7 @@
 //! Entries, and places in the log.
 
 use bytes::Bytes;
+use seine_encryption::Seal;
 use serde::{Deserialize, Serialize};
 
 /// Names an entry. Of two logs, the one that ends at the greater position is the more up to date.
@@ -20,6 +21,10 @@ pub struct Entry {
     /// Empty in the entry that opens a term. It travels and is stored apart from the rest.
     #[serde(skip)]
     pub data: Bytes,
+    /// The end of the data is already encrypted, so it can pass sockets and disks as it is. Without
+    /// this it is only slower.
+    #[serde(skip)]
+    pub seal: Option<Seal>,
 }
 
 impl Entry {

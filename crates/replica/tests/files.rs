@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use seine_encryption::{Key, Keyring};
+use seine_encryption::{Key, Keyring, Seal};
 use seine_replica::{Committed, Config, Disk, Error, FileDisk, MemoryDisk, Replica};
 
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sample-v1");
@@ -28,7 +28,7 @@ fn lead(disk: impl Disk + 'static, segment_bytes: u64) -> Result<(Replica, Vec<C
 }
 
 fn drive(replica: &mut Replica) -> Vec<Committed> {
-    replica.drive(replica.deadline(), &mut |_, _| {}).unwrap();
+    replica.drive(replica.deadline(), &mut |_, _, _| {}).unwrap();
     std::iter::from_fn(|| replica.poll_committed().unwrap()).collect()
 }
 
@@ -124,8 +124,14 @@ fn write_and_restart(directories: &[&Path]) -> bool {
             };
             let mut data = vec![0; random.random_range(1..most)];
             random.fill_bytes(&mut data);
+            let seal = random.random_bool(0.5).then(|| {
+                let end = data.split_off(random.random_range(0..data.len().min(3_000)));
+                let (seal, sealed) = Seal::over([(0, &end[..])].into_iter());
+                data.extend(sealed);
+                seal
+            });
             let data = Bytes::from(data);
-            let index = replica.propose(data.clone()).unwrap();
+            let index = replica.propose_sealed(data.clone(), seal).unwrap();
             expected.extend(drive(&mut replica));
             assert!(replica.read(index).unwrap() == data);
             if expected.len() == 30
@@ -220,17 +226,37 @@ fn a_start_with_a_newer_key_leaves_no_file_that_needs_the_old_one() {
 }
 
 #[test]
+fn sealed_bytes_that_were_changed_are_neither_taken_nor_read_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut replica, _) = lead(disk(&directory), 1 << 20).unwrap();
+    let (seal, sealed) = Seal::over([(0, &[7; 100_000][..])].into_iter());
+    let mut data = [b"password", &sealed[..]].concat();
+    let index = replica.propose_sealed(data.clone().into(), Some(seal)).unwrap();
+    drive(&mut replica);
+    assert!(replica.read(index).unwrap() == data && !shows(&directory, "password"));
+    data[50_000] ^= 1;
+    assert_eq!(replica.propose_sealed(data.into(), Some(seal)), None);
+
+    let (path, mut bytes) = contents(&directory).pop_last().unwrap();
+    let start = bytes.windows(32).position(|window| window == &sealed[..32]).unwrap();
+    assert_eq!(start % 4096, 0);
+    bytes[start + 50_000] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(replica.read(index), Err(Error::Corrupt(_))));
+}
+
+#[test]
 fn a_later_format_is_refused_and_left_alone() {
     let directory = copy_of_sample();
     let path = directory.path().join(format!("{:020}.log", 1));
     let mut bytes = fs::read(&path).unwrap();
-    bytes[8] = 3;
+    bytes[8] = 4;
     let mut checksum = crc32fast::Hasher::new_with_initial(1);
     checksum.update(&[&bytes[..4], &bytes[8..8 + usize::from(bytes[0])]].concat());
     bytes[4..8].copy_from_slice(&checksum.finalize().to_le_bytes());
     fs::write(&path, &bytes).unwrap();
     let opened = lead(disk(&directory), 1000);
-    assert!(matches!(opened, Err(Error::Version { version: 3, .. })));
+    assert!(matches!(opened, Err(Error::Version { version: 4, .. })));
     assert_eq!(fs::read(&path).unwrap(), bytes);
 }
 

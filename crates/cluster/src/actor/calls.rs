@@ -30,6 +30,7 @@ struct Call<T> {
     group: GroupId,
     verb: Verb,
     body: Vec<Bytes>,
+    sealed_bytes: usize,
     attempt: u32,
     probes: u32,
     /// Where the present attempt went; `None` until it is sent.
@@ -93,20 +94,37 @@ impl<T> Calls<T> {
     }
 
     pub fn command(&mut self, group: GroupId, body: Vec<Bytes>, tag: T) {
-        self.call(group, Verb::Command, body, tag);
+        self.sealed_command(group, body, 0, tag);
+    }
+
+    pub fn sealed_command(
+        &mut self,
+        group: GroupId,
+        body: Vec<Bytes>,
+        sealed_bytes: usize,
+        tag: T,
+    ) {
+        self.call(group, Verb::Command, (body, sealed_bytes), tag);
     }
 
     pub fn query(&mut self, group: GroupId, body: Bytes, tag: T) {
-        self.call(group, Verb::Query, vec![body], tag);
+        self.call(group, Verb::Query, (vec![body], 0), tag);
     }
 
-    fn call(&mut self, group: GroupId, verb: Verb, body: Vec<Bytes>, tag: T) {
+    fn call(
+        &mut self,
+        group: GroupId,
+        verb: Verb,
+        (body, sealed_bytes): (Vec<Bytes>, usize),
+        tag: T,
+    ) {
         self.next_number += 1;
         let call = Call {
             tag,
             group,
             verb,
             body,
+            sealed_bytes,
             attempt: 0,
             probes: 0,
             sent_to: None,
@@ -207,7 +225,11 @@ impl<T> Calls<T> {
                     call.sent_to = candidates.next().cloned();
                     if let Some(keeper) = call.sent_to.clone() {
                         let kind = Kind::Request(call.verb, id);
-                        out.send(Peer::Keeper(keeper), wire::frame(to, kind, call.body.clone()));
+                        let frame = wire::frame(to, kind, call.body.clone());
+                        match call.sealed_bytes {
+                            0 => out.send(Peer::Keeper(keeper), frame),
+                            sealed => out.send_sealed(Peer::Keeper(keeper), frame, sealed),
+                        }
                     }
                     let answered_at = self.answered_at.get(&call.group);
                     let doubted =

@@ -63,6 +63,11 @@ pub trait Outbox {
     fn send_at_once(&mut self, to: Peer, parts: Vec<Bytes>) {
         self.send(to, parts);
     }
+
+    /// The same for a frame that ends in sealed bytes. They may arrive changed.
+    fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, _sealed_bytes: usize) {
+        self.send_at_once(to, parts);
+    }
 }
 
 pub trait Actor: Send {

@@ -57,12 +57,16 @@ impl<M: StateMachine> Open<M> {
             self.replica.presume_lost(&[]);
         }
         let will_sync = self.term.is_some() && !self.replica.is_written();
-        self.replica.drive(now.uptime, &mut |member, message| {
+        self.replica.drive(now.uptime, &mut |member, message, sealed_bytes| {
             if let Some(address) = env.view.map.address(member) {
                 let kind = Kind::Raft { from: env.keeper };
                 let frame = wire::frame(Port::Group(env.group), kind, message);
                 let to = Peer::Keeper(address.clone());
-                if will_sync { out.send_at_once(to, frame) } else { out.send(to, frame) }
+                match sealed_bytes {
+                    0 if will_sync => out.send_at_once(to, frame),
+                    0 => out.send(to, frame),
+                    _ => out.send_sealed(to, frame, sealed_bytes),
+                }
             }
         })?;
         // Before applying: once deposed, an index may hold another leader's entry.

@@ -141,8 +141,9 @@ impl<M: StateMachine> Open<M> {
                         caller.respond(Response::Done, vec![answer], out);
                         return Ok(());
                     }
-                    // A leader that is handing over drops proposals; the caller's probe finds out.
-                    if let Some(index) = self.replica.propose(body) {
+                    // A leader that is handing over drops proposals, and any drops one that was
+                    // changed on its way. The caller's probe finds out.
+                    if let Some(index) = self.replica.propose_sealed(body, M::seal(&command)) {
                         term.waiting.hold(caller);
                         term.proposers.insert(index, caller);
                         if M::GROUP_COMMIT {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_encryption::Seal;
 use seine_model::{ConnectionId, Role};
 use seine_replica::Replica;
 use serde::Serialize;
@@ -35,6 +36,11 @@ pub(crate) trait StateMachine: Send + 'static {
     fn permits_command(role: Role, command: &Self::Command) -> bool;
 
     fn permits_query(role: Role, query: &Self::Query) -> bool;
+
+    /// The seal of the bytes that follow a command.
+    fn seal(_: &Self::Command) -> Option<Seal> {
+        None
+    }
 
     /// The leader's packed answer to a command that must not be proposed now.
     fn answer_at_once(&self, _: &Self::Leader, _now: Duration, _: &Self::Command) -> Option<Bytes> {
@@ -178,6 +184,23 @@ impl Context<'_> {
     pub fn answer(&mut self, caller: Caller, value: &impl Serialize, bulk: Vec<Bytes>) {
         let body = std::iter::once(wire::pack(value)).chain(bulk).collect();
         self.waiting.answer(caller, Ok(body), self.out);
+    }
+
+    /// The same for bulk that ends in sealed bytes.
+    pub fn answer_sealed(
+        &mut self,
+        caller: Caller,
+        value: &impl Serialize,
+        bulk: Vec<Bytes>,
+        sealed_bytes: usize,
+    ) {
+        if sealed_bytes == 0 {
+            return self.answer(caller, value, bulk);
+        }
+        self.waiting.0.remove(&caller.call.number);
+        let body = std::iter::once(wire::pack(value)).chain(bulk).collect();
+        let frame = wire::response(caller.call, Response::Done, body);
+        self.out.send_sealed(Peer::Caller(caller.connection), frame, sealed_bytes);
     }
 
     /// An applied command and its bulk bytes.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_encryption::Seal;
 use seine_model::Time;
 
 use super::IngressTag;
@@ -16,6 +17,8 @@ use crate::message::wire::pack;
 
 /// Batches that may be on their way at once.
 const WINDOW: usize = 6;
+/// Shorter slices are not worth a tag each, and are encrypted at every step instead.
+const SEALED_FROM_MEAN_BYTES: usize = 256;
 
 struct Unsettled {
     batch: Batch,
@@ -110,7 +113,7 @@ impl Outgoing {
     pub fn push(&mut self, now: Now, batch: Batch, slices: Bytes, last: bool) -> u64 {
         let (source, session, number) =
             (self.session.source, self.session.number, self.next_batch());
-        let batch = Batch { source, session, number, ..batch };
+        let (batch, slices) = seal(Batch { source, session, number, ..batch }, slices);
         if !slices.is_empty() {
             self.unsaved.push_back((batch.promised, slices.len() as u64, batch.accepted));
             self.unsaved_frames += batch.accepted;
@@ -124,7 +127,8 @@ impl Outgoing {
     pub fn send(&mut self, journal: GroupId, calls: &mut Calls<IngressTag>) {
         for Unsettled { batch, slices, .. } in self.unsettled.iter().take(WINDOW).skip(self.sent) {
             let head = pack(&Command::Append(Box::new(batch.clone())));
-            calls.command(journal, vec![head, slices.clone()], IngressTag::Append(batch.number));
+            let (body, tag) = (vec![head, slices.clone()], IngressTag::Append(batch.number));
+            calls.sealed_command(journal, body, batch.seal.map_or(0, |seal| seal.bytes()), tag);
             self.sent += 1;
         }
     }
@@ -143,4 +147,16 @@ impl Outgoing {
             self.sent = self.sent.saturating_sub(1);
         }
     }
+}
+
+fn seal(mut batch: Batch, slices: Bytes) -> (Batch, Bytes) {
+    if slices.len() <= SEALED_FROM_MEAN_BYTES * batch.slices.len() {
+        return (batch, slices);
+    }
+    let pieces = batch.slices.iter().scan(&slices[..], |rest, &(shard, len)| {
+        Some((shard.into(), rest.split_off(..len as usize)?))
+    });
+    let (seal, sealed) = Seal::over(pieces);
+    batch.slices.iter_mut().for_each(|(_, len)| *len += Seal::PIECE_OVERHEAD as u32);
+    (Batch { seal: Some(seal), ..batch }, sealed.into())
 }

@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use seine_detect::BlindSpot;
+use seine_encryption::SealKey;
 use seine_model::Time;
 
 use crate::group::state_machine::{Context, Rejection};
-use crate::message::journal::{Pull, Pulled, PulledSource};
+use crate::message::journal::{Pull, Pulled, PulledBatch, PulledSource};
 use crate::message::ledger::Ledger;
 use crate::message::map::{ShardId, SourceId};
 
@@ -25,6 +26,7 @@ struct Stored {
     promised: Time,
     /// See [`Ledger::reach`].
     last: Time,
+    key: Option<SealKey>,
     slices: Box<[(ShardId, u32)]>,
     blind_spots: Vec<BlindSpot>,
     bytes: usize,
@@ -58,7 +60,7 @@ impl BatchIndex {
         &mut self,
         index: u64,
         ledger: &Ledger,
-        slices: Box<[(ShardId, u32)]>,
+        (key, slices): (Option<SealKey>, Box<[(ShardId, u32)]>),
         blind_spots: Vec<BlindSpot>,
     ) {
         self.batches.push_back(Stored {
@@ -66,6 +68,7 @@ impl BatchIndex {
             promised: ledger.progress.promised,
             last: ledger.reach().unwrap_or(0),
             bytes: slices.iter().map(|(_, len)| *len as usize).sum(),
+            key,
             slices,
             blind_spots,
             pulled_bytes: 0,
@@ -108,9 +111,9 @@ pub(super) fn serve(
         }
         let passed = batch_index.batches.partition_point(|batch| batch.last < pull.base) as u64;
         let next_batch = wanted.start.max(batch_index.first + passed);
-        let (slices, blind_spots) = Default::default();
+        let (batches, blind_spots) = Default::default();
         let mut pulled =
-            PulledSource { source: *source, next_batch, promised: 0, slices, blind_spots };
+            PulledSource { source: *source, next_batch, promised: 0, batches, blind_spots };
         let (mut sent, mut walked, mut least) = (0, 0, None);
         let read_until =
             context.replica.reread_bytes() + disk_bytes(context) / pull.sources.len() as u64;
@@ -126,8 +129,10 @@ pub(super) fn serve(
             pulled.promised = batch.promised;
             pulled.blind_spots.extend(&batch.blind_spots);
             sent += size_of_val(&batch.blind_spots[..]);
-            let runs = select(batch, pull, &mut pulled.slices);
+            let mut slices = Vec::new();
+            let runs = select(batch, pull, &mut slices);
             if !runs.is_empty() {
+                pulled.batches.push(PulledBatch { key: batch.key, slices });
                 let data = context.read_tail(batch.index, batch.bytes)?;
                 let bytes = runs.iter().map(Range::len).sum::<usize>();
                 parts.extend(runs.into_iter().map(|run| data.slice(run)));
@@ -171,7 +176,7 @@ mod tests {
         for time in 0..4 {
             let mut ledger = Ledger::default();
             ledger.progress.last = Some(time);
-            batch_index.add(10 + time, &ledger, [(0, 3), (1, 4)].into(), Vec::new());
+            batch_index.add(10 + time, &ledger, (None, [(0, 3), (1, 4)].into()), Vec::new());
         }
         batch_index.trim(1);
         for (number, bytes, oldest) in

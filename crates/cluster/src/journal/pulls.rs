@@ -33,7 +33,10 @@ impl Pulls {
             && let Some((caller, pull)) = self.waiting.pop()
         {
             match batch_index::serve(batch_indexes, &pull, context) {
-                Ok((pulled, slices)) => context.answer(caller, &pulled, slices),
+                Ok((pulled, slices)) => {
+                    let sealed_bytes = if pull.is_wary { 0 } else { pulled.sealed_bytes() };
+                    context.answer_sealed(caller, &pulled, slices, sealed_bytes);
+                }
                 Err(rejection) => context.waiting.answer(caller, Err(rejection), context.out),
             }
         }

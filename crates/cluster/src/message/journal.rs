@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use seine_detect::BlindSpot;
+use seine_encryption::SealKey;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,8 @@ pub(crate) struct Pull {
     pub bytes: u64,
     /// They go on beyond `bytes` until they span this much time.
     pub least_span: Time,
+    /// Sealed slices must come within TLS too, so that one which does not open is ingress's fault.
+    pub is_wary: bool,
 }
 
 /// Followed by the slices that it lists, end to end.
@@ -51,13 +54,36 @@ pub(crate) enum Pulled {
     Trimmed,
 }
 
+impl Pulled {
+    /// How many bytes at the end of its slices are sealed.
+    pub fn sealed_bytes(&self) -> usize {
+        let Self::Sources(sources) = self else { return 0 };
+        let batches = sources.iter().flat_map(|source| &source.batches);
+        let sealed = batches.rev().take_while(|batch| batch.key.is_some());
+        sealed.map(PulledBatch::bytes).sum()
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PulledSource {
     pub source: SourceId,
     pub next_batch: u64,
     /// Every frame before this has now been sent.
     pub promised: Time,
-    pub slices: Vec<(ShardId, u32)>,
+    pub batches: Vec<PulledBatch>,
     /// They concern every shard.
     pub blind_spots: Vec<BlindSpot>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PulledBatch {
+    /// If its slices are sealed.
+    pub key: Option<SealKey>,
+    pub slices: Vec<(ShardId, u32)>,
+}
+
+impl PulledBatch {
+    pub fn bytes(&self) -> usize {
+        self.slices.iter().map(|(_, len)| *len as usize).sum()
+    }
 }

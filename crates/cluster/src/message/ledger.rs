@@ -6,6 +6,7 @@ use bytes::Bytes;
 use seine_batch::Cursor;
 use seine_capture::Refusal;
 use seine_detect::{BlindSpan, BlindSpot, Blindness, RefusedRange, Share, SourceReceipt};
+use seine_encryption::Seal;
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,9 @@ pub(crate) struct Batch {
     /// Changes to what the source's decoder needs in order to resume.
     pub carry: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     pub slices: Vec<(ShardId, u32)>,
+    /// With one, each slice is a sealed piece under its shard's number, and is listed at that length.
+    #[serde(default)]
+    pub seal: Option<Seal>,
     pub close: Option<Close>,
     #[serde(default)]
     pub tap: Option<TapBatch>,
@@ -71,11 +75,14 @@ impl Batch {
 
     /// Of each slice it checks only the start. To read them all would cost as much as a worker.
     fn is_sound(&self, mut slices: Bytes) -> bool {
+        let all_bytes = slices.len();
         let starts_well = |&(_, len): &(ShardId, u32)| {
-            take(&mut slices, len as usize).is_ok_and(|slice| Cursor::new(slice).peek().is_ok())
+            take(&mut slices, len as usize)
+                .is_ok_and(|slice| self.seal.is_some() || Cursor::new(slice).peek().is_ok())
         };
         let mut runs = self.refusals.iter();
-        self.slices.iter().all(starts_well)
+        self.seal.is_none_or(|seal| seal.bytes() == all_bytes)
+            && self.slices.iter().all(starts_well)
             && slices.is_empty()
             && self.slices.is_sorted_by(|a, b| a.0 < b.0)
             && self.last.unwrap_or(0).max(self.promised) <= MAX_TIME

@@ -10,12 +10,13 @@ use seine_detect::{Lane, Loss};
 use seine_model::Time;
 
 use super::fetch_progress::{Arrival, FetchProgress};
+use super::unseal::open_slices;
 use super::{Slots, WorkerTag};
 use crate::actor::calls::Calls;
-use crate::message::journal::{Pull, PulledSource, Query};
+use crate::message::journal::{Pull, PulledBatch, PulledSource, Query};
 use crate::message::map::{Clock, GroupId, SourceId, View};
 use crate::message::tuning::ms;
-use crate::message::wire::{self, WireError, pack};
+use crate::message::wire::{WireError, pack};
 
 /// From here on, pulls of a fixed size may not keep up with the traffic.
 const SLOW_TRIP: Duration = ms(130);
@@ -28,6 +29,8 @@ struct Trips {
     last_two: [Duration; 2],
     /// The shards that the last one was for.
     asked_for: Range<Arrival>,
+    /// See [`Pull::is_wary`].
+    is_wary: bool,
 }
 
 impl Trips {
@@ -121,8 +124,9 @@ impl Feed {
                 let shards = cohort.map(|slot| (slot.id, slot.time - base)).collect();
                 let trips = self.trips.entry(journal).or_default();
                 (trips.asked_at, trips.asked_for) = (Some(now), first..self.next_arrival);
-                let least_span = trips.least_span();
-                let pull = Query::Pull(Pull { shards, base, sources, until, bytes, least_span });
+                let (least_span, is_wary) = (trips.least_span(), trips.is_wary);
+                let pull =
+                    Query::Pull(Pull { shards, base, sources, until, bytes, least_span, is_wary });
                 calls.query(GroupId::Journal(journal), pack(&pull), WorkerTag::Pull { journal });
             }
         }
@@ -132,41 +136,50 @@ impl Feed {
         &mut self,
         journal: u16,
         sources: Vec<PulledSource>,
-        mut data: Bytes,
+        data: Bytes,
         slots: &mut Slots,
     ) -> Result<(), WireError> {
-        let asked_for = self.trips.entry(journal).or_default().asked_for.clone();
-        for PulledSource { source, next_batch, promised, slices, blind_spots } in sources {
+        let (trips, opened) =
+            (self.trips.entry(journal).or_default(), open_slices(&sources, data)?);
+        trips.is_wary = !trips.is_wary && opened.iter().any(Option::is_none);
+        if trips.is_wary {
+            tracing::warn!(journal, "a sealed slice does not open; pulling it again within TLS");
+            return Ok(());
+        }
+        let (asked_for, mut opened) = (trips.asked_for.clone(), opened.into_iter());
+        for PulledSource { source, next_batch, promised, batches, blind_spots } in sources {
             if !blind_spots.is_empty() {
                 let cohort = slots.values_mut().filter(|slot| asked_for.contains(&slot.arrival));
                 let losses = blind_spots.iter().map(|&spot| Loss { source: Some(source), spot });
                 cohort.for_each(|slot| slot.losses.extend(losses.clone()));
             }
-            let before = data.len();
-            if !slices.is_empty() && !self.lanes.contains(&source) {
+            if !batches.is_empty() && !self.lanes.contains(&source) {
                 self.lanes.push(source);
             }
             let lane = self.lanes.iter().position(|fed| *fed == source).unwrap_or(0);
-            for (shard, len) in slices {
-                let slice = Cursor::new(wire::take(&mut data, len as usize)?);
+            let listed = batches.iter().flat_map(|batch| &batch.slices);
+            for (&(shard, _), slice) in listed.zip(&mut opened) {
                 let Some(slot) =
                     slots.get_mut(&shard).filter(|slot| asked_for.contains(&slot.arrival))
                 else {
                     continue;
                 };
-                if self.validates_slices
-                    && read_through(slice.clone()) == Err(SliceError::Malformed)
-                {
+                let is_sound = |slice: &Cursor| {
+                    !self.validates_slices
+                        || read_through(slice.clone()) != Err(SliceError::Malformed)
+                };
+                if let Some(slice) = slice.map(Cursor::new).filter(is_sound) {
+                    slot.lanes.resize_with(self.lanes.len(), Lane::default);
+                    slot.lanes[lane].slices.push_back(slice);
+                } else {
                     tracing::error!(source, shard, "leaving out a malformed slice from ingress");
                     let skipped = &mut slot.output.skipped;
                     skipped.slice_ns = skipped.slice_ns.max(Some(promised));
-                } else {
-                    slot.lanes.resize_with(self.lanes.len(), Lane::default);
-                    slot.lanes[lane].slices.push_back(slice);
                 }
             }
             let progress = self.sources.entry(source).or_default();
-            progress.record(asked_for.start, next_batch, promised, before - data.len());
+            let bytes = batches.iter().map(PulledBatch::bytes).sum();
+            progress.record(asked_for.start, next_batch, promised, bytes);
         }
         Ok(())
     }

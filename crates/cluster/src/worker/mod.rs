@@ -11,6 +11,7 @@ mod meter;
 mod reports;
 mod slot;
 mod stagger;
+mod unseal;
 mod watchdog;
 
 use std::collections::BTreeMap;

@@ -5,7 +5,7 @@ use std::thread;
 
 use crate::common::{Cluster, PATIENCE, pattern};
 use bytes::Bytes;
-use seine_net::{Endpoint, Greeting, Incoming, Role};
+use seine_net::{Endpoint, Frame, Greeting, Incoming, Role};
 
 #[test]
 fn frames_of_every_size_go_both_ways_in_order() {
@@ -13,17 +13,16 @@ fn frames_of_every_size_go_both_ways_in_order() {
     let (keeper, worker) = (cluster.keeper(), cluster.client(Role::Worker));
     let sizes = [0, 1, 3, 16_379, 16_380, 16_381, 0, 262_144, 40 << 20, 5, 1 << 20];
     let dialed = worker.endpoint.dial(&keeper.address());
-    for size in sizes {
+    let sent = sizes.iter().flat_map(|&size| [0, 1, size / 2, size].map(|sealed| (size, sealed)));
+    for (size, sealed_bytes) in sent.clone() {
         let frame = pattern(size as u64, size);
         let parts = vec![frame.slice(..size / 3), Bytes::new(), frame.slice(size / 3..)];
-        worker.endpoint.send(dialed, parts);
+        worker.endpoint.send(dialed, Frame { parts, sealed_bytes });
     }
-    for _ in sizes {
+    for (size, sealed_bytes) in sent {
         let (connection, role, frame) = keeper.frame();
         assert_eq!(role, Role::Worker);
-        keeper.endpoint.send(connection, vec![frame]);
-    }
-    for size in sizes {
+        keeper.endpoint.send(connection, Frame { parts: vec![frame], sealed_bytes });
         assert!(worker.frame() == (dialed, Role::Keeper, pattern(size as u64, size)), "{size}");
     }
 }

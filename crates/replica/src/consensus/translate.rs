@@ -4,6 +4,7 @@ use raft::eraftpb::{self, EntryType, Message, MessageType};
 
 use crate::{
     MemberId,
+    encoding::serialize,
     position::{Entry, Position},
     wire::{Body, CampaignKind, RaftMessage},
 };
@@ -11,12 +12,15 @@ use crate::{
 pub fn to_raft_entry(index: u64, entry: Entry) -> eraftpb::Entry {
     let entry_type =
         if entry.is_membership { EntryType::EntryConfChange } else { EntryType::EntryNormal };
-    eraftpb::Entry { entry_type, term: entry.term, index, data: entry.data, ..Default::default() }
+    let context = entry.seal.map(|seal| serialize(&seal).into()).unwrap_or_default();
+    let Entry { term, data, .. } = entry;
+    eraftpb::Entry { entry_type, term, index, data, context, ..Default::default() }
 }
 
 pub fn from_raft_entry(entry: &eraftpb::Entry) -> Entry {
     let is_membership = entry.entry_type != EntryType::EntryNormal;
-    Entry { term: entry.term, is_membership, data: entry.data.clone() }
+    let seal = postcard::from_bytes(&entry.context).ok();
+    Entry { term: entry.term, is_membership, data: entry.data.clone(), seal }
 }
 
 /// A vote's commit index is left out, because the library would read the log to act on it.

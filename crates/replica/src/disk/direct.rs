@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io,
+    io::{self, IoSlice},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
 };
@@ -91,33 +91,69 @@ impl Appender {
     }
 
     pub fn append(&mut self, buffer: &mut Buffer, parts: &[&dyn Part]) -> io::Result<()> {
-        let sizes = || parts.iter().map(|part| part.size());
-        let padding = GUARD_BYTES + self.block_bytes;
-        let margins = self.block_bytes + padding;
+        let block_bytes = self.block_bytes;
+        // The whole blocks that a part can lend, because they are aligned as in the file.
+        let lending = parts.iter().scan(self.tail.len(), |end, part| {
+            let start = std::mem::replace(end, *end + part.size());
+            let is_aligned =
+                |bytes: &&[u8]| (start | bytes.as_ptr().addr()).is_multiple_of(block_bytes);
+            let ready = part.ready().filter(is_aligned).unwrap_or_default();
+            Some((*part, &ready[..ready.len() - ready.len() % block_bytes]))
+        });
+        let sizes = || lending.clone().map(|(part, lent)| part.size() - lent.len());
+        let padding = GUARD_BYTES + block_bytes;
+        let margins = block_bytes + padding;
         let room = buffer
             .for_write(sizes().sum::<usize>() + margins, sizes().max().unwrap_or(0) + margins)?;
-        let mut filled = self.tail.len();
+        let (mut filled, mut loans) = (self.tail.len(), Vec::new());
         room[..filled].copy_from_slice(&self.tail);
-        for part in parts {
-            if filled + part.size() + padding > room.len() {
-                let whole = filled - filled % self.block_bytes;
-                self.file.write_all_at(&room[..whole], self.tail_offset)?;
+        for (part, lent) in lending {
+            let size = part.size() - lent.len();
+            if filled + size + padding > room.len() {
+                let whole = filled - filled % block_bytes;
+                self.tail_offset += self.write(&room[..whole], &std::mem::take(&mut loans))?;
                 room.copy_within(whole..filled, 0);
-                (self.tail_offset, filled) = (self.tail_offset + whole as u64, filled - whole);
+                filled -= whole;
             }
-            part.fill(&mut room[filled..][..part.size()]);
-            filled += part.size();
+            match part.ready() {
+                Some(bytes) => room[filled..][..size].copy_from_slice(&bytes[lent.len()..]),
+                None => part.fill(&mut room[filled..][..size]),
+            }
+            loans.extend((!lent.is_empty()).then_some((filled, lent)));
+            filled += size;
         }
-        let padded = (filled + GUARD_BYTES).next_multiple_of(self.block_bytes);
+        let padded = (filled + GUARD_BYTES).next_multiple_of(block_bytes);
         room[filled..padded].fill(0);
-        self.file.write_all_at(&room[..padded], self.tail_offset)?;
-        let whole = filled - filled % self.block_bytes;
-        self.tail_offset += whole as u64;
+        let whole = filled - filled % block_bytes;
+        self.tail_offset += self.write(&room[..padded], &loans)? - (padded - whole) as u64;
         room[whole..filled].clone_into(&mut self.tail);
         if buffer.len > MAX_KEPT_BUFFER_BYTES {
             *buffer = Buffer::new()?;
         }
         Ok(())
+    }
+
+    /// Writes `own` with each loan put in at its place, and returns how much that is.
+    fn write(&self, own: &[u8], loans: &[(usize, &[u8])]) -> io::Result<u64> {
+        if loans.is_empty() {
+            return self.file.write_all_at(own, self.tail_offset).map(|()| own.len() as u64);
+        }
+        let (mut pieces, mut from, mut written) = (Vec::new(), 0, 0);
+        for &(at, lent) in loans {
+            pieces.extend([&own[std::mem::replace(&mut from, at)..at], lent].map(IoSlice::new));
+        }
+        pieces.push(IoSlice::new(&own[from..]));
+        let mut rest = &mut pieces[..];
+        while !rest.is_empty() {
+            let write = || rustix::io::pwritev(&self.file, rest, self.tail_offset + written);
+            let count = rustix::io::retry_on_intr(write)?;
+            if count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut rest, count);
+            written += count as u64;
+        }
+        Ok(written)
     }
 }
 
@@ -165,6 +201,14 @@ mod tests {
                 assert_eq!(written[expected.len()..][..GUARD_BYTES], [0; GUARD_BYTES]);
                 assert_eq!(appender.tail_offset % block_bytes as u64, 0);
             }
+            let mut memory = MmapMut::map_anon(4 * MAX_BLOCK_BYTES).unwrap();
+            random.fill_bytes(&mut memory);
+            let aligned = &memory[memory.as_ptr().addr().wrapping_neg() % block_bytes..];
+            let (lent, gap) = (&aligned[..2 * block_bytes + 7], vec![1; block_bytes - 7]);
+            let first = vec![2; expected.len().wrapping_neg() % block_bytes];
+            appender.append(&mut buffer, &[&first, &lent, &gap, &lent]).unwrap();
+            expected.extend([&first, lent, &gap, lent].concat());
+            assert!(fs::read(&file).unwrap().starts_with(&expected));
         }
     }
 }

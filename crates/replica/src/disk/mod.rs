@@ -17,6 +17,11 @@ pub trait Part {
 
     /// `room` has exactly that size.
     fn fill(&self, room: &mut [u8]);
+
+    /// Its bytes, if they need no making.
+    fn ready(&self) -> Option<&[u8]> {
+        None
+    }
 }
 
 impl<T: AsRef<[u8]>> Part for T {
@@ -26,6 +31,10 @@ impl<T: AsRef<[u8]>> Part for T {
 
     fn fill(&self, room: &mut [u8]) {
         room.copy_from_slice(self.as_ref());
+    }
+
+    fn ready(&self) -> Option<&[u8]> {
+        Some(self.as_ref())
     }
 }
 

@@ -79,7 +79,10 @@ impl Follower {
                 && self.in_flight_bytes < config.window_bytes
                 && self.in_flight.len() < MAX_APPENDS_IN_FLIGHT
             {
-                let entries = consensus.store_mut().entries(next, config.chunk_bytes)?;
+                let mut entries = consensus.store_mut().entries(next, config.chunk_bytes)?;
+                if let Some(sealed) = entries.iter().position(|entry| entry.seal.is_some()) {
+                    entries.truncate(sealed + 1);
+                }
                 let last = next + entries.len() as u64 - 1;
                 let bytes = entries.iter().map(Entry::weight_bytes).sum();
                 self.in_flight.push_back((last, bytes));

@@ -184,7 +184,7 @@ impl Leader {
         let step = (!wanted.is_empty()).then(|| members.step_towards(wanted, config.id, caught_up));
         if let Some(mut next) = step.flatten() {
             next.index = last + 1;
-            consensus.propose(true, serialize(&next).into());
+            consensus.propose(true, serialize(&next).into(), None);
         } else {
             self.heir = self.better_leader(config, consensus, now, wanted);
             let until = now + config.election;

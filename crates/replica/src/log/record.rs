@@ -3,15 +3,25 @@
 //! The preamble holds the format's version and names the key. Its checksum tells a file whose key
 //! is missing, which must be left alone, from a damaged one. A record is a length and a body that
 //! decrypts only at its own offset of its own file, so it needs no checksum.
+//!
+//! A record with a sealed end has a second length. Its body starts with the seal, and the sealed bytes
+//! follow as they are. Many of them start on a page, so that the disk can take them with no copy.
 
 use bytes::{Buf, Bytes, BytesMut};
-use seine_encryption::{FileCipher, Header};
+use seine_encryption::{FileCipher, Header, Seal};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{file_name::FileName, v1};
 use crate::{Disk, Error, Part, encoding::serialize};
 
-const VERSION: u8 = 2;
+/// Version 2 has no sealed records.
+const VERSION: u8 = 3;
+/// Set in the first length.
+const HAS_SEALED_END: u32 = 1 << 31;
+/// Set in the position that such a record is encrypted for, so that it passes for no other kind.
+const SEALED_POSITION: u64 = 1 << 63;
+const PAGE_BYTES: usize = 4 << 10;
+const ALIGNED_FROM_BYTES: usize = 64 << 10;
 const PREAMBLE_BYTES: u64 = (v1::FRAME_BYTES + 1 + Header::BYTES) as u64;
 const LENGTH_BYTES: usize = 4;
 const FRAME_BYTES: usize = LENGTH_BYTES + FileCipher::OVERHEAD;
@@ -24,6 +34,7 @@ pub struct RecordFile {
     pub name: FileName,
     /// None in a file of version 1, which is only read.
     cipher: Option<FileCipher>,
+    version: u8,
     /// The body of the first record, which says what the file holds.
     first: Bytes,
     /// Where the first record ends.
@@ -38,6 +49,8 @@ struct Unwritten {
     offset: u64,
     head: Vec<u8>,
     data: Bytes,
+    /// Empty in a record with no sealed end.
+    sealed: Bytes,
 }
 
 impl RecordFile {
@@ -49,7 +62,8 @@ impl RecordFile {
     fn starting_with(disk: &dyn Disk, name: FileName, first: Bytes) -> Self {
         let cipher = Some(disk.keys().create_file(&name.text));
         let (len, unwritten) = (PREAMBLE_BYTES, Vec::new());
-        let mut file = Self { name, cipher, first: first.clone(), start: 0, len, unwritten };
+        let mut file =
+            Self { name, cipher, version: VERSION, first: first.clone(), start: 0, len, unwritten };
         file.put(Vec::new(), first);
         Self { start: file.len, ..file }
     }
@@ -62,10 +76,10 @@ impl RecordFile {
         let mut rest = BytesMut::from(disk.read(&name.text, 0, MAX_OPENING_BYTES)?);
         let mut preamble = v1::take(name.number, &mut rest).unwrap_or_default().freeze();
         let mut start = (v1::FRAME_BYTES + preamble.len()) as u64;
-        let (cipher, first) = match preamble.try_get_u8() {
-            Err(_) => return Ok(None),
-            Ok(1) => (None, preamble),
-            Ok(VERSION) => {
+        let Ok(version) = preamble.try_get_u8() else { return Ok(None) };
+        let (cipher, first) = match version {
+            1 => (None, preamble),
+            2..=VERSION => {
                 let Some(header) = Header::parse(&preamble) else { return Ok(None) };
                 let missing = |error| Error::Key { file: name.text.clone(), error };
                 let cipher = disk.keys().open_file(&name.text, header).map_err(missing)?;
@@ -73,10 +87,11 @@ impl RecordFile {
                 start += (FRAME_BYTES + first.len()) as u64;
                 (Some(cipher), first.freeze())
             }
-            Ok(version) => return Err(Error::Version { file: name.text.clone(), version }),
+            _ => return Err(Error::Version { file: name.text.clone(), version }),
         };
         let (name, value) = (name.clone(), postcard::from_bytes(&first).ok());
-        Ok(Some(Self { name, cipher, first, start, len: start, unwritten: Vec::new() }).zip(value))
+        Ok(Some(Self { name, cipher, version, first, start, len: start, unwritten: Vec::new() })
+            .zip(value))
     }
 
     /// How much longer a record is than its body.
@@ -86,7 +101,14 @@ impl RecordFile {
 
     /// Adds a record whose body is `head` and then `data`.
     pub fn put(&mut self, head: Vec<u8>, data: Bytes) {
-        let record = Unwritten { offset: self.len, head, data };
+        self.put_sealed(head, data, None);
+    }
+
+    pub fn put_sealed(&mut self, head: Vec<u8>, mut data: Bytes, seal: Option<Seal>) {
+        let seal = seal.filter(|seal| self.version == VERSION && seal.bytes() > 0);
+        let sealed = data.split_off(data.len() - seal.map_or(0, |seal| seal.bytes()));
+        let head = [seal.as_ref().map_or(Vec::new(), serialize), head].concat();
+        let record = Unwritten { offset: self.len, head, data, sealed };
         self.len += record.len() as u64;
         self.unwritten.push(record);
     }
@@ -108,8 +130,8 @@ impl RecordFile {
             v1::record(self.name.number, &[&[VERSION][..], &cipher.header().to_bytes()].concat())
         });
         let records: Vec<_> = records.iter().map(|record| Encrypting { cipher, record }).collect();
-        let parts =
-            preamble.iter().map(|part| part as _).chain(records.iter().map(|part| part as _));
+        let parts = records.iter().flat_map(|part| [part as &dyn Part, &part.record.sealed]);
+        let parts = preamble.iter().map(|part| part as _).chain(parts);
         Ok(disk.append(to, &parts.collect::<Vec<&dyn Part>>())?)
     }
 
@@ -143,12 +165,28 @@ impl RecordFile {
 }
 
 impl Unwritten {
+    fn lengths_bytes(&self) -> usize {
+        if self.sealed.is_empty() { LENGTH_BYTES } else { 2 * LENGTH_BYTES }
+    }
+
+    fn body_bytes(&self) -> usize {
+        self.head.len() + self.data.len() + FileCipher::OVERHEAD
+    }
+
     fn len(&self) -> usize {
-        FRAME_BYTES + self.head.len() + self.data.len()
+        let body_end = self.lengths_bytes() + self.body_bytes();
+        sealed_start(self.offset, body_end, self.sealed.len()) + self.sealed.len()
     }
 }
 
+/// Within the record at `offset`.
+fn sealed_start(offset: u64, body_end: usize, sealed_bytes: usize) -> usize {
+    let padding = (offset as usize + body_end).wrapping_neg() % PAGE_BYTES;
+    body_end + if sealed_bytes >= ALIGNED_FROM_BYTES { padding } else { 0 }
+}
+
 /// A record that is encrypted in the disk's own buffer, so that its bytes are copied only once.
+/// Its sealed end is a part of its own.
 struct Encrypting<'a> {
     cipher: &'a FileCipher,
     record: &'a Unwritten,
@@ -156,16 +194,22 @@ struct Encrypting<'a> {
 
 impl Part for Encrypting<'_> {
     fn size(&self) -> usize {
-        self.record.len()
+        self.record.len() - self.record.sealed.len()
     }
 
     fn fill(&self, room: &mut [u8]) {
-        let Unwritten { offset, head, data } = self.record;
-        let (length, body) = room.split_at_mut(LENGTH_BYTES);
-        length.copy_from_slice(&(body.len() as u32).to_le_bytes());
+        let Unwritten { offset, head, data, sealed } = self.record;
+        let (lengths, rest) = room.split_at_mut(self.record.lengths_bytes());
+        let (body, padding) = rest.split_at_mut(self.record.body_bytes());
+        let (flag, kind) =
+            if sealed.is_empty() { (0, 0) } else { (HAS_SEALED_END, SEALED_POSITION) };
+        let first = body.len() as u32 | flag;
+        let both = [first, sealed.len() as u32].map(u32::to_le_bytes);
+        lengths.copy_from_slice(&both.as_flattened()[..lengths.len()]);
         body[..head.len()].copy_from_slice(head);
         body[head.len()..][..data.len()].copy_from_slice(data);
-        self.cipher.encrypt(*offset, body);
+        padding.fill(0);
+        self.cipher.encrypt(offset | kind, body);
     }
 }
 
@@ -199,8 +243,29 @@ impl Iterator for Records<'_> {
 
 fn decrypt(cipher: &FileCipher, offset: u64, bytes: &mut BytesMut) -> Option<BytesMut> {
     let len = bytes.try_get_u32_le().unwrap_or(0);
+    if len > HAS_SEALED_END {
+        return take_sealed(cipher, offset, (len - HAS_SEALED_END) as usize, bytes);
+    }
     let mut body = v1::take_body(bytes, len)?;
     let plaintext_len = cipher.decrypt(offset, &mut body)?.len();
     body.truncate(plaintext_len);
     Some(body)
+}
+
+/// Gives the plaintext less the seal, and then the sealed bytes. The first length has been taken.
+fn take_sealed(
+    cipher: &FileCipher,
+    offset: u64,
+    body_bytes: usize,
+    bytes: &mut BytesMut,
+) -> Option<BytesMut> {
+    let sealed_bytes = bytes.try_get_u32_le().unwrap_or(0) as usize;
+    let start = sealed_start(offset + 2 * LENGTH_BYTES as u64, body_bytes, sealed_bytes);
+    let mut record = v1::take_body(bytes, (start + sealed_bytes).try_into().unwrap_or(0))?;
+    let body = cipher.decrypt(offset | SEALED_POSITION, &mut record[..body_bytes])?;
+    let (seal, rest): (Seal, _) = postcard::take_from_bytes(body).ok()?;
+    let (kept, end) = (rest.len(), body.len());
+    record.copy_within(end - kept..end, start - kept);
+    record.advance(start - kept);
+    (seal.bytes() == sealed_bytes && seal.is_intact(&record)).then_some(record)
 }

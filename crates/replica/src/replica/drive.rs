@@ -17,12 +17,12 @@ const COMPACTION_PATIENCE_ELECTIONS: u32 = 5;
 /// Commits wait for each step in which a snapshot is written.
 const SAVING_STEPS_IN_WINDOW: usize = 4;
 
-type Outbox<'a> = &'a mut dyn FnMut(MemberId, Vec<Bytes>);
+type Outbox<'a> = &'a mut dyn FnMut(MemberId, Vec<Bytes>, usize);
 
 impl Replica {
     /// Runs the timers, writes all that is pending with one sync, and sends. A message is its parts
-    /// end to end, so that entries are never copied. After an error, drop the replica and open it
-    /// again later.
+    /// end to end, so that entries are never copied, and comes with the number of sealed bytes at its
+    /// end. After an error, drop the replica and open it again later.
     pub fn drive(&mut self, now: Duration, send: Outbox) -> Result<(), Error> {
         (self.now, self.has_input) = (now, false);
         let result = self.failure.take().map_or_else(|| self.work(send), Err);
@@ -198,6 +198,11 @@ fn with_header<'a>(
 ) -> impl FnMut(MemberId, Body) + 'a {
     move |to, body| {
         let only_log = loggers.contains(&to);
-        send(to, Message { header: rounds.header(to), sender, only_log, body }.encode())
+        let sealed_bytes = body.seal().map_or(0, |seal| seal.bytes());
+        send(
+            to,
+            Message { header: rounds.header(to), sender, only_log, body }.encode(),
+            sealed_bytes,
+        )
     }
 }

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_encryption::Seal;
 
 use crate::{
     Config, Disk, Error, MemberId, Status,
@@ -135,9 +136,15 @@ impl Replica {
     /// Appends `data` and returns its index. None when not [`leading`](Self::leading), or if `data`
     /// is empty or over [`MAX_ENTRY_BYTES`].
     pub fn propose(&mut self, data: Bytes) -> Option<u64> {
+        self.propose_sealed(data, None)
+    }
+
+    /// The same for data that may end in sealed bytes. It is also refused if they are not intact.
+    pub fn propose_sealed(&mut self, data: Bytes, seal: Option<Seal>) -> Option<u64> {
         self.leading().filter(|_| (1..=MAX_ENTRY_BYTES).contains(&data.len()))?;
+        seal.is_none_or(|seal| seal.is_intact(&data)).then_some(())?;
         self.has_input = true;
-        Some(self.consensus.propose(false, data))
+        Some(self.consensus.propose(false, data, seal))
     }
 
     /// False while the next `drive` has entries to write and sync.

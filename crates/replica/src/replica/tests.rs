@@ -22,7 +22,7 @@ fn vote_after(replica: &mut Replica, from: MemberId, body: Body) -> Option<bool>
             .into(),
     );
     let mut vote = None;
-    let sent = replica.drive(Duration::ZERO, &mut |_, parts| {
+    let sent = replica.drive(Duration::ZERO, &mut |_, parts, _| {
         let message = Message::decode(&parts.concat().into()).unwrap();
         if let Body::Raft { step: RaftMessage::Vote { granted, .. }, .. } = message.body {
             vote = Some(granted);

@@ -30,7 +30,7 @@ impl Forger {
 
     fn entry(&mut self, term: u64) -> Entry {
         let is_membership = self.0.random_ratio(1, 3);
-        Entry { term, is_membership, data: serialize(&self.members()).into() }
+        Entry { term, is_membership, data: serialize(&self.members()).into(), seal: None }
     }
 
     fn step(&mut self, term: u64) -> RaftMessage {
@@ -95,7 +95,7 @@ fn join(message: Message) -> Bytes {
 
 #[test]
 fn the_format_is_stable_and_other_versions_are_ignored() {
-    let entry = Entry { term: 3, is_membership: false, data: "hi".into() };
+    let entry = Entry { term: 3, is_membership: false, data: "hi".into(), seal: None };
     let step = RaftMessage::Append {
         previous: Position { term: 2, index: 9 },
         commit: 8,
@@ -108,7 +108,7 @@ fn the_format_is_stable_and_other_versions_are_ignored() {
     };
     let sender = Fitness { sync_ms: 5, backlog_bytes: 6, snapshot_index: 4 };
     let message = Message { header, sender, only_log: true, body: Body::Raft { term: 3, step } };
-    let saved = b"\x01\x07\0\0\0\0\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\x05\x06\x04\x01\x02\x03\0\x02\x09\x08\x01\x03\0\x01\x02hi";
+    let saved = b"\x01\0\x07\0\0\0\0\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\x05\x06\x04\x01\x02\x03\0\x02\x09\x08\x01\x03\0\x01\x02hi";
     assert_eq!(Message::decode(&Bytes::from_static(saved)), Some(message));
     assert_eq!(Message::decode(&[b"\x02", &saved[1..]].concat().into()), None);
 }
@@ -149,7 +149,7 @@ fn no_message_makes_a_replica_panic() {
                 continue;
             }
             now += Duration::from_millis(forger.0.random_range(0..200));
-            let driven = replica.drive(now, &mut |_, parts| {
+            let driven = replica.drive(now, &mut |_, parts, _| {
                 echo =
                     Message::decode(&parts.concat().into()).map_or(echo, |sent| sent.header.round);
             });

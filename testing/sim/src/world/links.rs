@@ -33,7 +33,7 @@ pub enum LinkFault {
     /// Frames arrive when the fault ends, as over a connection that outlasts it.
     Stall,
     /// Each frame takes up to `delay` longer, whatever their order. This share of them is lost,
-    /// as many come twice, and a tenth as many break their connection.
+    /// as many come twice or have sealed bytes changed, and a tenth as many break their connection.
     Flaky { delay: Duration, percent: u32 },
 }
 
@@ -58,12 +58,25 @@ impl Links {
         self.faults.push((from, to, fault, until));
     }
 
+    fn fault(
+        &self,
+        from: ProcessId,
+        to: ProcessId,
+        at: Duration,
+    ) -> Option<&(Side, Side, LinkFault, Duration)> {
+        self.faults.iter().rev().find(|(senders, receivers, _, until)| {
+            from != to && at < *until && senders.has(from) && receivers.has(to)
+        })
+    }
+
+    /// Whether it changes a frame's sealed end, which TLS does not guard.
+    pub fn tampers(&self, from: ProcessId, to: ProcessId, at: Duration, rng: &mut Rng) -> bool {
+        matches!(self.fault(from, to, at), Some(&(.., LinkFault::Flaky { percent, .. }, _)) if rng.u32(..100) < percent)
+    }
+
     pub fn transit(&self, from: ProcessId, to: ProcessId, at: Duration, rng: &mut Rng) -> Transit {
         let arrival = at + self.latency + up_to(self.latency, rng);
-        let applies = |(senders, receivers, _, until): &&(Side, Side, LinkFault, Duration)| {
-            from != to && at < *until && senders.has(from) && receivers.has(to)
-        };
-        match self.faults.iter().rev().find(applies) {
+        match self.fault(from, to, at) {
             None => Transit::InOrder(arrival),
             Some((.., LinkFault::Cut, _)) => Transit::Lost,
             Some((.., LinkFault::Stall, until)) => Transit::InOrder(arrival.max(*until)),

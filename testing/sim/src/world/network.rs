@@ -38,7 +38,14 @@ pub(super) struct Delivery {
 }
 
 impl World {
-    pub(super) fn send(&mut self, from: ProcessId, at: Duration, to: Peer, parts: Vec<Bytes>) {
+    pub(super) fn send(
+        &mut self,
+        from: ProcessId,
+        at: Duration,
+        to: Peer,
+        parts: Vec<Bytes>,
+        sealed_bytes: usize,
+    ) {
         let (connection, end) = match to {
             Peer::Keeper(address) => {
                 let Some(keeper) = self.find(&address) else { return };
@@ -50,7 +57,14 @@ impl World {
                 _ => return,
             },
         };
-        let frame = if let [whole] = &parts[..] { whole.clone() } else { parts.concat().into() };
+        let mut frame =
+            if let [whole] = &parts[..] { whole.clone() } else { parts.concat().into() };
+        let receiver = self.connections[connection as usize].ends[end].process;
+        if sealed_bytes > 0 && self.links.tampers(from, receiver, at, &mut self.rng) {
+            let mut changed = frame.to_vec();
+            changed[frame.len() - self.rng.usize(1..=sealed_bytes)] ^= 1;
+            frame = changed.into();
+        }
         self.transmit(Delivery { connection, end, departure: at, frame: Some(frame) });
     }
 

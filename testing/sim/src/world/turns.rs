@@ -48,14 +48,18 @@ pub(super) struct Task {
 struct Sent<'a> {
     hardware: Option<&'a Hardware>,
     now: Duration,
-    frames: Vec<(Duration, Peer, Vec<Bytes>)>,
+    frames: Vec<(Duration, Peer, Vec<Bytes>, usize)>,
 }
 
 impl Outbox for Sent<'_> {
     fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
+        self.send_sealed(to, parts, 0);
+    }
+
+    fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, sealed_bytes: usize) {
         let state = self.hardware.map(Hardware::state);
         if !state.as_ref().is_some_and(|state| state.has_blown()) {
-            self.frames.push((state.map_or(self.now, |state| state.now), to, parts));
+            self.frames.push((state.map_or(self.now, |state| state.now), to, parts, sealed_bytes));
         }
     }
 }
@@ -123,8 +127,8 @@ impl World {
         };
         let (slow_turn, starved_until) = process.starved;
         task.busy_until = done_at + if self.now < starved_until { slow_turn } else { TURN };
-        for (at, to, parts) in sent.frames {
-            self.send(id, at, to, parts);
+        for (at, to, parts, sealed_bytes) in sent.frames {
+            self.send(id, at, to, parts, sealed_bytes);
         }
         for order in requests {
             match order {

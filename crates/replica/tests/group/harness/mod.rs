@@ -215,7 +215,7 @@ impl Group {
             replica.handle(*now, from, message);
         }
         if replica.deadline() <= *now {
-            replica.drive(*now, &mut |to, parts| {
+            replica.drive(*now, &mut |to, parts, _| {
                 network.send(*now, random, id, to, parts.concat().into())
             })?;
         }
