@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use seine_batch::{Cursor, Encoder, Sharder};
 use seine_capture::{Frame, Frames, Next, Source};
-use seine_detect::{Detector, Lane, Shard};
+use seine_detect::{Detector, Shard, Slices};
 use seine_model::{Order, SECOND, Time};
 use seine_rules::{RuleSet, Updates};
 use seine_trace::Spec;
@@ -55,9 +55,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     // Taps take turns, so one encoder serves them all, as warm as each of their own would be.
     let mut encoder = Encoder::new(sharder, detector.needs())?;
-    let lanes: Vec<_> =
-        (0..taps.len() as u16).map(|rank| Lane { rank, ..Lane::default() }).collect();
-    let mut lanes = vec![lanes; sharder.shards().into()];
+    let mut slices = vec![Slices::default(); sharder.shards().into()];
     let mut totals = Totals::default();
     let (mut first, mut last) = (Time::MAX, 0);
     for (rank, mut tap) in (0..).zip(taps) {
@@ -68,21 +66,21 @@ fn main() -> Result<(), Box<dyn Error>> {
                 totals.encode(&mut source, &mut encoder, &mut run);
             }
             if frame.time >= batch_end {
-                totals.finish(&mut encoder, &mut lanes, rank);
+                totals.finish(&mut encoder, &mut slices, rank);
                 batch_end = (frame.time + 1).next_multiple_of(interval);
             }
             run.frames.push((Frame { data: &[], ..frame }, frame.data.len()));
             run.data.extend_from_slice(frame.data);
         }
         totals.encode(&mut source, &mut encoder, &mut run);
-        totals.finish(&mut encoder, &mut lanes, rank);
+        totals.finish(&mut encoder, &mut slices, rank);
     }
 
-    let mut shards: Vec<_> = lanes.iter().map(|_| Shard::new(detector.clone(), 1)).collect();
+    let mut shards: Vec<_> = slices.iter().map(|_| Shard::new(detector.clone(), 1)).collect();
     let started = Instant::now();
     for start in (first - first % interval..=last).step_by(interval as usize) {
-        for (shard, lanes) in shards.iter_mut().zip(&mut lanes) {
-            shard.run(lanes, start..start + interval, &mut totals)?;
+        for (shard, slices) in shards.iter_mut().zip(&mut slices) {
+            shard.run(slices, start..start + interval, &mut totals)?;
         }
     }
     totals.running = started.elapsed();
@@ -116,7 +114,7 @@ impl Totals {
         run.data.clear();
     }
 
-    fn finish(&mut self, encoder: &mut Encoder, lanes: &mut [Vec<Lane>], rank: u16) {
+    fn finish(&mut self, encoder: &mut Encoder, slices: &mut [Slices], rank: u16) {
         self.packets += encoder.frames();
         let started = Instant::now();
         let batch = encoder.finish();
@@ -127,7 +125,7 @@ impl Totals {
         let mut data = Bytes::from(batch.data);
         for (shard, len) in batch.slices {
             let cursor = Cursor::new(data.split_to(len as usize));
-            lanes[usize::from(shard)][usize::from(rank)].slices.push_back(cursor);
+            slices[usize::from(shard)].push(rank, cursor);
         }
     }
 

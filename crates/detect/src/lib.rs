@@ -5,10 +5,10 @@ mod blindness;
 mod community_id;
 mod detector;
 mod eve;
-mod lane;
 mod receipt;
 mod reference;
 mod shard;
+mod slices;
 mod tournament;
 
 pub use blindness::{
@@ -16,13 +16,13 @@ pub use blindness::{
 };
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp};
-pub use lane::Lane;
 pub use receipt::{
     Absence, BlindSpan, Blindness, Pace, Receipt, RefusedRange, ScheduledRules, Share,
     SourceReceipt,
 };
 pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use shard::{Shard, ShardError, Tally};
+pub use slices::Slices;
 pub use tournament::Tournament;
 
 /// This machine's clock, on the scale of packet time.

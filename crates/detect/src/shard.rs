@@ -2,15 +2,14 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seine_batch::{Cursor, SliceError, Sum, Unpacked};
+use seine_batch::{SliceError, Sum, Unpacked};
 use seine_flow::Flows;
 use seine_model::{Event, Time, prefetch_whole};
 use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::blindness::BlindSpots;
-use crate::lane::Lane;
-use crate::{Conversations, Detector, Grouper, Loss, Ranking};
+use crate::{Conversations, Detector, Grouper, Loss, Ranking, Slices};
 
 /// Version 1 had no blind spots, and version 2 did not know their sources.
 const VERSION: u8 = 3;
@@ -97,29 +96,28 @@ impl Shard {
     }
 
     /// Skips the frames before `span`, applies those in it, and fires the timers due before its
-    /// end. Later frames stay in the lanes, and slices that are used up leave them.
+    /// end. Later frames stay in their slices.
     ///
     /// After an error the span is partly applied, so the shard must be loaded again.
     pub fn run(
         &mut self,
-        lanes: &mut [Lane],
+        slices: &mut Slices,
         span: Range<Time>,
         out: &mut impl Updates,
     ) -> Result<(), ShardError> {
         // The shard is cold, so each level of its pointers is asked for at once.
         prefetch_whole(self);
-        lanes.iter().filter_map(|lane| lane.slices.front()).for_each(prefetch_whole);
         self.flows.prefetch_roots();
-        lanes.iter().filter_map(|lane| lane.slices.front()).for_each(Cursor::prefetch);
+        slices.prepare();
         self.flows.prefetch_timers();
         let Self { detector, flows, blind, rules, applied, pace } = self;
         let (config, limits) = (&detector.config, &detector.needs().limits);
         let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.event(event, out));
         let mut start = span.start;
-        while let Some(first) = next_time(lanes, start)?.filter(|&first| first < span.end) {
+        while let Some(first) = slices.skip_to(start)?.filter(|&first| first < span.end) {
             let until = span.end.min(first.saturating_add(config.longest_burst().min(*pace)));
             let packets = UNPACKED.with_borrow_mut(|unpacked| {
-                let packets = unpack(lanes, first..until, unpacked).map(|sum| {
+                let packets = slices.read(first..until, unpacked).map(|sum| {
                     *applied += sum;
                     flows.burst(
                         config,
@@ -208,24 +206,4 @@ impl Shard {
         let flows = Flows::load(flows, &detector.needs().limits)?;
         Ok(Self { detector, flows, blind, rules, applied, pace: Time::MAX })
     }
-}
-
-/// The time of the first frame from `start` on.
-fn next_time(lanes: &mut [Lane], start: Time) -> Result<Option<Time>, SliceError> {
-    let mut next = None;
-    for lane in lanes {
-        next = next.into_iter().chain(lane.skip_to(start)?).min();
-    }
-    Ok(next)
-}
-
-/// Reads the lanes in the order of their ranks.
-fn unpack(lanes: &mut [Lane], span: Range<Time>, into: &mut Unpacked) -> Result<Sum, SliceError> {
-    let mut ranked = Vec::from_iter(lanes.iter_mut().filter(|lane| !lane.slices.is_empty()));
-    ranked.sort_by_key(|lane| lane.rank);
-    let mut sum = Sum::default();
-    for lane in ranked {
-        sum += lane.read(span.clone(), into)?;
-    }
-    Ok(sum)
 }

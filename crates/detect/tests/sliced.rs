@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seine_batch::{Cursor, Encoder, Sharder};
 use seine_capture::{Frames, Next, Source};
-use seine_detect::{Detector, Lane, Options, Reference, Shard, ShardError, eve_json};
+use seine_detect::{Detector, Options, Reference, Shard, ShardError, Slices, eve_json};
 use seine_model::{Alert, Order, SECOND, Time};
 use seine_rules::{Central, Keyed, RuleSet};
 use seine_trace::Spec;
@@ -28,8 +28,8 @@ fn reference(spec: &Spec, schedule: &[(Time, Arc<Detector>)]) -> Vec<Alert> {
 /// What ingress makes of a trace.
 #[derive(Clone)]
 struct Journal {
-    /// For each shard, a lane for each tap.
-    lanes: Vec<Vec<Lane>>,
+    /// For each shard.
+    slices: Vec<Slices>,
     frames: u64,
     checksum: u64,
     last_time: Time,
@@ -37,9 +37,12 @@ struct Journal {
 
 impl Journal {
     fn of(spec: &Spec, detector: &Detector, shards: u16) -> Self {
-        let lanes = (0..spec.taps).map(|rank| Lane { rank, ..Lane::default() }).collect();
-        let mut journal =
-            Self { lanes: vec![lanes; shards.into()], frames: 0, checksum: 0, last_time: 0 };
+        let mut journal = Self {
+            slices: vec![Slices::default(); shards.into()],
+            frames: 0,
+            checksum: 0,
+            last_time: 0,
+        };
         let mut encoder = Encoder::new(Sharder::new(SECRET, shards), detector.needs()).unwrap();
         for rank in 0..spec.taps {
             let (mut tap, mut source) = (spec.tap(rank), Source::default());
@@ -63,19 +66,18 @@ impl Journal {
         self.checksum = self.checksum.wrapping_add(batch.checksum);
         let mut data = Bytes::from(batch.data);
         for (shard, len) in batch.slices {
-            let lane = &mut self.lanes[usize::from(shard)][usize::from(rank)];
-            lane.slices.push_back(Cursor::new(data.split_to(len as usize)));
+            self.slices[usize::from(shard)].push(rank, Cursor::new(data.split_to(len as usize)));
         }
     }
 }
 
 /// Runs spans that end off every batch boundary. After each, one shard is moved as a worker would
-/// move it: loaded from its checkpoint, with its lanes back at the start of the journal.
+/// move it: loaded from its checkpoint, with its slices back at the start of the journal.
 fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<Alert> {
     let mut detector = &schedule[0].1;
     let journal = Journal::of(spec, detector, shards);
-    let mut lanes = journal.lanes.clone();
-    let mut shards: Vec<_> = lanes.iter().map(|_| Shard::new(detector.clone(), SECRET)).collect();
+    let mut slices = journal.slices.clone();
+    let mut shards: Vec<_> = slices.iter().map(|_| Shard::new(detector.clone(), SECRET)).collect();
     let mut keyed = [(); PARTITIONS as usize].map(|()| Keyed::new(detector.program().clone()));
     let (mut central, mut alerts) = (Central::new(detector.program().clone()), Vec::new());
 
@@ -87,8 +89,8 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
     let mut start = 0;
     for (round, end) in ends.into_iter().enumerate() {
         let mut updates: Vec<(u64, Order, Vec<u8>)> = Vec::new();
-        for (shard, lanes) in shards.iter_mut().zip(&mut lanes) {
-            shard.run(lanes, start..end, &mut updates).unwrap();
+        for (shard, slices) in shards.iter_mut().zip(&mut slices) {
+            shard.run(slices, start..end, &mut updates).unwrap();
         }
         updates.sort_by_key(|update| update.1);
         let mut onward: Vec<(u64, Order, Vec<u8>)> = Vec::new();
@@ -101,7 +103,7 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
 
         let moved = round % shards.len();
         shards[moved] = Shard::load(detector.clone(), SECRET, &shards[moved].save()).unwrap();
-        lanes[moved] = journal.lanes[moved].clone();
+        slices[moved] = journal.slices[moved].clone();
         if let Some((_, next)) = schedule.iter().find(|next| next.0 == end) {
             detector = next;
             shards.iter_mut().for_each(|shard| shard.set_detector(next.clone()));
@@ -151,8 +153,9 @@ fn both_change_rules_at_the_same_time() {
 
 #[test]
 fn a_malformed_slice_is_an_error() {
-    let mut lanes = [Lane { rank: 0, slices: [Cursor::new(Bytes::from(vec![1, 3, 0]))].into() }];
-    let outcome = Shard::new(detector(&[]), SECRET).run(&mut lanes, 0..1, &mut Vec::new());
+    let mut slices = Slices::default();
+    slices.push(0, Cursor::new(Bytes::from(vec![1, 3, 0])));
+    let outcome = Shard::new(detector(&[]), SECRET).run(&mut slices, 0..1, &mut Vec::new());
     assert!(matches!(outcome, Err(ShardError::Slice(_))));
 }
 
@@ -179,7 +182,7 @@ fn a_checkpoint_with_the_largest_count_runs_on() {
     let count = saved.windows(24).position(|bytes| bytes == head.as_flattened()).unwrap();
     saved[count..count + 8].fill(0xff);
     let mut shard = Shard::load(detector, SECRET, &saved).unwrap();
-    shard.run(&mut journal.lanes[0], 0..journal.last_time + 1, &mut Vec::new()).unwrap();
+    shard.run(&mut journal.slices[0], 0..journal.last_time + 1, &mut Vec::new()).unwrap();
     assert_eq!(shard.tally().packets, journal.frames - 1);
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seine_batch::{Cursor, Encoder, Sharder};
-use seine_detect::{Detector, Lane, Shard};
+use seine_detect::{Detector, Shard, Slices};
 use seine_flow::{Config, Flows};
 use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{Addr, Event, Fragment, Order, Packet, Stamp, Time, proto};
@@ -60,14 +60,17 @@ fn packets(rng: &mut fastrand::Rng, count: usize, gap_ns: Time) -> Vec<Packet<'s
     packets
 }
 
-fn lane(rank: u16, packets: &[Packet], detector: &Detector, slice_frames: usize) -> Lane {
-    let mut encoder = Encoder::new(Sharder::new(1, 1), detector.needs()).unwrap();
-    let own: Vec<_> = packets.iter().filter(|packet| packet.stamp.source == rank).collect();
-    let slices = own.chunks(slice_frames).map(|slice| {
-        slice.iter().for_each(|packet| encoder.push(packet.stamp, Some(packet)));
-        Cursor::new(Bytes::from(encoder.finish().data))
-    });
-    Lane { rank, slices: slices.collect() }
+fn slices(packets: &[Packet], detector: &Detector, slice_frames: usize) -> Slices {
+    let mut slices = Slices::default();
+    for rank in (0..SOURCES).rev() {
+        let mut encoder = Encoder::new(Sharder::new(1, 1), detector.needs()).unwrap();
+        let own: Vec<_> = packets.iter().filter(|packet| packet.stamp.source == rank).collect();
+        for slice in own.chunks(slice_frames) {
+            slice.iter().for_each(|packet| encoder.push(packet.stamp, Some(packet)));
+            slices.push(rank, Cursor::new(Bytes::from(encoder.finish().data)));
+        }
+    }
+    slices
 }
 
 fn compare(seed: u64, count: usize, gap_ns: Time, slice_frames: usize) {
@@ -78,8 +81,7 @@ fn compare(seed: u64, count: usize, gap_ns: Time, slice_frames: usize) {
 fn compare_on(packets: &[Packet], slice_frames: usize, rng: &mut fastrand::Rng) {
     let seed = rng.get_seed();
     let detectors = [detector(40), detector(25)];
-    let lanes = (0..SOURCES).map(|rank| lane(rank, packets, &detectors[0], slice_frames));
-    let mut lanes: Vec<_> = lanes.collect();
+    let mut slices = slices(packets, &detectors[0], slice_frames);
     let mut shard = Shard::new(detectors[0].clone(), 1);
     let (mut flows, mut rules) = (Flows::new(1), Local::new(detectors[0].program().clone(), 1));
     let (mut rest, mut start) = (packets, 0);
@@ -87,7 +89,7 @@ fn compare_on(packets: &[Packet], slice_frames: usize, rng: &mut fastrand::Rng) 
         let (end, detector) = (start + rng.u64(1..50 * MS), &detectors[rng.usize(..2)]);
         let (mut got, mut expected) = (Vec::new(), Vec::<(u64, Order, Vec<u8>)>::new());
         shard.set_detector(detector.clone());
-        shard.run(&mut lanes, start..end, &mut got).unwrap();
+        shard.run(&mut slices, start..end, &mut got).unwrap();
 
         let config = Config::new(detector.needs()).unwrap();
         let emit = &mut |event: &Event| rules.event(event, &mut expected);
@@ -156,7 +158,7 @@ fn a_rule_on_packets_sees_every_repeat() {
     let stamp = |time| Stamp { time, source: 0, tie: 0 };
     let packet = |time| Packet { stamp: stamp(time), proto: proto::UDP, ..Packet::default() };
     let packets: Vec<_> = (0..100).map(packet).collect();
-    let (mut lanes, mut updates) = ([lane(0, &packets, &detector, usize::MAX)], Vec::new());
-    Shard::new(detector, 1).run(&mut lanes, 0..MS, &mut updates).unwrap();
+    let (mut slices, mut updates) = (slices(&packets, &detector, usize::MAX), Vec::new());
+    Shard::new(detector, 1).run(&mut slices, 0..MS, &mut updates).unwrap();
     assert_eq!(updates.len(), packets.len());
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use seine_batch::{Cursor, Encoder, Record, Sharder};
 use seine_capture::{Frame, Source, link};
-use seine_detect::{Detector, Lane, Shard};
+use seine_detect::{Detector, Shard, Slices};
 use seine_flow::{Config, Flows};
 use seine_model::{Event, EventKind, Needs, Order, Packet, SECOND, Stamp, Time};
 use seine_rules::RuleSet;
@@ -127,9 +127,9 @@ pub fn slice_of(frames: &[Vec<u8>]) -> Vec<u8> {
 
 /// Applies a slice's frames before `end`, and gives the updates for the store.
 pub fn run_shard(shard: &mut Shard, slice: &[u8], end: Time) -> Option<Vec<(u64, Order, Vec<u8>)>> {
-    let slices = [Cursor::new(Bytes::copy_from_slice(slice))].into();
-    let mut updates = Vec::new();
-    shard.run(&mut [Lane { rank: 0, slices }], 0..end, &mut updates).ok()?;
+    let (mut slices, mut updates) = (Slices::default(), Vec::new());
+    slices.push(0, Cursor::new(Bytes::copy_from_slice(slice)));
+    shard.run(&mut slices, 0..end, &mut updates).ok()?;
     Some(updates)
 }
 

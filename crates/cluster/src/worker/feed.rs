@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_batch::{Cursor, Record, SliceError};
-use seine_detect::{Lane, Loss};
+use seine_detect::Loss;
 use seine_model::Time;
 
 use super::fetch_progress::{Arrival, FetchProgress};
@@ -169,8 +169,7 @@ impl Feed {
                         || read_through(slice.clone()) != Err(SliceError::Malformed)
                 };
                 if let Some(slice) = slice.map(Cursor::new).filter(is_sound) {
-                    slot.lanes.resize_with(self.lanes.len(), Lane::default);
-                    slot.lanes[lane].slices.push_back(slice);
+                    slot.slices.push(lane as u16, slice);
                 } else {
                     tracing::error!(source, shard, "leaving out a malformed slice from ingress");
                     let skipped = &mut slot.output.skipped;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seine_detect::{Detector, Lane, Loss, Ranking, Shard, ShardError};
+use seine_detect::{Detector, Loss, Ranking, Shard, ShardError, Slices};
 use seine_model::{Moment, Order, Time};
 use seine_rules::Updates;
 
@@ -56,7 +56,7 @@ pub(super) struct Slot {
     rules: u32,
     /// All before this is applied.
     pub time: Time,
-    pub lanes: Vec<Lane>,
+    pub slices: Slices,
     /// Those that came with the slices, until the shard has passed them.
     pub losses: Vec<Loss>,
     pub output: Output,
@@ -90,7 +90,7 @@ impl Slot {
             shard,
             rules,
             time,
-            lanes: Vec::new(),
+            slices: Slices::default(),
             losses: Vec::new(),
             output: Output {
                 from: time,
@@ -111,7 +111,7 @@ impl Slot {
             self.rules = round.rules;
             self.shard.set_detector(round.detector.clone());
         }
-        self.lanes.iter_mut().zip(&round.ranks).for_each(|(lane, rank)| lane.rank = *rank);
+        self.slices.rank_by(&round.ranks);
         self.output.from = self.time;
         let span = self.time..round.to;
         let losses = self.losses.iter().chain(&round.losses).copied();
@@ -121,7 +121,7 @@ impl Slot {
         });
         self.shard.add_losses(losses, &round.ranking, &span);
         self.losses.retain(|loss| loss.spot.until_ns > round.to);
-        self.shard.run(&mut self.lanes, span, &mut self.output)?;
+        self.shard.run(&mut self.slices, span, &mut self.output)?;
         self.time = round.to;
         self.tally = Tally { skipped: self.output.skipped, ..tally(&self.shard) };
         Ok(())
