@@ -1,18 +1,12 @@
-use std::hint::select_unpredictable;
-
 use seine_capture::{Frame, Source};
-use seine_model::{BURST, Needs, Packet, Places, Stamp, prefetch};
+use seine_decode::Headers;
+use seine_model::{BURST, Needs, Packet, Places, Stamp, with_wide_vectors};
 use seine_protocols::{Error as NeedsError, Sieve};
 
 use crate::Sharder;
-use crate::draft::{Draft, Drafter};
-use crate::format::{Ends, kind};
-use crate::writer::{SHORT_TAIL_BYTES, Writer, Written};
-
-const NARROW_TUPLES: usize = 1 << 14;
-const WIDE_TUPLES: usize = 1 << 12;
-/// Places have 32 bits, so they start again after so many bytes.
-const FORGET_AFTER_BYTES: usize = 1 << 30;
+use crate::draft::{Draft, Drafter, Drafts};
+use crate::slices::Slices;
+use crate::writer::SHORT_TAIL_BYTES;
 
 /// The frames of one source over some span of time, sorted by shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,30 +22,24 @@ pub struct Batch {
 /// Builds one source's batches.
 pub struct Encoder {
     drafter: Drafter,
-    /// Those of the present burst.
-    drafts: [Draft; BURST],
+    /// These four are of the present burst.
+    headers: Box<Headers>,
+    sieve: Box<Sieve>,
+    drafts: Box<Drafts>,
     spill: Vec<u8>,
     open: Slices,
 }
 
-/// The batch so far.
-struct Slices {
-    by_shard: Vec<Writer>,
-    /// By a tuple's hash.
-    narrow: Box<[Written<1>; NARROW_TUPLES]>,
-    wide: Box<[Written<4>; WIDE_TUPLES]>,
-    /// Those of the batches whose tuples the tables can hold.
-    earlier_bytes: usize,
-    last_shard: u16,
-    bytes: usize,
-    frames: u64,
-    checksum: u64,
-}
-
 impl Encoder {
     pub fn new(sharder: Sharder, needs: &Needs) -> Result<Self, NeedsError> {
-        let (drafter, open) = (Drafter::new(sharder, needs)?, Slices::new(sharder.shards().into()));
-        Ok(Self { drafter, drafts: [Draft::EMPTY; BURST], spill: Vec::new(), open })
+        Ok(Self {
+            drafter: Drafter::new(sharder, needs)?,
+            headers: Headers::new(),
+            sieve: Box::default(),
+            drafts: Box::default(),
+            spill: Vec::new(),
+            open: Slices::new(sharder.shards().into()),
+        })
     }
 
     /// Applies from the next frame on, also in the middle of a batch.
@@ -75,51 +63,49 @@ impl Encoder {
     /// Has `source` accept the frames at their own times, which must not descend. It writes the
     /// same bytes as [`Self::push`] would for each, but faster.
     pub fn accept(&mut self, source: &mut Source, frames: &[Frame]) {
-        frames.chunks(BURST).for_each(|burst| self.accept_burst(source, burst));
+        let mut later = frames;
+        while !later.is_empty() {
+            let burst;
+            (burst, later) = later.split_at(later.len().min(BURST));
+            self.accept_burst(source, burst, later);
+        }
     }
 
     #[inline(never)]
-    fn accept_burst(&mut self, source: &mut Source, frames: &[Frame]) {
-        let Self { drafter, drafts, spill, open } = self;
-        let (mut sieve, mut caught) = (Sieve::default(), Places::default());
-        spill.clear();
-        let burst = source.accept_plain(
-            frames,
+    fn accept_burst(&mut self, source: &mut Source, frames: &[Frame], later: &[Frame]) {
+        let Self { drafter, headers, sieve, drafts, spill, open } = self;
+        source.accept_burst(frames, headers);
+        let caught = with_wide_vectors(
             #[inline(always)]
-            |place, plain| {
-                let (draft, is_whole) = drafter.draft_bare(&plain.packet(), spill);
-                open.prefetch(&draft);
-                drafts[place] = draft;
-                caught.add_if(place, !is_whole);
-                sieve.add(place, &plain);
+            || {
+                let read = sieve.sift(drafter.thinner(), headers, frames);
+                let with_tails = drafter.draft_bare(headers, frames.len(), drafts);
+                open.prefetch(drafts, frames.len());
+                read | with_tails | (Places::all(frames.len()) - headers.plain)
             },
         );
-        caught |= burst.others | sieve.sift(drafter.thinner());
 
         // All but datagrams change the thinner or the source, so they go in order.
-        let mut datagrams = caught - (caught - sieve.datagrams());
-        caught = caught - datagrams;
+        let (mut datagrams, mut caught) = (caught & sieve.datagrams(), caught - sieve.datagrams());
+        spill.clear();
         while let Some(place) = datagrams.next().or_else(|| caught.next()) {
-            let stamp = burst.stamp(place);
-            drafts[place] = match sieve.plain(place) {
-                Some(plain) => {
-                    let packet = &Packet { stamp, ..plain.packet() };
-                    drafter.complete(
-                        drafts[place],
-                        packet,
-                        |thinner| sieve.thin(thinner, place, packet),
-                        spill,
-                    )
-                }
-                None => drafter.draft(source.decode(&frames[place], stamp).as_ref(), spill),
-            };
+            let frame = &frames[place];
+            if headers.plain.has(place) {
+                let packet = &headers.packet(place, frame);
+                let tail =
+                    drafter.tail(packet, |thinner| sieve.thin(thinner, place, packet), spill);
+                drafts.set_tail(place, tail);
+            } else {
+                let packet = source.decode(frame, headers.stamp(place));
+                drafts.set(place, &drafter.draft(packet.as_ref(), spill));
+            }
             caught |= sieve.sift_again(drafter.thinner(), place);
         }
-
         spill.extend([0; SHORT_TAIL_BYTES]);
-        for (place, draft) in drafts[..frames.len()].iter().enumerate() {
-            open.put(burst.stamp(place), draft, spill);
-        }
+        with_wide_vectors(
+            #[inline(always)]
+            || open.put_burst(headers, drafts, frames.len(), spill, later),
+        );
     }
 
     pub(crate) fn drafter(&self) -> &Drafter {
@@ -145,83 +131,6 @@ impl Encoder {
 
     /// Ends the batch and starts the next.
     pub fn finish(&mut self) -> Batch {
-        let Slices { by_shard, earlier_bytes, bytes, frames, checksum, .. } = &mut self.open;
-        let data = Vec::with_capacity(*bytes);
-        let mut batch = Batch { slices: Vec::new(), data, checksum: *checksum };
-        for (shard, writer) in by_shard.iter_mut().enumerate() {
-            if !writer.slice().is_empty() {
-                batch.slices.push((shard as u16, writer.slice().len() as u32));
-                batch.data.extend_from_slice(writer.slice());
-                writer.clear();
-            }
-        }
-        *earlier_bytes += *bytes;
-        (*bytes, *frames, *checksum) = (0, 0, 0);
-        if *earlier_bytes > FORGET_AFTER_BYTES {
-            self.open = Slices::new(by_shard.len());
-        }
-        batch
-    }
-}
-
-impl Slices {
-    fn new(shards: usize) -> Self {
-        fn table<T: Clone, const LEN: usize>(unused: T) -> Box<[T; LEN]> {
-            vec![unused; LEN].try_into().ok().expect("the length is right")
-        }
-        Self {
-            by_shard: vec![Writer::default(); shards],
-            narrow: table(Written::UNUSED),
-            wide: table(Written::UNUSED),
-            earlier_bytes: 0,
-            last_shard: 0,
-            bytes: 0,
-            frames: 0,
-            checksum: 0,
-        }
-    }
-
-    /// Starts loading what putting this draft will read.
-    #[inline(always)]
-    fn prefetch(&self, draft: &Draft) {
-        let hash = usize::from(draft.tuple_hash());
-        let narrow = std::ptr::from_ref(&self.narrow[hash % NARROW_TUPLES]).cast::<u8>();
-        let wide = std::ptr::from_ref(&self.wide[hash % WIDE_TUPLES]).cast();
-        prefetch(select_unpredictable(draft.kind() & kind::WIDE == 0, narrow, wide));
-        prefetch(self.by_shard.as_ptr().wrapping_add(draft.shard().into()));
-    }
-
-    #[inline(always)]
-    fn put(&mut self, stamp: Stamp, draft: &Draft, spill: &[u8]) {
-        if draft.kind() == kind::NO_PACKET {
-            return self.put_empty(stamp);
-        }
-        self.last_shard = draft.shard();
-        let (writer, hash) = (&mut self.by_shard[usize::from(draft.shard())], draft.tuple_hash());
-        let (head, tail) = ((stamp, draft.kind()), (&spill[draft.tail_at()..], draft.tail_bytes()));
-        let (bytes, ends) = if draft.kind() & kind::WIDE == 0 {
-            let (tuple, written) =
-                (draft.narrow(), &mut self.narrow[usize::from(hash) % NARROW_TUPLES]);
-            (writer.put(head, &tuple, written, tail), tuple.ends())
-        } else {
-            let (tuple, written) =
-                (draft.wide(spill), &mut self.wide[usize::from(hash) % WIDE_TUPLES]);
-            (writer.put(head, &tuple, written, tail), tuple.ends())
-        };
-        self.count(bytes, ends.checksum(stamp));
-    }
-
-    /// Any shard can count a frame without a packet. The last one used has a slice open already.
-    #[cold]
-    fn put_empty(&mut self, stamp: Stamp) {
-        let bytes = self.by_shard[usize::from(self.last_shard)].put_empty(stamp);
-        self.count(bytes, Ends::of(None).checksum(stamp));
-    }
-
-    #[inline(always)]
-    fn count(&mut self, bytes: usize, checksum: u64) {
-        self.bytes += bytes;
-        self.frames += 1;
-        self.checksum = self.checksum.wrapping_add(checksum);
+        self.open.finish()
     }
 }

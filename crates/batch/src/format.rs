@@ -129,8 +129,13 @@ impl Ends {
 
     #[inline(always)]
     pub fn checksum(self, stamp: Stamp) -> u64 {
+        self.checksum_by(stamp, folded_multiply)
+    }
+
+    #[inline(always)]
+    pub fn checksum_by(self, stamp: Stamp, multiply: impl Fn(u64, u64) -> u64) -> u64 {
         let ends = self.0.wrapping_add(u64::from(stamp.tie) << 1);
-        folded_multiply(stamp.time ^ GOLDEN_RATIO, ends ^ !GOLDEN_RATIO)
+        multiply(stamp.time ^ GOLDEN_RATIO, ends ^ !GOLDEN_RATIO)
     }
 }
 

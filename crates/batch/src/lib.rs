@@ -10,6 +10,7 @@ mod draft;
 mod encoder;
 mod format;
 mod sharder;
+mod slices;
 mod tuple;
 mod unpacked;
 mod unsharded;

@@ -1,6 +1,8 @@
-use seine_model::{Addr, folded_multiply, split_mix};
+use std::hint::select_unpredictable;
 
-use crate::tuple::words;
+use seine_model::{Addr, folded_multiply_in_vectors as mix, split_mix};
+
+use crate::tuple::Tuple;
 
 /// Maps an unordered address pair to its shard. Stored state depends on the mapping, so it must
 /// never change.
@@ -27,25 +29,17 @@ impl Sharder {
 
     #[inline(always)]
     pub fn shard(&self, a: Addr, b: Addr) -> u16 {
-        let (low, high) = (a.min(b), a.max(b));
-        self.shard_of(match low.is_v4() && high.is_v4() {
-            true => self.hash_v4(low.0 as u32, high.0 as u32),
-            false => self.hash_v6(words(low, high)),
-        })
+        self.shard_of(self.hash(&Tuple::new(a.halves(), b.halves(), 0).0))
     }
 
+    /// That of its addresses.
     #[inline(always)]
-    pub(crate) fn hash_v6(&self, [low_host, low_net, high_host, high_net]: [u64; 4]) -> u64 {
+    pub(crate) fn hash(&self, tuple: &Tuple) -> u64 {
         let [k0, k1, k2, k3, k4] = self.keys;
-        let hosts = folded_multiply(low_host ^ k0, high_host ^ k1);
-        let networks = folded_multiply(low_net ^ k2, high_net ^ k3);
-        folded_multiply(hosts ^ k4, networks | 1)
-    }
-
-    #[inline(always)]
-    pub(crate) fn hash_v4(&self, low: u32, high: u32) -> u64 {
-        let [k0, k1, .., k4] = self.keys;
-        folded_multiply(u64::from(low) ^ k0, u64::from(high) ^ k1).wrapping_mul(k4 | 1)
+        let ([low_host, high_host], [_, low_net, _, high_net]) = (tuple.hosts(), tuple.addresses);
+        let hosts = mix(low_host ^ k0, high_host ^ k1);
+        let wide = mix(hosts ^ k4, mix(low_net ^ k2, high_net ^ k3) | 1);
+        select_unpredictable(tuple.is_wide, wide, hosts.wrapping_mul(k4 | 1))
     }
 
     #[inline(always)]

@@ -1,4 +1,4 @@
-use seine_model::Time;
+use seine_model::{Time, prefetch};
 
 use crate::{Zones, link_layer};
 
@@ -35,6 +35,13 @@ pub struct Frame<'a> {
 }
 
 impl Frame<'_> {
+    /// Starts loading its headers and its payload's first bytes.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(self.data.as_ptr());
+        prefetch(self.data.as_ptr().wrapping_add(64));
+    }
+
     /// Whether it has an IP header, sound or not.
     pub fn has_ip(&self) -> bool {
         link_layer::find_ip(self, Zones::None).is_ok()

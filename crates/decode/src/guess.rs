@@ -45,12 +45,6 @@ pub fn ip_or_ethernet(rest: &Rest) -> Result<u16, Undecoded> {
     }
 }
 
-/// The EtherType, if it is IP and could be nothing else.
-#[inline(always)]
-pub fn plainly_ip(rest: &Rest) -> Option<u16> {
-    link_layer::ip_version(rest).ok().filter(|_| !may_be_ethernet(rest))
-}
-
 #[inline(always)]
 fn may_be_ethernet(rest: &Rest) -> bool {
     rest.peek::<14>().is_ok_and(|header| is_known(be16(header, 12)))
@@ -94,8 +88,8 @@ fn fit(mut kind: u16, mut rest: Rest, offset: usize) -> Fit {
 }
 
 #[inline(always)]
-fn is_known(kind: u16) -> bool {
-    ether::KNOWN.contains(&kind)
+pub fn is_known(kind: u16) -> bool {
+    super::is_among(kind, ether::KNOWN)
 }
 
 /// The length that an IP header claims, if that is possible. Offload leaves it at 0.

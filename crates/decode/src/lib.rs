@@ -6,10 +6,10 @@
 mod defrag;
 mod frame;
 mod guess;
+mod headers;
 mod ip;
 mod link_layer;
 mod nflog;
-mod plain;
 pub mod transport;
 pub mod tunnel;
 mod undecoded;
@@ -19,8 +19,8 @@ use seine_model::Packet;
 
 pub use defrag::{Datagram, Defragmenter, Key};
 pub use frame::{Frame, link};
+pub use headers::{Header, Headers};
 pub use link_layer::ether;
-pub use plain::{plain, plain_burst};
 pub use undecoded::Undecoded;
 pub use zones::{UnknownZones, Zones};
 
@@ -83,6 +83,16 @@ impl<'a> Rest<'a> {
         self.captured = &self.captured[..self.captured.len().min(len as usize)];
         self.len = len;
     }
+}
+
+/// It takes no branch.
+#[inline(always)]
+fn is_among<const N: usize>(number: u16, numbers: [u16; N]) -> bool {
+    let mut is_found = false;
+    for other in numbers {
+        is_found |= other == number;
+    }
+    is_found
 }
 
 #[inline]

@@ -31,10 +31,9 @@ impl Zones {
     /// The zone inside a VLAN tag. Id 0 only carries a priority.
     #[inline]
     pub(crate) fn within_vlan(self, zone: u32, tag: u16) -> u32 {
-        match (self, tag & 0xfff) {
-            (Self::Vlan | Self::Both, id @ 1..) => nest(zone, id.into()),
-            _ => zone,
-        }
+        let id = u32::from(tag & 0xfff);
+        let is_zone = matches!(self, Self::Vlan | Self::Both) & (id > 0);
+        std::hint::select_unpredictable(is_zone, nest(zone, id), zone)
     }
 
     pub(crate) fn within_tunnel(self, zone: u32, id: u32) -> u32 {

@@ -102,12 +102,8 @@ impl Totals {
         let (started, mut at) = (Instant::now(), 0);
         for (head, len) in run.frames.drain(..) {
             let frame = Frame { data: &run.data[at..at + len], ..head };
-            source.accept_then(
-                &frame,
-                frame.time,
-                #[inline(always)]
-                |stamp, packet| encoder.push(stamp, packet.as_ref()),
-            );
+            let (stamp, packet) = source.accept(&frame, frame.time);
+            encoder.push(stamp, packet.as_ref());
             at += len;
         }
         self.encoding += started.elapsed();

@@ -16,7 +16,23 @@ impl Addr {
 
     #[inline]
     pub const fn is_v4(self) -> bool {
-        self.0 >> 32 == 0xffff
+        Self::are_v4(self.halves())
+    }
+
+    /// The high one first. Vector instructions take no wider numbers.
+    #[inline(always)]
+    pub const fn halves(self) -> [u64; 2] {
+        [(self.0 >> 64) as u64, self.0 as u64]
+    }
+
+    #[inline(always)]
+    pub const fn from_halves([high, low]: [u64; 2]) -> Self {
+        Self((high as u128) << 64 | low as u128)
+    }
+
+    #[inline(always)]
+    pub const fn are_v4([high, low]: [u64; 2]) -> bool {
+        high | (low >> 32 ^ 0xffff) == 0
     }
 }
 

@@ -1,10 +1,20 @@
 //! Frames move in bursts. Each step is a short loop over the frames that need it, so that its
 //! branches can be foreseen and its memory loads while the others run.
 
-use std::ops::{BitOr, BitOrAssign, Sub};
+use std::ops::{BitAnd, BitOr, BitOrAssign, Range, Sub};
 
 /// The most frames in a burst.
 pub const BURST: usize = u64::BITS as usize;
+
+/// One word for each place in a burst. The compiler gives up on loops that write columns of several
+/// widths, so small values are widened or packed.
+pub type Column = [u64; BURST];
+
+/// Those of a burst of this length. The compiler can see that they are within a column.
+#[inline(always)]
+pub fn places(len: usize) -> Range<usize> {
+    0..len.min(BURST)
+}
 
 /// Some places in a burst. It gives them in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,6 +25,16 @@ impl Places {
     #[inline(always)]
     pub fn all(len: usize) -> Self {
         Self(u64::MAX.checked_shr((BURST - len) as u32).unwrap_or(0))
+    }
+
+    /// If `test` is inlined and has no branches, it runs on many places at once.
+    #[inline(always)]
+    pub fn that(len: usize, mut test: impl FnMut(usize) -> bool) -> Self {
+        let mut found = Self::default();
+        for place in places(len) {
+            found.add_if(place, test(place));
+        }
+        found
     }
 
     /// It takes no branch.
@@ -52,6 +72,15 @@ impl Iterator for Places {
         let first = std::num::NonZero::new(self.0)?.trailing_zeros() as usize;
         self.0 &= self.0 - 1;
         Some(first % BURST)
+    }
+}
+
+impl BitAnd for Places {
+    type Output = Self;
+
+    #[inline(always)]
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 

@@ -3,14 +3,14 @@
 #[inline(always)]
 pub fn with_wide_vectors<R>(work: impl FnOnce() -> R) -> R {
     macro_rules! run_with {
-        ($feature:tt) => {
+        ($($feature:tt),+) => {
             #[cfg(target_arch = "x86_64")]
-            if is_x86_feature_detected!($feature) {
-                #[target_feature(enable = $feature)]
+            if $(is_x86_feature_detected!($feature))&&+ {
+                $(#[target_feature(enable = $feature)])+
                 fn wide<R>(work: impl FnOnce() -> R) -> R {
                     work()
                 }
-                // SAFETY: this processor has the feature.
+                // SAFETY: this processor has the features.
                 return unsafe { wide(work) };
             }
         };
@@ -19,7 +19,7 @@ pub fn with_wide_vectors<R>(work: impl FnOnce() -> R) -> R {
     fn narrow<R>(work: impl FnOnce() -> R) -> R {
         work()
     }
-    run_with!("avx512bw");
-    run_with!("avx2");
+    run_with!("avx512bw", "avx512dq", "avx512vl", "bmi1", "bmi2", "movbe", "popcnt");
+    run_with!("avx2", "bmi1", "bmi2", "movbe", "popcnt");
     narrow(work)
 }

@@ -60,23 +60,21 @@ pub fn is_possible(fragment: &Packet) -> bool {
         )
 }
 
-/// The range comes first, since one branch on it is easy to foresee.
 #[inline(always)]
 pub fn is_on_ports(src_port: u16, dst_port: u16) -> bool {
-    (src_port == GTP_U_PORT) | (src_port == L2TP_PORT) | (dst_port == TZSP_PORT)
-        || (L2TP_PORT..=LINUX_VXLAN_PORT).contains(&dst_port)
-            && matches!(
-                dst_port,
-                L2TP_PORT
-                    | GTP_U_PORT
-                    | GRE_PORT
-                    | VXLAN_PORT
-                    | VXLAN_GPE_PORT
-                    | GENEVE_PORT
-                    | NSH_PORT
-                    | MPLS_PORT
-                    | LINUX_VXLAN_PORT
-            )
+    const DESTINATIONS: [u16; 10] = [
+        L2TP_PORT,
+        GTP_U_PORT,
+        GRE_PORT,
+        VXLAN_PORT,
+        VXLAN_GPE_PORT,
+        GENEVE_PORT,
+        NSH_PORT,
+        MPLS_PORT,
+        LINUX_VXLAN_PORT,
+        TZSP_PORT,
+    ];
+    crate::is_among(src_port, [GTP_U_PORT, L2TP_PORT]) | crate::is_among(dst_port, DESTINATIONS)
 }
 
 /// Opens tunnels, counting them in `depth`, down to a fragment or a packet that is no tunnel.

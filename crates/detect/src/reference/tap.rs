@@ -171,40 +171,33 @@ impl Tap {
             Ok(time) => time,
             Err(reason) => return self.refuse(*frame, reason, false),
         };
-        self.source.accept_then(
-            frame,
-            time,
-            #[inline(always)]
-            |stamp, packet| {
-                let Some(packet) = packet else { return };
-                let mut is_read = packet.fragment.is_some();
-                for detector in &self.detectors {
-                    is_read |= detector.config.readers().may_read(&packet);
-                }
-                let stamp = Stamp { source: self.rank, ..stamp };
-                let (raw, tcp_header) = match packet.tcp_header {
-                    TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
-                    _ => (&[][..], packet.decoded_tcp_header()),
-                };
-                // Copying payloads would add a twentieth to the cost of a packet.
-                let payload = addresses(packet.payload);
-                let first = payload.start.wrapping_sub(raw.len());
-                let is_whole = raw.is_empty() | (addresses(raw).start == first);
-                let is_copied = !(is_whole & buffer.contains(&first) & (payload.end <= buffer.end));
-                let mut start = first.wrapping_sub(buffer.start);
-                if is_copied {
-                    start = self.payloads.len();
-                    if is_read {
-                        self.payloads.extend_from_slice(raw);
-                        self.payloads.extend_from_slice(packet.payload);
-                    }
-                }
-                let (len, header_len) = (raw.len() + packet.payload.len(), raw.len() as u8);
-                let packet =
-                    Packet { stamp, is_header_only: !is_read, tcp_header, payload: &[], ..packet };
-                self.ahead.push(Ahead { packet, start, len, header_len, is_copied });
-            },
-        );
+        let (stamp, packet) = self.source.accept(frame, time);
+        let Some(packet) = packet else { return };
+        let mut is_read = packet.fragment.is_some();
+        for detector in &self.detectors {
+            is_read |= detector.config.readers().may_read(&packet);
+        }
+        let stamp = Stamp { source: self.rank, ..stamp };
+        let (raw, tcp_header) = match packet.tcp_header {
+            TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
+            _ => (&[][..], packet.decoded_tcp_header()),
+        };
+        // Copying payloads would add a twentieth to the cost of a packet.
+        let payload = addresses(packet.payload);
+        let first = payload.start.wrapping_sub(raw.len());
+        let is_whole = raw.is_empty() | (addresses(raw).start == first);
+        let is_copied = !(is_whole & buffer.contains(&first) & (payload.end <= buffer.end));
+        let mut start = first.wrapping_sub(buffer.start);
+        if is_copied {
+            start = self.payloads.len();
+            if is_read {
+                self.payloads.extend_from_slice(raw);
+                self.payloads.extend_from_slice(packet.payload);
+            }
+        }
+        let (len, header_len) = (raw.len() + packet.payload.len(), raw.len() as u8);
+        let packet = Packet { stamp, is_header_only: !is_read, tcp_header, payload: &[], ..packet };
+        self.ahead.push(Ahead { packet, start, len, header_len, is_copied });
     }
 
     #[inline]
