@@ -22,11 +22,11 @@ pub struct Batch {
 /// Builds one source's batches.
 pub struct Encoder {
     drafter: Drafter,
-    /// These four are of the present burst.
+    /// These two are of the present burst.
     headers: Box<Headers>,
     sieve: Box<Sieve>,
-    drafts: Box<Drafts>,
-    spill: Vec<u8>,
+    /// The present burst's, and those of the one before, which are yet to be written.
+    drafts: [Box<Drafts>; 2],
     open: Slices,
 }
 
@@ -36,8 +36,7 @@ impl Encoder {
             drafter: Drafter::new(sharder, needs)?,
             headers: Headers::new(),
             sieve: Box::default(),
-            drafts: Box::default(),
-            spill: Vec::new(),
+            drafts: Default::default(),
             open: Slices::new(sharder.shards().into()),
         })
     }
@@ -54,58 +53,73 @@ impl Encoder {
 
     /// Adds an accepted frame. Stamps must ascend.
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
-        self.spill.clear();
-        let draft = self.drafter.draft(packet, &mut self.spill);
-        self.spill.extend([0; SHORT_TAIL_BYTES]);
-        self.open.put(stamp, &draft, &self.spill);
+        let spill = &mut self.drafts[0].spill;
+        spill.clear();
+        let draft = self.drafter.draft(packet, spill);
+        spill.extend([0; SHORT_TAIL_BYTES]);
+        self.open.put(stamp, &draft, spill);
     }
 
     /// Has `source` accept the frames at their own times, which must not descend. It writes the
-    /// same bytes as [`Self::push`] would for each, but faster.
+    /// same bytes as [`Self::push`] would for each, but faster. It is fastest with several bursts at once.
     pub fn accept(&mut self, source: &mut Source, frames: &[Frame]) {
         let mut later = frames;
         while !later.is_empty() {
             let burst;
             (burst, later) = later.split_at(later.len().min(BURST));
-            self.accept_burst(source, burst, later);
+            source.accept_burst(burst, &mut self.headers);
+            let caught = self.draft_bare(burst);
+            // Meanwhile, what the caught frames need is loading.
+            self.write_earlier(later);
+            self.complete(caught, source, burst);
+            self.drafts.swap(0, 1);
         }
+        self.write_earlier(&[]);
     }
 
-    #[inline(never)]
-    fn accept_burst(&mut self, source: &mut Source, frames: &[Frame], later: &[Frame]) {
-        let Self { drafter, headers, sieve, drafts, spill, open } = self;
-        source.accept_burst(frames, headers);
-        let caught = with_wide_vectors(
+    /// Gives the frames that must be taken one by one.
+    fn draft_bare(&mut self, frames: &[Frame]) -> Places {
+        let Self { drafter, headers, sieve, drafts: [drafts, _], open } = self;
+        with_wide_vectors(
             #[inline(always)]
             || {
                 let read = sieve.sift(drafter.thinner(), headers, frames);
                 let with_tails = drafter.draft_bare(headers, frames.len(), drafts);
-                open.prefetch(drafts, frames.len());
+                open.prefetch(drafts);
                 read | with_tails | (Places::all(frames.len()) - headers.plain)
             },
-        );
+        )
+    }
 
+    #[inline(never)]
+    fn complete(&mut self, caught: Places, source: &mut Source, frames: &[Frame]) {
+        let Self { drafter, headers, sieve, drafts: [drafts, _], .. } = self;
         // All but datagrams change the thinner or the source, so they go in order.
         let (mut datagrams, mut caught) = (caught & sieve.datagrams(), caught - sieve.datagrams());
-        spill.clear();
         while let Some(place) = datagrams.next().or_else(|| caught.next()) {
-            let frame = &frames[place];
+            let (frame, spill) = (&frames[place], &mut drafts.spill);
             if headers.plain.has(place) {
                 let packet = &headers.packet(place, frame);
                 let tail =
                     drafter.tail(packet, |thinner| sieve.thin(thinner, place, packet), spill);
                 drafts.set_tail(place, tail);
             } else {
-                let packet = source.decode(frame, headers.stamp(place));
-                drafts.set(place, &drafter.draft(packet.as_ref(), spill));
+                let draft =
+                    drafter.draft(source.decode(frame, headers.stamp(place)).as_ref(), spill);
+                drafts.set(place, &draft);
             }
             caught |= sieve.sift_again(drafter.thinner(), place);
         }
-        spill.extend([0; SHORT_TAIL_BYTES]);
+        drafts.spill.extend([0; SHORT_TAIL_BYTES]);
+    }
+
+    fn write_earlier(&mut self, later: &[Frame]) {
+        let Self { drafts: [_, drafts], open, .. } = self;
         with_wide_vectors(
             #[inline(always)]
-            || open.put_burst(headers, drafts, frames.len(), spill, later),
+            || open.put_burst(drafts, later),
         );
+        drafts.len = 0;
     }
 
     pub(crate) fn drafter(&self) -> &Drafter {

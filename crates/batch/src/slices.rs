@@ -2,8 +2,8 @@
 
 use std::hint::select_unpredictable;
 
-use seine_decode::{Frame, Headers};
-use seine_model::{Stamp, folded_multiply_in_vectors, places, prefetch};
+use seine_decode::Frame;
+use seine_model::{BURST, Stamp, folded_multiply_in_vectors, places, prefetch};
 
 use crate::Batch;
 use crate::draft::{Draft, Drafts};
@@ -47,8 +47,8 @@ impl Slices {
 
     /// Starts loading what putting these drafts will read.
     #[inline(always)]
-    pub fn prefetch(&self, drafts: &Drafts, len: usize) {
-        for place in places(len) {
+    pub fn prefetch(&self, drafts: &Drafts) {
+        for place in places(drafts.len) {
             let draft = drafts.get(place);
             let hash = usize::from(draft.tuple_hash);
             let narrow = std::ptr::from_ref(&self.narrow[hash % NARROW_TUPLES]).cast::<u8>();
@@ -71,25 +71,20 @@ impl Slices {
     /// Meanwhile it starts loading the `later` frames, since loads that are asked for all at once get
     /// dropped.
     #[inline(always)]
-    pub fn put_burst(
-        &mut self,
-        headers: &Headers,
-        drafts: &Drafts,
-        len: usize,
-        spill: &[u8],
-        later: &[Frame],
-    ) {
+    pub fn put_burst(&mut self, drafts: &Drafts, later: &[Frame]) {
+        let (len, spill) = (drafts.len, &drafts.spill[..]);
+        later.iter().take(BURST).skip(len).for_each(Frame::prefetch);
         let (mut last_shard, mut bytes, mut checksum) = (self.last_shard, 0, 0_u64);
         for place in places(len) {
             let ends = drafts.get(place).tuple.ends();
-            let part = ends.checksum_by(headers.stamp(place), folded_multiply_in_vectors);
+            let part = ends.checksum_by(drafts.stamp(place), folded_multiply_in_vectors);
             checksum = checksum.wrapping_add(part);
         }
         for place in places(len) {
             if let Some(frame) = later.get(place) {
                 frame.prefetch();
             }
-            bytes += self.write(headers.stamp(place), &drafts.get(place), spill, &mut last_shard);
+            bytes += self.write(drafts.stamp(place), &drafts.get(place), spill, &mut last_shard);
         }
         self.count(last_shard, bytes, len as u64, checksum);
     }

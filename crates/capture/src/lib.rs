@@ -17,5 +17,5 @@ pub use error::{Fault, ReadError, ResumeError};
 pub use frames::{Borrower, Frames, Next, Offered, lend, offer, offer_bursts};
 pub use live::{Counters, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, open_live};
 pub use read::{allow_mapping, open};
-pub use seine_decode::{Frame, Undecoded, UnknownZones, Zones, link};
+pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};
 pub use source::Source;

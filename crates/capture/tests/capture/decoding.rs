@@ -1,6 +1,6 @@
 //! Link layers, IP and tunnels.
 
-use seine_capture::{Frame, Source, Zones, link};
+use seine_capture::{Frame, Headers, Source, Zones, link};
 use seine_model::{Addr, Packet, SECOND, Stamp, proto, tcp::ACK};
 
 use crate::build::*;
@@ -186,6 +186,56 @@ fn every_wrapping_gives_the_same_packet() {
         assert_eq!(Packet { ttl: 0, tcp_header: Default::default(), ..packet }, expected, "{name}");
         assert_eq!((source.counts().ip_frames, frame.has_ip()), (1, true), "{name}");
     }
+}
+
+#[test]
+fn columns_find_what_the_general_path_does_with_any_bit_flipped_and_at_any_length() {
+    let (mut headers, mut plain) = (Headers::new(), 0);
+    let shims: [(u16, &[u8]); 5] = [
+        (0, &[]),
+        (0x8100, &[0, 5]),
+        (0x88a8, &[0, 5, 0x81, 0, 0, 6]),
+        (0x8847, &[0, 1, 0, 64, 0, 1, 1, 64]),
+        (0x8100, &[0, 5, 0x88, 0x47, 0, 1, 0, 64, 0, 1, 0, 64, 0, 1, 1, 64]),
+    ];
+    let transports = [(6, tcp(80, 7, b"hello")), (17, udp(50_000, 4788, b"hello, world"))];
+    let packets = transports.iter().flat_map(|(proto, segment)| {
+        [(0x0800_u16, ipv4(*proto, segment)), (0x86dd, ipv6(*proto, segment))]
+    });
+    for (kind, ip) in packets {
+        for (first, shim) in shims {
+            let whole = match (first, shim.len() % 4) {
+                (0, _) => ethernet(kind, &ip),
+                (_, 0) => ethernet(first, &join![shim, ip]),
+                _ => ethernet(first, &join![shim, kind.to_be_bytes(), ip]),
+            };
+            let mut captured =
+                Vec::from_iter((0..=whole.len()).rev().map(|len| whole[..len].to_vec()));
+            for bit in 0..8 * whole.len() {
+                captured.push(whole.clone());
+                captured.last_mut().unwrap()[bit / 8] ^= 1 << (bit % 8);
+            }
+            let wire_len = whole.len() as u32;
+            let frames = Vec::from_iter(captured.iter().map(|data| Frame {
+                time: SECOND,
+                link: link::ETHERNET,
+                data,
+                wire_len,
+                next_time: None,
+            }));
+            for (number, burst) in frames.chunks(64).enumerate() {
+                let mut source = Source::new(Zones::Vlan);
+                source.accept_burst(burst, &mut headers);
+                assert!(number > 0 || headers.plain.has(0), "{whole:x?} is plain");
+                for place in headers.plain {
+                    let (frame, stamp) = (&burst[place], headers.stamp(place));
+                    assert_eq!(Some(headers.packet(place, frame)), source.decode(frame, stamp));
+                    plain += 1;
+                }
+            }
+        }
+    }
+    assert!(plain > 10_000, "{plain}");
 }
 
 #[test]

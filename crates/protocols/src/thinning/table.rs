@@ -235,8 +235,8 @@ impl Table {
     #[inline(always)]
     pub fn prefetch(&self, key: Key) {
         let home = self.slots().as_ptr().wrapping_add(self.home(key));
-        prefetch(home);
-        prefetch(home.wrapping_add(3));
+        // A search for a new key passes several lines of a segment that is nearly full.
+        [0, 4, 8].into_iter().for_each(|slot| prefetch(home.wrapping_add(slot)));
     }
 
     /// Says no for most keys that are not watched, without waiting for their slots.

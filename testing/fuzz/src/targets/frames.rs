@@ -2,7 +2,8 @@
 //!
 //! Each part of the input is a link type, the bytes cut off the frame, a pause, and the frame.
 
-use seine_capture::{Frame, Source, Zones};
+use seine_capture::{Frame, Headers, Source, Zones};
+use seine_model::Packet;
 
 use crate::pipeline::Pipeline;
 use crate::{parts, traffic};
@@ -13,6 +14,7 @@ const ENCAPS: &str = "none vlan qinq mpls pppoe ipip gre erspan vxlan geneve gtp
 pub fn run(input: &[u8]) -> bool {
     let (mut source, mut pipeline) = (Source::new(Zones::Both), Pipeline::new());
     let (mut time, mut has_packet) = (traffic::START, false);
+    let mut headers = Headers::new();
     for part in parts::split(input) {
         let &[high, low, cut, pause, ref data @ ..] = part else { continue };
         time += 1 << (pause % 42);
@@ -20,6 +22,10 @@ pub fn run(input: &[u8]) -> bool {
             (u16::from_be_bytes([high, low]), data.len() as u32 + u32::from(cut));
         let frame = Frame { time, link, data, wire_len, next_time: None };
         let (stamp, packet) = source.accept(&frame, time);
+        headers.decode(&[frame], Zones::Both);
+        if headers.plain.has(0) {
+            assert_eq!(Some(Packet { stamp, ..headers.packet(0, &frame) }), packet);
+        }
         has_packet |= packet.is_some();
         pipeline.push(stamp, packet.as_ref());
     }
