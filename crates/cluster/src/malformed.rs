@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seine_model::{Moment, Order, Role, Stamp, Time};
+use seine_model::{Role, Stamp, Time};
 use seine_replica::MemoryDisk;
 use seine_rules::RuleSet;
 use serde::Serialize;
@@ -20,11 +20,11 @@ use crate::message::alert_log::{self, Append, Offer, Taken};
 use crate::message::control::{Claim, Request};
 use crate::message::ledger::Batch;
 use crate::message::map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Session, Shape, View};
-use crate::message::store::{Report, Span, write_update};
 use crate::message::tuning::{Tuning, ms};
 use crate::message::watch::{News, Watch, Watcher};
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb, pack};
-use crate::message::{control, journal, store};
+use crate::message::{control, journal};
+use crate::store::tests::report_both;
 use crate::store::{Central, Partition};
 
 fn charter() -> Charter {
@@ -201,39 +201,6 @@ fn a_journal_refuses_a_batch_that_workers_could_not_get_past() {
     assert!(!takes(Batch { accepted: u64::MAX, ..sound() }, &slice()));
 }
 
-/// One input's span, with an update at each of these times.
-fn report<M: StateMachine<Command = store::Command>>(
-    store: &mut M,
-    (input, from, to): (u16, Time, Time),
-    rules: Option<RuleSet>,
-    times: &[Time],
-) -> bool {
-    let mut bulk = Vec::new();
-    for &time in times {
-        let moment = Moment { time, cause: Stamp { time, source: 0, tie: 0 } };
-        write_update(&mut bulk, from, Order { moment, step: 0 }, &[1]);
-    }
-    let (inputs, rules) = (vec![(input, bulk.len() as u32)], rules.map(|r| (from, r.into())));
-    let span = Span { from, to, inputs, tallies: Vec::new(), rules: rules.into_iter().collect() };
-    let report = store::Command::Report(Report { spans: vec![span] });
-    let is_taken = store.apply(1, report, bulk.into()).is_ok();
-    assert!((0..100).any(|_| !store.work()), "the work never ends");
-    is_taken
-}
-
-#[test]
-fn a_partition_refuses_a_span_that_would_stop_it_and_takes_the_next() {
-    let (mut partition, rules) = (Partition::new(0, &charter().shape), charter().rules);
-    let broken = RuleSet { files: vec![("a".into(), "rule {".into())], ..RuleSet::default() };
-    let before = partition.snapshot();
-    assert!(!report(&mut partition, (0, 0, 10), None, &[]));
-    assert!(!report(&mut partition, (0, 0, 10), Some(broken), &[]));
-    assert!(!report(&mut partition, (0, 0, 10), Some(rules.clone()), &[5, 10]));
-    assert!(!report(&mut partition, (2, 0, 10), Some(rules.clone()), &[]));
-    assert_eq!(partition.snapshot(), before);
-    assert!(report(&mut partition, (0, 0, 10), Some(rules), &[5, 9]));
-}
-
 /// Changes each byte of a machine's snapshot in turn, and has every copy that loads go on.
 fn survives_damage<M: StateMachine>(new: impl Fn() -> M, go_on: impl Fn(&mut M, u64)) {
     let (mut machine, mut rng) = (new(), fastrand::Rng::with_seed(1));
@@ -253,13 +220,6 @@ fn survives_damage<M: StateMachine>(new: impl Fn() -> M, go_on: impl Fn(&mut M, 
         }
     }
     assert!(refused > 0);
-}
-
-fn report_both<M: StateMachine<Command = store::Command>>(store: &mut M, round: u64) {
-    let at = 20 * round;
-    report(store, (0, at, at + 20), (round == 0).then(|| charter().rules), &[at + 3, at + 15]);
-    report(store, (1, at.saturating_sub(10), at + 10), None, &[at + 4]);
-    store.apply(2, store::Command::Forwarded(at), Bytes::new()).unwrap();
 }
 
 #[test]

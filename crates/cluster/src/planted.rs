@@ -26,7 +26,7 @@ pub enum Bug {
     AlwaysBlind,
     /// An overloaded source takes all its frames.
     NeverShed,
-    /// A follower that has only logged goes on as if it had applied.
+    /// A store's new leader does not replay the reports since its images.
     SkipBacklog,
     /// A worker node saves checkpoints whose output is not yet committed.
     CheckpointEarly,

@@ -31,9 +31,6 @@ pub struct Config {
     pub slow_sync: Duration,
     /// The backlog that a member's user gets through in about the time of an election.
     pub quick_bytes: u64,
-    /// Planted bug: a follower that only logs takes what it has logged for applied.
-    #[cfg(feature = "planted-bugs")]
-    pub skip_backlog: bool,
     /// Planted bug: acknowledge entries before they are synced.
     #[cfg(feature = "planted-bugs")]
     pub acknowledge_before_sync: bool,
@@ -56,8 +53,6 @@ impl Config {
             segment_bytes: 32 << 20,
             slow_sync: Duration::from_millis(250),
             quick_bytes: 16 << 20,
-            #[cfg(feature = "planted-bugs")]
-            skip_backlog: false,
             #[cfg(feature = "planted-bugs")]
             acknowledge_before_sync: false,
             #[cfg(feature = "planted-bugs")]

@@ -38,17 +38,13 @@ fn replay_after_elections(after_ms: u64, after_bytes: u64) -> (Duration, u64) {
 }
 
 #[test]
-fn a_store_changes_leader_for_a_large_snapshot_but_not_for_a_small_one() {
-    assert_eq!((store_changes_leader(200), store_changes_leader(1 << 20)), (true, false));
-}
-
-fn store_changes_leader(piece_bytes: u64) -> bool {
+fn a_store_logs_large_images_with_no_change_of_leader() {
     let (mut scenario, rng) = Scenario::long_and_calm(|scenario| scenario.trace.rate > 200);
     let tuning = &mut scenario.charter.shape.tuning;
-    (tuning.transfer_piece_bytes, tuning.snapshot_after_bytes) = (piece_bytes, 1_000);
+    (tuning.transfer_piece_bytes, tuning.snapshot_after_bytes) = (200, 1_000);
     let mut run = Run::new(Site::new(scenario, rng));
     run.wait_until(WARM_UP + Duration::from_secs(5), |_| None).unwrap();
     let first = run.leader_of("partition-0");
     let another_leads = |run: &Run| (run.leader_of("partition-0") != first).then_some(());
-    run.wait_until(WARM_UP + Duration::from_secs(20), another_leads).unwrap()
+    assert!(!run.wait_until(WARM_UP + Duration::from_secs(20), another_leads).unwrap());
 }

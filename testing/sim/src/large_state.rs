@@ -1,4 +1,4 @@
-//! One keeper takes seconds to make or load a snapshot. The others must never wait for that.
+//! One keeper takes seconds for each job of a takeover. The others must never wait for that.
 
 use std::time::Duration;
 

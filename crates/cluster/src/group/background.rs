@@ -1,45 +1,40 @@
-//! A follower makes and loads large snapshots on another thread, and goes on logging meanwhile. So
-//! the group commits even if it needs this member for its quorum.
+//! Long jobs run on other threads, so that a replica goes on logging meanwhile.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
-
-use bytes::Bytes;
 
 use crate::group::state_machine::Rejection;
 use crate::message::tuning::ms;
 
-pub(super) const POLL_EVERY: Duration = ms(10);
+pub(crate) const POLL_EVERY: Duration = ms(5);
 
 /// Starts a job, and does not wait for it.
 pub type Background = Box<dyn Fn(Box<dyn FnOnce() + Send>) + Send>;
 
-/// The snapshot that was made, if that was the job.
-type Outcome = Result<Option<Bytes>, Rejection>;
+/// A job's result to come. A job whose loan is dropped before its turn is not run.
+pub(crate) struct Loan<T> {
+    result: Receiver<T>,
+    _is_wanted: Arc<()>,
+}
 
-/// A state machine that is away on a job.
-pub(super) struct Loan<M>(Receiver<(M, Outcome)>);
-
-impl<M: Send + 'static> Loan<M> {
-    pub fn start(
-        background: &Background,
-        mut machine: M,
-        job: impl FnOnce(&mut M) -> Outcome + Send + 'static,
-    ) -> Self {
-        let (sender, receiver) = mpsc::channel();
+impl<T: Send + 'static> Loan<T> {
+    pub fn start(background: &Background, job: impl FnOnce() -> T + Send + 'static) -> Self {
+        let ((sender, result), _is_wanted) = (mpsc::channel(), Arc::new(()));
+        let loan = Arc::downgrade(&_is_wanted);
         background(Box::new(move || {
-            let outcome = job(&mut machine);
-            // A replica that has stopped needs it no more.
-            let _ = sender.send((machine, outcome));
+            if loan.strong_count() > 0 {
+                let _ = sender.send(job());
+            }
         }));
-        Self(receiver)
+        Self { result, _is_wanted }
     }
 
-    pub fn poll(&self) -> Result<Option<(M, Option<Bytes>)>, Rejection> {
-        match self.0.try_recv() {
-            Ok((machine, outcome)) => Ok(Some((machine, outcome?))),
+    pub fn poll(&self) -> Result<Option<T>, Rejection> {
+        match self.result.try_recv() {
+            Ok(result) => Ok(Some(result)),
             Err(TryRecvError::Empty) => Ok(None),
-            Err(TryRecvError::Disconnected) => Err(Rejection("no thread for a snapshot".into())),
+            Err(TryRecvError::Disconnected) => Err(Rejection("no thread for a job".into())),
         }
     }
 }

@@ -1,16 +1,14 @@
 //! One keeper's replica of one group: the glue between Raft and a [`StateMachine`].
 
-mod background;
+pub(crate) mod background;
 mod group_commit;
 mod open;
 mod requests;
-mod snapshots;
 pub(crate) mod state_machine;
 mod term;
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use seine_model::GOLDEN_RATIO;
@@ -18,7 +16,6 @@ use seine_replica::{Config, Disk, Replica};
 
 pub use self::background::Background;
 use self::open::Open;
-use self::snapshots::{QUICK_PIECES, SnapshotTimer};
 use crate::actor::vitals::Vitals;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::group::state_machine::{Rejection, StateMachine};
@@ -28,6 +25,8 @@ use crate::message::memory::MemoryLimit;
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Path, Port, Verb};
 
+/// A store builds its state from so many transfer pieces of log in less time than an election takes.
+pub(crate) const QUICK_PIECES: u64 = 16;
 const REOPEN_AFTER: Duration = ms(1_000);
 /// Longer than a round, so that heartbeats go along with its frames.
 const HEARTBEAT_EVERY: Duration = ms(260);
@@ -52,10 +51,6 @@ pub(crate) struct ReplicaEnv {
 }
 
 impl ReplicaEnv {
-    fn piece_bytes(&self) -> u64 {
-        self.view.map.shape.tuning.transfer_piece_bytes
-    }
-
     /// A stopped replica takes no answers, so it tells all of control's members, and one leads.
     fn report_stop(&self, error: String, out: &mut dyn Outbox) {
         let (group, keeper) = (self.group, self.keeper);
@@ -77,19 +72,17 @@ impl ReplicaEnv {
     }
 }
 
-type NewMachine<M> = Arc<dyn Fn(&View) -> M + Send + Sync>;
-
 pub(crate) struct Group<M: StateMachine> {
     env: ReplicaEnv,
-    new_machine: NewMachine<M>,
+    new_machine: Box<dyn Fn(&View) -> M + Send>,
     /// `None` after a disk error, until `reopen_at`.
     open: Option<Open<M>>,
     reopen_at: Duration,
 }
 
 impl<M: StateMachine> Group<M> {
-    pub fn new(env: ReplicaEnv, new_machine: impl Fn(&View) -> M + Send + Sync + 'static) -> Self {
-        Self { env, new_machine: Arc::new(new_machine), open: None, reopen_at: Duration::ZERO }
+    pub fn new(env: ReplicaEnv, new_machine: impl Fn(&View) -> M + Send + 'static) -> Self {
+        Self { env, new_machine: Box::new(new_machine), open: None, reopen_at: Duration::ZERO }
     }
 
     fn reopen(&mut self, now: Now) -> Result<Open<M>, Rejection> {
@@ -108,7 +101,6 @@ impl<M: StateMachine> Group<M> {
         config.quick_bytes = QUICK_PIECES * tuning.transfer_piece_bytes;
         #[cfg(feature = "planted-bugs")]
         {
-            config.skip_backlog = crate::planted::Bug::SkipBacklog.is_planted();
             config.acknowledge_before_sync =
                 crate::planted::Bug::AcknowledgeBeforeSync.is_planted();
             config.skip_rejoin = crate::planted::Bug::VoteFromOldDisk.is_planted();
@@ -116,12 +108,11 @@ impl<M: StateMachine> Group<M> {
         let mut open = Open {
             replica: Replica::open(config, (env.disk)()?, now.uptime)?,
             machine: (self.new_machine)(&env.view),
-            new_machine: self.new_machine.clone(),
-            loan: None,
             applied: 0,
             term: None,
             snapshots: VecDeque::new(),
-            snapshot_timer: SnapshotTimer::default(),
+            snapshot_bytes: 0,
+            log_bytes: 0,
             presumed_until: None,
         };
         open.observe(env);

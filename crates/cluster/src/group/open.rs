@@ -6,10 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use seine_replica::{Committed, Replica};
 
-use super::background::{Loan, POLL_EVERY};
-use super::snapshots::SnapshotTimer;
 use super::term::Term;
-use super::{NewMachine, ReplicaEnv, is_near};
+use super::{ReplicaEnv, is_near};
 use crate::actor::{Now, Outbox, Peer};
 use crate::group::state_machine::{LeaderTag, Rejection, StateMachine};
 use crate::message::control::{Note, Query};
@@ -19,18 +17,19 @@ use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port, Response};
 
 const HEALTH_EVERY: Duration = ms(1_000);
+/// What an entry costs in the log beyond its bytes.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
 pub(super) struct Open<M: StateMachine> {
     pub replica: Replica,
-    /// An empty one while the real one is on loan.
     pub machine: M,
-    pub new_machine: NewMachine<M>,
-    pub loan: Option<Loan<M>>,
     pub applied: u64,
     pub term: Option<Term<M>>,
     /// Snapshots that wait until the machine no longer reads the entries they would replace.
     pub snapshots: VecDeque<(u64, Bytes)>,
-    pub snapshot_timer: SnapshotTimer,
+    /// The size of the last snapshot, and of the log since.
+    pub snapshot_bytes: u64,
+    pub log_bytes: u64,
     pub presumed_until: Option<Duration>,
 }
 
@@ -71,87 +70,23 @@ impl<M: StateMachine> Open<M> {
         })?;
         // Before applying: once deposed, an index may hold another leader's entry.
         self.follow_leadership(env, now, out);
-        self.take_back(env)?;
-        let has_work = self.apply_some(env, out)?;
-        self.follow_leadership(env, now, out);
-        let leader_due = self.lead(env, now, out);
-        self.compact(env)?;
-        if M::IS_COSTLY {
-            self.replica.want_standbys(self.snapshot_timer.standbys(env));
-        }
-        Ok(match self.loan {
-            Some(_) => self.replica.deadline().min(now.uptime + POLL_EVERY),
-            None if has_work => now.uptime,
-            None => self.replica.deadline().min(leader_due),
-        })
-    }
-
-    /// Returns whether more may be left. A costly machine gets one piece, so that a long replay
-    /// holds up no vote or commit.
-    fn apply_some(&mut self, env: &ReplicaEnv, out: &mut dyn Outbox) -> Result<bool, Rejection> {
-        let mut bytes = 0;
-        while self.loan.is_none() {
-            if self.machine.work() || M::IS_COSTLY && bytes >= env.piece_bytes() {
-                return Ok(true);
-            }
-            match self.replica.poll_committed()? {
-                Some(Committed::Snapshot { index, data }) => self.restore(env, index, data)?,
-                Some(Committed::Entry { index, data }) => {
-                    bytes += data.len() as u64;
-                    self.apply(index, data, out)?;
-                }
-                None if self.replica.has_snapshot_waiting() && self.applied > 0 => {
-                    let obsolete = self.replace_machine(env);
-                    (env.background)(Box::new(|| drop(obsolete)));
-                    (self.applied, self.snapshot_timer) = Default::default();
-                }
-                None => break,
+        while let Some(committed) = self.replica.poll_committed()? {
+            match committed {
+                Committed::Snapshot { index, data } => self.restore(index, data)?,
+                Committed::Entry { index, data } => self.apply(index, data, out)?,
             }
             self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
         }
-        Ok(false)
-    }
-
-    fn replace_machine(&mut self, env: &ReplicaEnv) -> M {
-        std::mem::replace(&mut self.machine, (self.new_machine)(&env.view))
-    }
-
-    /// Runs a job on a snapshot of about this size: at once if that is small or this replica leads.
-    fn run_job(
-        &mut self,
-        env: &ReplicaEnv,
-        bytes: u64,
-        job: impl FnOnce(&mut M) -> Result<Option<Bytes>, Rejection> + Send + 'static,
-    ) -> Result<(), Rejection> {
-        if bytes < env.piece_bytes() || self.term.is_some() {
-            let made = job(&mut self.machine)?;
-            self.keep(made);
-        } else {
-            self.loan = Some(Loan::start(&env.background, self.replace_machine(env), job));
-            self.replica.set_busy(bytes);
-        }
-        Ok(())
-    }
-
-    fn take_back(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
-        if let Some((machine, made)) = self.loan.as_ref().map_or(Ok(None), Loan::poll)? {
-            (self.machine, self.loan) = (machine, None);
-            self.machine.observe(&env.view);
-            self.replica.set_busy(0);
-            self.keep(made);
-        }
-        Ok(())
-    }
-
-    fn keep(&mut self, made: Option<Bytes>) {
-        if let Some(snapshot) = made {
-            self.snapshot_timer = SnapshotTimer::after(&snapshot);
-            self.snapshots.push_back((self.applied, snapshot));
-        }
+        self.follow_leadership(env, now, out);
+        let more_in = self.machine.work(&mut self.replica, &env.background)?;
+        let leader_due = self.lead(env, now, out);
+        self.compact(env)?;
+        let work_due = more_in.map_or(Duration::MAX, |wait| now.uptime + wait);
+        Ok(self.replica.deadline().min(leader_due).min(work_due))
     }
 
     fn follow_leadership(&mut self, env: &ReplicaEnv, now: Now, out: &mut dyn Outbox) {
-        let leading = self.replica.leading().filter(|_| self.loan.is_none());
+        let leading = self.replica.leading();
         if leading == self.term.as_ref().map(|term| term.number) {
             return;
         }
@@ -168,16 +103,15 @@ impl<M: StateMachine> Open<M> {
         }
     }
 
-    fn restore(&mut self, env: &ReplicaEnv, index: u64, data: Bytes) -> Result<(), Rejection> {
-        self.applied = index;
+    fn restore(&mut self, index: u64, data: Bytes) -> Result<(), Rejection> {
+        (self.applied, self.snapshot_bytes, self.log_bytes) = (index, data.len() as u64, 0);
         self.snapshots.clear();
-        self.snapshot_timer = SnapshotTimer::after(&data);
-        self.run_job(env, data.len() as u64, |machine| machine.restore(data).map(|()| None))
+        self.machine.restore(data)
     }
 
     fn apply(&mut self, index: u64, data: Bytes, out: &mut dyn Outbox) -> Result<(), Rejection> {
         self.applied = index;
-        self.snapshot_timer.count_entry(&data);
+        self.log_bytes += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
         // The leader unpacked this before proposing it, so only a newer format fails here, and to
         // skip that would split the replicas.
         let (command, bulk) = stored::load(&data)?;
@@ -216,13 +150,14 @@ impl<M: StateMachine> Open<M> {
     }
 
     fn compact(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
-        self.snapshot_timer.hinted_bytes = self.machine.snapshot_bytes_hint();
-        if self.loan.is_none() && self.snapshot_timer.is_time(env, M::IS_COSTLY, &mut self.replica)
-        {
-            let bytes = self.snapshot_timer.expected_bytes();
-            self.run_job(env, bytes, |machine| Ok(Some(machine.snapshot())))?;
+        // A snapshot must cost less than the log that it replaces.
+        let least_bytes = env.view.map.shape.tuning.snapshot_after_bytes.max(1);
+        if self.log_bytes >= least_bytes.max(2 * self.snapshot_bytes) {
+            let snapshot = self.machine.snapshot();
+            (self.snapshot_bytes, self.log_bytes) = (snapshot.len() as u64, 0);
+            self.snapshots.push_back((self.applied, snapshot));
         }
-        if self.snapshots.is_empty() || self.loan.is_some() {
+        if self.snapshots.is_empty() {
             return Ok(());
         }
         let needed = self.machine.oldest_needed().unwrap_or(u64::MAX);

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::actor::calls::Calls;
 use crate::actor::{Now, Outbox, Peer};
-use crate::group::is_near;
+use crate::group::{Background, is_near};
 use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, View};
 use crate::message::stored::{self, Stored};
@@ -26,9 +26,6 @@ pub(crate) trait StateMachine: Send + 'static {
 
     /// Whether commands come from many callers at once.
     const GROUP_COMMIT: bool = false;
-
-    /// Whether applying costs far more than logging. Followers then apply only if they must.
-    const IS_COSTLY: bool = false;
 
     /// Whether bytes may follow a command. They are stored with it.
     const TAKES_BULK: bool = true;
@@ -55,10 +52,10 @@ pub(crate) trait StateMachine: Send + 'static {
         bulk: Bytes,
     ) -> Result<Bytes, Rejection>;
 
-    /// Does a piece of the work that the last command left, so that a long job holds up no
-    /// heartbeat. No command is applied until it returns false.
-    fn work(&mut self) -> bool {
-        false
+    /// Does a piece of any work beside the log, so that a long job holds up no heartbeat. Returns how
+    /// soon there is more.
+    fn work(&mut self, _: &mut Replica, _: &Background) -> Result<Option<Duration>, Rejection> {
+        Ok(None)
     }
 
     fn query(
@@ -79,11 +76,6 @@ pub(crate) trait StateMachine: Send + 'static {
 
     /// The state, less whatever is read from the log by index.
     fn snapshot(&self) -> Bytes;
-
-    /// A rough size for the next snapshot, where it can differ much from the last.
-    fn snapshot_bytes_hint(&self) -> u64 {
-        0
-    }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection>;
 
@@ -178,7 +170,12 @@ pub(crate) struct Context<'a> {
 
 impl Context<'_> {
     pub fn propose(&mut self, command: &impl Serialize) {
-        *self.proposed = self.replica.propose(wire::pack(command)).unwrap_or(*self.proposed);
+        self.propose_packed(wire::pack(command));
+    }
+
+    /// False if the leader is handing over.
+    pub fn propose_packed(&mut self, entry: Bytes) -> bool {
+        self.replica.propose(entry).map(|index| *self.proposed = index).is_some()
     }
 
     pub fn answer(&mut self, caller: Caller, value: &impl Serialize, bulk: Vec<Bytes>) {

@@ -1,108 +1,104 @@
-//! The central partition: rule state that no one key can place, and the last word on alerts.
+//! The central partition: rule state that no one key can place, and the source of all alerts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use seine_model::{Alert, Role};
+use seine_model::{Alert, Order, Role, Time};
+use seine_rules::{Program, StateError};
 
-use super::Releaser;
-use super::merge::{Merge, tier};
-use crate::group::state_machine::{Caller, Context, LeaderTag, Notifier, Rejection, StateMachine};
+use super::catalog::Catalog;
+use super::cell::{Tier, upkeep};
+use super::engine::Engine;
+use super::{Central, Stage};
+use crate::group::state_machine::{Context, LeaderTag, Notifier};
 use crate::message::alert_log::{Offer, Query, Taken};
 use crate::message::control::{Note, Saved};
 use crate::message::map::{GroupId, Shape};
-use crate::message::store::Command;
 use crate::message::wire::pack;
 
 const OFFER_ALERTS: usize = 2_048;
 
-tier!(seine_rules::Central => Vec<Alert>);
+impl Tier for seine_rules::Central {
+    type Output = Alert;
+    type EarlierOutput = (u64, Vec<Alert>);
 
-pub(crate) struct Central {
-    merge: Merge<seine_rules::Central>,
-    /// Alerts that the log may not have yet.
-    held: Vec<Alert>,
-    /// How many were held before them. Only a leader's marks count from this, so replicas may differ.
+    upkeep!();
+
+    fn time_of(alert: &Alert) -> Time {
+        alert.time
+    }
+
+    fn convert((_first_number, alerts): Self::EarlierOutput) -> (Time, Vec<Alert>) {
+        (0, alerts)
+    }
+
+    fn apply(
+        &mut self,
+        updates: &[(Order, &[u8])],
+        out: &mut Vec<Alert>,
+    ) -> Result<(), StateError> {
+        self.apply(updates, out)
+    }
+
+    fn divide(self, _: Arc<Program>, _: u64) -> Vec<Self> {
+        vec![self]
+    }
+}
+
+pub(crate) struct ToAlertLog;
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// How many alerts this leader has dropped from those held. Its marks count from there.
     dropped: u64,
+    /// What the inputs had reached when it began. Up to there, it may offer what was saved before.
+    began_at: Option<Time>,
+    notifier: Notifier,
 }
 
 impl Central {
     pub fn new(shape: &Shape) -> Self {
-        Self { merge: Merge::new(shape.partitions, &shape.tuning), held: Vec::new(), dropped: 0 }
+        Self::with(ToAlertLog, shape.partitions, shape)
     }
 }
 
-impl StateMachine for Central {
-    type Command = Command;
-    type Query = ();
-    type Leader = (Releaser, Notifier);
+impl Stage for ToAlertLog {
+    type Tier = seine_rules::Central;
+    type Progress = Progress;
 
-    const GROUP_COMMIT: bool = true;
-    const IS_COSTLY: bool = true;
+    const CELLS: usize = 1;
+    const REPORTER: Role = Role::Keeper;
 
-    fn permits_command(role: Role, command: &Command) -> bool {
-        command.is_report_from(role, Role::Keeper)
-    }
-
-    fn permits_query(_: Role, (): &()) -> bool {
-        false
-    }
-
-    fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
-        match command {
-            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
-            Command::Forwarded(until) => {
-                let done = self.held.partition_point(|alert| alert.time < until);
-                self.held.drain(..done);
-                self.dropped += done as u64;
-                self.merge.forget_rules_before(self.merge.applied());
-                Ok(pack(&()))
-            }
-        }
-    }
-
-    fn work(&mut self) -> bool {
-        self.merge.work(&mut self.held)
-    }
-
-    fn query(
-        &mut self,
-        _: &mut Self::Leader,
-        _: &mut Context,
-        _: Caller,
-        (): (),
-    ) -> Result<(), Rejection> {
-        Ok(())
-    }
-
-    fn lead(&mut self, (releaser, notifier): &mut Self::Leader, context: &mut Context) -> Duration {
-        let taken: Option<Taken> = context.forwarded();
-        let saved = taken.map_or(0, |taken| taken.mark.saturating_sub(self.dropped) as usize);
-        let (saved, unsaved) = self.held.split_at(saved.min(self.held.len()));
+    fn forward(
+        &self,
+        progress: &mut Progress,
+        catalog: &Catalog,
+        engine: &mut Engine<Self::Tier>,
+        context: &mut Context,
+    ) -> Duration {
+        let answer: Option<Taken> = context.forwarded();
+        let saved = answer.map_or(0, |taken| taken.mark.saturating_sub(progress.dropped) as usize);
+        let saved = saved.min(engine.held.len());
+        let unsaved = &engine.held[saved..];
         // A new leader makes an offer even with no alerts, to learn the log's length.
-        if (taken.is_none() || !unsaved.is_empty()) && !context.is_running(LeaderTag::Forward) {
+        if (answer.is_none() || !unsaved.is_empty()) && !context.is_running(LeaderTag::Forward) {
             let alerts = Vec::from_iter(unsaved.iter().take(OFFER_ALERTS).cloned());
-            let mark = self.dropped + (saved.len() + alerts.len()) as u64;
-            let offer = pack(&Query::Offer(Offer { mark, alerts }));
-            context.calls.query(GroupId::AlertLog, offer, LeaderTag::Forward);
+            let offer = Offer { mark: progress.dropped + (saved + alerts.len()) as u64, alerts };
+            context.calls.query(GroupId::AlertLog, pack(&Query::Offer(offer)), LeaderTag::Forward);
         }
-        let Some(Taken { len: alerts, .. }) = taken else { return Duration::MAX };
-        let until = unsaved.first().map_or(self.merge.applied(), |alert| alert.time);
-        releaser.release(context, saved.partition_point(|alert| alert.time < until), until);
-        let (tally, partition_bytes) = (self.merge.tally(), self.merge.store_bytes_by_input());
-        notifier.tell(context, Note::Saved(Saved { until, alerts, tally, partition_bytes }))
-    }
-
-    fn snapshot(&self) -> Bytes {
-        self.merge.snapshot(&(self.dropped, &self.held))
-    }
-
-    fn snapshot_bytes_hint(&self) -> u64 {
-        self.merge.snapshot_bytes_hint()
-    }
-
-    fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
-        (self.dropped, self.held) = self.merge.restore(&snapshot)?;
-        Ok(())
+        let until = unsaved.first().map_or(engine.applied(), |alert| alert.time);
+        engine.held_from = engine.held_from.max(until);
+        // Moving the rest up then costs no more than was saved.
+        if saved >= unsaved.len() {
+            engine.held.drain(..saved);
+            progress.dropped += saved as u64;
+        }
+        let is_news = until >= *progress.began_at.get_or_insert(catalog.reached());
+        let Some(Taken { len: alerts, .. }) = answer.filter(|_| is_news) else {
+            return Duration::MAX;
+        };
+        let partition_bytes = catalog.inputs.tallies.iter().map(|it| it.store_bytes).collect();
+        let saved = Saved { until, alerts, tally: engine.tally(catalog), partition_bytes };
+        progress.notifier.tell(context, Note::Saved(saved))
     }
 }

@@ -1,150 +1,118 @@
 //! A keyed partition: the rule state of its share of the keys.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use seine_model::{Order, Role, Time};
-use seine_rules::{Keyed, Updates};
-use serde::{Deserialize, Serialize};
+use seine_rules::{Keyed, Program, StateError, Updates};
 
-use super::Releaser;
-use super::merge::{Merge, tier};
-use crate::group::state_machine::{Caller, Context, LeaderTag, Rejection, StateMachine};
+use super::catalog::Catalog;
+use super::cell::{Tier, upkeep};
+use super::earlier::Unforwarded;
+use super::engine::Engine;
+use super::{Partition, Stage};
+use crate::group::state_machine::{Context, LeaderTag};
 use crate::message::map::{GroupId, Shape};
-use crate::message::store::{Command, Report, Span, write_update};
-use crate::message::stored::stored;
-use crate::message::wire::{WireError, pack};
+use crate::message::store::{CELLS, Command, Report, Span, write_update};
+use crate::message::wire::pack;
 
 /// A report to the central partition ends at the first new time past this size.
 const FORWARD_BYTES: usize = 8 << 20;
 
-/// Output that the central partition may not have yet.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Unforwarded {
-    /// It has all before this.
-    from: Time,
-    updates: VecDeque<(Order, Vec<u8>)>,
-}
+struct Held<'a>(&'a mut Vec<(Order, Vec<u8>)>);
 
-stored!(Unforwarded => Unforwarded);
-
-impl Updates for Unforwarded {
+impl Updates for Held<'_> {
     fn push(&mut self, _route: u64, order: Order, update: &[u8]) {
-        self.updates.push_back((order, update.to_vec()));
+        self.0.push((order, update.to_vec()));
     }
 }
 
-tier!(Keyed => Unforwarded);
+impl Tier for Keyed {
+    type Output = (Order, Vec<u8>);
+    type EarlierOutput = Unforwarded;
 
-pub(crate) struct Partition {
+    upkeep!();
+
+    fn time_of((order, _): &Self::Output) -> Time {
+        order.moment.time
+    }
+
+    fn convert(earlier: Unforwarded) -> (Time, Vec<Self::Output>) {
+        (earlier.from, earlier.updates)
+    }
+
+    fn apply(
+        &mut self,
+        updates: &[(Order, &[u8])],
+        out: &mut Vec<Self::Output>,
+    ) -> Result<(), StateError> {
+        self.apply(updates, &mut Held(out))
+    }
+
+    /// Each gets all keys, and those that it is never sent expire.
+    fn divide(self, program: Arc<Program>, secret: u64) -> Vec<Self> {
+        let mut saved = Vec::new();
+        self.save(&mut saved);
+        let copy = |_| <Self as Tier>::load(program.clone(), secret, &saved);
+        (0..CELLS).map(copy).collect::<Result<_, _>>().expect("it loads what it saves")
+    }
+}
+
+pub(crate) struct ToCentral {
     number: u16,
-    merge: Merge<Keyed>,
-    held: Unforwarded,
 }
 
 impl Partition {
     pub fn new(number: u16, shape: &Shape) -> Self {
-        Self {
-            number,
-            merge: Merge::new(shape.shards, &shape.tuning),
-            held: Unforwarded::default(),
-        }
+        Self::with(ToCentral { number }, shape.shards, shape)
     }
+}
 
-    fn report_from(&self, from: Time) -> Vec<Bytes> {
-        let (mut to, mut updates, mut last) = (self.merge.applied(), Vec::new(), from);
-        let first = self.held.updates.partition_point(|(order, _)| order.moment.time < from);
-        for (order, update) in self.held.updates.range(first..) {
-            if updates.len() > FORWARD_BYTES && order.moment.time > last {
-                to = order.moment.time;
+impl ToCentral {
+    pub(super) fn report(&self, catalog: &Catalog, engine: &mut Engine<Keyed>) -> Vec<Bytes> {
+        let (from, mut to) = (engine.held_from, engine.applied());
+        let (mut updates, mut last) = (Vec::new(), from);
+        engine.held.sort_by_key(|(order, _)| *order);
+        for (order, update) in &engine.held {
+            let time = order.moment.time;
+            if time >= to || updates.len() > FORWARD_BYTES && time > last {
+                to = to.min(time);
                 break;
             }
-            last = order.moment.time;
-            write_update(&mut updates, from, *order, update);
+            last = time;
+            write_update(&mut updates, from, (0, *order, update));
         }
-        let rules = self.merge.schedule().range(from..to).filter(|_| self.number == 0);
+        let rules = catalog.inputs.schedule.range(from..to).filter(|_| self.number == 0);
         let span = Span {
             from,
             to,
             inputs: vec![(self.number, updates.len() as u32)],
-            tallies: vec![(self.number, self.merge.tally())],
+            tallies: vec![(self.number, engine.tally(catalog))],
             rules: rules.map(|(from, rules)| (*from, rules.clone())).collect(),
         };
-        vec![pack(&Command::Report(Report { spans: vec![span] })), updates.into()]
+        vec![pack(&Command::Report(Report::new(vec![span]))), updates.into()]
     }
 }
 
-impl StateMachine for Partition {
-    type Command = Command;
-    type Query = ();
-    type Leader = Releaser;
+impl Stage for ToCentral {
+    type Tier = Keyed;
+    type Progress = ();
 
-    const GROUP_COMMIT: bool = true;
-    const IS_COSTLY: bool = true;
+    const CELLS: usize = CELLS;
+    const REPORTER: Role = Role::Worker;
 
-    fn permits_command(role: Role, command: &Command) -> bool {
-        command.is_report_from(role, Role::Worker)
-    }
-
-    fn permits_query(_: Role, (): &()) -> bool {
-        false
-    }
-
-    fn apply(&mut self, _: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
-        match command {
-            Command::Report(report) => Ok(pack(&self.merge.take(report, bulk)?)),
-            Command::Forwarded(until) => {
-                let held = &mut self.held;
-                // The central partition may have heard from a leader that was further on.
-                held.from = held.from.max(until.min(self.merge.applied()));
-                let done = held.updates.partition_point(|(order, _)| order.moment.time < held.from);
-                held.updates.drain(..done);
-                self.merge.forget_rules_before(held.from);
-                Ok(pack(&()))
-            }
+    fn forward(
+        &self,
+        (): &mut (),
+        catalog: &Catalog,
+        engine: &mut Engine<Keyed>,
+        context: &mut Context,
+    ) -> Duration {
+        engine.release(context.forwarded().unwrap_or(0));
+        if engine.held_from < engine.applied() && !context.is_running(LeaderTag::Forward) {
+            context.forward(GroupId::Central, self.report(catalog, engine));
         }
-    }
-
-    fn work(&mut self) -> bool {
-        self.merge.work(&mut self.held)
-    }
-
-    fn query(
-        &mut self,
-        _: &mut Releaser,
-        _: &mut Context,
-        _: Caller,
-        (): (),
-    ) -> Result<(), Rejection> {
-        Ok(())
-    }
-
-    fn lead(&mut self, releaser: &mut Releaser, context: &mut Context) -> Duration {
-        let until = context.forwarded().unwrap_or(0);
-        let from = self.held.from.max(until);
-        if from < self.merge.applied() && !context.is_running(LeaderTag::Forward) {
-            context.forward(GroupId::Central, self.report_from(from));
-        }
-        let forwarded = self.held.updates.partition_point(|(order, _)| order.moment.time < until);
-        releaser.release(context, forwarded, until);
         Duration::MAX
-    }
-
-    fn snapshot(&self) -> Bytes {
-        self.merge.snapshot(&self.held)
-    }
-
-    fn snapshot_bytes_hint(&self) -> u64 {
-        self.merge.snapshot_bytes_hint()
-    }
-
-    fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
-        let held: Unforwarded = self.merge.restore(&snapshot)?;
-        let mut moments = held.updates.iter().map(|(order, _)| order.moment);
-        let is_sound = moments.clone().map(|moment| moment.time).is_sorted()
-            && moments.all(|moment| moment.cause.time <= moment.time);
-        self.held = is_sound.then_some(held).ok_or(WireError::Malformed)?;
-        Ok(())
     }
 }

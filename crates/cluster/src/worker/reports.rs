@@ -40,7 +40,7 @@ impl Link {
             spans.push(span);
             body.push(updates);
         }
-        body.insert(0, pack(&Command::Report(Report { spans })));
+        body.insert(0, pack(&Command::Report(Report::new(spans))));
         (body, bytes)
     }
 }

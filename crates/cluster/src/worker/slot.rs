@@ -9,7 +9,7 @@ use seine_rules::Updates;
 use super::fetch_progress::Arrival;
 use crate::message::checkpoint::Piece;
 use crate::message::map::{Shape, ShardId};
-use crate::message::store::{Skipped, Tally, write_update};
+use crate::message::store::{Skipped, Tally, cell_of, write_update};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
 
@@ -45,7 +45,7 @@ impl Updates for Output {
             return tracing::error!(time, "leaving out an update that is out of order");
         }
         self.latest[partition] = time;
-        write_update(&mut self.partitions[partition], self.from, order, update);
+        write_update(&mut self.partitions[partition], self.from, (cell_of(route), order, update));
     }
 }
 

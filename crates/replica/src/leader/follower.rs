@@ -20,8 +20,6 @@ pub struct Follower {
     pub steady_since: Duration,
     pub sync_time: Duration,
     pub backlog_bytes: u64,
-    pub snapshot_index: u64,
-    pub only_logs: bool,
     pub sent_at: Duration,
     /// The index after the last probe, until there is a reason to probe there again.
     pub probed: Option<u64>,
@@ -60,12 +58,8 @@ impl Follower {
         let base = consensus.store().metadata().base().index;
         let mut next = progress.next.max(base + 1);
         let needs_snapshot = progress.next <= base;
-        let makes_none = self.only_logs && self.snapshot_index < base;
-        if (needs_snapshot || makes_none) && self.answers(config, now) {
-            // Entries must not queue behind a snapshot that is in no hurry.
-            let window_bytes =
-                if needs_snapshot { config.window_bytes } else { config.chunk_bytes };
-            self.send_blocks(id, config, window_bytes, consensus, now, send)?;
+        if needs_snapshot && self.answers(config, now) {
+            self.send_blocks(id, config, consensus, now, send)?;
         } else {
             self.snapshot = None;
         }
@@ -110,7 +104,6 @@ impl Follower {
         &mut self,
         id: MemberId,
         config: &Config,
-        window_bytes: usize,
         consensus: &mut Consensus,
         now: Duration,
         send: &mut dyn FnMut(MemberId, Body),
@@ -118,7 +111,7 @@ impl Follower {
         let Some(head) = consensus.store().snapshot_head().cloned() else { return Ok(()) };
         self.snapshot.take_if(|sending| sending.index != head.last.index);
         let sending = self.snapshot.get_or_insert_with(|| SnapshotSender::new(&head, now));
-        while let Some(number) = sending.next_block(now, config.election, window_bytes) {
+        while let Some(number) = sending.next_block(now, config.election, config.window_bytes) {
             let data = consensus.store_mut().snapshot_block(number)?;
             send(
                 id,

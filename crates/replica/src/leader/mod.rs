@@ -1,7 +1,6 @@
 //! A leader's duties for one term: replicate to the followers, change the membership, and know when to go.
 
 mod follower;
-mod standbys;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,8 +20,6 @@ const STEADY_ELECTIONS: u32 = 2;
 
 pub struct Leader {
     pub term: u64,
-    /// Its user is about to stand still.
-    pub steps_aside: bool,
     /// Its user has too much to load or apply before it can serve.
     pub is_behind: bool,
     /// Who is to take over, once it has applied its backlog.
@@ -53,7 +50,6 @@ impl Leader {
         let opening = consensus.last().index;
         let mut leader = Self {
             term: consensus.term(),
-            steps_aside: false,
             is_behind: false,
             heir: None,
             since: now,
@@ -99,7 +95,6 @@ impl Leader {
             follower.heard_at = Some(now);
             follower.sync_time = Duration::from_millis(fitness.sync_ms.into());
             follower.backlog_bytes = fitness.backlog_bytes;
-            follower.snapshot_index = fitness.snapshot_index;
         }
     }
 
@@ -155,6 +150,21 @@ impl Leader {
         answering.map(|(&id, _)| consensus.progress(id).next).min().unwrap_or(u64::MAX)
     }
 
+    fn lets_rest(&self, id: MemberId) -> bool {
+        !self.is_behind && self.heir != Some(id)
+    }
+
+    /// The followers that may leave their backlogs undone.
+    pub fn resting(&self) -> Vec<MemberId> {
+        self.followers.keys().copied().filter(|&id| self.lets_rest(id)).collect()
+    }
+
+    /// Whether a follower should be able to lead soon, and is not.
+    pub fn is_behind(&self, config: &Config, id: MemberId) -> bool {
+        let follower = self.followers.get(&id).filter(|_| !self.lets_rest(id));
+        follower.is_some_and(|follower| follower.backlog_bytes > config.quick_bytes)
+    }
+
     pub fn is_sending_snapshot(&self) -> bool {
         self.followers.values().any(|follower| follower.snapshot.is_some())
     }
@@ -203,7 +213,7 @@ impl Leader {
         // A starved machine holds up its group as a slow disk does.
         let own_sync = consensus.store().sync_time().max(self.lateness);
         let is_slow = own_sync > config.slow_sync;
-        let leaves = self.steps_aside || !wanted.is_empty() && !wanted.contains(&config.id);
+        let leaves = !wanted.is_empty() && !wanted.contains(&config.id);
         let is_better = |id: &MemberId| {
             let Some(follower) = self.followers.get(id) else { return false };
             let is_preferred =

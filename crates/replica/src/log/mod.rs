@@ -138,10 +138,6 @@ impl LogStore {
         self.files().map(|file| file.len).sum()
     }
 
-    pub fn bytes_between(&self, from: u64, through: u64) -> u64 {
-        self.wal.bytes_between(from, through)
-    }
-
     fn files(&self) -> impl Iterator<Item = &RecordFile> {
         self.wal.files().chain(self.snapshot.iter().map(|snapshot| &snapshot.file))
     }

@@ -144,19 +144,6 @@ impl Wal {
         Err(Error::NoEntry(first))
     }
 
-    /// The bytes on disk of the entries after `from`, up to `through`.
-    pub fn bytes_between(&self, from: u64, mut through: u64) -> u64 {
-        let mut bytes = 0;
-        for segment in self.segments.iter().rev() {
-            if through <= from {
-                break;
-            }
-            bytes += segment.bytes_through(through) - segment.bytes_through(from);
-            through = through.min(segment.previous.index);
-        }
-        bytes
-    }
-
     pub fn files(&self) -> impl Iterator<Item = &RecordFile> {
         self.segments.iter().map(|segment| &segment.file)
     }

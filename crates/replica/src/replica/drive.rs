@@ -41,7 +41,6 @@ impl Replica {
             if leader.has_quorum(&self.config, &self.consensus, self.now) {
                 leader.is_behind = is_behind;
                 leader.reconfigure(&self.config, &mut self.consensus, self.now, &self.wanted);
-                leader.choose_standbys(&self.config, self.now, &self.wanted, self.standbys);
             } else {
                 self.consensus.drop_leader();
                 self.track_role();
@@ -60,25 +59,20 @@ impl Replica {
         if let Some((to, index, blocks)) = self.snapshot_ack.take() {
             self.sender(send)(to, Body::SnapshotAck { index, blocks });
         }
-        self.offered = self.consensus.committed().index;
         Ok(())
     }
 
     fn sender<'a>(&'a self, send: Outbox<'a>) -> impl FnMut(MemberId, Body) + 'a {
-        with_header(&self.rounds, self.fitness(), self.loggers(), send)
+        with_header(&self.rounds, self.fitness(), self.resting(), send)
     }
 
     fn fitness(&self) -> Fitness {
         let store = self.consensus.store();
-        Fitness {
-            sync_ms: store.sync_time().as_millis() as u32,
-            backlog_bytes: self.backlog_bytes(),
-            snapshot_index: store.saving().unwrap_or(self.snapshot_index()),
-        }
+        Fitness { sync_ms: store.sync_time().as_millis() as u32, backlog_bytes: self.backlog_bytes }
     }
 
-    fn loggers(&self) -> Vec<MemberId> {
-        self.leader.as_ref().map_or(Vec::new(), Leader::loggers)
+    fn resting(&self) -> Vec<MemberId> {
+        self.leader.as_ref().map_or(Vec::new(), Leader::resting)
     }
 
     fn flush(&mut self) -> Result<(), Error> {
@@ -91,7 +85,7 @@ impl Replica {
     }
 
     fn replicate(&mut self, send: Outbox) -> Result<(), Error> {
-        let mut send = with_header(&self.rounds, self.fitness(), self.loggers(), send);
+        let mut send = with_header(&self.rounds, self.fitness(), self.resting(), send);
         let Some(leader) = &mut self.leader else { return Ok(()) };
         leader.replicate(&self.config, &mut self.consensus, self.now, &mut send)
     }
@@ -146,7 +140,7 @@ impl Replica {
     }
 
     fn save_snapshot(&mut self) -> Result<(), Error> {
-        let held = self.needs_no_snapshot_through();
+        let held = self.consensus.committed().index;
         self.receiving.take_if(|receiving| receiving.head.last.index <= held);
         if self.consensus.store().saving().is_none() {
             if let Some(whole) = self.receiving.take_if(|receiving| receiving.is_whole()) {
@@ -193,15 +187,15 @@ impl Replica {
 fn with_header<'a>(
     rounds: &'a Rounds,
     sender: Fitness,
-    loggers: Vec<MemberId>,
+    resting: Vec<MemberId>,
     send: Outbox<'a>,
 ) -> impl FnMut(MemberId, Body) + 'a {
     move |to, body| {
-        let only_log = loggers.contains(&to);
+        let may_rest = resting.contains(&to);
         let sealed_bytes = body.seal().map_or(0, |seal| seal.bytes());
         send(
             to,
-            Message { header: rounds.header(to), sender, only_log, body }.encode(),
+            Message { header: rounds.header(to), sender, may_rest, body }.encode(),
             sealed_bytes,
         )
     }

@@ -70,11 +70,8 @@ pub struct Replica {
     compaction: Option<Compaction>,
     /// The last index that `poll_committed` has handed out.
     applied: u64,
-    /// The commit index when the last `drive` ended.
-    offered: u64,
-    busy_bytes: u64,
-    standbys: usize,
-    logs_until: Duration,
+    backlog_bytes: u64,
+    rests_until: Duration,
     read_from: u64,
     /// The stored snapshot's data, until it is handed out.
     snapshot: Option<Bytes>,
@@ -113,10 +110,8 @@ impl Replica {
             snapshot_ack: None,
             compaction: None,
             applied: 0,
-            offered: 0,
-            busy_bytes: 0,
-            standbys: usize::MAX,
-            logs_until: Duration::ZERO,
+            backlog_bytes: 0,
+            rests_until: Duration::ZERO,
             read_from: 0,
             snapshot,
         };
@@ -163,21 +158,12 @@ impl Replica {
         };
         let asking = self.asked.filter(|_| self.needs_answers());
         let retry = asking.map(|(_, asked_at)| asked_at + self.config.heartbeat);
-        let lapse = self.only_logs().then_some(self.logs_until);
+        let lapse = (!self.may_lead_soon()).then_some(self.rests_until);
         timer.into_iter().chain(retry).chain(lapse).min().unwrap_or(self.now + IDLE)
     }
 
-    /// What is committed, in order. A snapshot replaces all that came before it. A follower that
-    /// only logs is handed nothing.
+    /// What is committed, in order. A snapshot replaces all that came before it.
     pub fn poll_committed(&mut self) -> Result<Option<Committed>, Error> {
-        if self.only_logs() {
-            #[cfg(feature = "planted-bugs")]
-            if self.config.skip_backlog && self.snapshot.is_none() {
-                self.applied = self.offered;
-            }
-            self.consensus.store_mut().shrink_cache(self.offered, u64::MAX);
-            return Ok(None);
-        }
         if let Some(data) = self.snapshot.take() {
             self.applied = self.snapshot_index();
             return Ok(Some(Committed::Snapshot { index: self.applied, data }));
@@ -275,14 +261,6 @@ impl Replica {
             wanted.iter().copied().filter(|&id| seen.insert(id)).take(MAX_MEMBERS).collect();
         self.has_input |= wanted != self.wanted;
         self.wanted = wanted;
-    }
-
-    /// While this is on, a leader hands over to a wanted member as soon as one is fit to lead.
-    pub fn step_aside(&mut self, steps_aside: bool) {
-        if let Some(leader) = &mut self.leader {
-            self.has_input |= steps_aside && !leader.steps_aside;
-            leader.steps_aside = steps_aside;
-        }
     }
 
     /// Rejoins without the answers of these members. It is an operator's last resort when they are

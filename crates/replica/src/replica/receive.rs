@@ -17,7 +17,7 @@ impl Replica {
     /// Takes a message, whole. One that is malformed is ignored.
     pub fn handle(&mut self, now: Duration, from: MemberId, message: Bytes) {
         let message = Message::decode(&message).filter(|_| from != 0 && from != self.config.id);
-        let Some(Message { header, sender, only_log, body }) = message else {
+        let Some(Message { header, sender, may_rest, body }) = message else {
             return tracing::debug!(from, "ignored a malformed replication message");
         };
         (self.now, self.has_input) = (now, true);
@@ -50,7 +50,7 @@ impl Replica {
                 }
                 self.step(from, term, step, header.echo == round);
                 if self.leader() == Some(from) {
-                    self.hear_duty(only_log);
+                    self.hear_duty(may_rest);
                 }
             }
             Body::TimeoutNow { term } => self.timeout_now_term = Some(term),
@@ -136,7 +136,7 @@ impl Replica {
         self.election.heard_leader(self.now, self.rank(Some(from)));
         let index = head.last.index;
         let held =
-            self.needs_no_snapshot_through().max(self.consensus.store().saving().unwrap_or(0));
+            self.consensus.committed().index.max(self.consensus.store().saving().unwrap_or(0));
         if index <= held {
             self.snapshot_ack = Some((from, index, head.blocks()));
             return;

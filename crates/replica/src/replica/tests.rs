@@ -16,7 +16,7 @@ fn vote_after(replica: &mut Replica, from: MemberId, body: Body) -> Option<bool>
     replica.handle(
         Duration::ZERO,
         from,
-        Message { header, sender: Default::default(), only_log: false, body }
+        Message { header, sender: Default::default(), may_rest: false, body }
             .encode()
             .concat()
             .into(),

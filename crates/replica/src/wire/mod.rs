@@ -24,8 +24,8 @@ const MAX_NUMBER: u64 = 1 << 60;
 pub struct Message {
     pub header: RoundHeader,
     pub sender: Fitness,
-    /// The sender leads, and the receiver need not apply.
-    pub only_log: bool,
+    /// The sender leads, and the receiver need not be ready to.
+    pub may_rest: bool,
     pub body: Body,
 }
 
@@ -35,8 +35,6 @@ pub struct Fitness {
     /// How long its syncs have been taking.
     pub sync_ms: u32,
     pub backlog_bytes: u64,
-    /// Of its newest snapshot, even if that is still being written.
-    pub snapshot_index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

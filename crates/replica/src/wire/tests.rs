@@ -78,12 +78,11 @@ impl Forger {
             _ => Body::Raft { term, step: self.step(term) },
         };
         let round = Round { nonce: self.0.random_ratio(1, 99).into(), number: self.number() };
-        let sender =
-            Fitness { sync_ms: 0, backlog_bytes: self.number(), snapshot_index: self.number() };
+        let sender = Fitness { sync_ms: 0, backlog_bytes: self.number() };
         Message {
             header: RoundHeader { round, starts_seen: 0, echo },
             sender,
-            only_log: self.0.random(),
+            may_rest: self.0.random(),
             body,
         }
     }
@@ -106,9 +105,9 @@ fn the_format_is_stable_and_other_versions_are_ignored() {
         starts_seen: 2,
         echo: Round::default(),
     };
-    let sender = Fitness { sync_ms: 5, backlog_bytes: 6, snapshot_index: 4 };
-    let message = Message { header, sender, only_log: true, body: Body::Raft { term: 3, step } };
-    let saved = b"\x01\0\x07\0\0\0\0\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\x05\x06\x04\x01\x02\x03\0\x02\x09\x08\x01\x03\0\x01\x02hi";
+    let sender = Fitness { sync_ms: 5, backlog_bytes: 6 };
+    let message = Message { header, sender, may_rest: true, body: Body::Raft { term: 3, step } };
+    let saved = b"\x01\0\x07\0\0\0\0\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\x05\x06\x01\x02\x03\0\x02\x09\x08\x01\x03\0\x01\x02hi";
     assert_eq!(Message::decode(&Bytes::from_static(saved)), Some(message));
     assert_eq!(Message::decode(&[b"\x02", &saved[1..]].concat().into()), None);
 }

@@ -272,18 +272,6 @@ fn a_leader_with_a_slow_disk_hands_over_until_it_is_fast_again() {
 }
 
 #[test]
-fn a_leader_that_steps_aside_hands_over_to_a_member_that_answers_and_then_returns() {
-    let mut group = running(3);
-    group.stop(2, ms(60_000));
-    group.run(ms(2000));
-    group.replica(1).step_aside(true);
-    assert!(group.run_until(ms(20), |group| group.leader() == Some(3)));
-    assert!(group.run_until(ms(2000), |group| group.leader() == Some(1)));
-    group.run(ms(5000));
-    assert_eq!(group.status(1).term, 3);
-}
-
-#[test]
 fn a_leader_with_a_full_disk_hands_over_at_once_and_returns_with_space() {
     let mut group = running(3);
     group.member(1).disk.set_limit(Some(0));

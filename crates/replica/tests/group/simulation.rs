@@ -31,7 +31,6 @@ fn simulate(seed: u64, plant: fn(&mut Config)) -> Result<(usize, u32), String> {
         [(3, false, 1), (5, false, 2), (3, true, 1), (5, true, 1), (1, false, 0), (1, true, 0)]
             [seed as usize % 6];
     let mut group = Group::new(seed, founders);
-    group.standbys = [usize::MAX, 0, 1][seed as usize / 6 % 3];
     plant(&mut group.config);
     let mut run = Run {
         group,

@@ -62,7 +62,7 @@ pub struct State {
     pub slow_sync_time: Duration,
     pub slow_until: Duration,
     pub full_until: Duration,
-    /// How long it takes to make or load a large snapshot.
+    /// How long it takes to run a job in the background.
     pub job_time: Duration,
     /// Each with the time at which it is done.
     jobs: Vec<(Duration, Box<dyn FnOnce() + Send>)>,

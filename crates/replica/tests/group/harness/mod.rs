@@ -53,7 +53,6 @@ pub struct Group {
     pub network: Network,
     pub checker: Checker,
     pub wanted: Vec<MemberId>,
-    pub standbys: usize,
     pub config: Config,
 }
 
@@ -68,7 +67,6 @@ impl Group {
             network: Network::default(),
             checker: Checker::default(),
             wanted: founders.clone(),
-            standbys: usize::MAX,
             config: Config {
                 quick_bytes: 8000,
                 cache_bytes: 2000,
@@ -160,7 +158,6 @@ impl Group {
 
     /// Whether the group reaches the wanted members and they all apply one more entry.
     pub fn converges(&mut self, limit: Duration) -> bool {
-        self.standbys = usize::MAX;
         let mut proposed: Option<(u64, Duration)> = None;
         self.run_until(limit, |group| {
             let Some(leader) = group.leader() else { return false };
@@ -200,7 +197,7 @@ impl Group {
     }
 
     fn serve(&mut self, id: MemberId) -> Result<(), Error> {
-        let Self { now, random, members, network, checker, wanted, standbys, config } = self;
+        let Self { now, random, members, network, checker, wanted, config } = self;
         let member = members.get_mut(&id).expect("listed");
         if member.replica.is_none() {
             let config = Config { id, seed: random.random(), ..config.clone() };
@@ -210,7 +207,6 @@ impl Group {
         }
         let replica = member.replica.as_mut().expect("opened");
         replica.want_members(wanted);
-        replica.want_standbys(*standbys);
         for (from, message) in member.inbox.drain(..) {
             replica.handle(*now, from, message);
         }

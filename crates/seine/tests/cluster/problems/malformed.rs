@@ -100,7 +100,7 @@ fn an_update_that_is_skipped_stays_named_through_a_restart() {
     let name_no_handler: Damage = |group, updates| {
         if let GroupId::Partition(_) = group {
             let mut first = &*updates;
-            (0..6).for_each(|_| _ = take_varint(&mut first));
+            (0..5).for_each(|_| _ = take_varint(&mut first));
             let at = updates.len() - first.len();
             updates[at..at + 2].copy_from_slice(&[0xff, 0x7f]);
         }

@@ -1,0 +1,141 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use seine_model::{Moment, Order, Stamp};
+use seine_rules::RuleSet;
+
+use super::*;
+use crate::message::store::{Report, Skipped, Span, Tally, write_update};
+use crate::message::stored;
+
+type Log = BTreeMap<u64, Bytes>;
+
+fn shape(piece_bytes: u64) -> Shape {
+    let mut shape = Shape { shards: 2, ..Shape::smallest() };
+    (shape.tuning.transfer_piece_bytes, shape.tuning.snapshot_after_bytes) = (piece_bytes, 3_000);
+    shape
+}
+
+/// One input's span, with an update at each of these times. No rule knows it, but it is counted.
+fn report((input, from, to): (u16, Time, Time), rules: Option<RuleSet>, times: &[Time]) -> Bytes {
+    let mut bulk = Vec::new();
+    for &time in times {
+        let moment = Moment { time, cause: Stamp { time, source: input, tie: 0 } };
+        write_update(&mut bulk, from, (time as u8 % 32, Order { moment, step: 0 }, &[1]));
+    }
+    let (inputs, rules) = (vec![(input, bulk.len() as u32)], rules.map(|it| (from, Arc::new(it))));
+    let span = Span { from, to, inputs, tallies: Vec::new(), rules: rules.into_iter().collect() };
+    [&pack(&Command::Report(Report::new(vec![span]))), &bulk[..]].concat().into()
+}
+
+fn apply<S: Stage>(store: &mut Store<S>, index: u64, entry: &Bytes) -> bool {
+    let (command, bulk) = stored::load(entry).unwrap();
+    store.apply(index, command, bulk).is_ok()
+}
+
+fn append<S: Stage>(store: &mut Store<S>, log: &mut Log, entry: Bytes) -> bool {
+    let index = log.keys().next_back().map_or(1, |last| last + 1);
+    apply(store, index, log.entry(index).or_insert(entry))
+}
+
+/// Works as a leader does, and returns its totals.
+fn catch_up<S: Stage>(store: &mut Store<S>, log: &Log) -> Result<Option<Tally>, Rejection> {
+    let background: Background = Box::new(|job| job());
+    for _ in 0..10_000 {
+        if store.run(true, &mut |index| Ok(log[&index].clone()), &background)?.is_none() {
+            return Ok(store.engine.as_ref().map(|engine| engine.tally(&store.catalog)));
+        }
+    }
+    panic!("the work never ends")
+}
+
+pub fn report_both<S: Stage>(store: &mut Store<S>, round: u64) {
+    let (at, log) = (20 * round, &mut Log::new());
+    let rules = (round == 0).then(RuleSet::default);
+    append(store, log, report((0, at, at + 20), rules, &[at + 3, at + 15]));
+    append(store, log, report((1, at.saturating_sub(10), at + 10), None, &[at + 4]));
+    let _ = catch_up(store, log);
+}
+
+#[test]
+fn a_span_that_would_stop_the_store_is_refused_and_the_next_is_taken() {
+    let (store, log, rules) =
+        (&mut Partition::new(0, &shape(99)), &mut Log::new(), RuleSet::default);
+    let broken = RuleSet { files: vec![("a".into(), "rule {".into())], ..RuleSet::default() };
+    let before = store.snapshot();
+    assert!(!append(store, log, report((0, 0, 10), None, &[])));
+    assert!(!append(store, log, report((0, 0, 10), Some(broken), &[])));
+    assert!(!append(store, log, report((2, 0, 10), Some(rules()), &[])));
+    assert!(!append(store, log, report((1, 1, 10), None, &[2])));
+    assert_eq!(store.snapshot(), before);
+    assert!(append(store, log, report((0, 0, 10), Some(rules()), &[5, 9])));
+    assert!(append(store, log, report((1, 0, 10), None, &[])));
+    assert_eq!(catch_up(store, log).unwrap().unwrap().updates, 2);
+}
+
+#[test]
+fn an_update_beyond_its_span_is_left_out_and_named() {
+    let (store, log) = (&mut Partition::new(0, &shape(99)), &mut Log::new());
+    append(store, log, report((0, 0, 10), Some(RuleSet::default()), &[10]));
+    append(store, log, report((1, 0, 20), None, &[]));
+    append(store, log, report((0, 10, 20), None, &[]));
+    let tally = catch_up(store, log).unwrap().unwrap();
+    assert_eq!((tally.updates, tally.skipped.update_ns), (0, Some(9)));
+}
+
+#[test]
+fn a_skip_outlasts_a_shard_that_forgets_it_and_a_snapshot() {
+    let new = || Partition::new(0, &shape(99));
+    let (mut store, skipped) = (new(), Skipped { slice_ns: Some(7), update_ns: None });
+    for skipped in [skipped, Skipped::default()] {
+        let tallies = vec![(0, Tally { skipped, ..Tally::default() })];
+        let span = Span { from: 0, to: 0, inputs: Vec::new(), tallies, rules: Vec::new() };
+        store.apply(1, Command::Report(Report::new(vec![span])), Bytes::new()).unwrap();
+    }
+    let mut restored = new();
+    restored.restore(store.snapshot()).unwrap();
+    assert_eq!(catch_up(&mut restored, &Log::new()).unwrap().unwrap().skipped, skipped);
+}
+
+/// Each input has one update at each time. Spans overlap, and leaders come and go in mid-image.
+#[test]
+fn a_new_leader_applies_each_update_once_from_a_log_that_stays_short() {
+    for seed in 0..20 {
+        let rng = &mut Rng::with_seed(seed);
+        let new = || Partition::new(0, &shape([3, 50, 1 << 20][seed as usize % 3]));
+        let (mut store, mut log, mut upload) = (new(), Log::new(), None);
+        let (mut frontiers, mut base, mut snapshots) = ([0; 2], None, BTreeMap::new());
+        for _ in 0..1_000 {
+            let input = rng.usize(..2);
+            let from = frontiers[input] - rng.u64(..5).min(frontiers[input]);
+            let to = from + rng.u64(1..20);
+            let rules = (input == 0 && from == 0).then(RuleSet::default);
+            let entry = report((input as u16, from, to), rules, &Vec::from_iter(from..to));
+            assert!(append(&mut store, &mut log, entry));
+            frontiers[input] = to.max(frontiers[input]);
+            snapshots.insert(*log.keys().next_back().unwrap(), store.snapshot());
+            if rng.u8(..40) == 0 {
+                (store, upload) = (new(), None);
+                base.clone().into_iter().for_each(|snapshot| store.restore(snapshot).unwrap());
+                log.iter().for_each(|(&index, entry)| assert!(apply(&mut store, index, entry)));
+            }
+            let updates = catch_up(&mut store, &log).unwrap().unwrap().updates;
+            assert_eq!(updates, 2 * frontiers[0].min(frontiers[1]));
+            loop {
+                let engine = store.engine.as_mut().unwrap();
+                engine.release(engine.applied());
+                let Some(piece) = upload::next_piece(&mut upload, &store.catalog, engine) else {
+                    break;
+                };
+                append(&mut store, &mut log, piece);
+            }
+            if let Some((&index, snapshot)) =
+                snapshots.range(..store.oldest_needed().unwrap()).next_back()
+            {
+                (base, log) = (Some(snapshot.clone()), log.split_off(&(index + 1)));
+            }
+        }
+        assert!(*log.keys().next().unwrap() > 300, "seed {seed}");
+    }
+}
