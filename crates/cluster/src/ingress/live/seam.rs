@@ -130,8 +130,18 @@ impl Window {
         let finer = by_count.filter(|end| skew.unsigned_abs() > SAME_CLOCK && near.contains(end));
         let mut ends = [finer, by_time, by_count].into_iter().flatten();
         let is_lossy = self.has_losses_since(mark, mark.tail_time.saturating_sub(FAR), NEAR);
-        let is_sure = |settled: &Settled| !is_lossy || settled.swapped.is_empty();
-        Ok(match ends.find_map(|end| self.settle(end, mark, false).filter(is_sure)) {
+        // With nothing lost, each frame of the tail is here, though either may have held it up.
+        let (reach, count) = (near.end() - near.start(), mark.tail.len());
+        let settle = |end: usize| match is_lossy {
+            true => self.settle(end, mark, count / 2, false).filter(|it| it.swapped.is_empty()),
+            false => {
+                let found = self.find_tail(end, mark, reach.max(count / 2));
+                let half = found.len() / 2;
+                let end = found.get(half).map_or(end, |middle| middle + found.len() - half);
+                self.settle(end, mark, reach.max(count / 2), false)
+            }
+        };
+        Ok(match ends.find_map(settle) {
             Some(settled) if settled.end == 0 => Seam::Gap(settled, until.max(self.span.start)),
             Some(settled) => Seam::Whole(settled),
             None => self.gap_until(until.saturating_add(NEAR))?,
@@ -200,7 +210,7 @@ impl Window {
         if is_lossy && landmark.frames_after >= mark.tail.len() as u64 {
             return None;
         }
-        self.settle(end, mark, is_lossy)
+        self.settle(end, mark, mark.tail.len() / 2, is_lossy)
     }
 
     /// Whether either capture may have lost a frame from this time on, which is the mark's.
@@ -234,30 +244,36 @@ impl Window {
         own.find(|it| it.hash == landmark.hash && it.time.abs_diff(landmark.time) < FAR)
     }
 
-    /// Holds a place for the mark against its tail. `None` if they disagree.
-    fn settle(&self, end: usize, mark: &TapMark, is_strict: bool) -> Option<Settled> {
+    /// The places of the tail's frames, ascending. Each is as near to those before `end` as it can be.
+    fn find_tail(&self, end: usize, mark: &TapMark, reach: usize) -> Vec<usize> {
         let tail = &mark.tail[mark.tail.len().saturating_sub(end)..];
-        let (count, start) = (tail.len(), end - tail.len());
-        let around = start.saturating_sub(count / 2)..end.saturating_add(count / 2 + 1);
-        let hashes: BTreeMap<_, _> = self.hashes(around.clone()).collect();
-        if end > 0 && !hashes.contains_key(&(end - 1)) {
-            return None;
-        }
+        let start = end - tail.len();
+        let first = start.saturating_sub(reach);
+        let hashes = self.chunks.iter().flat_map(Chunk::hashes).skip(first);
+        let hashes = Vec::from_iter(hashes.take((end - first).saturating_add(reach + 1)));
         let mut unmatched = BTreeMap::<u32, usize>::new();
         tail.iter().for_each(|hash| *unmatched.entry(*hash).or_default() += 1);
         let is_in_tail = |place: &usize| {
-            let left = hashes.get(place).and_then(|hash| unmatched.get_mut(hash));
+            let hash = place.checked_sub(first).and_then(|at| hashes.get(at));
+            let left = hash.and_then(|hash| unmatched.get_mut(hash));
             left.filter(|left| **left > 0).map(|left| *left -= 1).is_some()
         };
-        let mut nearest_first = Vec::from_iter(around);
-        nearest_first
-            .sort_by_key(|&place| start.saturating_sub(place).max((place + 1).saturating_sub(end)));
-        let matched: Vec<_> = nearest_first.into_iter().filter(is_in_tail).collect();
+        let outside = (0..=reach).flat_map(|by| [start.checked_sub(by + 1), end.checked_add(by)]);
+        let nearest_first = (start..end).chain(outside.flatten());
+        let mut found = Vec::from_iter(nearest_first.filter(is_in_tail).take(tail.len()));
+        found.sort_unstable();
+        found
+    }
+
+    /// Holds a place for the mark against its tail. `None` if they disagree.
+    fn settle(&self, end: usize, mark: &TapMark, reach: usize, is_strict: bool) -> Option<Settled> {
+        self.placed().last().filter(|(places, _)| end <= places.end)?;
+        let (count, matched) = (mark.tail.len().min(end), self.find_tail(end, mark, reach));
         // A mirror may leave out a frame, and no counter shows it.
         if matched.len() < if is_strict { count } else { count - count / 4 } {
             return None;
         }
-        let newer_half = matched.iter().min().map_or(end, |&oldest| oldest.max(end - count / 2));
+        let newer_half = matched.first().map_or(end, |&oldest| oldest.max(end - count / 2));
         let early = (newer_half..end).filter(|place| !matched.contains(place));
         let swapped = early.chain(matched.iter().copied().filter(|&place| place >= end)).collect();
         // Amid losses, a frame that looks swapped is as likely one that a capture lacks.
@@ -279,13 +295,6 @@ impl Window {
             true => 0..0,
             false => ending_by(places.start)..ending_by(places.end - 1) + 1,
         }
-    }
-
-    fn hashes(&self, places: Range<usize>) -> impl Iterator<Item = (usize, u32)> {
-        self.placed().flat_map(move |(its, chunk)| {
-            let wanted = its.start.max(places.start)..its.end.min(places.end);
-            wanted.clone().zip(chunk.hashes().skip(wanted.start - its.start))
-        })
     }
 
     fn frames_before(&self, time: Time) -> Result<usize, SliceError> {

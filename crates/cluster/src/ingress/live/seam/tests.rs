@@ -138,6 +138,20 @@ fn one_interface_is_whole_even_if_all_its_frames_are_alike() {
 }
 
 #[test]
+fn one_interface_is_whole_though_its_captures_stamp_apart_or_hold_a_frame_up() {
+    let theirs = wire(MS / 5, |n| n);
+    let last = (MARK_AT * 5 / MS) as usize - 1;
+    for frames in 0..40 {
+        let late = delayed(&theirs, frames as Time * MS / 5);
+        assert_whole(&theirs, &late, 0);
+        assert_whole(&late, &theirs, 0);
+        let mut ours = theirs.clone();
+        ours[last - 3..=last + frames].rotate_left(1);
+        assert_whole(&theirs, &ours, 0);
+    }
+}
+
+#[test]
 fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
     let wire = vec![(MARK_AT - MS, 7), (MARK_AT + 20 * MS, 7)];
     assert_eq!(
