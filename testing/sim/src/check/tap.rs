@@ -126,9 +126,16 @@ pub(super) fn accepted_frames(
         let is_at = |frame: &Captured, time: Time| {
             (frame.due() - tolerance - 10..=frame.due() + latest).contains(&time)
         };
-        // The match above may have been a twin of the frame that fell in a blind span.
+        // The match above may have been a twin that was lost or refused. A frame that is stamped out
+        // of order takes the time of the one before it.
         let has_twin_at = |frame: &Captured, time| {
-            wire.iter().any(|twin| is_at(twin, time) && twin.frame().data == frame.frame().data)
+            let mut before = None;
+            wire.iter().any(|twin| {
+                let dated_by = if twin.frame().time == twin.due() { Some(twin) } else { before };
+                before = dated_by;
+                dated_by.is_some_and(|it| is_at(it, time))
+                    && twin.frame().data == frame.frame().data
+            })
         };
         let wrong = in_order
             .find(|(frame, time)| !is_at(frame, *time) && !has_twin_at(frame, *time))
