@@ -73,6 +73,11 @@ pub fn subnet(addr: Addr) -> Addr {
     Addr(addr.0 >> host_bits << host_bits)
 }
 
+/// The first address of an address's /24 or /48.
+pub fn site(addr: Addr) -> Addr {
+    if addr.is_v4() { subnet(addr) } else { Addr(addr.0 >> 80 << 80) }
+}
+
 #[inline]
 pub fn fingerprint(addr: Addr) -> u64 {
     hash((addr.0 >> 64) as u64, addr.0 as u64)

@@ -11,7 +11,7 @@ use std::{io, mem};
 use libc::c_int;
 
 use super::network::Cable;
-use super::traffic::{Due, Schedule};
+use super::traffic::{Departure, Due, Schedule};
 use crate::{Error, unix_now};
 
 const BATCH_FRAMES: usize = 64;
@@ -21,8 +21,17 @@ const SLEEP_NS: [u64; 2] = [250_000, 20_000_000];
 /// Dropping it stops it.
 pub struct Sender {
     stop: Arc<AtomicBool>,
-    threads: Vec<JoinHandle<io::Result<Duration>>>,
+    threads: Vec<JoinHandle<io::Result<Log>>>,
     began_s: f64,
+    /// For each thread that has finished.
+    pub departures: Vec<Vec<Departure>>,
+}
+
+#[derive(Default)]
+struct Log {
+    /// How late its last frames were.
+    behind: Duration,
+    departures: Vec<Departure>,
 }
 
 /// Times are Unix seconds.
@@ -42,7 +51,8 @@ impl Sender {
             let (cables, stop) = (cables.to_vec(), stop.clone());
             thread::spawn(move || send(schedule, &cables, began, &stop))
         };
-        Self { threads: schedules.into_iter().map(spawn).collect(), stop, began_s: unix_now() }
+        let threads = schedules.into_iter().map(spawn).collect();
+        Self { threads, stop, began_s: unix_now(), departures: Vec::new() }
     }
 
     /// What its threads have used so far. They must all still be sending.
@@ -70,7 +80,9 @@ impl Sender {
         let mut behind = Duration::ZERO;
         for thread in self.threads.drain(..) {
             let ended = thread.join().unwrap_or_else(|_| Err(io::Error::other("it panicked")));
-            behind = behind.max(ended.map_err(|why| Error::Other(format!("the sender: {why}")))?);
+            let log = ended.map_err(|why| Error::Other(format!("the sender: {why}")))?;
+            behind = behind.max(log.behind);
+            self.departures.push(log.departures);
         }
         Ok(Sent { began_s: self.began_s, ended_s: unix_now(), behind })
     }
@@ -82,27 +94,28 @@ impl Drop for Sender {
     }
 }
 
-/// Returns how late its last frames were.
 fn send(
     mut schedule: Schedule,
     cables: &[Arc<Cable>],
     began: Instant,
     stop: &AtomicBool,
-) -> io::Result<Duration> {
+) -> io::Result<Log> {
     // A wire does not wait while the cluster is busy. Without the right, `Sent::behind` will tell.
     let _ = rustix::process::nice(-5);
     // A frame that is stamped here must not wait in a batch behind frames that the kernel stamps.
     let stamps = cables.iter().any(|cable| cable.clock_ahead_s().is_some());
     let batch_frames = if stamps { 1 } else { BATCH_FRAMES };
     let (mut socket, mut batch) = (Socket::open()?, vec![Due::default(); batch_frames]);
-    let mut behind_ns = 0;
+    let mut log = Log::default();
     while !stop.load(Ordering::Relaxed) {
         let now_ns = began.elapsed().as_nanos() as u64;
         let mut taken = 0;
         let next =
             batch.iter_mut().try_for_each(|due| schedule.take(now_ns, due).map(|()| taken += 1));
         if taken > 0 {
-            behind_ns = now_ns - batch[0].at_ns;
+            log.behind = Duration::from_nanos(now_ns - batch[0].at_ns);
+            log.departures
+                .push(Departure { at_ns: began.elapsed().as_nanos() as u64, frames: taken });
             socket.send(&batch[..taken], cables)?;
         }
         if let Err(next_ns) = next {
@@ -112,7 +125,7 @@ fn send(
             thread::sleep(Duration::from_nanos((next_ns - now_ns).clamp(SLEEP_NS[0], SLEEP_NS[1])));
         }
     }
-    Ok(Duration::from_nanos(behind_ns))
+    Ok(log)
 }
 
 /// A packet socket that sends on any interface.

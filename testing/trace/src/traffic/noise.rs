@@ -9,7 +9,7 @@ use seine_model::tcp::{ACK, FIN, SYN};
 use crate::chance::{Chance, hash};
 use crate::flow::Flow;
 use crate::flow::Side::{Client, Server};
-use crate::hosts::{DARK, STRANGERS, fingerprint, subnet};
+use crate::hosts::{DARK, STRANGERS, fingerprint, site, subnet};
 use crate::scene::Scene;
 
 const TARGETS_OF_SENDER: u64 = 16;
@@ -20,13 +20,13 @@ const UDP_PORTS: &[u16] = &[443, 123, 161, 1_900, 3_478, 5_060, 6_881, 6_881, 19
 /// A sender, and a target that will not answer it.
 fn dead_end(scene: &mut Scene, ports: &[u16]) -> ((Addr, Addr), u16) {
     let v6 = scene.v6();
-    let sender = if scene.rng.bool() {
-        scene.subscriber(v6)
-    } else {
-        STRANGERS.host(scene.rng.heavy(1_024, 18), scene.spec.seed, v6)
+    // Strangers reach nothing that could excuse them, so all of one site keep to the same few targets.
+    let (sender, group): (_, fn(Addr) -> Addr) = match scene.rng.bool() {
+        true => (scene.subscriber(v6), subnet),
+        false => (STRANGERS.host(scene.rng.heavy(1_024, 18), scene.spec.seed, v6), site),
     };
     let nth = fingerprint(sender) % TARGETS_OF_SUBNET + scene.rng.u64(..TARGETS_OF_SENDER);
-    let target = hash(fingerprint(subnet(sender)), nth % TARGETS_OF_SUBNET);
+    let target = hash(fingerprint(group(sender)), nth % TARGETS_OF_SUBNET);
     ((sender, DARK.nth(target, v6)), ports[(target >> 32) as usize % ports.len()])
 }
 

@@ -16,9 +16,9 @@ use std::time::{Duration, Instant};
 
 pub use self::round::{Cost, Round, Watch};
 use super::network::{self, Cable};
-use super::sender::{Sender, Sent};
+use super::sender::Sender;
 pub use super::traffic::Recording;
-use super::traffic::deal;
+use super::traffic::{Replay, deal};
 use crate::error::{At, Error};
 use crate::outside::{machine_cpu, process_cpu, process_writes, sleep};
 use crate::{Cluster, Delays, Process, Seen, Signal, wait_for};
@@ -26,7 +26,7 @@ use crate::{Cluster, Delays, Process, Seen, Signal, wait_for};
 /// The interface's name, which Suricata's configuration must have too.
 const TAP: &str = "tap";
 /// What one thread can put on a veth pair while it is captured, with time to spare.
-const RATE_OF_A_SENDER: f64 = 350_000.0;
+const RATE_OF_A_SENDER: f64 = 250_000.0;
 /// Long enough for a capture's ring to be allocated.
 const SETTLE_FOR: Duration = Duration::from_secs(3);
 /// Long enough for the last tries to fail, and for their alerts to be saved.
@@ -117,7 +117,7 @@ impl<'a> Bench<'a> {
             ("keepers", pids("keeper")?),
             ("workers", pids("worker")?),
         ];
-        let (cost, sent, frames) = self.run(&roles)?;
+        let (cost, wire, frames) = self.run(&roles)?;
         let status = cluster.status()?;
         let lost = frames.abs_diff(status["packets"]["applied"].as_u64().unwrap_or(0));
         let alerts = Seen::all(&reader.stdout())?;
@@ -125,7 +125,7 @@ impl<'a> Bench<'a> {
         Ok(Watch {
             program: program.into(),
             cost: Cost { lost, ..cost },
-            began_s: sent.began_s,
+            wire: Some(wire),
             delays: Delays::of(delays),
             disputed: subjects(alerts),
             status,
@@ -151,13 +151,15 @@ impl<'a> Bench<'a> {
     }
 
     /// Sends all of the traffic, and counts its frames.
-    fn run(&self, roles: &[Role]) -> Result<(Cost, Sent, u64), Error> {
+    fn run(&self, roles: &[Role]) -> Result<(Cost, Replay, u64), Error> {
         sleep(SETTLE_FOR, self.stop)?;
         let before = self.cable.frames_seen()?;
         let (cost, mut sender) = self.time(roles, self.timed.clone())?;
         let sent = sender.finish()?;
         sleep(FINISH_FOR, self.stop)?;
-        Ok((cost, sent, self.cable.frames_seen()? - before))
+        let departures = std::mem::take(&mut sender.departures);
+        let wire = Replay::new(&self.recording, (sent.began_s * 1e9) as u64, departures);
+        Ok((cost, wire, self.cable.frames_seen()? - before))
     }
 
     /// Starts the traffic, and returns when the timed part of it has been sent.
@@ -195,11 +197,14 @@ impl<'a> Bench<'a> {
     fn dispute(&self, watch: &mut Watch) -> Result<(), Error> {
         let mut command = Command::new(&watch.program);
         let mut detect = Process::start(command.args(["detect", "-r", "-"]).stdin(Stdio::piped()))?;
-        if let Some(pipe) = detect.child.stdin.take() {
-            let mut frames = self.recording.play((watch.began_s * 1e9) as u64);
-            seine_trace::write_pcap(&mut *frames, pipe).at(&watch.program)?;
+        if let (Some(pipe), Some(mut wire)) = (detect.child.stdin.take(), watch.wire.take()) {
+            seine_trace::write_pcap(&mut wire, pipe).at(&watch.program)?;
         }
-        watch.disputed = &watch.disputed ^ &subjects(Seen::all(&detect.finish()?.expect(&[0])?)?);
+        let named = subjects(Seen::all(&detect.finish()?.expect(&[0])?)?);
+        let side = |subject| if named.contains(subject) { "missing" } else { "extra" };
+        let differing = watch.disputed.symmetric_difference(&named);
+        watch.disputed =
+            differing.map(|subject| format!("{subject} ({})", side(subject))).collect();
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use serde_json::Value;
 
+use crate::taps::traffic::Replay;
 use crate::{Delays, Limits};
 
 pub struct Round {
@@ -32,7 +33,8 @@ pub struct Cost {
 pub struct Watch {
     pub program: PathBuf,
     pub cost: Cost,
-    pub(super) began_s: f64,
+    /// Until it has been judged.
+    pub(super) wire: Option<Replay>,
     pub delays: Option<Delays>,
     /// The subjects that only the cluster or only the reference names.
     pub disputed: BTreeSet<String>,

@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
-use seine_capture::Next;
+use seine_capture::{Frame, Frames, Next, ReadError, link};
 
 use super::{Due, Recording, Schedule, Stream, loopback};
 
@@ -25,10 +25,55 @@ struct Bundle {
     bytes: Vec<u8>,
 }
 
-/// The dealer's thread ends with the recording, or with a lane.
+/// Some frames of one lane, which left together.
+#[derive(Clone, Copy)]
+pub struct Departure {
+    pub at_ns: u64,
+    pub frames: usize,
+}
+
+/// A recording in the order and at the times at which its senders really sent it.
+pub struct Replay {
+    lanes: Vec<Lane>,
+    /// With its lane. The next is last.
+    departures: Vec<(Departure, usize)>,
+    began_ns: u64,
+    due: Due,
+}
+
+impl Replay {
+    pub fn new(recording: &Recording, began_ns: u64, by_lane: Vec<Vec<Departure>>) -> Self {
+        // A sender notes its time after it has taken its frames, so lanes can seem further apart.
+        let lanes = lanes(recording, by_lane.len(), 2 * WAITING_BUNDLES);
+        let of_lane = |(lane, all): (usize, Vec<_>)| all.into_iter().map(move |one| (one, lane));
+        let mut departures = Vec::from_iter(by_lane.into_iter().enumerate().flat_map(of_lane));
+        departures.sort_by_key(|(departure, _)| departure.at_ns);
+        departures.reverse();
+        Self { lanes, departures, began_ns, due: Due::default() }
+    }
+}
+
+impl Frames for Replay {
+    fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        self.departures.pop_if(|(departure, _)| departure.frames == 0);
+        let Some((departure, lane)) = self.departures.last_mut() else { return Ok(Next::End) };
+        departure.frames -= 1;
+        self.lanes[*lane].fill(&mut self.due);
+        let (time, data) = (self.began_ns + departure.at_ns, &self.due.bytes[..]);
+        let wire_len = data.len() as u32;
+        Ok(Next::Frame(Frame { time, link: link::ETHERNET, data, wire_len, next_time: None }))
+    }
+}
+
 pub fn deal(recording: &Recording, senders: usize) -> Vec<Schedule> {
+    let lanes = lanes(recording, senders, WAITING_BUNDLES).into_iter();
+    lanes.map(|lane| Schedule::new(vec![Stream::Dealt(lane)], false)).collect()
+}
+
+/// The dealer's thread ends with the recording, or with a lane.
+fn lanes(recording: &Recording, senders: usize, waiting_bundles: usize) -> Vec<Lane> {
     let (outlets, lanes): (Vec<_>, Vec<_>) =
-        (0..senders).map(|_| sync_channel(WAITING_BUNDLES)).unzip();
+        (0..senders).map(|_| sync_channel(waiting_bundles)).unzip();
     let mut frames = recording.play(0);
     thread::spawn(move || {
         loop {
@@ -46,8 +91,7 @@ pub fn deal(recording: &Recording, senders: usize) -> Vec<Schedule> {
             }
         }
     });
-    let lane = |bundles| Stream::Dealt(Lane { bundles, bundle: Bundle::default(), taken: 0 });
-    lanes.into_iter().map(|bundles| Schedule::new(vec![lane(bundles)], false)).collect()
+    lanes.into_iter().map(|bundles| Lane { bundles, bundle: Bundle::default(), taken: 0 }).collect()
 }
 
 /// The same for both directions of an address pair.

@@ -11,7 +11,7 @@ use seine_capture::{Frames, Next};
 use seine_trace::{Attacks, Spec};
 
 use self::lanes::Lane;
-pub use self::lanes::deal;
+pub use self::lanes::{Departure, Replay, deal};
 pub use self::recording::Recording;
 use self::rounds::Rounds;
 pub use self::rounds::{is_brief_scanner, is_monitor};
