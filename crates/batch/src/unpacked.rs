@@ -38,12 +38,12 @@ pub struct StoredBodies {
 }
 
 impl Bodies for StoredBodies {
-    fn sketch(&self, body: u32) -> &Body<'_> {
-        &self.bodies[body as usize].0
+    fn sketch(&self, arrival: &Arrival) -> Body<'_> {
+        self.bodies[arrival.detail as usize].0
     }
 
-    fn payload<'a>(&'a self, body: u32, scratch: &'a mut Vec<u8>) -> &'a [u8] {
-        let (_, payload, slice) = &self.bodies[body as usize];
+    fn payload<'a>(&'a self, arrival: &Arrival, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        let (_, payload, slice) = &self.bodies[arrival.detail as usize];
         payload.bytes(&self.slices[*slice as usize], scratch)
     }
 }
@@ -122,7 +122,7 @@ impl Unpacked {
             if record.has_packet {
                 record.packet.stamp.source = source;
                 let body = self.body_of(&record);
-                self.burst.push(&record.packet, body);
+                self.burst.push(&record.packet, body, 0);
             }
         }
         Ok(sum)
@@ -194,7 +194,10 @@ impl Unpacked {
         if kind & kind::BODY != 0 {
             let (body, payload) =
                 body::read(&mut fields, cursor.version, (proto, marks as u8, false))?;
-            marks = marks & !mark::DATA | (u16::from(body.len > 0) * mark::DATA) | mark::BODY;
+            marks = marks & !mark::DATA
+                | (u16::from(body.len > 0) * mark::DATA)
+                | mark::BODY
+                | mark::TELLING;
             detail = self.bodies.add(body, payload);
         }
         let series = self.series(Id::new(base.wrapping_add(place.tuple_at as u64), kind, proto));

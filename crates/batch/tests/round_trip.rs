@@ -84,10 +84,7 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
                     (server, server_port, client, client_port);
             }
             let (body, payload) = match arrival.has(mark::BODY) {
-                true => (
-                    *bodies.sketch(arrival.detail),
-                    bodies.payload(arrival.detail, &mut scratch).to_vec(),
-                ),
+                true => (bodies.sketch(arrival), bodies.payload(arrival, &mut scratch).to_vec()),
                 false => (Body { len: arrival.detail, ..Body::default() }, Vec::new()),
             };
             let fragment = burst.fragments.iter().find(|part| part.0 == at).map(|part| part.1);

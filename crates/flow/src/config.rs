@@ -1,6 +1,7 @@
-use seine_model::{EventKind, EventSet, Limits, Needs, SECOND, Time};
+use seine_model::{EventKind, EventSet, Limits, Needs, Packet, SECOND, Time, proto, tcp};
 use seine_protocols::{Error, Readers};
 
+use crate::sessions::is_telling;
 use crate::steps::Steps;
 
 /// What one rule set asks of flows.
@@ -39,6 +40,13 @@ impl Config {
     #[inline]
     pub fn readers(&self) -> &Readers {
         &self.readers
+    }
+
+    /// Whether a whole packet needs [`mark::TELLING`](seine_model::mark::TELLING), if it has a body.
+    #[inline(always)]
+    pub fn is_telling(&self, packet: &Packet) -> bool {
+        let (ports, is_syn) = ([packet.src_port, packet.dst_port], packet.flags & tcp::SYN != 0);
+        (packet.proto != proto::TCP) | is_telling(&self.readers, ports, is_syn, packet.payload)
     }
 
     #[inline]

@@ -31,6 +31,15 @@ pub mod bit {
     pub const DUE: u16 = 1 << 15;
 }
 
+/// The bits of [`Flow::heeded`].
+pub mod heed {
+    use seine_model::mark;
+
+    /// All of them, since the flow is stirred.
+    pub const ALL: u8 = (mark::SENDERS >> 8) as u8;
+    pub const BODIES: u8 = (mark::BODY >> 8) as u8;
+}
+
 /// A flow in 19 bytes. The default is blank: it has no state, and was forgotten long ago.
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed)]
@@ -42,8 +51,8 @@ pub struct Flow {
     /// See [`bit::HAS_SEQ`] and [`bit::HAS_SESSION`].
     pub reading: u32,
     pub state: u16,
-    /// In this burst, its packets must be taken one by one.
-    pub is_stirred: bool,
+    /// In this burst: which of its packets must be taken one by one. See [`heed`].
+    pub heeded: u8,
 }
 
 impl Flow {
@@ -61,6 +70,12 @@ impl Flow {
     #[inline]
     pub fn has_failed(&self) -> bool {
         !self.has(of(Side::Low, bit::SENT) | of(Side::High, bit::SENT))
+    }
+
+    /// Whether any body may matter to it, and not only a telling one.
+    #[inline]
+    pub fn is_read(&self) -> bool {
+        self.has(bit::HAS_SESSION) | (self.state & (bit::HAS_SEQ | bit::READ_OUT) == bit::HAS_SEQ)
     }
 
     #[inline]

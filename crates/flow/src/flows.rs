@@ -122,7 +122,7 @@ impl Flows {
                 if due.len() < TIMERS_AT_ONCE {
                     break due.extend(std::iter::from_fn(|| self.timers.pop(until)));
                 }
-                let (mut none, no_bodies) = (Burst::default(), &&[][..]);
+                let (mut none, no_bodies) = (Burst::default(), &Body::default());
                 self.take(config, scratch, (&mut none, no_bodies), (first, first), emit);
             }
             if !(burst.arrivals.is_empty() && scratch.plan.due.is_empty()) {
@@ -136,16 +136,21 @@ impl Flows {
     /// A burst of one packet.
     pub fn packet(&mut self, config: &Config, packet: &Packet, emit: &mut dyn FnMut(&Event)) {
         let mut burst = SCRATCH.with_borrow_mut(|scratch| std::mem::take(&mut scratch.burst));
-        burst.push(packet, (!packet.is_header_only || packet.fragment.is_some()).then_some(0));
+        burst.push(packet, (!packet.is_header_only || packet.fragment.is_some()).then_some(0), 0);
         let span = packet.stamp.time..packet.stamp.time.saturating_add(1);
-        self.burst(config, (&mut burst, &&[Body::of(packet)][..]), span, emit);
+        self.burst(config, (&mut burst, &Body::of(packet)), span, emit);
         SCRATCH.with_borrow_mut(|scratch| scratch.burst = burst);
     }
 
     /// Fires the timers due before `until`. No later packet may be older than that.
     pub fn advance(&mut self, config: &Config, until: Time, emit: &mut dyn FnMut(&Event)) {
         if self.timers.next_time() < until {
-            return self.burst(config, (&mut Burst::default(), &&[][..]), until..until, emit);
+            return self.burst(
+                config,
+                (&mut Burst::default(), &Body::default()),
+                until..until,
+                emit,
+            );
         }
         self.now = self.now.max(until);
         self.upkeep();

@@ -24,10 +24,7 @@ pub fn reassemble(
         let arrival = burst.arrivals[at as usize];
         let ends = Ends(&burst.ends(arrival.series))
             .endpoints(Side::high_if(arrival.has(mark::FROM_HIGH)));
-        let body = Body {
-            payload: bodies.payload(arrival.detail, scratch),
-            ..*bodies.sketch(arrival.detail)
-        };
+        let body = Body { payload: bodies.payload(&arrival, scratch), ..bodies.sketch(&arrival) };
         let packet = Packet { fragment: Some(fragment), ..arrival.packet(&ends, &body) };
         burst.arrivals[at as usize].marks = 0;
         burst.series[arrival.series as usize].marks = 0;

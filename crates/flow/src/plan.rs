@@ -10,7 +10,7 @@ use seine_model::{Burst, EventKind, Narrow, Time, Wide, mark, proto};
 
 use crate::Config;
 use crate::family::{FlowReaper, Searches};
-use crate::flow::{Flow, bit};
+use crate::flow::{Flow, bit, heed};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
@@ -104,7 +104,7 @@ impl Plan {
         let mut reads = 0;
         for &series in &self.active {
             let flow = found.flow(series as usize);
-            flow.is_stirred = false;
+            flow.heeded = 0;
             self.merged[reads] = flow.reading.into();
             reads += usize::from(flow.has(bit::HAS_SESSION));
         }
@@ -147,7 +147,9 @@ impl Plan {
             let is_quiet = (flaws == 0) & (flow.deadline >= until);
             let deadline = series.last.wrapping_add(idle[usize::from(is_tcp)]);
             flow.deadline = select_unpredictable(is_quiet, deadline, 0).max(flow.deadline);
-            flow.is_stirred |= !is_quiet;
+            let is_read = flow.is_read() | (series.marks & mark::TELLING != 0);
+            flow.heeded |= (u8::from(!is_quiet) * heed::ALL)
+                | (u8::from(is_read & (series.marks & mark::BODY != 0)) * heed::BODIES);
         }
     }
 
@@ -159,8 +161,7 @@ impl Plan {
         let (mut found, active, mut count) =
             (Found(&self.flows[..series.len()]), &mut self.active[..], 0);
         for (index, (series, wanted)) in series.iter().zip(&mut self.wanted).enumerate() {
-            let is_stirred = found.flow(index).is_stirred;
-            *wanted = select_unpredictable(is_stirred, mark::SENDERS, mark::BODY);
+            *wanted = u16::from(found.flow(index).heeded) << 8;
             active[count] = index as u32;
             count += usize::from(series.marks & *wanted != 0);
         }
@@ -170,7 +171,7 @@ impl Plan {
     /// Whether a series' packets must move their flow on, beside being read.
     #[inline(always)]
     pub fn is_stirred(&self, series: u32) -> bool {
-        self.wanted[series as usize] != mark::BODY
+        self.wanted[series as usize] & mark::SENDERS != 0
     }
 
     /// Sorts the turns by time. Among equal times they are in merge order already.

@@ -142,11 +142,9 @@ impl Sessions {
         }
         let payload = payload();
         // Most segments belong to transfers that nothing reads.
-        let awaits_nothing =
-            flow.has(bit::READ_OUT) | !(flow.has(bit::HAS_SESSION | bit::HAS_SEQ) | is_syn);
-        let [low_port, high_port] = output.key.ports();
-        let has_port = readers.has_port(low_port) | readers.has_port(high_port);
-        if awaits_nothing & !has_port && !readers.may_know(payload) {
+        if !flow.is_read()
+            && !is_telling(readers, output.key.ports(), is_syn & !flow.has(bit::READ_OUT), payload)
+        {
             return None;
         }
         self.read_segment(flow, &Packet { payload, ..*sketch }, sender, counts, output)
@@ -388,6 +386,12 @@ impl Sessions {
         let indexes = self.slots.capacity() * size_of::<usize>() + self.free.capacity() * 4;
         self.held_bytes + indexes
     }
+}
+
+/// Whether a segment may make a flow read.
+#[inline(always)]
+pub fn is_telling(readers: &Readers, [a, b]: [u16; 2], is_syn: bool, payload: &[u8]) -> bool {
+    is_syn | readers.has_port(a) | readers.has_port(b) | readers.may_know(payload)
 }
 
 /// Takes a SYN or a SYN-ACK that is its sender's first packet. The other side's data may have

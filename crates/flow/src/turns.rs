@@ -149,7 +149,7 @@ impl<'a> Turns<'a> {
         let len = match self.config.lengths {
             false => 0,
             true if arrival.has(REASSEMBLED) => self.datagram(arrival).len,
-            true if arrival.has(mark::BODY) => self.bodies.sketch(arrival.detail).len,
+            true if arrival.has(mark::BODY) => self.bodies.sketch(arrival).len,
             true => arrival.detail,
         };
         let say = |client, mut data: EventData<'static>, is_new| {
@@ -201,11 +201,10 @@ impl<'a> Turns<'a> {
         let is_whole = arrival.has(REASSEMBLED);
         let sketch = match is_whole {
             true => self.datagram(arrival),
-            false => arrival.packet(&key.endpoints(sender), bodies.sketch(arrival.detail)),
+            false => arrival.packet(&key.endpoints(sender), &bodies.sketch(arrival)),
         };
         let scratch = Some(&mut *self.scratch).filter(|_| !is_whole);
-        let payload =
-            || scratch.map_or(sketch.payload, |scratch| bodies.payload(arrival.detail, scratch));
+        let payload = || scratch.map_or(sketch.payload, |scratch| bodies.payload(arrival, scratch));
         let output =
             &mut Output { config, key, moment: Moment::of_packet(sketch.stamp), emit: self.emit };
         match ends.proto {

@@ -56,6 +56,8 @@ pub mod mark {
     pub const DATA: u16 = 1 << 10;
     /// It is more than a header.
     pub const BODY: u16 = 1 << 11;
+    /// Its body may matter even to a flow that nothing reads so far.
+    pub const TELLING: u16 = 1 << 12;
 }
 
 /// The fields of a packet that only its readers need.
@@ -71,19 +73,18 @@ pub struct Body<'a> {
 /// The bodies of a burst's arrivals.
 pub trait Bodies {
     /// With a stand-in for its payload, which is no longer than the real one.
-    fn sketch(&self, body: u32) -> &Body<'_>;
+    fn sketch(&self, arrival: &Arrival) -> Body<'_>;
 
     /// It is asked for only if it may matter.
-    fn payload<'a>(&'a self, body: u32, scratch: &'a mut Vec<u8>) -> &'a [u8];
+    fn payload<'a>(&'a self, arrival: &Arrival, _scratch: &'a mut Vec<u8>) -> &'a [u8] {
+        self.sketch(arrival).payload
+    }
 }
 
-impl Bodies for &[Body<'_>] {
-    fn sketch(&self, body: u32) -> &Body<'_> {
-        &self[body as usize]
-    }
-
-    fn payload<'a>(&'a self, body: u32, _: &'a mut Vec<u8>) -> &'a [u8] {
-        self.sketch(body).payload
+/// That of a burst of one.
+impl Bodies for Body<'_> {
+    fn sketch(&self, _: &Arrival) -> Body<'_> {
+        *self
     }
 }
 
@@ -103,7 +104,7 @@ impl Arrival {
         let marks = u16::from(packet.flags)
             | (mark::FROM_LOW << u8::from(is_from_high))
             | (u16::from(packet.len > 0) * mark::DATA)
-            | (u16::from(body.is_some()) * mark::BODY);
+            | (u16::from(body.is_some()) * (mark::BODY | mark::TELLING));
         Self { time, tie, series, detail: body.unwrap_or(packet.len), marks, source }
     }
 
@@ -198,24 +199,44 @@ impl Burst {
         }
     }
 
+    /// Gives an arrival a series of its own.
+    #[inline(always)]
+    pub fn alone(&mut self, arrival: Arrival, ends: &Endpoints) -> Arrival {
+        let index = self.series.len();
+        let mut series = self.series_for(index, ends);
+        series.add(&arrival);
+        self.series.push(series);
+        Arrival { series: index as u32, ..arrival }
+    }
+
     /// Gives a packet a series of its own, and returns its arrival.
     #[inline(always)]
     pub fn arrival_for(&mut self, packet: &Packet, body: Option<u32>) -> Arrival {
-        let ((ends, is_from_high), index) = (packet.ordered_ends(), self.series.len());
-        let mut series = self.series_for(index, &ends);
-        let arrival = Arrival::of(packet, index as u32, is_from_high, body);
-        series.add(&arrival);
-        self.series.push(series);
-        arrival
+        let (ends, is_from_high) = packet.ordered_ends();
+        self.alone(Arrival::of(packet, 0, is_from_high, body), &ends)
     }
 
+    /// The packet lacks the marks in `without`.
     #[inline(always)]
-    pub fn push(&mut self, packet: &Packet, body: Option<u32>) {
+    pub fn push(&mut self, packet: &Packet, body: Option<u32>, without: u16) {
         if let Some(fragment) = packet.fragment {
             self.fragments.push((self.arrivals.len() as u32, fragment));
         }
-        let arrival = self.arrival_for(packet, body);
+        let (ends, is_from_high) = packet.ordered_ends();
+        let arrival = Arrival::of(packet, 0, is_from_high, body);
+        let arrival = self.alone(Arrival { marks: arrival.marks & !without, ..arrival }, &ends);
         self.arrivals.push(arrival);
+    }
+
+    /// Adds some arrivals of another burst.
+    pub fn extend(&mut self, other: &Self, arrivals: std::ops::Range<usize>) {
+        let own = other.fragments.iter().filter(|(at, _)| arrivals.contains(&(*at as usize)));
+        let moved = |at| at - arrivals.start as u32 + self.arrivals.len() as u32;
+        self.fragments.extend(own.map(|&(at, fragment)| (moved(at), fragment)));
+        for arrival in &other.arrivals[arrivals] {
+            let arrival = self.alone(*arrival, &other.ends(arrival.series));
+            self.arrivals.push(arrival);
+        }
     }
 
     /// Those of a series, with the low side as client.

@@ -1,6 +1,7 @@
 //! The single-machine reference: one flow table and the unsliced program, fed bursts of
 //! packets. It knows nothing of shards or batches.
 
+mod ahead;
 mod summary;
 mod tap;
 
@@ -13,7 +14,7 @@ use seine_model::{Alert, Burst, Event, SECOND, Time};
 use seine_rules::Whole;
 
 pub use self::summary::{Refused, SourceSummary, Summary};
-use self::tap::Tap;
+use self::tap::{Tap, Taps};
 use crate::blindness::BlindSpots;
 use crate::{Detector, Loss, Receipt};
 
@@ -151,10 +152,10 @@ impl<F: FnMut(Alert)> Reference<F> {
         }
         let next_change = self.upcoming.last().map_or(Time::MAX, |&(from, _)| from);
         let end = first.saturating_add(self.detector.config.longest_burst()).min(next_change);
-        let (last, mut bodies) = (last.min(((end - 1).max(first), u16::MAX)), Vec::new());
+        let last = last.min(((end - 1).max(first), u16::MAX));
         let mut latest = first;
-        for tap in taps {
-            tap.take(last, burst, &mut bodies);
+        for tap in &mut *taps {
+            tap.take(last, burst);
             latest = burst.arrivals.last().map_or(latest, |arrival| arrival.time.max(latest));
         }
         let limits = &self.detector.needs().limits;
@@ -163,7 +164,7 @@ impl<F: FnMut(Alert)> Reference<F> {
         };
         self.flows.burst(
             &self.detector.config,
-            (burst, &&bodies[..]),
+            (burst, &Taps(taps)),
             first..latest.saturating_add(1),
             emit,
         );

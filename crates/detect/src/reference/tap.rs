@@ -1,15 +1,15 @@
 use std::cmp::Reverse;
 use std::ops::Range;
-use std::sync::Arc;
 
-use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer};
-use seine_model::{Body, Burst, Packet, SECOND, Stamp, TcpHeader, Time};
+use seine_capture::{Frame, Frames, Headers, Offered, Refusal, Source, offer_bursts};
+use seine_model::{Arrival, Bodies, Body, Burst, Packet, SECOND, Stamp, Time};
 
+use super::ahead::Ahead;
 use super::{Options, Progress, SourceSummary};
-use crate::{Detector, Grouper, RefusedRange};
+use crate::{Grouper, RefusedRange};
 
 /// How many frames are decoded before the first is applied.
-const LOOK_AHEAD: usize = 256;
+const LOOK_AHEAD: usize = 512;
 
 /// How far an idle live source's time stays behind the clock. The kernel stamps a frame some
 /// time before it hands it over, and such a frame must not be late.
@@ -29,24 +29,19 @@ pub(super) struct Tap {
     /// From the receipt: the ranges not yet passed, latest first.
     listed: Vec<RefusedRange>,
     grouper: Grouper,
-    /// Every detector that may meet a packet.
-    detectors: Vec<Arc<Detector>>,
-    ahead: Vec<Ahead>,
-    taken: usize,
-    payloads: Vec<u8>,
+    headers: Box<Headers>,
+    ahead: Ahead,
     summary: SourceSummary,
 }
 
-/// A packet that has outlived its frame.
-struct Ahead {
-    /// Without its bytes.
-    packet: Packet<'static>,
-    /// Where the raw TCP header is, and then the payload. Of a header alone, they may be nowhere.
-    start: usize,
-    len: usize,
-    header_len: u8,
-    /// Whether they are in the tap's `payloads`, or still in its reader's buffer.
-    is_copied: bool,
+/// Taps in the order of their ranks.
+pub(super) struct Taps<'a>(pub &'a [Tap]);
+
+impl Bodies for Taps<'_> {
+    fn sketch(&self, arrival: &Arrival) -> Body<'_> {
+        let Tap { frames, ahead, .. } = &self.0[usize::from(arrival.source)];
+        ahead.body(arrival, frames.as_ref().map_or(&[], |frames| frames.buffer()))
+    }
 }
 
 impl Tap {
@@ -64,10 +59,8 @@ impl Tap {
             promised: receipt.promised_ns,
             listed,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
-            detectors: options.schedule.iter().map(|(_, detector)| detector.clone()).collect(),
-            ahead: Vec::new(),
-            taken: 0,
-            payloads: Vec::new(),
+            headers: Headers::new(),
+            ahead: Ahead::new(options.schedule.iter().map(|(_, detector)| detector.clone())),
             summary: SourceSummary { name, ..SourceSummary::default() },
         }
     }
@@ -83,7 +76,7 @@ impl Tap {
 
     /// The time of the next packet that it has read.
     pub fn next_time(&self) -> Option<Time> {
-        self.ahead.get(self.taken).map(|ahead| ahead.packet.stamp.time)
+        self.ahead.next_time()
     }
 
     /// The least time and rank that a packet can have which it has yet to read. `None` at its end.
@@ -92,56 +85,36 @@ impl Tap {
     }
 
     /// Adds the packets up to and including a time and rank.
-    pub fn take<'a>(
-        &'a mut self,
-        last: (Time, u16),
-        burst: &mut Burst,
-        bodies: &mut Vec<Body<'a>>,
-    ) {
-        let ahead = &self.ahead[self.taken..];
-        let count = ahead.partition_point(|ahead| (ahead.packet.stamp.time, self.rank) <= last);
-        self.taken += count;
-        let bytes =
-            [self.frames.as_ref().map_or(&[][..], |frames| frames.buffer()), &self.payloads];
-        for &Ahead { ref packet, start, len, header_len, is_copied } in &ahead[..count] {
-            burst.push(packet, (!packet.is_header_only).then_some(bodies.len() as u32));
-            if !packet.is_header_only {
-                let (raw, payload) =
-                    bytes[usize::from(is_copied)][start..][..len].split_at(header_len.into());
-                let tcp_header =
-                    if raw.is_empty() { packet.tcp_header } else { TcpHeader::Raw(raw) };
-                bodies.push(Body { tcp_header, payload, ..Body::of(packet) });
-            }
-        }
+    pub fn take(&mut self, last: (Time, u16), burst: &mut Burst) {
+        self.ahead.take(|time| (time, self.rank) <= last, burst);
     }
 
     /// Replaces the packets taken with the next few. Says whether the source went idle.
     pub fn read_ahead(&mut self, progress: &mut Progress) -> bool {
         self.ahead.clear();
-        self.payloads.clear();
-        self.taken = 0;
         let Some(mut frames) = self.frames.take() else { return false };
-        let (buffer, frames_before) = (addresses(frames.buffer()), progress.frames);
-        frames.lend(LOOK_AHEAD, &mut |burst| {
-            burst.iter().for_each(|frame| self.take_frame(frame, &buffer, progress));
-            burst.len()
-        });
+        let (buffer, mut left) = (frames.buffer().as_ptr_range(), LOOK_AHEAD);
+        let buffer = buffer.start.addr()..buffer.end.addr();
+        while left > 0
+            && let read @ 1.. = frames.lend(left, &mut |burst| {
+                self.take_frames(burst, &buffer, progress);
+                burst.len()
+            })
+        {
+            left -= read;
+        }
         // Reading on could move the buffer.
-        if progress.frames > frames_before {
+        if left < LOOK_AHEAD {
             self.frames = Some(frames);
             return false;
         }
         // Read before waiting: a pause after the wait says nothing about the tap.
         let asked_at = self.live.then(crate::wall_clock);
-        let offered = offer(
-            &mut *frames,
-            LOOK_AHEAD,
-            #[inline(always)]
-            |frame| {
-                self.take_frame(frame, &(0..0), progress);
-                None::<()>
-            },
-        );
+        // After one frame the reader's buffer is full again, and the next need no copying.
+        let offered = offer_bursts(&mut *frames, 1, |burst| {
+            self.take_frames(burst, &(0..0), progress);
+            None::<(usize, ())>
+        });
         self.frames = Some(frames);
         match offered {
             Ok(Offered::Stopped(()) | Offered::Enough) => {}
@@ -159,45 +132,40 @@ impl Tap {
     }
 
     /// Bytes at the addresses of `buffer` stay there until their packet has been taken.
-    #[inline(always)]
-    fn take_frame(&mut self, frame: &Frame, buffer: &Range<usize>, progress: &mut Progress) {
-        progress.frames += 1;
-        progress.captured_bytes += frame.data.len() as u64;
-        self.summary.frames += 1;
-        if let Some(reason) = self.listed_refusal(frame) {
-            return self.refuse(*frame, reason, true);
-        }
-        let time = match self.source.admit(frame, self.clock_time) {
-            Ok(time) => time,
-            Err(reason) => return self.refuse(*frame, reason, false),
-        };
-        let (stamp, packet) = self.source.accept(frame, time);
-        let Some(packet) = packet else { return };
-        let mut is_read = packet.fragment.is_some();
-        for detector in &self.detectors {
-            is_read |= detector.config.readers().may_read(&packet);
-        }
-        let stamp = Stamp { source: self.rank, ..stamp };
-        let (raw, tcp_header) = match packet.tcp_header {
-            TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
-            _ => (&[][..], packet.decoded_tcp_header()),
-        };
-        // Copying payloads would add a twentieth to the cost of a packet.
-        let payload = addresses(packet.payload);
-        let first = payload.start.wrapping_sub(raw.len());
-        let is_whole = raw.is_empty() | (addresses(raw).start == first);
-        let is_copied = !(is_whole & buffer.contains(&first) & (payload.end <= buffer.end));
-        let mut start = first.wrapping_sub(buffer.start);
-        if is_copied {
-            start = self.payloads.len();
-            if is_read {
-                self.payloads.extend_from_slice(raw);
-                self.payloads.extend_from_slice(packet.payload);
+    fn take_frames(
+        &mut self,
+        frames: &mut [Frame],
+        buffer: &Range<usize>,
+        progress: &mut Progress,
+    ) {
+        let (mut clock, mut accepted) = (self.source.clock(), 0);
+        progress.frames += frames.len() as u64;
+        for at in 0..frames.len() {
+            let frame = &mut frames[at];
+            progress.captured_bytes += frame.data.len() as u64;
+            self.summary.frames += 1;
+            match (self.listed_refusal(frame), clock.admit_from(self.clock_time, frame)) {
+                (Some(reason), _) => self.refuse(*frame, reason, true),
+                (_, Err(reason)) => self.refuse(*frame, reason, false),
+                (_, Ok(time)) => {
+                    frame.time = clock.stamp(time).time;
+                    if accepted < at {
+                        frames.swap(accepted, at);
+                    }
+                    accepted += 1;
+                }
             }
         }
-        let (len, header_len) = (raw.len() + packet.payload.len(), raw.len() as u8);
-        let packet = Packet { stamp, is_header_only: !is_read, tcp_header, payload: &[], ..packet };
-        self.ahead.push(Ahead { packet, start, len, header_len, is_copied });
+        let Self { source, headers, ahead, rank, .. } = self;
+        source.accept_burst(&frames[..accepted], headers);
+        for (place, frame) in frames[..accepted].iter().enumerate() {
+            let stamp = Stamp { source: *rank, ..headers.stamp(place) };
+            if headers.plain.has(place) {
+                ahead.push(&Packet { stamp, ..headers.packet(place, frame) }, buffer);
+            } else if let Some(packet) = source.decode(frame, headers.stamp(place)) {
+                ahead.push(&Packet { stamp, ..packet }, buffer);
+            }
+        }
     }
 
     #[inline]
@@ -233,9 +201,4 @@ impl Tap {
         self.summary.undecoded = self.source.counts().undecoded().collect();
         self.summary
     }
-}
-
-#[inline(always)]
-fn addresses(bytes: &[u8]) -> Range<usize> {
-    bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()
 }

@@ -2,7 +2,7 @@
 
 use seine_flow::{Config, Flows};
 use seine_model::EventKind::*;
-use seine_model::{Bodies, Body, Burst, Direction, Event, Needs, Pattern};
+use seine_model::{Arrival, Bodies, Body, Burst, Direction, Event, Needs, Pattern};
 
 use crate::harness::*;
 
@@ -146,7 +146,7 @@ fn only_bytes_outside_an_http_body_are_asked_for() {
             Body { payload: &[0; 100][..real.payload.len()], ..Body::of(&real) },
             Some(real.payload).into(),
         );
-        burst.push(&real, Some(0));
+        burst.push(&real, Some(0), 0);
         let emit = &mut |event: &Event| users.push(Seen::of(event).text);
         flows.burst(&config, (&mut burst, &lazy), time..time + 1, emit);
         asked.extend(lazy.1.get().is_none().then_some(time / MS));
@@ -174,11 +174,11 @@ fn a_new_pattern_searches_an_http_body_that_was_passed_over() {
 struct Lazy<'a>(Body<'a>, std::cell::Cell<Option<&'a [u8]>>);
 
 impl Bodies for Lazy<'_> {
-    fn sketch(&self, _: u32) -> &Body<'_> {
-        &self.0
+    fn sketch(&self, _: &Arrival) -> Body<'_> {
+        self.0
     }
 
-    fn payload<'a>(&'a self, _: u32, _: &'a mut Vec<u8>) -> &'a [u8] {
+    fn payload<'a>(&'a self, _: &Arrival, _: &'a mut Vec<u8>) -> &'a [u8] {
         self.1.take().unwrap()
     }
 }
