@@ -3,12 +3,15 @@
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t =
-    include!(concat!(env!("OUT_DIR"), "/purge_delay.rs"));
+const OPTIONS: [libmimalloc_sys::mi_option_t; 2] =
+    include!(concat!(env!("OUT_DIR"), "/heap_options.rs"));
+const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = OPTIONS[0];
+const LEAST_PURGE_KIB: libmimalloc_sys::mi_option_t = OPTIONS[1];
 
 /// Call it before any other thread starts.
 pub fn tune() {
     keep_freed_memory();
+    keep_huge_pages_whole();
     start_on_small_pages();
 }
 
@@ -19,10 +22,16 @@ fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 10_000) };
 }
 
+/// Giving back a part of a huge page splits it for good, and an aged heap would have few left.
+fn keep_huge_pages_whole() {
+    // SAFETY: as above.
+    unsafe { libmimalloc_sys::mi_option_set(LEAST_PURGE_KIB, 2048) };
+}
+
 /// Huge pages speed up large tables, but a small heap is sparse, and pays more to zero them than
 /// it gains. The heap grows upwards, so only a large one reaches them.
 fn start_on_small_pages() {
-    const SMALL_BYTES: usize = 256 << 20;
+    const SMALL_BYTES: usize = 32 << 20;
     let first_block = Box::new(0_u8);
     let start = (&raw const *first_block).map_addr(|at| at - at % rustix::param::page_size());
     // SAFETY: this advice leaves contents alone, and a kernel that refuses it changes nothing.
