@@ -97,19 +97,27 @@ impl Wire {
     }
 }
 
-/// When a tap was stopped, between two writers, or long out of touch, by the run's own record.
+/// When a tap was stopped, sealed, between two writers, or long out of touch, by the run's own record.
 fn times_away(scenario: &Scenario, ingested: &Ingested) -> Vec<Range<Time>> {
     let patience = scenario.charter.shape.tuning.leave_source_after_ms * 1_000_000;
+    // Packet time stood at the end of the last batch, however much later its writer heard of that.
+    let batches = &ingested.tap.batches;
     let unheard = ingested.heard.windows(2).filter_map(|two| {
-        let [(from, writer), (until, next)] = [two[0], two[1]];
-        (writer != next || until - from + SLACK > patience).then_some(from..until)
+        let [(from, writer, confirmed), (until, next, _)] = [two[0], two[1]];
+        let reached = batches.get(&(confirmed - 1)).map_or(from, |last| last.until.min(from));
+        (writer != next || until - from + SLACK > patience).then_some(reached..until)
     });
+    let sessions = batches.values().zip(batches.values().skip(1));
+    let seals = sessions.filter(|(last, next)| ingested.was_sealed && last.session != next.session);
     let stops = ingested.tap.pauses.iter();
     // However soon it is back, it could not know that when it ended.
     let away = |&(from, until): &(Time, Option<Time>)| {
         [from..from, from..until.unwrap_or(Time::MAX).max(from)]
     };
-    unheard.chain(stops.flat_map(away)).collect()
+    unheard
+        .chain(stops.flat_map(away))
+        .chain(seals.map(|(last, _)| last.until..last.until))
+        .collect()
 }
 
 /// The times of the accepted frames, and the losses, given the first and the last place among
@@ -211,16 +219,19 @@ pub(super) fn blind_spots_fit_the_losses(
     let mut unexcused = Receipt { absences: Vec::new(), ..receipt.clone() };
     unexcused.sources.iter_mut().for_each(|source| source.blind_spots.clear());
     only_a_loss_excuses(&wires, &silences(accepted(), unexcused), &seen).map_err(|broken| {
-        let (spots, losses) = (receipt.blind_spots(), wires.iter().map(|wire| &wire.losses));
-        let spots = spots.map(|(name, it)| (name, it.from_ns..it.until_ns, it.reach));
-        let (spots, losses) = (Vec::from_iter(spots), Vec::from_iter(losses));
-        Promise::Vigilant.broken(format!("{}; spots {spots:?}; losses {losses:?}", broken.detail))
+        Promise::Vigilant.broken(format!("{}; {}", broken.detail, books(&wires, receipt)))
     })?;
     // Wrong clocks move a try away from its answer.
     if record.clocks_were_set {
         return Ok(());
     }
     no_loss_accuses(scenario, record, (accounts, &wires, receipt), &seen)
+}
+
+fn books(wires: &[Wire], receipt: &Receipt) -> String {
+    let spots = receipt.blind_spots().map(|(name, it)| (name, it.from_ns..it.until_ns, it.reach));
+    let losses = wires.iter().map(|wire| &wire.losses);
+    format!("spots {:?}; losses {:?}", Vec::from_iter(spots), Vec::from_iter(losses))
 }
 
 fn silences(inputs: Vec<Input>, receipt: Receipt) -> Vec<Alert> {
@@ -367,7 +378,7 @@ fn no_loss_accuses(
             && drops.iter().any(|span| span.from_ns <= wait.end && span.until_ns >= wait.start);
         faked.insert(&alert.subject);
         let is_allowed = is_amid_drops && faked.len() <= FAKED_BY_A_DROP * drops.len();
-        Promise::Innocent.holds(is_allowed, || format!("{alert:?}"))?;
+        Promise::Innocent.holds(is_allowed, || format!("{alert:?}; {}", books(wires, receipt)))?;
     }
     Ok(())
 }

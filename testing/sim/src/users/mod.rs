@@ -71,8 +71,8 @@ pub struct Ingested {
     /// Where it stood when it was first left without an ingress for long.
     pub idle_from: Option<Time>,
     pub confirmed_batches: u64,
-    /// The true times at which a writer learnt of more of those, each with the writer's nonce.
-    pub heard: Vec<(Time, u64)>,
+    /// The true times at which a writer learnt of more of those, each with its nonce and their count.
+    pub heard: Vec<(Time, u64, u64)>,
     /// When the last file or capture ended, unless it has been opened again.
     pub finished_at: Option<Duration>,
 }
@@ -122,7 +122,7 @@ impl ClientEnv {
         let ingested = &mut self.record.lock().sources[source];
         if let Some(batches) = batches.filter(|batches| *batches > ingested.confirmed_batches) {
             ingested.confirmed_batches = batches;
-            ingested.heard.push((self.true_wall(now), self.nonce));
+            ingested.heard.push((self.true_wall(now), self.nonce, batches));
         }
     }
 

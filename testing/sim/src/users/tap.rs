@@ -176,7 +176,8 @@ impl TapFeeder {
             let batches = ingress.journalled_batches().expect("it has ended the source");
             // Its last batch is the one that ends the source, and has no frames.
             ingested.tap.batches.split_off(&(batches - 1));
-            let last = Shipment { session: session.number, batch: batches - 1, frames: Vec::new() };
+            let (session, until) = (session.number, receipt.promised_ns);
+            let last = Shipment { session, batch: batches - 1, until, frames: Vec::new() };
             ingested.tap.batches.insert(last.batch, last);
             ingested.promised = ingested.promised.max(receipt.promised_ns);
             ingested.tap.pauses.push((receipt.promised_ns, None));

@@ -16,6 +16,7 @@ use crate::message::map::{Address, Session};
 pub struct Shipment {
     pub session: u64,
     pub batch: u64,
+    pub until: Time,
     /// Each accepted frame's time and [`frame_hash`](super::frame_hash).
     pub frames: Vec<(Time, u32)>,
 }
@@ -23,7 +24,7 @@ pub struct Shipment {
 impl Shipment {
     pub(super) fn of(session: Session, batch: u64, chunk: &Chunk) -> Self {
         let frames = chunk.times().into_iter().flatten().zip(chunk.hashes()).collect();
-        Self { session: session.number, batch, frames }
+        Self { session: session.number, batch, until: chunk.outline.until, frames }
     }
 }
 
