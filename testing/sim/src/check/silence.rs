@@ -356,6 +356,17 @@ fn no_loss_accuses(
         wires.iter().any(|wire| wire.leads)
             && sources.any(|(source, wire)| source.feed == Feed::File && has_try(wire))
     };
+    // Nobody knows how late a first writer's mirror is, so nobody can tell which of its tries had
+    // their answers in another tap's loss.
+    let is_parted_from_a_loss = |alert: &Alert| {
+        let wait = wait_of(alert);
+        let mut late = wires.iter().zip(&delays).filter(|(_, delay)| **delay > SECOND / 10);
+        late.any(|(carrier, delay)| {
+            let mut others = wires.iter().filter(|wire| !std::ptr::eq(*wire, carrier));
+            carrier.accepted.contains(&wait.start)
+                && others.any(|wire| wire.has_loss_in(&(wait.start - delay..wait.start - delay)))
+        })
+    };
     let is_false = |alert: &&Alert| match alert.rule.as_str() {
         _ if !(from..files_until).contains(&alert.time) => false,
         // A SYN that goes round in a loop is no client's try.
@@ -365,7 +376,9 @@ fn no_loss_accuses(
         // A SYN that its client never follows up is a miss, whether or not it was answered.
         "failed" => !is_true(&["failed", "missed", "refused"], alert),
         "unconfirmed" | "followed_up" => {
-            !is_true(&["unconfirmed"], alert) && !is_unforeseeable(alert)
+            !is_true(&["unconfirmed"], alert)
+                && !is_unforeseeable(alert)
+                && !is_parted_from_a_loss(alert)
         }
         _ => false,
     };
