@@ -80,11 +80,12 @@ impl Sample {
 
     fn finish_the_attack(&self) {
         self.lab.seine(&format!("ingest {} --wait", self.release.rest)).exits(0);
-        self.assert_outcome(self.release.frames);
+        self.assert_outcome(self.release.frames, 0);
     }
 
-    /// Expects all that the release finds in the whole of the traffic.
-    fn assert_outcome(&self, frames: (u64, u64)) {
+    /// Expects all that the release finds in the whole of the traffic, and so many alerts for
+    /// logins of which the taps carried only the replies. No release up to 0.3.0 counts those.
+    fn assert_outcome(&self, frames: (u64, u64), from_replies: usize) {
         let lab = &self.lab;
         let alerts = lab.seine("alerts").exits(0).records();
         for (now, then) in alerts.iter().zip(self.records("saved.jsonl")) {
@@ -102,6 +103,11 @@ impl Sample {
                 None => wrong.push(format!("missing {:?}", key(&expected))),
             }
         }
+        let has_no_request = |alert: &Value| {
+            let is = |field: &str, text| alert["alert"]["metadata"][field][0] == text;
+            is("spoofable", "true") && (is("user", "") || is("last_user", ""))
+        };
+        assert_eq!(found.extract_if(.., |_, alert| has_no_request(alert)).count(), from_replies);
         wrong.extend(found.keys().map(|key| format!("extra {key:?}")));
         assert!(wrong.is_empty(), "{} wrong alerts:\n{}", wrong.len(), wrong.join("\n"));
 
@@ -228,25 +234,25 @@ fn a_stopped_cluster_of_0_2_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V2);
 }
 
-fn send_the_spool(release: &'static Release, frames: u64) {
+fn send_the_spool(release: &'static Release, frames: u64, from_replies: usize) {
     let sample = Sample::unpack(release, "spooled");
     let lab = &sample.lab;
     let _ingress = lab.spawn("ingest -i idle --ring 16MiB");
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
     lab.seine("up").exits(0);
     lab.status_when("the present", |status| status["saved_ns"].as_u64() > Some(now));
-    sample.assert_outcome((frames, 0));
+    sample.assert_outcome((frames, 0), from_replies);
     sample.assert_no_node_logged_an_error();
 }
 
 #[test]
 #[ignore = "needs root"]
 fn the_spool_of_0_2_0_is_sent_whole() {
-    in_own_network(|| send_the_spool(&V2, 2_515));
+    in_own_network(|| send_the_spool(&V2, 2_515, 0));
 }
 
 #[test]
 #[ignore = "needs root"]
 fn the_spool_of_0_3_0_is_sent_whole() {
-    in_own_network(|| send_the_spool(&V3, 6_739));
+    in_own_network(|| send_the_spool(&V3, 6_739, 65));
 }
