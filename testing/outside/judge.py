@@ -112,6 +112,7 @@ def judge(r: Record) -> tuple[list[str], str]:
             if a["src_ip"] not in r["scanners"]:
                 continue
             packet = r["scanners"][a["src_ip"]][2]
+        packet += max((lag for since, lag in r["mirror_lags"] if since <= packet), default=0)
         near = [f for f in faults if f["start"] <= at and packet <= f["end"] + 14]
         delay = at - max([packet] + [f["end"] for f in near if f["outage"] and f["start"] <= at])
         worst[bool(near)] = max(worst[bool(near)], delay)

@@ -42,6 +42,7 @@ class Rig:
         self.seen: list[tuple[float, Any]] = []
         self.notes: list[str] = []
         self.must_lose: dict[str, int] = {}  # The frames that each tap must lack, by the sender's count.
+        self.mirror_lags: list[tuple[float, float]] = []  # From when, and how late, frames reach the only ingress.
         self.has_spools = setup.variant != "0.1.0"  # 0.1.0 has neither a spool nor --ring.
         self.poll_every, self.stamps_fall_behind = 1.0, False
         self.shifted, self.reference, self.polling, self.skews = False, setup.binary, True, set[str]()
@@ -311,6 +312,7 @@ class Rig:
             status=status,
             notes=self.notes,
             must_lose=self.must_lose,
+            mirror_lags=self.mirror_lags,
             stamps_fall_behind=self.stamps_fall_behind,
             saved=lines(self.cli("alerts").stdout),
             reference=lines(reference),

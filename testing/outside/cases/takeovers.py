@@ -214,6 +214,7 @@ def spool_and_standby(r: Rig) -> None:
         r.crash(0.5, "spare")
         sleep(4)
         r.signal("KILL", "east")
+        r.mirror_lags.append((time.time(), 1.8))
         sleep(3)
         r.signal("CONT", "k1", "k2")
 
