@@ -43,6 +43,11 @@ Its overload seeds give the workers 1/1.5 to 1/3 of the speed that they need, un
 In those five, one node has about a fifth of the speed that it needs, and the late alerts are of the seconds before the decision, or
 follow a drift of the load onto that node.
 
+The cap on the stride broke the test of a node whose every round takes seconds: it fell 46 s behind. Lifting the cap for all cut rounds made 18 of 25 overload
+seeds late, since a shorter round that reached unshed traffic was as slow as the one before, and passed for overhead. Now a round counts as overhead only if it
+also had fewer packets, and only then is the cap lifted. That test passes, and 10 of 100 overload seeds are late, by up to 18.4 s. Four rules that looked only at
+packet time had 2 to 11 late of 64, and all failed that test.
+
 ## On real processes
 | Case | Result |
 |---|---|

@@ -47,10 +47,10 @@ pub(super) struct Meter {
     pub stride: Time,
     pub total_busy: Duration,
     pub total_packets: u64,
-    /// The packet time that the round in progress covers.
-    round: Option<Time>,
+    /// The packet time that the round in progress covers, and its packets.
+    round: Option<(Time, u64)>,
     /// What the round before it covered and took.
-    last_round: (Time, Duration),
+    last_round: ((Time, u64), Duration),
     /// What a round takes however short it is, where that is more than a round should take.
     overhead: Duration,
     ticked_at: Duration,
@@ -96,21 +96,24 @@ impl Meter {
     }
 
     /// The time until the next tick is that round's.
-    pub fn count_round(&mut self, covered: Time) {
-        self.round = Some(covered);
+    pub fn count_round(&mut self, covered: Time, packets: u64) {
+        self.round = Some((covered, packets));
     }
 
     pub fn tick(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         let kept = (-elapsed.div_duration_f32(BUSY_OVER)).exp();
         self.busy *= kept;
-        if let Some(covered) = self.round.take() {
+        if let Some(round @ (covered, packets)) = self.round.take() {
             self.busy += 1.0 - kept;
             self.total_busy += elapsed;
-            let (last, last_took) = std::mem::replace(&mut self.last_round, (covered, elapsed));
-            // A starved machine is slow however little it does, and would shrink to a halt.
-            let cut_was_futile =
-                covered <= last / 8 * 7 && elapsed > ROUND_FOR.max(last_took.mul_f32(0.95));
+            let ((last, last_packets), last_took) =
+                std::mem::replace(&mut self.last_round, (round, elapsed));
+            // A starved machine is slow however little it does, and would shrink to a halt. A shorter
+            // round can have as many packets, though, as when a source's refusals end.
+            let cut_was_futile = covered <= last / 8 * 7
+                && packets <= last_packets / 8 * 7
+                && elapsed > ROUND_FOR.max(last_took.mul_f32(0.95));
             self.overhead = if cut_was_futile {
                 elapsed.min(LONGEST_OVERHEAD)
             } else {
@@ -119,6 +122,7 @@ impl Meter {
             let round_for = ROUND_FOR.max(2 * self.overhead);
             self.stride = match elapsed > (ROUND_FOR / 4).max(self.overhead.mul_f32(1.1)) {
                 true => (covered as f64 * round_for.div_duration_f64(elapsed)) as Time,
+                false if self.overhead > ROUND_FOR => self.stride.saturating_mul(2),
                 // A quick round says nothing of one that is far longer.
                 false => {
                     self.stride.saturating_mul(2).min(covered.saturating_mul(2).max(USUAL_STRIDE))
@@ -160,19 +164,30 @@ mod tests {
         let mut meter = Meter::new();
         meter.stride = SECOND;
         for round in 1..=10 {
-            meter.count_round(meter.stride);
+            meter.count_round(meter.stride, meter.stride);
             meter.tick(ms(600 * round));
         }
         assert!(meter.stride >= SECOND);
     }
 
     #[test]
+    fn shorter_rounds_that_are_as_slow_for_as_many_packets_go_on_shrinking() {
+        let mut meter = Meter::new();
+        meter.stride = 10 * SECOND;
+        for round in 1..=3 {
+            meter.count_round(meter.stride, 1_000);
+            meter.tick(ms(500 * round));
+        }
+        assert!(meter.stride < SECOND / 10);
+    }
+
+    #[test]
     fn slow_rounds_shorten_the_stride_and_quick_ones_lengthen_it() {
         let mut meter = Meter::new();
-        meter.count_round(SECOND);
+        meter.count_round(SECOND, 1_000);
         meter.tick(ms(1_000));
         assert_eq!((meter.stride, meter.busy > 0.9), (SECOND / 10, true));
-        meter.count_round(SECOND / 10);
+        meter.count_round(SECOND / 10, 100);
         meter.tick(ms(1_001));
         meter.tick(ms(2_000));
         assert_eq!((meter.stride, meter.busy < 0.1), (SECOND / 5, true));

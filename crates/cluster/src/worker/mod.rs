@@ -267,12 +267,14 @@ impl WorkerNode {
         let (workers, bytes) = (self.assignment.workers, self.feed.bytes_before(to));
         let is_shared = executor::is_worth_sharing(workers, bytes, self.meter.busy);
         due.sort_by_key(|slot| slot.time);
-        let planned = due.len();
+        let packets = |due: &[&mut Slot]| due.iter().map(|slot| slot.tally.packets).sum::<u64>();
+        let (planned, before) = (due.len(), packets(&due));
         let threads = self.executor.as_mut().filter(|_| is_shared);
         let ran = executor::run_shards(threads, workers, &mut due, &round, &self.meter);
         ran.inspect_err(|_| self.feed.validates_slices = true).map_err(Rejection)?;
+        let packets = packets(&due) - before;
         due.retain(|slot| slot.time == to);
-        self.meter.count_round((to - from) / planned as u64 * due.len() as u64);
+        self.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);
         self.reports.add(&mut due, to, (rules_from, &rules.rules), map.shape.partitions);
         Ok(true)
     }
