@@ -14,9 +14,8 @@ use crate::Fault;
 
 /// The name that stands for every interface.
 const ANY: &str = "any";
-/// A machine may have thousands of interfaces, so a capture of one then lists them less often.
-const LINKS_FOR_A_LOOK: usize = 100;
-const MOST_LOOKS_FOR_A_SURVEY: usize = 4;
+/// A survey costs as much as several thousand frames. One is made at once if the interface changes.
+const LOOKS_FOR_A_SURVEY: usize = 4;
 /// These count all that their parts receive, also what they discard.
 const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 
@@ -156,10 +155,10 @@ impl Device {
 
     /// Catches up with what has happened to the interfaces.
     pub fn follow(&mut self) -> io::Result<Change> {
+        let before = self.named().cloned();
         let change = if self.name == ANY { Change::None } else { self.follow_named()? };
         self.looks += 1;
-        let is_due = self.looks >= (self.all.len() / LINKS_FOR_A_LOOK).min(MOST_LOOKS_FOR_A_SURVEY);
-        if self.name == ANY || is_due || !matches!(change, Change::None) {
+        if self.name == ANY || self.looks >= LOOKS_FOR_A_SURVEY || self.named() != before.as_ref() {
             self.survey()?;
         }
         Ok(change)

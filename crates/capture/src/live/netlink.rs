@@ -26,7 +26,7 @@ const FILTERS_PARENT: u32 = 0xffff_fff1;
 const KINDS_IN_PAIRS: [&str; 2] = ["veth", "netkit"];
 
 /// One interface.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Link {
     pub index: u32,
     pub name: String,
