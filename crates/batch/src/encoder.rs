@@ -41,6 +41,16 @@ impl Encoder {
         })
     }
 
+    /// Another that knows as much of the source, so that each can go on with some of the shards.
+    /// The batch must be empty.
+    pub fn fork(&mut self, needs: &Needs) -> Result<Self, NeedsError> {
+        let sharder = self.drafter.sharder;
+        let mut fork = Self::new(sharder, needs)?;
+        fork.drafter.go_on_from(&self.drafter);
+        self.open = Slices::new(sharder.shards().into());
+        Ok(fork)
+    }
+
     /// Applies from the next frame on, also in the middle of a batch.
     pub fn set_needs(&mut self, needs: &Needs) -> Result<(), NeedsError> {
         self.drafter.set_needs(needs)
@@ -63,11 +73,17 @@ impl Encoder {
     /// Has `source` accept the frames at their own times, which must not descend. It writes the
     /// same bytes as [`Self::push`] would for each, but faster. It is fastest with several bursts at once.
     pub fn accept(&mut self, source: &mut Source, frames: &[Frame]) {
-        let mut later = frames;
+        self.accept_tied(source, frames, &[]);
+    }
+
+    /// The same for some of another source's frames, with the ties of the stamps that it gave them.
+    pub fn accept_tied(&mut self, source: &mut Source, frames: &[Frame], ties: &[u32]) {
+        let (mut later, mut ties) = (frames, ties.iter());
         while !later.is_empty() {
             let burst;
             (burst, later) = later.split_at(later.len().min(BURST));
             source.accept_burst(burst, &mut self.headers);
+            self.headers.tie.iter_mut().zip(&mut ties).for_each(|(own, &tie)| *own = tie.into());
             let caught = self.draft_bare(burst);
             // Meanwhile, what the caught frames need is loading.
             self.write_earlier(later);

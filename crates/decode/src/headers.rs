@@ -159,6 +159,12 @@ impl Headers {
         }
     }
 
+    #[inline(always)]
+    pub fn pair(&self, place: usize) -> (Addr, Addr) {
+        let Header { src, dst, .. } = self.header(place);
+        (Addr::from_halves(src), Addr::from_halves(dst))
+    }
+
     /// The captured part of the payload of the frame at `place`.
     #[inline(always)]
     pub fn payload<'a>(&self, place: usize, frame: &Frame<'a>) -> &'a [u8] {

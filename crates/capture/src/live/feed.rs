@@ -28,8 +28,8 @@ pub trait Inlet: Send {
 
 /// The reader's end of a feed.
 pub trait Ring: Send {
-    /// Gives the frames that it found before back to the kernel, and adds the next ones to `run`.
-    fn find(&mut self, run: &mut Vec<Found>) -> io::Result<()>;
+    /// Gives the frames that it found before back to the kernel, and adds about `wanted` to `run`.
+    fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()>;
 
     fn bytes(&self) -> u64;
 

@@ -73,8 +73,19 @@ impl Source {
     /// The addresses of the packet that a frame holds. For a tunnel's fragment, the outer ones.
     #[inline]
     pub fn peek_pair(&self, frame: &Frame) -> Option<(Addr, Addr)> {
-        let packet = decode::any(frame, self.zones, &mut 0, &mut 0).ok()?;
-        Some((packet.src, packet.dst))
+        Self::peek(frame, self.zones).map(|packet| (packet.src, packet.dst))
+    }
+
+    /// What [`Self::decode`] would find in a frame, unless that is a fragment.
+    #[inline]
+    pub fn peek<'a>(frame: &Frame<'a>, zones: Zones) -> Option<Packet<'a>> {
+        decode::any(frame, zones, &mut 0, &mut 0).ok()
+    }
+
+    /// Takes the time of a frame that is decoded later, or elsewhere.
+    #[inline]
+    pub fn stamp(&mut self, time: Time) -> Stamp {
+        self.clock.stamp(time)
     }
 
     /// The packet of any frame that has its stamp.

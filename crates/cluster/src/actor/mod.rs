@@ -17,6 +17,15 @@ use crate::message::wire::Message;
 /// done then share that wake-up, and their frames share its writes.
 pub const EARLY: Duration = Duration::from_millis(130);
 
+/// One thread's part of a turn.
+pub type Job<'a> = Box<dyn FnOnce() -> Result<(), String> + Send + 'a>;
+
+/// The threads that an actor may share a turn among.
+pub trait Executor: Send {
+    /// Runs the jobs on this many threads, and returns once all are done or one has failed.
+    fn run(&mut self, threads: usize, jobs: Vec<Job>) -> Result<(), String>;
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     /// Monotonic. Every timeout uses this.

@@ -7,6 +7,7 @@ use seine_model::{SECOND, Time};
 
 use super::backlog::Sample;
 use super::intake::Intake;
+use super::lanes::Route;
 use super::outgoing::Outgoing;
 use super::ration::Ration;
 use super::shedding::{Position, Shedder};
@@ -68,46 +69,44 @@ impl Permit<'_> {
         Self { gate: Time::MAX, batch_bytes, taken: Taken::All }
     }
 
+    pub fn takes_all(&self) -> bool {
+        matches!(self.taken, Taken::All)
+    }
+
     /// Whether the frame of this number is to be accepted. If not, it has been refused.
     #[inline(always)]
     pub fn takes(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
         // A copy, so that the caller's frame can stay in registers on the common path.
-        matches!(self.taken, Taken::All) || self.judge(intake, &{ *frame }, number, time)
+        self.takes_all() || self.judge(intake, intake.route(&{ *frame }), number, time)
     }
 
-    /// Gathers those to be accepted at the front, and shows `refused` the places of the others.
-    /// Their numbers follow `before`.
-    pub fn sift<'a, 'b>(
+    /// Keeps the frames to be accepted, with their routes, and gives the places of the others.
+    /// Those count from `first`, and a frame's number is one more.
+    pub fn sift(
         &mut self,
         intake: &mut Intake,
-        frames: &'a mut [Frame<'b>],
-        before: u64,
-        mut refused: impl FnMut(usize),
-    ) -> &'a [Frame<'b>] {
-        if matches!(self.taken, Taken::All) {
-            return frames;
-        }
-        let mut taken = 0;
+        (frames, routes): (&mut [Frame], &mut Vec<Route>),
+        first: usize,
+    ) -> Vec<usize> {
+        let mut refused = Vec::new();
         for place in 0..frames.len() {
-            let frame = frames[place];
-            if self.judge(intake, &frame, before + place as u64 + 1, frame.time) {
-                frames[taken] = frame;
-                taken += 1;
-            } else {
-                refused(place);
+            let (frame, route) = (frames[place], routes[place]);
+            (frames[place - refused.len()], routes[place - refused.len()]) = (frame, route);
+            if !self.judge(intake, route, (first + place) as u64 + 1, frame.time) {
+                refused.push(first + place);
             }
         }
-        &frames[..taken]
+        routes.truncate(frames.len() - refused.len());
+        refused
     }
 
-    #[inline(never)]
-    fn judge(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
+    #[inline]
+    fn judge(&mut self, intake: &mut Intake, route: Route, number: u64, time: Time) -> bool {
         match &mut self.taken {
             Taken::All => true,
             Taken::Ration(ration) => {
-                let group = intake.group_of(frame);
-                let shed = ration.shed_at(group, || intake.shard_of(frame));
-                !intake.shed_by_group(number, time, group, shed)
+                let shed = ration.shed_at(route.group, route.shard);
+                !intake.shed_by_group(number, time, route.group, shed)
             }
             Taken::Nothing(reason) => {
                 intake.shed(number, time, *reason);

@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use seine_batch::{Encoder, Sharder};
+use seine_batch::Sharder;
 use seine_capture::{Clock, Frame, Refusal, Source};
 use seine_detect::{BlindSpot, Group, Grouper, Groups, Share};
 use seine_model::{Needs, SECOND, Time};
 use seine_rules::Program;
 
-use super::IngressError;
+use super::lanes::{Lanes, Route};
+use super::{IngressError, other};
 use crate::message::ledger::{Batch, Ledger, RefusedRun};
-use crate::message::map::{Map, Shape, ShardId, in_force};
+use crate::message::map::{Map, Shape, in_force};
 
 /// What a run of refused frames adds to a batch, at most.
 const REFUSAL_BYTES: usize = 16;
@@ -20,10 +21,8 @@ const ONE_SPOT_WITHIN: Time = SECOND / 10;
 
 pub(super) struct Intake {
     source: Source,
-    sharder: Sharder,
     group_key: u64,
-    grouper: Grouper,
-    encoder: Encoder,
+    pub lanes: Lanes,
     /// The versions of the rules whose needs are shipped, oldest first.
     rules: Vec<u32>,
     rules_reported: u32,
@@ -38,21 +37,14 @@ pub(super) struct Intake {
     blind_spots: Vec<BlindSpot>,
 }
 
-fn other(error: impl std::fmt::Display) -> IngressError {
-    error.to_string().into()
-}
-
 impl Intake {
     pub fn new(shape: &Shape, ledger: &Ledger) -> Result<Self, IngressError> {
         let sharder = Sharder::new(shape.secret, shape.shards);
-        let encoder = Encoder::new(sharder, &Needs::default()).map_err(other)?;
         let group_key = Grouper::key_of(shape.secret);
         Ok(Self {
             source: Source::resume(shape.zones, &ledger.carry).map_err(other)?,
-            sharder,
             group_key,
-            grouper: Grouper::new(group_key),
-            encoder,
+            lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones)?,
             rules: Vec::new(),
             rules_reported: 0,
             promised: ledger.progress.promised,
@@ -70,7 +62,7 @@ impl Intake {
 
     /// Says that no frame of this source has been accepted before, which lets it ship less.
     pub fn begin_source(&mut self) {
-        self.encoder.begin_source();
+        self.lanes.begin_source();
     }
 
     /// Ships what any rules need that can still apply to a frame of this source, even if that is
@@ -84,7 +76,7 @@ impl Intake {
             for version in versions.clone() {
                 needs.extend(Program::shared(&version.rules).map_err(other)?.needs());
             }
-            self.encoder.set_needs(&needs).map_err(other)?;
+            self.lanes.set_needs(needs)?;
             self.rules = versions.map(|version| version.number).collect();
         }
         Ok(())
@@ -119,23 +111,18 @@ impl Intake {
     }
 
     /// Their times must be those at which they were admitted.
-    pub fn accept(&mut self, frames: &[Frame]) {
-        self.encoder.accept(&mut self.source, frames);
+    pub fn accept(&mut self, frames: &[Frame], routes: &[Route]) {
+        self.lanes.accept(&mut self.source, frames, routes);
     }
 
-    #[inline]
-    pub fn group_of(&self, frame: &Frame) -> Group {
-        self.grouper.group(self.source.peek_pair(frame))
-    }
-
-    #[cold]
-    pub fn shard_of(&self, frame: &Frame) -> ShardId {
-        self.source.peek_pair(frame).map_or(0, |(a, b)| self.sharder.shard(a, b))
+    #[inline(never)]
+    pub fn route(&self, frame: &Frame) -> Route {
+        self.lanes.route(frame)
     }
 
     /// Those accepted for the next batch.
     pub fn frames(&self) -> u64 {
-        self.encoder.frames()
+        self.lanes.frames()
     }
 
     pub fn refuse(&mut self, first: u64, frames: u64, reason: Refusal) {
@@ -205,19 +192,19 @@ impl Intake {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.encoder.bytes() + self.refusals.len() * REFUSAL_BYTES
+        self.lanes.bytes() + self.refusals.len() * REFUSAL_BYTES
     }
 
     pub fn has_news(&self) -> bool {
-        self.encoder.frames() > 0
+        self.lanes.frames() > 0
             || !self.refusals.is_empty()
             || self.rules.last() != Some(&self.rules_reported)
     }
 
     /// The batch, less its place in the source and the file, and its slices.
     pub fn cut(&mut self, promise: Time) -> (Batch, Bytes) {
-        let accepted = self.encoder.frames();
-        let encoded = self.encoder.finish();
+        let accepted = self.lanes.frames();
+        let encoded = self.lanes.finish();
         self.promised = self.promised.max(promise);
         self.rules_reported = self.rules.last().copied().unwrap_or(0);
         #[cfg(feature = "planted-bugs")]

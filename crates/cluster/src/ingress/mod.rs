@@ -4,6 +4,7 @@
 mod admission;
 mod backlog;
 mod intake;
+mod lanes;
 mod live;
 mod outgoing;
 mod ration;
@@ -11,6 +12,7 @@ mod reading;
 mod report;
 mod session;
 mod shedding;
+mod staffing;
 mod symmetry;
 
 use std::time::Duration;
@@ -26,6 +28,7 @@ use self::outgoing::Outgoing;
 use self::reading::Recognition;
 pub use self::reading::{Cut, Opener, Reading, Tap};
 pub use self::report::{IngressError, Phase, SourceIngress};
+pub use self::staffing::Threads;
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
@@ -323,4 +326,8 @@ impl Actor for Ingress {
         }
         Duration::MAX
     }
+}
+
+fn other(error: impl std::fmt::Display) -> IngressError {
+    error.to_string().into()
 }

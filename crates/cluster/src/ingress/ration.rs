@@ -9,8 +9,6 @@ use crate::message::map::ShardId;
 const HEAVY: f64 = 8.0;
 /// Flows send in trains, so one batch says little of the next.
 const MEAN_OF: f64 = 8.0;
-/// One frame in this many shows which shard its group is busy in.
-const SAMPLED: u64 = 64;
 
 /// What a source may take of its next batch.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +26,7 @@ pub(super) struct Ration {
     /// The frames of each group in this batch, and in a recent one on average.
     counts: [u64; GROUPS],
     means: Option<[f64; GROUPS]>,
+    /// That of each group's last frame, which is most often its elephant's.
     shards: [ShardId; GROUPS],
     shed: Groups,
     /// The first group that does not fit, and how many of its frames do.
@@ -83,12 +82,9 @@ impl Ration {
 
     /// Counts a frame, and gives the groups that are shed as it comes.
     #[inline]
-    pub fn shed_at(&mut self, group: Group, shard: impl FnOnce() -> ShardId) -> &Groups {
-        let count = &mut self.counts[usize::from(group)];
-        *count += 1;
-        if count.is_multiple_of(SAMPLED) {
-            self.shards[usize::from(group)] = shard();
-        }
+    pub fn shed_at(&mut self, group: Group, shard: ShardId) -> &Groups {
+        self.counts[usize::from(group)] += 1;
+        self.shards[usize::from(group)] = shard;
         match &mut self.marginal {
             Some((marginal, 0)) if *marginal == group => self.shed.insert(group),
             Some((marginal, left)) if *marginal == group => *left -= 1,
@@ -113,7 +109,7 @@ mod tests {
         ration.plan(batch, &budget);
         let frames = (0..10).flat_map(|_| 0..=Group::MAX).chain(std::iter::repeat_n(3, elephant));
         let (taken, refused): (Vec<_>, Vec<_>) =
-            frames.partition(|&group| !ration.shed_at(group, || 7).has(group));
+            frames.partition(|&group| !ration.shed_at(group, 7).has(group));
         (taken.len() as u64, (0..=Group::MAX).filter(|group| !refused.contains(group)).collect())
     }
 

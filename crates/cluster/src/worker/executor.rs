@@ -3,6 +3,7 @@
 
 use super::meter::Meter;
 use super::slot::{Round, Slot};
+use crate::actor::{Executor, Job};
 
 /// One thread gets through this much in about 30 ms. Others would save little time, and cost their
 /// wake-ups and their own heaps.
@@ -10,14 +11,6 @@ const SHARE_FROM_BYTES: usize = 8 << 20;
 
 /// Costly rules or a slow machine can fill a thread with less.
 const SHARE_FROM_BUSY: f32 = 0.5;
-
-/// One shard's part of a round.
-pub type Job<'a> = Box<dyn FnOnce() -> Result<(), String> + Send + 'a>;
-
-pub trait Executor: Send {
-    /// Runs the jobs on this many threads, and returns once all are done or one has failed.
-    fn run(&mut self, threads: usize, jobs: Vec<Job>) -> Result<(), String>;
-}
 
 /// Whether a round over so many bytes, on a node that is so busy, gains from more threads.
 pub(super) fn is_worth_sharing(workers: u32, bytes: usize, busy: f32) -> bool {

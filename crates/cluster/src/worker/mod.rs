@@ -23,7 +23,6 @@ use seine_detect::{Detector, Loss};
 use seine_model::Time;
 
 use self::checkpoints::Checkpointer;
-pub use self::executor::{Executor, Job};
 use self::fault::Fault;
 use self::feed::Feed;
 use self::loader::Loader;
@@ -35,7 +34,7 @@ pub use self::watchdog::Watchdog;
 use crate::actor::calls::{Answer, Calls};
 use crate::actor::subscription::Subscription;
 use crate::actor::vitals::{Vitals, WorkerVitals};
-use crate::actor::{Actor, Input, Now, Outbox};
+use crate::actor::{Actor, Executor, Input, Now, Outbox};
 use crate::group::state_machine::Rejection;
 use crate::message::checkpoint::Pieces;
 use crate::message::journal::Pulled;

@@ -26,6 +26,7 @@ use self::spool::SpoolFolder;
 use self::spool_place::{MovedSpool, default_root, former_root};
 use self::threads::Threads;
 use crate::driver::{machine, now, random};
+use crate::thread_pool::tap_threads;
 use crate::{Access, Client, Error};
 
 const STANDING_BY: &str = "standing by until the sources' present ingress goes quiet";
@@ -133,6 +134,7 @@ pub fn ingest(
             patient,
             spool_bytes,
             machine: machine(),
+            threads: tap_threads(),
         };
         let tap = TapIngress::new(options, (spool, keys), || Ok((open()?, now())));
         threads.spawn(Box::new(tap.map_err(Error::Other)?), Some(builds), access)?;

@@ -169,14 +169,29 @@ impl Default for Table {
     }
 }
 
+impl Clone for Table {
+    fn clone(&self) -> Self {
+        let (mut copy, used) = (Self::new(self.room.len()), self.segments.len() * SEGMENT_SLOTS);
+        copy.slots_mut()[..used].copy_from_slice(&self.slots()[..used]);
+        (copy.directory, copy.depth) = (self.directory.clone(), self.depth);
+        (copy.segments, copy.full_slots) = (self.segments.clone(), self.full_slots);
+        (copy.details, copy.watched) = (self.details.clone(), self.watched.clone());
+        TAKEN_BYTES.fetch_add(copy.taken_bytes(), Relaxed);
+        copy
+    }
+}
+
 impl Drop for Table {
     fn drop(&mut self) {
-        let grown_bytes = (self.segments.len() - 1) * SEGMENT_BYTES;
-        TAKEN_BYTES.fetch_sub(grown_bytes + self.details.blocks.len() * BLOCK_BYTES, Relaxed);
+        TAKEN_BYTES.fetch_sub(self.taken_bytes(), Relaxed);
     }
 }
 
 impl Table {
+    fn taken_bytes(&self) -> usize {
+        (self.segments.len() - 1) * SEGMENT_BYTES + self.details.blocks.len() * BLOCK_BYTES
+    }
+
     fn new(bytes: usize) -> Self {
         let bytes = (bytes / SEGMENT_BYTES).max(1) * SEGMENT_BYTES;
         let room = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
@@ -417,7 +432,7 @@ fn next(at: usize) -> usize {
 }
 
 /// The few directions that have a hole or a reader off its ports. It grows by blocks, and never moves.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Details {
     blocks: Vec<Vec<Direction>>,
     free: Vec<u32>,

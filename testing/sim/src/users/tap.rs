@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seine_cluster::{
     Actor, Address, IngressError, Input, Machine, Now, Outbox, Phase, Shipment, SourceIngress,
-    TapIngress, TapOptions,
+    TapIngress, TapOptions, Threads,
 };
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
@@ -110,6 +110,7 @@ impl TapFeeder {
             standby: self.standby,
             patient: env.nonce.is_multiple_of(4),
             spool_bytes: source.spool_bytes,
+            threads: Threads { first_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
             machine: Machine {
                 boot_id: machine.series,
                 uptime_before: env.started - machine.booted_at,

@@ -16,8 +16,6 @@ use crate::link;
 use crate::live::feed::{Found, LINE_BYTES, Ring};
 use crate::live::memory::BLOCK_BYTES;
 
-/// The most frames that are found at once. Their descriptions stay in the first cache.
-const RUN_FRAMES: usize = 512;
 const PREFETCHED_SLOTS: usize = 32;
 /// A reader whose pass took less has caught up. To chase the lanes would take their lines from them.
 const SHORT_PASS: Duration = Duration::from_millis(1);
@@ -172,7 +170,7 @@ fn replay(ranks: &mut [u64], mut node: usize, mut rank: u64) -> u64 {
 }
 
 impl Ring for Merge {
-    fn find(&mut self, run: &mut Vec<Found>) -> io::Result<()> {
+    fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()> {
         self.pool.free(&self.spent);
         self.freed += self.spent.drain(..).len() as u64;
         if self.due == 0 {
@@ -184,7 +182,7 @@ impl Ring for Merge {
         }
         let Self { pool, cursors, ranks, leaves, spent, .. } = self;
         let (mut least, mut due) = (ranks[1], self.due);
-        while due > 0 && run.len() < RUN_FRAMES {
+        while due > 0 && run.len() < wanted {
             let lane = (least % (1 << LANE_BITS)) as usize;
             let cursor = &mut cursors[lane];
             due -= u64::from(cursor.found < cursor.due);

@@ -91,7 +91,7 @@ impl Blocks {
 }
 
 impl Ring for Blocks {
-    fn find(&mut self, run: &mut Vec<Found>) -> io::Result<()> {
+    fn find(&mut self, _: usize, run: &mut Vec<Found>) -> io::Result<()> {
         while run.is_empty() {
             if self.is_reading {
                 self.status(0).store(libc::TP_STATUS_KERNEL, Ordering::Release);

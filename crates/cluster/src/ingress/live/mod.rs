@@ -56,7 +56,7 @@ pub use self::segment::SpoolDisk;
 use self::spool::Spool;
 use self::writer::{Holdings, Writer};
 use super::admission::{self, Admission};
-use super::{Cut, IngressError, IngressTag};
+use super::{Cut, IngressError, IngressTag, Threads};
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
@@ -91,6 +91,7 @@ pub struct TapOptions {
     pub patient: bool,
     pub spool_bytes: u64,
     pub machine: Machine,
+    pub threads: Threads,
 }
 
 pub struct TapIngress {
@@ -150,7 +151,7 @@ impl TapIngress {
     /// `open` starts the capture. It is called once the spool shows other ingresses that this one
     /// is coming.
     pub fn new(
-        options: TapOptions,
+        mut options: TapOptions,
         (disk, keys): (Box<dyn SpoolDisk>, Keyring),
         open: impl FnOnce() -> Result<(Box<dyn Frames>, Now), String>,
     ) -> Result<Self, String> {
@@ -167,7 +168,8 @@ impl TapIngress {
             if saved.is_some() { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
         let (map, clock) =
             (saved.unwrap_or_else(Map::guessed), TapClock::new(now, options.machine));
-        let recorder = Recorder::new(id, frames, &map, &clock, now.uptime);
+        let threads = std::mem::take(&mut options.threads);
+        let recorder = Recorder::new(id, frames, &map, &clock, now.uptime, threads);
         Ok(Self {
             recorder: Some(recorder.map_err(|error| error.to_string())?.into()),
             read_from: now.uptime + patience,

@@ -195,7 +195,7 @@ impl Reading {
                 }
                 mark.add(&frame);
             }
-            intake.accept(&burst[..accepted]);
+            intake.accept(&burst[..accepted], &[]);
             let is_full = intake.bytes() >= permit.batch_bytes;
             early.or(is_full.then_some((burst.len() - 1, (Stop::Full, true))))
         })

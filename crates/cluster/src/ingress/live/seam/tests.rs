@@ -53,7 +53,9 @@ fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
         Ring(frames, [0; 8], Counters { series, seen_before, is_up: true, ..Counters::default() });
     let mut clock = TapClock::new(Now { uptime: Duration::ZERO, wall: EPOCH }, Machine::default());
     let [since, now] = [span.start, span.end + SECOND / 10].map(Duration::from_nanos);
-    let mut recorder = Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, since).unwrap();
+    let mut recorder =
+        Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, since, Default::default())
+            .unwrap();
     while !recorder.is_idle {
         recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
     }

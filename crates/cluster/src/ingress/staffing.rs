@@ -1,0 +1,81 @@
+//! How many threads read one tap. One is the cheapest, so there are more only once it is half busy.
+
+use std::time::Duration;
+
+use seine_model::Time;
+
+use super::lanes::Lanes;
+use crate::actor::Executor;
+
+/// One slow turn may only have been preempted.
+const SLOW_TURNS: u32 = 4;
+
+/// The threads that a tap may use. By default it has only its own.
+#[derive(Default)]
+pub struct Threads {
+    pub executor: Option<Box<dyn Executor>>,
+    /// How often their number is doubled at the start, and at most.
+    pub first_doublings: u32,
+    pub most_doublings: u32,
+}
+
+pub(super) struct Staffing {
+    doublings: u32,
+    most_doublings: u32,
+    /// When the last turn began and how much packet time it read, if it never waited for frames.
+    full_turn: Option<(Duration, Time)>,
+    slow_turns: u32,
+}
+
+impl Threads {
+    pub(super) fn staff(self, lanes: &mut Lanes) -> Staffing {
+        let Self { executor, first_doublings: doublings, most_doublings } = self;
+        lanes.executor = executor;
+        Staffing { doublings, most_doublings, full_turn: None, slow_turns: 0 }
+    }
+}
+
+impl Staffing {
+    pub fn note_full_turn(&mut self, began: Duration, read: Time) {
+        self.full_turn = Some((began, read));
+    }
+
+    /// The lanes for the turn that begins now. Their number never falls, since each has its own memory of flows.
+    pub fn wanted(&mut self, now: Duration) -> usize {
+        if let Some((began, read)) = self.full_turn.take() {
+            let is_slow = 2 * (now - began) > Duration::from_nanos(read);
+            self.slow_turns = if is_slow { self.slow_turns + 1 } else { 0 };
+        }
+        if self.slow_turns >= SLOW_TURNS && self.doublings < self.most_doublings {
+            (self.doublings, self.slow_turns) = (self.doublings + 1, 0);
+            tracing::info!(threads = 1 << self.doublings, "a busy tap gets more threads");
+        }
+        1 << self.doublings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lanes after full turns that each read 10 ms of frames, and took so many.
+    fn lanes_after(took_ms: impl IntoIterator<Item = u64>) -> usize {
+        let mut staffing =
+            Staffing { doublings: 0, most_doublings: 2, full_turn: None, slow_turns: 0 };
+        let mut now = Duration::ZERO;
+        for took in took_ms {
+            staffing.note_full_turn(now, 10_000_000);
+            now += Duration::from_millis(took);
+            staffing.wanted(now);
+        }
+        staffing.wanted(now)
+    }
+
+    #[test]
+    fn only_a_reader_that_stays_half_busy_gets_more_threads() {
+        assert_eq!(lanes_after([4; 100]), 1);
+        assert_eq!(lanes_after([1, 500, 1, 90, 90, 90, 1]), 1);
+        assert_eq!(lanes_after([6, 6, 6, 6, 4, 4, 4, 4]), 2);
+        assert_eq!(lanes_after([20; 100]), 4);
+    }
+}
