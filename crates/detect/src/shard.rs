@@ -112,7 +112,7 @@ impl Shard {
         self.flows.prefetch_timers();
         let Self { detector, flows, blind, rules, applied, pace } = self;
         let (config, limits) = (&detector.config, &detector.needs().limits);
-        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.event(event, out));
+        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.queue(event, out));
         let mut start = span.start;
         while let Some(first) = slices.skip_to(start)?.filter(|&first| first < span.end) {
             let until = span.end.min(first.saturating_add(config.longest_burst().min(*pace)));
@@ -136,6 +136,7 @@ impl Shard {
             start = until;
         }
         flows.advance(config, span.end, emit);
+        self.rules.flush(out);
         self.blind.advance(span.end);
         self.rules.expire(span.end);
         Ok(())

@@ -78,8 +78,8 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
     let journal = Journal::of(spec, detector, shards);
     let mut slices = journal.slices.clone();
     let mut shards: Vec<_> = slices.iter().map(|_| Shard::new(detector.clone(), SECRET)).collect();
-    let mut keyed = [(); PARTITIONS as usize].map(|()| Keyed::new(detector.program().clone()));
-    let (mut central, mut alerts) = (Central::new(detector.program().clone()), Vec::new());
+    let mut keyed = [(); PARTITIONS as usize].map(|()| Keyed::new(detector.program().clone(), 1));
+    let (mut central, mut alerts) = (Central::new(detector.program().clone(), 1), Vec::new());
 
     let end = journal.last_time + SECOND + 1;
     let steps = (spec.start_time()..end).step_by(370_000_123);

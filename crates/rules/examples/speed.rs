@@ -64,7 +64,7 @@ fn measure(name: &str, program: &Arc<Program>, traffic: Traffic) {
         return;
     }
     let rng = &mut Rng::with_seed(1);
-    let (mut whole, mut keyed) = (Whole::new(program.clone()), Keyed::new(program.clone()));
+    let (mut whole, mut keyed) = (Whole::new(program.clone()), Keyed::new(program.clone(), 1));
     let mut shards: Vec<Local> = (0..SHARDS).map(|_| Local::new(program.clone(), 1)).collect();
     let (mut spent, mut slowest_batch, mut update_bytes) = ([Duration::ZERO; 3], Duration::ZERO, 0);
     let mut timed = |tier: usize, work: &mut dyn FnMut()| {
@@ -108,7 +108,7 @@ fn measure(name: &str, program: &Arc<Program>, traffic: Traffic) {
     let (start, mut saved) = (Instant::now(), Vec::new());
     keyed.save(&mut saved);
     let saved_in = start.elapsed();
-    let loaded = Keyed::load(program.clone(), &saved);
+    let loaded = Keyed::load(program.clone(), 1, &saved);
     let (loaded_in, megabytes) = (start.elapsed() - saved_in, saved.len() >> 20);
     loaded.expect("the state loads");
     println!(

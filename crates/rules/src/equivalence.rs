@@ -12,13 +12,13 @@ use seine_model::{
 use seine_protocols::Service;
 
 use crate::analysis::Layout;
-use crate::check::{Rule, Trigger};
+use crate::check::Rule;
+use crate::run::plain::Plain;
 use crate::table::stable_hash;
 use crate::{Central, Ignored, Keyed, Local, Program, RuleSet, Tier, Whole, random_rule};
 
 const SECRET: u64 = 7;
 const RULES: usize = 4;
-const SEVERAL: Range<u8> = 2..9;
 
 /// Set `SEINE_SEEDS` for a longer search.
 fn seeds() -> Range<u64> {
@@ -74,11 +74,11 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(program: &Arc<Program>, shards: Range<u8>, rng: &mut Rng) -> Self {
+    fn new(program: &Arc<Program>, rng: &mut Rng) -> Self {
         Self {
-            shards: (0..rng.u8(shards)).map(|_| Local::new(program.clone(), SECRET)).collect(),
-            partitions: (0..rng.u8(2..6)).map(|_| Keyed::new(program.clone())).collect(),
-            central: Central::new(program.clone()),
+            shards: (0..rng.u8(2..9)).map(|_| Local::new(program.clone(), SECRET)).collect(),
+            partitions: (0..rng.u8(2..6)).map(|_| Keyed::new(program.clone(), SECRET)).collect(),
+            central: Central::new(program.clone(), SECRET),
         }
     }
 
@@ -90,9 +90,10 @@ impl Cluster {
             for event in events {
                 let pair = event.endpoints.client.0 ^ event.endpoints.server.0;
                 if stable_hash(SECRET, &pair.to_le_bytes()) % shards == shard {
-                    local.event(event, &mut routed);
+                    local.queue(event, &mut routed);
                 }
             }
+            local.flush(&mut routed);
         }
         routed.sort_by_key(|update| update.1);
         assert!(routed.is_sorted_by(|a, b| a.1 < b.1), "two updates have one order");
@@ -110,7 +111,7 @@ impl Cluster {
         self.central.set_program(program.clone());
     }
 
-    /// Expires some owners' state, and saves and loads some.
+    /// Expires some owners' state, saves and loads some, and may double the partitions.
     fn disturb(&mut self, program: &Arc<Program>, now: Time, rng: &mut Rng) {
         macro_rules! disturb {
             ($owner:expr, $load:expr) => {
@@ -120,17 +121,24 @@ impl Cluster {
                 if rng.bool() {
                     let mut saved = Vec::new();
                     $owner.save(&mut saved);
-                    $owner = $load(program.clone(), &saved[..]).unwrap();
+                    $owner = $load(program.clone(), SECRET, &saved[..]).unwrap();
                 }
             };
         }
         for local in &mut self.shards {
-            disturb!(*local, |program, saved| Local::load(program, SECRET, saved));
+            disturb!(*local, Local::load);
         }
         for keyed in &mut self.partitions {
             disturb!(*keyed, Keyed::load);
         }
         disturb!(self.central, Central::load);
+        if self.partitions.len() < 4 && rng.u8(..4) == 0 {
+            let count = self.partitions.len();
+            let half_of = |route| (route % (2 * count) as u64) as usize / count;
+            let halves = self.partitions.drain(..).map(|keyed| keyed.split(SECRET, 2, half_of));
+            let mut halves = Vec::from_iter(halves.map(Vec::into_iter));
+            self.partitions.extend((0..2 * count).filter_map(|nth| halves[nth % count].next()));
+        }
     }
 
     fn ignored(&self) -> Ignored {
@@ -145,13 +153,13 @@ impl Cluster {
 }
 
 /// The unsliced program's alerts, and whether the cluster's were the same.
-fn compare(seed: u64, shards: Range<u8>, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
+fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
     let rng = &mut Rng::with_seed(seed);
     let compile = |rules| Arc::new(Program::compile_with(&rules, lay_out).unwrap());
     let mut rules = [(); RULES].map(|()| rng.u64(..));
     let mut program = compile(rule_set(&rules, None));
     let (mut whole, mut cluster) =
-        (Whole::new(program.clone()), Cluster::new(&program, shards, rng));
+        (Whole::new(program.clone()), Cluster::new(&program, rng));
     let (mut expected, mut found, mut moment) = (Vec::new(), Vec::new(), Moment::default());
     for _ in 0..12 {
         let count = rng.u32(1..120);
@@ -178,7 +186,7 @@ fn compare(seed: u64, shards: Range<u8>, lay_out: fn(&Rule) -> Layout) -> (Vec<A
 fn sliced_and_sharded_equals_unsliced() {
     let mut alerts = 0;
     for seed in seeds() {
-        let (expected, equal) = compare(seed, SEVERAL, Layout::of);
+        let (expected, equal) = compare(seed, Layout::of);
         assert!(equal, "seed {seed}");
         let mut keys: Vec<_> = expected
             .iter()
@@ -189,21 +197,6 @@ fn sliced_and_sharded_equals_unsliced() {
         alerts += keys.len();
     }
     assert!(alerts > 50 * seeds().count(), "too few alerts to prove much: {alerts}");
-}
-
-/// The reference prepares its accesses as the store does. A shard encodes each when it runs.
-#[test]
-fn prepared_accesses_equal_unprepared_ones() {
-    let all_on_the_shard = |rule: &Rule| {
-        let mut layout = Layout::of(rule);
-        if !rule.handlers.iter().any(|handler| matches!(handler.trigger, Trigger::Alert(_))) {
-            layout.tables.iter_mut().for_each(|table| table.tier = Tier::Shard);
-        }
-        layout
-    };
-    for seed in seeds() {
-        assert!(compare(seed, 1..2, all_on_the_shard).1, "seed {seed}");
-    }
 }
 
 #[test]
@@ -233,7 +226,7 @@ macro_rules! noticed {
             }
             layout
         };
-        (0..100).filter(|&seed| !compare(seed, SEVERAL, force).1).count() > 20
+        (0..100).filter(|&seed| !compare(seed, force).1).count() > 20
     }};
 }
 
@@ -248,21 +241,19 @@ fn forcing_a_central_table_into_partitions_is_noticed() {
 }
 
 #[test]
-fn queued_events_on_specialised_code_equal_single_ones_on_general_code() {
+fn batches_of_planned_code_equal_a_plain_reading_of_the_rules() {
     for seed in seeds() {
         let rng = &mut Rng::with_seed(seed);
         let rules = rule_set(&[(); RULES].map(|()| rng.u64(..)), None);
-        let events = events(rng, 500, &mut Moment::default());
-        let [mut general, specialised] = [(); 2].map(|()| Program::compile(&rules).unwrap());
-        general.handlers.iter_mut().for_each(|handler| handler.specialised.clear());
-        let [mut plain, mut quick] = [general, specialised].map(|code| Whole::new(Arc::new(code)));
+        let program = Arc::new(Program::compile(&rules).unwrap());
+        let (mut plain, mut quick) = (Plain::new(program.clone()), Whole::new(program));
         let (mut expected, mut found) = (Vec::new(), Vec::new());
-        for event in &events {
+        for event in &events(rng, 500, &mut Moment::default()) {
             plain.event(event, &mut expected);
             quick.queue(event, &mut found);
         }
         quick.flush(&mut found);
-        assert!(expected == found && plain.ignored() == quick.ignored(), "seed {seed}");
+        assert!(expected == found && plain.state.ignored == *quick.ignored(), "seed {seed}");
     }
 }
 

@@ -253,7 +253,7 @@ pub struct Entry {
     pub trail: BTreeSet<Span>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
     /// Gives the new count, which saves looking the key up again.
     Add,
@@ -271,6 +271,12 @@ pub enum Access {
 }
 
 impl Access {
+    /// Whether it can give a key that holds nothing something.
+    #[inline]
+    pub fn adds(self) -> bool {
+        matches!(self, Self::Add | Self::Put | Self::Claim)
+    }
+
     pub fn is_read(self) -> bool {
         !matches!(self, Self::Add | Self::Remove | Self::Clear | Self::Put | Self::Claim)
     }

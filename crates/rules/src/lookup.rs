@@ -84,6 +84,12 @@ impl Lookup {
         Self::Prefixes { longest_first: levels.collect(), otherwise }
     }
 
+    /// What [`Self::find`] gives for every address of a family, if it lists none of them.
+    pub fn for_all_of_family(&self, is_v6: bool) -> Option<Word> {
+        let Self::Prefixes { longest_first, otherwise } = self else { return None };
+        longest_first.iter().all(|level| level.v4 == is_v6).then_some(word(*otherwise))
+    }
+
     /// The most that [`Self::find`] can give.
     pub fn max(&self) -> i64 {
         match self {

@@ -1,83 +1,181 @@
-//! Splits a handler into the code of each tier.
+//! Splits a handler into the work of each tier, and finds what updates must carry between them.
 //!
-//! A tier runs the effects on its own tables, and computes pure values as they are first needed.
-//! It ends by sending the handler on if, as far as it can tell, a later tier has work. The last
-//! tier is written first, so that each knows what the next needs of it.
+//! A tier runs the effects on its own tables. It ends by sending the handler on if, as far as it can
+//! tell, a later tier has work. Stored updates rest on what is carried, so that never changes.
 
 use std::collections::BTreeSet;
 
+use seine_model::EventKind;
+
 use crate::Tier;
-use crate::analysis::{Classes, Layout, live, may_hold};
-use crate::check::{Handler, Table, Trigger};
-use crate::code::{Compiled, Encoding, OnEvent, Op, RaiseOp, Slot, Stage, TableOp, Test};
-use crate::graph::{Action, Condition, Effect, Entry, FALSE, Node, TRUE, Value, field};
-use crate::operators::{Binary, Unary};
-use crate::wire::{Repr, Word, int};
+use crate::analysis::{Layout, live};
+use crate::check::Handler;
+use crate::code::Slot;
+use crate::graph::{Condition, Effect, FALSE, Node, TRUE, Value, field};
+use crate::operators::Binary;
+use crate::wire::Repr;
 
 /// The rule that a handler belongs to.
-pub struct Context<'a> {
+#[derive(Clone, Copy)]
+pub struct Context {
     pub rule: usize,
-    pub tables: &'a [Table],
     /// The index of the rule's first table among all of the program's.
     pub first_table: usize,
-    pub layout: &'a Layout,
+    /// Whether it matters that it runs after the handlers before it. Rules share nothing but
+    /// alerts, so that is only for a rule that handles alerts, or whose alerts are handled.
     pub in_order: bool,
+    /// Whether the event's zone ends every key.
     pub zoned: bool,
 }
 
+pub struct Sliced {
+    pub context: Context,
+    /// What it handles, unless that is an alert.
+    pub event: Option<EventKind>,
+    /// Chooses the partition in which the keyed tier runs.
+    pub route: Slot,
+    pub keyed: Carried,
+    pub central: Carried,
+    pub source: Handler,
+    effect_tiers: Vec<Tier>,
+    /// For each value: the earliest tier that knows it, and whether an update would have to carry it.
+    tiers: Vec<Tier>,
+    costly: Vec<bool>,
+    /// Of the shard and of the keyed tier.
+    gates: [Option<Gate>; 2],
+}
+
 /// When a tier sends a handler on.
-struct Gate {
+pub struct Gate {
     /// What all work in later tiers requires. They need not test it again.
-    certain: Vec<Condition>,
+    pub certain: Vec<Condition>,
     /// Whether the further conditions of any of that work hold.
-    any: Value,
+    pub any: Value,
 }
 
-pub fn slice(handler: &mut Handler, route: Option<Value>, context: &Context) -> Compiled {
-    let gates = [Tier::Shard, Tier::Keyed].map(|tier| gate(handler, tier, context.layout));
-    let slicer = Slicer {
-        handler,
-        context,
-        tiers: context.layout.value_tiers(handler),
-        live: live(handler),
-        cheap: cheap(handler),
-    };
-    let known = |tier: Option<Tier>| {
-        let gate = tier.and_then(|tier| gates[(tier as usize).checked_sub(1)?].as_ref());
-        gate.map_or(&[][..], |gate| &gate.certain)
-    };
-    let write = |tier: Option<Tier>, needed: Vec<Value>, decided: &[Option<Word>]| {
-        let mut writer = Writer::new(&slicer, tier, known(tier), decided);
-        // A shard runs one event at a time, and alerts come in the middle of a batch.
-        if tier != Some(Tier::Shard) && !matches!(slicer.handler.trigger, Trigger::Alert(_)) {
-            writer.prepare();
-        }
-        writer.effects();
-        if let Some(Some(gate)) = tier.and_then(|tier| gates.get(tier as usize)) {
-            writer.send(gate, &needed);
-        }
-        writer.finish()
-    };
-    // Without a keyed table any partition will do, and the client's is the likeliest to be shared.
-    let route = slicer.slot(route.unwrap_or(field::CLIENT));
-    let central = write(Some(Tier::Central), Vec::new(), &[]);
-    let keyed = write(Some(Tier::Keyed), needs(&central).collect(), &[]);
-    let on_event = |decided: &[Option<Word>]| {
-        let needed = needs(&keyed).chain([route.register]).collect();
-        let shard = write(Some(Tier::Shard), needed, decided).code;
-        OnEvent { whole: write(None, Vec::new(), decided), shard }
-    };
-    let (general, classes) = (on_event(&[]), Classes::of_handler(slicer.handler));
-    let by_class = classes.known_by_class(&slicer.handler.graph).into_iter();
-    let specialised = by_class.map(|decided| decided.as_deref().map(on_event)).collect();
-    let registers = slicer.handler.graph.values().len();
-    let event = slicer.handler.trigger.kind();
-    let in_order = context.in_order;
-    Compiled { event, in_order, registers, classes, general, specialised, route, keyed, central }
+/// What a tier needs from the one before.
+pub struct Carried {
+    /// An update carries each of the event's fields only once.
+    pub fields: field::Set,
+    pub reprs: [Repr; field::COUNT as usize],
+    /// The other values, ascending.
+    pub inputs: Vec<Slot>,
 }
 
-fn needs(stage: &Stage) -> impl Iterator<Item = Value> {
-    stage.fields.iter().chain(&stage.inputs).map(|slot| slot.register)
+impl Carried {
+    /// The fields that are left once earlier parts have `given` some.
+    #[inline(always)]
+    pub fn fields(&self, given: &mut field::Set) -> impl Iterator<Item = Slot> + use<'_> {
+        let mut left = self.fields & !*given;
+        *given |= left;
+        std::iter::from_fn(move || {
+            let register = left.trailing_zeros() as Value;
+            let repr = *self.reprs.get(usize::from(register))?;
+            left &= left - 1;
+            Some(Slot { register, repr })
+        })
+    }
+
+    pub fn registers(&self) -> impl Iterator<Item = Value> {
+        self.fields(&mut 0).chain(self.inputs.iter().copied()).map(|slot| slot.register)
+    }
+}
+
+impl Sliced {
+    pub fn new(
+        mut source: Handler,
+        route: Option<Value>,
+        layout: &Layout,
+        context: Context,
+    ) -> Self {
+        let gates = [Tier::Shard, Tier::Keyed].map(|tier| gate(&mut source, tier, layout));
+        // Without a keyed table any partition will do, and the client's is the likeliest to be shared.
+        let register = route.unwrap_or(field::CLIENT);
+        let reprs = std::array::from_fn(|field| source.graph.repr(field as Value));
+        let nothing = || Carried { fields: 0, reprs, inputs: Vec::new() };
+        let mut sliced = Self {
+            context,
+            event: source.trigger.kind(),
+            route: Slot { register, repr: source.graph.repr(register) },
+            keyed: nothing(),
+            central: nothing(),
+            effect_tiers: source.effects.iter().map(|it| layout.effect_tier(&source, it)).collect(),
+            tiers: layout.value_tiers(&source),
+            costly: costly(&source),
+            gates,
+            source,
+        };
+        sliced.central = sliced.carried_to(Tier::Central);
+        sliced.keyed = sliced.carried_to(Tier::Keyed);
+        sliced
+    }
+
+    pub fn slot(&self, register: Value) -> Slot {
+        Slot { register, repr: self.source.graph.repr(register) }
+    }
+
+    /// Here and below, no tier stands for the unsliced handler.
+    pub fn runs_in(&self, tier: Option<Tier>, effect: usize) -> bool {
+        tier.is_none_or(|tier| self.effect_tiers[effect] == tier)
+    }
+
+    /// Whether it comes in the update, and is not one of the event's fields.
+    pub fn is_input(&self, tier: Option<Tier>, value: Value) -> bool {
+        let at = usize::from(value);
+        value >= field::COUNT && self.costly[at] && tier.is_some_and(|tier| self.tiers[at] < tier)
+    }
+
+    pub fn gate(&self, tier: Option<Tier>) -> Option<&Gate> {
+        self.gates.get(tier? as usize)?.as_ref()
+    }
+
+    /// What must be in its register when the tier sends the handler on.
+    pub fn sent(&self, tier: Option<Tier>) -> Vec<Value> {
+        match tier {
+            Some(Tier::Shard) => self.keyed.registers().chain([self.route.register]).collect(),
+            Some(Tier::Keyed) => self.central.registers().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// What the tier can and must test of `guard`.
+    pub fn testable(&self, tier: Option<Tier>, guard: &[Condition]) -> Vec<Condition> {
+        let before = tier.and_then(|tier| self.gates[(tier as usize).checked_sub(1)?].as_ref());
+        let is_testable = |condition: &&Condition| {
+            tier.is_none_or(|own| self.tiers[usize::from(condition.value)] <= own)
+                && before.is_none_or(|gate| !gate.certain.contains(condition))
+        };
+        guard.iter().filter(is_testable).copied().collect()
+    }
+
+    fn carried_to(&self, tier: Tier) -> Carried {
+        let (tier, live, graph) = (Some(tier), live(&self.source), &self.source.graph);
+        let tested = |guard| self.testable(tier, guard).into_iter().map(|it| it.value);
+        let mut pending = Vec::new();
+        for (index, effect) in self.source.effects.iter().enumerate() {
+            let is_used = effect.results.iter().any(|&result| live[usize::from(result)]);
+            if self.runs_in(tier, index) && (is_used || !effect.is_read()) {
+                pending.extend(tested(&effect.guard).chain(effect.operands()));
+            }
+        }
+        if let Some(gate) = self.gate(tier) {
+            pending.extend(tested(&gate.certain).chain([gate.any]).chain(self.sent(tier)));
+        }
+        let mut needed = BTreeSet::new();
+        while let Some(value) = pending.pop() {
+            if needed.insert(value) && !self.is_input(tier, value) {
+                pending.extend(graph.node(value).operands());
+            }
+        }
+        // An update's order holds its time.
+        let fields = needed.range(..field::COUNT).filter(|&&field| field != field::TIME);
+        let inputs = needed.iter().filter(|&&value| self.is_input(tier, value));
+        Carried {
+            fields: fields.fold(0, |set, field| set | 1 << field),
+            reprs: self.keyed.reprs,
+            inputs: inputs.map(|&value| self.slot(value)).collect(),
+        }
+    }
 }
 
 /// `None` where the tiers after `tier` never have work.
@@ -104,307 +202,16 @@ fn gate(handler: &mut Handler, tier: Tier, layout: &Layout) -> Option<Gate> {
     Some(Gate { certain, any })
 }
 
-/// For each value, whether it follows from the endpoints and the time. An alert needs those
-/// anyway, so computing it again costs no bytes.
-fn cheap(handler: &Handler) -> Vec<bool> {
-    let mut cheap: Vec<bool> = Vec::new();
+/// For each value, whether it takes more than the endpoints and the time. An alert needs those
+/// anyway, so computing the rest again costs no bytes.
+fn costly(handler: &Handler) -> Vec<bool> {
+    let mut costly: Vec<bool> = Vec::new();
     for value in handler.graph.values() {
-        cheap.push(match handler.graph.node(value) {
-            Node::Field => value <= field::TIME,
-            Node::Result(_) => false,
-            node => node.operands().all(|operand| cheap[usize::from(operand)]),
+        costly.push(match handler.graph.node(value) {
+            Node::Field => value > field::TIME,
+            Node::Result(_) => true,
+            node => node.operands().any(|operand| costly[usize::from(operand)]),
         });
     }
-    cheap
-}
-
-/// Whether all that `later` needs is the key of `earlier`, and it runs only if that one has.
-fn asks_again(earlier: &Effect, later: &Effect) -> bool {
-    let same_key =
-        |((a, _), (b, _)): ((&Entry, _), (&Entry, _))| a.key == b.key && b.key == later.operands();
-    earlier.access().zip(later.access()).is_some_and(same_key)
-        && earlier.guard.iter().all(|condition| later.guard.contains(condition))
-}
-
-struct Slicer<'a> {
-    handler: &'a Handler,
-    context: &'a Context<'a>,
-    tiers: Vec<Tier>,
-    live: Vec<bool>,
-    cheap: Vec<bool>,
-}
-
-impl Slicer<'_> {
-    fn slot(&self, register: Value) -> Slot {
-        Slot { register, repr: self.handler.graph.repr(register) }
-    }
-
-    fn slots(&self, values: &[Value]) -> Vec<Slot> {
-        values.iter().map(|&value| self.slot(value)).collect()
-    }
-
-    fn op(&self, effect: &Effect, encoding: Encoding) -> Op {
-        let Context { rule, tables, first_table, zoned, .. } = *self.context;
-        match &effect.action {
-            Action::Access { entry, how, item } => Op::Access(Box::new(TableOp {
-                table: first_table + entry.table,
-                how: *how,
-                encoding,
-                key: self.slots(&entry.key[..entry.key.len() - usize::from(zoned)]),
-                zoned,
-                item: self.slots(item),
-                item_type: tables[entry.table].item.clone(),
-                results: self.slots(&effect.results),
-            })),
-            Action::Raise { subject, sentence, evidence } => Op::Raise(Box::new(RaiseOp {
-                zoned,
-                rule,
-                subject: subject.clone(),
-                sentence: sentence.clone(),
-                evidence: evidence.clone(),
-            })),
-            Action::CountIgnored => Op::CountIgnored { rule },
-        }
-    }
-}
-
-/// Writes the code of one tier, or of the unsliced handler.
-struct Writer<'a> {
-    slicer: &'a Slicer<'a>,
-    tier: Option<Tier>,
-    known: &'a [Condition],
-    /// For each value, what it is in the class of events that this code is for. It may be empty.
-    decided: &'a [Option<Word>],
-    stage: Stage,
-    /// Each guard that the next op is under: its op, and how many values were ready before it.
-    open: Vec<(Condition, usize, usize)>,
-    /// The values that the next op can count on being in their registers.
-    ready: Vec<Value>,
-    /// Results that are used where their effect may not have run.
-    zeroed: BTreeSet<Value>,
-    /// For each value, whether the stage's `prepare` can have it. Empty if there is no `prepare`.
-    early: Vec<bool>,
-}
-
-impl<'a> Writer<'a> {
-    fn new(
-        slicer: &'a Slicer,
-        tier: Option<Tier>,
-        known: &'a [Condition],
-        decided: &'a [Option<Word>],
-    ) -> Self {
-        let (open, ready, zeroed, early) = Default::default();
-        Self { slicer, tier, known, decided, stage: Stage::default(), open, ready, zeroed, early }
-    }
-
-    /// The effects of this tier that matter.
-    fn own_effects(&self) -> impl Iterator<Item = &'a Effect> + use<'a> {
-        let (Slicer { handler, context, live, .. }, tier) = (self.slicer, self.tier);
-        let decided = self.decided;
-        handler.effects.iter().filter(move |effect| may_hold(&effect.guard, decided)).filter(
-            move |effect| {
-                let here =
-                    tier.is_none_or(|tier| context.layout.effect_tier(handler, effect) == tier);
-                here && (!effect.is_read()
-                    || effect.results.iter().any(|&at| live[usize::from(at)]))
-            },
-        )
-    }
-
-    fn effects(&mut self) {
-        let mut last_prepared = None;
-        for effect in self.own_effects() {
-            self.enter(&effect.guard);
-            let encoding = if self.is_prepared(effect) {
-                last_prepared = Some(effect);
-                Encoding::Prepared
-            } else if last_prepared.is_some_and(|last| asks_again(last, effect)) {
-                Encoding::SameKey
-            } else {
-                effect.operands().into_iter().for_each(|operand| self.provide(operand));
-                Encoding::Late
-            };
-            self.stage.code.push(self.slicer.op(effect, encoding));
-            self.ready.extend(&effect.results);
-        }
-    }
-
-    /// Prepares each access whose guard, key and item need none of this tier's tables. The guard
-    /// then holds for the access exactly if it held here.
-    fn prepare(&mut self) {
-        let Slicer { handler, tiers, .. } = self.slicer;
-        for value in handler.graph.values() {
-            let earlier = self.tier.is_some_and(|tier| tiers[usize::from(value)] < tier);
-            let is_early = match handler.graph.node(value) {
-                _ if earlier => true,
-                Node::Result(_) => false,
-                node => node.operands().all(|operand| self.early[usize::from(operand)]),
-            };
-            self.early.push(is_early);
-        }
-        for effect in self.own_effects() {
-            if let (true, Op::Access(op)) =
-                (self.is_prepared(effect), self.slicer.op(effect, Encoding::Prepared))
-            {
-                self.enter(&effect.guard);
-                effect.operands().into_iter().for_each(|operand| self.provide(operand));
-                self.stage.code.push(Op::Prepare(op));
-            }
-        }
-        self.enter(&[]);
-        self.stage.prepare = std::mem::take(&mut self.stage.code);
-    }
-
-    fn is_prepared(&self, effect: &Effect) -> bool {
-        let conditions = self.testable(&effect.guard).into_iter().map(|condition| condition.value);
-        let is_early = |value: Value| self.early.get(usize::from(value)) == Some(&true);
-        !self.early.is_empty()
-            && effect.access().is_some()
-            && conditions.chain(effect.operands()).all(is_early)
-    }
-
-    fn send(&mut self, gate: &Gate, needed: &[Value]) {
-        let any = Some(Condition { value: gate.any, holds: true }).filter(|any| any.value != TRUE);
-        let guard = [&gate.certain, any.as_slice()].concat();
-        if !may_hold(&guard, self.decided) {
-            return;
-        }
-        self.enter(&guard);
-        needed.iter().for_each(|&value| self.provide(value));
-        self.stage.code.push(Op::Send);
-    }
-
-    /// What this tier can and must test of `guard`.
-    fn testable(&self, guard: &[Condition]) -> Vec<Condition> {
-        let is_testable = |condition: &&Condition| {
-            let tier = self.slicer.tiers[usize::from(condition.value)];
-            self.tier.is_none_or(|own| tier <= own)
-                && !self.known.contains(condition)
-                && self.decided(condition.value).is_none()
-        };
-        guard.iter().filter(is_testable).copied().collect()
-    }
-
-    fn decided(&self, value: Value) -> Option<Word> {
-        *self.decided.get(usize::from(value))?
-    }
-
-    /// Closes and opens guards until the next op is under what this tier can test of `guard`.
-    fn enter(&mut self, guard: &[Condition]) {
-        let guard = self.testable(guard);
-        let shared = guard.iter().zip(&self.open).take_while(|(a, b)| **a == b.0).count();
-        while self.open.len() > shared {
-            self.close();
-        }
-        for &condition in &guard[shared..] {
-            let test = self.test(condition.value);
-            let test = if condition.holds { test } else { test.opposite() };
-            self.provide(test.value);
-            self.open.push((condition, self.stage.code.len(), self.ready.len()));
-            self.stage.code.push(Op::Guard { test, end: 0 });
-        }
-    }
-
-    /// Tests the operand of a comparison with a constant, if this tier is the one to compare.
-    fn test(&self, condition: Value) -> Test {
-        let graph = &self.slicer.handler.graph;
-        let number = |value| graph.constant(value).or(self.decided(value)).map(int);
-        let compared = match *graph.node(condition) {
-            _ if self.is_input(condition) => None,
-            ref node if node.operands().any(|operand| graph.repr(operand) != Repr::Int) => None,
-            Node::Unary(Unary::Not, operand) => Some(self.test(operand).opposite()),
-            Node::Binary(operator, a, b) => match (operator, number(a), number(b)) {
-                (Binary::And, Some(1), _) | (Binary::Or, Some(0), _) => Some(self.test(b)),
-                (Binary::And, _, Some(1)) | (Binary::Or, _, Some(0)) => Some(self.test(a)),
-                (Binary::Equal, Some(only), _) => Some(Test::between(b, only, only)),
-                (Binary::Equal, _, Some(only)) => Some(Test::between(a, only, only)),
-                (Binary::Less, Some(limit), _) => {
-                    limit.checked_add(1).map(|first| Test::between(b, first, i64::MAX))
-                }
-                (Binary::Less, _, Some(limit)) => {
-                    limit.checked_sub(1).map(|last| Test::between(a, i64::MIN, last))
-                }
-                _ => None,
-            },
-            _ => None,
-        };
-        compared.unwrap_or(Test::between(condition, 0, 0).opposite())
-    }
-
-    fn close(&mut self) {
-        let here = self.stage.code.len();
-        if let Some((_, op, ready)) = self.open.pop() {
-            if let Op::Guard { end, .. } = &mut self.stage.code[op] {
-                *end = here;
-            }
-            self.ready.truncate(ready);
-        }
-    }
-
-    /// Whether it comes in the update.
-    fn is_input(&self, value: Value) -> bool {
-        let Slicer { tiers, cheap, .. } = self.slicer;
-        self.tier.is_some_and(|tier| tiers[usize::from(value)] < tier) && !cheap[usize::from(value)]
-    }
-
-    /// Sees to it that `to` is in its register.
-    fn provide(&mut self, to: Value) {
-        let handler = self.slicer.handler;
-        let node = handler.graph.node(to);
-        if *node == Node::Field {
-            // An update's order holds its time.
-            return self.stage.fields.extend((to != field::TIME).then(|| self.slicer.slot(to)));
-        }
-        if self.is_input(to) {
-            return self.stage.inputs.push(self.slicer.slot(to));
-        }
-        if self.ready.contains(&to) {
-            return;
-        }
-        if let Some(word) = self.decided(to) {
-            self.stage.code.push(Op::Constant { to, word });
-            return self.ready.push(to);
-        }
-        let test = self.test(to);
-        if test.value != to {
-            self.provide(test.value);
-            self.stage.code.push(Op::Test { to, test });
-            return self.ready.push(to);
-        }
-        node.operands().for_each(|operand| self.provide(operand));
-        self.stage.code.push(match *node {
-            Node::Constant(word) => Op::Constant { to, word },
-            Node::Text(ref text) => Op::Text { to, text: text.clone() },
-            Node::Unary(operator, operand) => Op::Unary { to, operator, operand },
-            Node::Binary(operator, a, b) => Op::Binary { to, operator, a, b },
-            Node::Select([condition, then, otherwise]) => {
-                Op::Select { to, condition, then, otherwise }
-            }
-            Node::Lookup(lookup, operand) => {
-                Op::Lookup { to, lookup: handler.graph.lookups[lookup].clone(), operand }
-            }
-            Node::Result(_) | Node::Field => {
-                self.zeroed.insert(to);
-                return;
-            }
-        });
-        self.ready.push(to);
-    }
-
-    fn finish(mut self) -> Stage {
-        self.enter(&[]);
-        if !self.zeroed.is_empty() {
-            for op in &mut self.stage.code {
-                if let Op::Guard { end, .. } = op {
-                    *end += 1;
-                }
-            }
-            self.stage.code.insert(0, Op::Zero(self.zeroed.iter().copied().collect()));
-        }
-        for slots in [&mut self.stage.fields, &mut self.stage.inputs] {
-            slots.sort();
-            slots.dedup();
-        }
-        self.stage
-    }
+    costly
 }

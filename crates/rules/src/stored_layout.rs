@@ -7,8 +7,8 @@
 use std::fmt::Write;
 
 use crate::check::{Handler, Rule};
-use crate::code::{Compiled, Stage};
 use crate::graph::{Action, Node, Value, field};
+use crate::slice::{Carried, Sliced};
 use crate::table::{Spec, stable_hash};
 
 /// Longer expressions are hashed, since shared operands could make them exponentially long.
@@ -19,26 +19,21 @@ pub fn describe_table(rule: &Rule, table: usize, spec: &Spec) -> String {
     format!("table {rule}.{table}: identity {:016x}\n", spec.identity)
 }
 
-pub fn describe_handler(
-    rule: &Rule,
-    handler: &Handler,
-    trigger: &str,
-    compiled: &Compiled,
-) -> String {
+pub fn describe_handler(rule: &Rule, sliced: &Sliced, trigger: &str) -> String {
+    let handler = &sliced.source;
     let names = value_names(rule, handler);
     let name = |value: Value| names[usize::from(value)].as_str();
     let list = |values: &[Value]| Vec::from_iter(values.iter().copied().map(name)).join(", ");
-    let carried =
-        |stage: &Stage| list(&Vec::from_iter(stage.carried(&mut 0).map(|slot| slot.register)));
+    let carried = |carried: &Carried| list(&Vec::from_iter(carried.registers()));
     let mut text = format!("{} on {trigger}\n", rule.facts.name);
     let mut line = |what: &str, values: &str| {
         if !values.is_empty() {
             let _ = writeln!(text, "    {what}: {values}");
         }
     };
-    line("routed by", name(compiled.route.register));
-    line("to the keyed tier", &carried(&compiled.keyed));
-    line("to the central tier", &carried(&compiled.central));
+    line("routed by", name(sliced.route.register));
+    line("to the keyed tier", &carried(&sliced.keyed));
+    line("to the central tier", &carried(&sliced.central));
     for effect in handler.effects.iter().filter(|effect| !effect.is_read()) {
         if let Action::Access { entry, item, .. } = &effect.action {
             let table = &rule.tables[entry.table].name;

@@ -35,17 +35,19 @@ fn sample() -> Vec<u8> {
 
 #[test]
 fn a_saved_sample_still_opens() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/state-v1.bin");
+    let path = |version| format!("{}/tests/samples/state-v{version}.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("SEINE_WRITE_SAMPLES").is_some() {
-        std::fs::write(path, sample()).unwrap();
+        std::fs::write(path(2), sample()).unwrap();
     }
-    let mut whole = Whole::load(compile(RULES, &[]), &std::fs::read(path).unwrap()).unwrap();
-    let mut failure = event(EventKind::LoginFailed, host(1), host(2), 21);
-    failure.moment.time = START + 10 * SECOND;
-    let failure = with_texts(failure, &[("user", b"old")]);
-    let mut alerts = Vec::new();
-    (0..2).for_each(|_| whole.event(&failure, &mut alerts));
-    assert!(alerts.iter().map(|alert| &alert.subject).eq(["new"]), "{alerts:?}");
+    for saved in [1, 2].map(|version| std::fs::read(path(version)).unwrap()) {
+        let mut whole = Whole::load(compile(RULES, &[]), &saved).unwrap();
+        let mut failure = event(EventKind::LoginFailed, host(1), host(2), 21);
+        failure.moment.time = START + 10 * SECOND;
+        let failure = with_texts(failure, &[("user", b"old")]);
+        let mut alerts = Vec::new();
+        (0..2).for_each(|_| whole.event(&failure, &mut alerts));
+        assert!(alerts.iter().map(|alert| &alert.subject).eq(["new"]), "{alerts:?}");
+    }
 }
 
 #[test]
@@ -72,7 +74,7 @@ fn damaged_state_is_an_error_or_harmless() {
 #[test]
 fn damaged_updates_are_errors_or_harmless() {
     let program = compile("", &["all.threshold=1"]);
-    let (mut keyed, mut central) = (Keyed::new(program.clone()), Central::new(program));
+    let (mut keyed, mut central) = (Keyed::new(program.clone(), 1), Central::new(program, 1));
     let (rng, mut applied) = (&mut Rng::with_seed(1), 0);
     for _ in 0..100_000 {
         let mut bytes = vec![rng.u8(..25), 4, 10, 0, 0, 1, 4, 10, 0, 0, 2];
@@ -94,7 +96,7 @@ fn a_batch_gives_what_its_sound_updates_give_one_by_one() {
         failure.moment.time = START + u64::from(nth);
         shard.event(&failure, &mut updates);
     }
-    let [mut single, mut batched] = [(); 2].map(|()| Keyed::new(program.clone()));
+    let [mut single, mut batched] = [(); 2].map(|()| Keyed::new(program.clone(), 1));
     let (mut expected, mut found) = (Vec::new(), Vec::new());
     for (_, order, bytes) in &mut updates {
         match rng.u8(..20) {

@@ -39,7 +39,7 @@ pub(crate) trait Tier: Send + Sized + 'static {
     fn expire(&mut self, now: Time);
     fn memory_bytes(&self) -> usize;
     /// Gives each cell its keys.
-    fn divide(self, program: Arc<Program>, secret: u64) -> Vec<Self>;
+    fn divide(self, secret: u64) -> Vec<Self>;
 }
 
 /// The schedule of rules, compiled once for all cells.
@@ -124,12 +124,12 @@ impl<T: Tier> Cell<T> {
     /// The cells that take the place of this one, which has had all keys.
     pub fn divide(self, rules: &Rules) -> Result<Vec<Self>, Rejection> {
         let Self { tier, time, mut updates, skipped, pending } = self;
-        let (tier, program) = tier.zip(rules.before(time)?).ok_or(WireError::Malformed)?;
+        let tier = tier.ok_or(WireError::Malformed)?;
         let part = |tier| {
             let (updates, pending) = (std::mem::take(&mut updates), Pending::default());
             Self { tier: Some(tier), time, updates, skipped, pending }
         };
-        let mut cells = Vec::from_iter(tier.divide(program, rules.secret).into_iter().map(part));
+        let mut cells = Vec::from_iter(tier.divide(rules.secret).into_iter().map(part));
         for (cell, order, update) in pending.iter() {
             cells[usize::from(cell)].pending.push(cell, order, update);
         }
@@ -144,12 +144,12 @@ pub(super) fn compile(rules: &RuleSet) -> Result<Arc<Program>, Rejection> {
 /// The methods of [`Tier`] that the rule runtime's tiers have alike.
 macro_rules! upkeep {
     () => {
-        fn new(program: Arc<Program>, _secret: u64) -> Self {
-            Self::new(program)
+        fn new(program: Arc<Program>, secret: u64) -> Self {
+            Self::new(program, secret)
         }
 
-        fn load(program: Arc<Program>, _secret: u64, saved: &[u8]) -> Result<Self, StateError> {
-            Self::load(program, saved)
+        fn load(program: Arc<Program>, secret: u64, saved: &[u8]) -> Result<Self, StateError> {
+            Self::load(program, secret, saved)
         }
 
         fn save(&self, out: &mut Vec<u8>) {

@@ -40,7 +40,7 @@ impl Tier for seine_rules::Central {
         self.apply(updates, out)
     }
 
-    fn divide(self, _: Arc<Program>, _: u64) -> Vec<Self> {
+    fn divide(self, _: u64) -> Vec<Self> {
         vec![self]
     }
 }

@@ -14,7 +14,7 @@ use super::engine::Engine;
 use super::{Partition, Stage};
 use crate::group::state_machine::{Context, LeaderTag};
 use crate::message::map::{GroupId, Shape};
-use crate::message::store::{CELLS, Command, Report, Span, write_update};
+use crate::message::store::{cell_of, CELLS, Command, Report, Span, write_update};
 use crate::message::wire::pack;
 
 /// A report to the central partition ends at the first new time past this size.
@@ -50,12 +50,8 @@ impl Tier for Keyed {
         self.apply(updates, &mut Held(out))
     }
 
-    /// Each gets all keys, and those that it is never sent expire.
-    fn divide(self, program: Arc<Program>, secret: u64) -> Vec<Self> {
-        let mut saved = Vec::new();
-        self.save(&mut saved);
-        let copy = |_| <Self as Tier>::load(program.clone(), secret, &saved);
-        (0..CELLS).map(copy).collect::<Result<_, _>>().expect("it loads what it saves")
+    fn divide(self, secret: u64) -> Vec<Self> {
+        self.split(secret, CELLS, |route| cell_of(route).into())
     }
 }
 

@@ -1,5 +1,5 @@
 //! The IP protocols and address families on which a handler can do anything, so that other events
-//! skip it, and what is known beforehand on the commonest of them.
+//! skip it.
 
 use seine_model::{Endpoints, proto};
 
@@ -9,7 +9,7 @@ use crate::graph::{Condition, Graph, Node, field};
 use crate::operators::{Binary, Unary};
 use crate::wire::{Repr, Texts, Word};
 
-const PROTOCOLS: [u8; 4] = [proto::TCP, proto::UDP, proto::ICMP, proto::ICMPV6];
+pub const PROTOCOLS: [u8; 4] = [proto::TCP, proto::UDP, proto::ICMP, proto::ICMPV6];
 
 /// A bit for each of [`PROTOCOLS`], and for all others, over IPv4 and over IPv6.
 #[derive(Clone, Copy, Debug)]
@@ -31,22 +31,6 @@ impl Classes {
         Self(possible.fold(0, |bits, (protocol, is_v6)| bits | Self::one(protocol, is_v6).0))
     }
 
-    /// The place of its one class among those of [`Self::known_by_class`].
-    #[inline]
-    pub fn index(self) -> usize {
-        self.0.trailing_zeros() as usize
-    }
-
-    /// For TCP and UDP over each family, where the handler acts on them, the values that follow.
-    pub fn known_by_class(self, graph: &Graph) -> Vec<Option<Vec<Option<Word>>>> {
-        let common = [(0, false), (0, true), (1, false), (1, true)];
-        let known = common.map(|(protocol, is_v6)| {
-            let acts = self.meets(Self::one(Some(protocol), is_v6));
-            acts.then(|| evaluate(graph, Some(PROTOCOLS[protocol]), is_v6))
-        });
-        known.into()
-    }
-
     #[inline]
     pub fn meets(self, other: Self) -> bool {
         self.0 & other.0 != 0
@@ -58,9 +42,8 @@ impl Classes {
     }
 }
 
-/// `known` may be empty.
-pub fn may_hold(guard: &[Condition], known: &[Option<Word>]) -> bool {
-    let known = |condition: &Condition| *known.get(usize::from(condition.value))?;
+fn may_hold(guard: &[Condition], known: &[Option<Word>]) -> bool {
+    let known = |condition: &Condition| known[usize::from(condition.value)];
     guard.iter().all(|condition| known(condition).is_none_or(|word| (word != 0) == condition.holds))
 }
 

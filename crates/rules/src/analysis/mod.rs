@@ -10,7 +10,7 @@ mod scope;
 
 pub use self::bounds::{check_bounds, keeps};
 pub use self::chains::{chained, check_cycles};
-pub use self::classes::{Classes, may_hold};
+pub use self::classes::{Classes, PROTOCOLS};
 pub use self::placement::{Layout, ROUTE_V4_BITS, ROUTE_V6_BITS};
 pub use self::ports::server_ports;
 pub use self::report::explain;

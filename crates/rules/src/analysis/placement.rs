@@ -67,6 +67,11 @@ impl Layout {
         layout
     }
 
+    /// The word of a keyed table's key that chooses its partition.
+    pub fn route(&self, table: usize) -> Option<usize> {
+        if let Reason::Routed(word) = self.tables[table].reason { Some(word) } else { None }
+    }
+
     /// Equal for two tables exactly when equal keys have the same owner in both.
     pub fn home(&self, table: usize) -> String {
         match self.tables[table] {

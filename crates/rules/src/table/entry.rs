@@ -1,258 +1,341 @@
-//! One key and what it holds.
-//!
-//! Most keys are seen once: a spoofed source, a mistyped password. So a key with one item is
-//! stored flat, in 24 bytes for IPv4, and only a second item brings a collection.
+//! What a rule can do with one key of one table.
 
-use seine_model::{Time, prefetch_whole};
+use seine_model::Time;
 
-use super::Spec;
-use super::counter::{self, Counter};
-use super::members::Members;
-use super::query::{Padded, equal};
+use super::cell::{Amount, Head, Items};
+use super::key::Key;
+use super::long::Long;
+use super::rows::Rows;
+use super::segment::{Cell, Row};
+use super::{Column, MAX_SAMPLES, Spec};
+use crate::wire::{Decoder, Padded};
 
-/// Fits the keys and items of the built-in scan rules, for IPv4 and for IPv6.
-const SMALL_BYTES: usize = 14;
-const MEDIUM_BYTES: usize = 40;
-const BLOB_BYTES: usize = 22;
-
-/// The times from `first` on.
-#[derive(Clone, Copy)]
-pub struct Window {
-    pub first: Time,
+pub struct Entry<'a> {
+    pub rows: &'a mut Rows,
+    /// As [`Rows::find`] gave it for `key`. It is kept up to date.
+    pub row: &'a mut Row,
+    pub key: Key<'a>,
+    pub spec: &'a Spec,
+    pub column: Column,
+    pub now: Time,
 }
 
-impl Window {
-    #[inline]
-    pub fn holds(self, time: Time) -> bool {
-        time >= self.first
-    }
+/// What a cell holds, from its first item that is in the window.
+enum Held<'a> {
+    Short(Items<'a>, usize),
+    Long(u64),
 }
 
-pub struct Entry {
-    /// Nothing in the entry is newer.
-    pub time: Time,
-    body: Body,
-}
-
-/// In the flat forms, the item follows the key.
-enum Body {
-    /// The key's length is in the high half of `lens`, and the item's in the low half.
-    Small {
-        lens: u8,
-        bytes: [u8; SMALL_BYTES],
-    },
-    Medium {
-        key_len: u8,
-        item_len: u8,
-        bytes: Box<[u8; MEDIUM_BYTES]>,
-    },
-    Large(Box<Large>),
-}
-
-struct Large {
-    key: Blob,
-    contents: Contents,
-}
-
-pub enum Contents {
-    One(Blob),
-    Members(Members),
-    Counter(Counter),
-}
-
-pub enum Items<'a> {
-    One(&'a [u8]),
-    Members(&'a Members),
-    Counter(&'a Counter),
-}
-
-const _: () = assert!(size_of::<Entry>() == 24);
-
-impl Entry {
+impl Entry<'_> {
+    /// A set's members, a counter's or a score's sum, or whether there is a value.
     #[inline(always)]
-    pub fn new(time: Time, joined: Padded, key_len: usize) -> Self {
-        let (short_key_len, item_len) = (key_len as u8, (joined.len - key_len) as u8);
-        let body = match joined.len {
-            0..=SMALL_BYTES => {
-                Body::Small { lens: short_key_len << 4 | item_len, bytes: joined.array() }
-            }
-            len if len <= MEDIUM_BYTES => {
-                Body::Medium { key_len: short_key_len, item_len, bytes: Box::new(joined.array()) }
-            }
-            _ => {
-                let item = Contents::One(Blob::new(joined.skip(key_len)));
-                return Self::large(time, &joined.room[..key_len], item);
-            }
+    pub fn count(&mut self) -> u64 {
+        let count = match self.held().1 {
+            Held::Short(items, first) if self.spec.kind.holds_amounts() => items.sum(first),
+            Held::Short(items, first) => (items.head.count() - first) as u128,
+            Held::Long(number) => self.long(number, |long| long.count()),
         };
-        Self { time, body }
+        self.reported(count)
     }
 
-    pub fn large(time: Time, key: &[u8], contents: Contents) -> Self {
-        Self { time, body: Body::Large(Box::new(Large { key: Blob::new(key.into()), contents })) }
-    }
-
-    #[inline]
-    pub fn key(&self) -> &[u8] {
-        match &self.body {
-            Body::Small { lens, bytes } => &bytes[..usize::from(lens >> 4)],
-            Body::Medium { key_len, bytes, .. } => &bytes[..usize::from(*key_len)],
-            Body::Large(large) => &large.key,
-        }
-    }
-
+    /// Adds to a counter or a score, and returns its count. It keeps the fewest amounts, from the
+    /// newest back, that reach `keep`.
     #[inline(always)]
-    pub fn items(&self) -> Items<'_> {
-        match &self.body {
-            Body::Small { lens, bytes } => {
-                Items::One(&bytes[usize::from(lens >> 4)..][..usize::from(lens & 15)])
-            }
-            Body::Medium { key_len, item_len, bytes } => {
-                Items::One(&bytes[usize::from(*key_len)..][..usize::from(*item_len)])
-            }
-            Body::Large(large) => match &large.contents {
-                Contents::One(item) => Items::One(item),
-                Contents::Members(members) => Items::Members(members),
-                Contents::Counter(counter) => Items::Counter(counter),
-            },
+    pub fn raise(&mut self, amount: u64) -> u64 {
+        if amount == 0 {
+            return self.count();
         }
-    }
-
-    #[inline(always)]
-    pub fn has_key(&self, key: &[u8]) -> bool {
-        equal(self.key(), key)
-    }
-
-    /// Starts to fetch what the entry points to. Returns whether that may point further.
-    #[inline]
-    pub fn prefetch_body(&self) -> bool {
-        match &self.body {
-            Body::Small { .. } => {}
-            Body::Medium { bytes, .. } => prefetch_whole(&**bytes),
-            Body::Large(large) => prefetch_whole(&**large),
-        }
-        matches!(self.body, Body::Large(_))
-    }
-
-    /// Once the body has come, starts to fetch what adding this item reads.
-    #[inline]
-    pub fn prefetch_items(&self, item: &[u8]) {
-        if let Items::Members(members) = self.items() {
-            members.prefetch(item);
-        }
-    }
-
-    #[inline]
-    fn contents(&mut self) -> Option<&mut Contents> {
-        if let Body::Large(large) = &mut self.body { Some(&mut large.contents) } else { None }
-    }
-
-    /// Adds to a set or a counter that is not wholly expired. Returns the new count.
-    #[inline]
-    pub fn add(&mut self, spec: &Spec, window: Window, now: Time, item: Padded) -> u64 {
-        if let Items::One(only) = self.items() {
-            let contents = match spec.kind {
-                kind if kind.holds_amounts() => self.counter_of(counter::amount(only)),
-                _ if equal(only, item.bytes()) => {
-                    self.time = now;
-                    return 1;
+        let (spec, now) = (self.spec, self.now);
+        loop {
+            let (cell, items, mut first) = match self.held() {
+                (cell, Held::Short(items, first)) => (cell, items, first),
+                (cell, Held::Long(number)) => {
+                    return self.add_to_long(cell, number, |long| long.raise(spec, now, amount));
                 }
-                _ => Contents::Members([(self.time, only)].into_iter().collect()),
             };
-            *self = Self::large(now, self.key(), contents);
-        }
-        self.time = now;
-        self.trim(window);
-        match self.contents() {
-            Some(Contents::Members(members)) => members.add(now, item, spec.keep) as u64,
-            Some(Contents::Counter(counter)) => {
-                counter.add(spec, now, counter::amount(item.bytes()))
+            let (count, mut sum) = (items.head.count(), items.sum(first) + u128::from(amount));
+            while sum > spec.keep.into()
+                && first < count
+                && sum - u128::from(items.number(first)) >= spec.keep.into()
+            {
+                (sum, first) = (sum - u128::from(items.number(first)), first + 1);
             }
-            _ => 1,
-        }
-    }
-
-    fn counter_of(&self, amount: u64) -> Contents {
-        Contents::Counter([(self.time, amount)].into_iter().collect())
-    }
-
-    /// Returns whether that leaves the score at zero.
-    pub fn lower(&mut self, amount: u64) -> bool {
-        if let Items::One(only) = self.items() {
-            match counter::amount(only) {
-                level if level <= amount => return true,
-                level => *self = Self::large(self.time, self.key(), self.counter_of(level)),
+            let (mut item, mut time, mut replaced) = (amount, now, count);
+            if first < count && now.wrapping_sub(items.newest()) < spec.tick_ns {
+                let newest = items.number(count - 1);
+                (item, time, replaced) = (newest.saturating_add(amount), items.newest(), count - 1);
+                sum -= u128::from(amount - (item - newest));
             }
-        }
-        match self.contents() {
-            Some(Contents::Counter(counter)) => counter.lower(amount) == 0,
-            _ => true,
-        }
-    }
-
-    /// Returns whether that leaves the set empty.
-    pub fn remove(&mut self, member: &[u8]) -> bool {
-        match self.contents() {
-            Some(Contents::Members(members)) => members.remove(member) == 0,
-            _ => matches!(self.items(), Items::One(only) if only == member),
-        }
-    }
-
-    /// Drops the part of a collection that has left the window.
-    #[inline]
-    pub fn trim(&mut self, window: Window) {
-        match self.contents() {
-            Some(Contents::Members(members)) => members.trim(window),
-            Some(Contents::Counter(counter)) => counter.trim(window),
-            _ => {}
-        }
-    }
-
-    #[inline]
-    pub fn heap_bytes(&self) -> usize {
-        match &self.body {
-            Body::Small { .. } => 0,
-            Body::Medium { .. } => MEDIUM_BYTES,
-            Body::Large(large) => {
-                let contents = match &large.contents {
-                    Contents::One(item) => item.heap_bytes(),
-                    Contents::Members(members) => members.heap_bytes(),
-                    Contents::Counter(counter) => counter.heap_bytes(),
-                };
-                size_of::<Large>() + large.key.heap_bytes() + contents
+            if self.push(cell, first, replaced, Amount::new(item).item(), time) {
+                return self.reported(sum);
             }
         }
     }
-}
 
-/// Bytes that need no allocation when they are few.
-pub enum Blob {
-    Inline { len: u8, bytes: [u8; BLOB_BYTES] },
-    Heap(Box<[u8]>),
-}
-
-impl Blob {
-    #[inline]
-    pub fn new(bytes: Padded) -> Self {
-        match bytes.len {
-            len @ 0..=BLOB_BYTES => Self::Inline { len: len as u8, bytes: bytes.array() },
-            _ => Self::Heap(bytes.bytes().into()),
+    /// Takes from a score's newest amounts, so that what is left is the greatest sum of any span
+    /// that ends now.
+    #[inline(always)]
+    pub fn lower(&mut self, mut amount: u64) {
+        let (cell, items, first) = match self.held() {
+            (cell, Held::Short(items, first)) => (cell, items, first),
+            (_, Held::Long(number)) => return self.take_from_long(number, |it| it.lower(amount)),
+        };
+        for nth in (first..items.head.count()).rev() {
+            let (held, time) = (items.number(nth), items.time(nth));
+            if held > amount {
+                let head = cell.head.cut_to(nth + 1);
+                let bytes = self.resize(cell, head);
+                return head.write_item(bytes, nth, Amount::new(held - amount).item(), time);
+            }
+            amount -= held;
+        }
+        if first < cell.head.count() {
+            self.clear();
         }
     }
 
-    #[inline]
-    pub fn heap_bytes(&self) -> usize {
-        if let Self::Heap(bytes) = self { bytes.len() } else { 0 }
+    /// Adds to a set, which keeps its newest `keep` members. Returns its count.
+    #[inline(always)]
+    pub fn add(&mut self, member: Padded) -> u64 {
+        let (keep, now) = (self.spec.keep, self.now);
+        if keep == 1 {
+            self.put(member);
+            return 1;
+        }
+        loop {
+            let (cell, items, mut first) = match self.held() {
+                (cell, Held::Short(items, first)) => (cell, items, first),
+                (cell, Held::Long(number)) => {
+                    return self.add_to_long(cell, number, |long| long.add(now, member, keep));
+                }
+            };
+            let count = items.head.count();
+            let found = items.position(first, member).unwrap_or(count);
+            let mut others = count - first - usize::from(found < count);
+            if others as u64 >= keep && found + 1 != count {
+                let excess = others + 1 - keep as usize;
+                first += excess + usize::from(found < first + excess);
+                others -= excess;
+            }
+            if self.push(cell, first, if found < first { count } else { found }, member, now) {
+                return self.reported(others as u128 + 1);
+            }
+        }
     }
-}
 
-impl std::ops::Deref for Blob {
-    type Target = [u8];
+    pub fn remove(&mut self, member: Padded) {
+        match self.held() {
+            (cell, Held::Short(items, first)) => {
+                if let Some(found) = items.position(first, member) {
+                    let kept = self.close_up(cell, first, found);
+                    self.resize(cell, kept);
+                }
+            }
+            (_, Held::Long(number)) => self.take_from_long(number, |long| long.remove(member)),
+        }
+    }
 
+    pub fn contains(&mut self, member: Padded) -> bool {
+        match self.held().1 {
+            Held::Short(items, first) => items.position(first, member).is_some(),
+            Held::Long(number) => self.long(number, |long| long.contains(member)),
+        }
+    }
+
+    /// Replaces all that it holds.
     #[inline]
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Inline { len, bytes } => &bytes[..usize::from(*len)],
-            Self::Heap(bytes) => bytes,
+    pub fn put(&mut self, item: Padded) {
+        self.fill([(self.now, item)].into_iter());
+    }
+
+    pub fn clear(&mut self) {
+        let cell = self.emptied();
+        if cell.head.count() > 0 {
+            self.resize(cell, Head::NONE);
+        }
+    }
+
+    /// Whether this is the key's first claim in the fixed window that holds the present.
+    pub fn claim(&mut self) -> bool {
+        let start = self.now - self.now % self.spec.lifetime_ns;
+        let is_first = self.newest_time() != Some(start);
+        if is_first {
+            self.fill([(start, Padded::EMPTY)].into_iter());
+        }
+        is_first
+    }
+
+    /// Has the key last until a window after `time`, at least. Returns whether it is new.
+    pub fn hold(&mut self, time: Time) -> bool {
+        let held = self.newest_time().filter(|held| self.spec.window(self.now).holds(*held));
+        self.fill([(time.max(held.unwrap_or(0)), Padded::EMPTY)].into_iter());
+        held.is_none()
+    }
+
+    /// The time of the oldest value that the key keeps, or 0.
+    pub fn first_seen(&mut self) -> Time {
+        match self.held().1 {
+            Held::Short(items, first) if first < items.head.count() => items.time(first),
+            Held::Short(..) => 0,
+            Held::Long(number) => self.long(number, |long| long.oldest()),
+        }
+    }
+
+    /// Visits the key's value, or its set's newest members, oldest first. Zeros may follow each.
+    #[inline]
+    pub fn newest(&mut self, mut visit: impl FnMut(&[u8])) {
+        match self.held().1 {
+            Held::Short(items, first) => {
+                let count = items.head.count();
+                let shown = first.max(count.saturating_sub(MAX_SAMPLES))..count;
+                shown.for_each(|nth| visit(items.item(nth).bytes()));
+            }
+            Held::Long(number) => self.long(number, |long| long.newest(MAX_SAMPLES, &mut visit)),
+        }
+    }
+
+    /// Replaces all that it holds by these items, oldest first, which may be padded.
+    #[inline(always)]
+    pub(super) fn fill<'i>(&mut self, items: impl Iterator<Item = (Time, Padded<'i>)> + Clone) {
+        let (count, stride) =
+            items.clone().fold((0, 0), |(count, len), item| (count + 1, item.1.len.max(len)));
+        match Head::new(self.column, stride, count) {
+            _ if count == 0 => self.clear(),
+            Some(head) => {
+                let cell = self.emptied_for(head);
+                (0..).zip(items).for_each(|(nth, (time, it))| head.write_item(cell, nth, it, time));
+            }
+            None => self.lengthen(self.long_of(items)),
+        }
+    }
+
+    #[inline(always)]
+    fn held(&self) -> (Cell, Held<'_>) {
+        let (cell, items) = self.rows.cell(self.row, self.column);
+        let first = items.expired(self.spec.window(self.now));
+        let is_long = cell.head.is_long() && first == 0;
+        (cell, if is_long { Held::Long(items.number(0)) } else { Held::Short(items, first) })
+    }
+
+    #[inline(always)]
+    fn reported(&self, count: u128) -> u64 {
+        count.min(self.spec.keep.min(i64::MAX as u64).into()) as u64
+    }
+
+    fn newest_time(&self) -> Option<Time> {
+        let items = self.rows.cell(self.row, self.column).1;
+        (items.head.count() > 0).then(|| items.newest())
+    }
+
+    /// Drops the items before `first` and the one at `gap`, if there is one, and adds one. Returns
+    /// false if it has only made room instead, and must be asked again.
+    #[inline(always)]
+    fn push(&mut self, cell: Cell, first: usize, gap: usize, item: Padded, time: Time) -> bool {
+        let kept = cell.head.count() - first - usize::from(gap < cell.head.count());
+        let stride = if kept > 0 { item.len.max(cell.head.stride()) } else { item.len };
+        let Some(head) = Head::new(self.column, stride, kept + 1).filter(|_| !cell.head.is_long())
+        else {
+            self.overflow(cell, first);
+            return false;
+        };
+        if !self.rows.has_room(self.row, self.key, head, self.now) {
+            return false;
+        }
+        if kept > 0 && (first > 0 || gap < kept) {
+            self.close_up(cell, first, gap);
+        }
+        let bytes = self.resize(cell, head);
+        if kept > 0 && stride > cell.head.stride() {
+            head.widen(bytes, cell.head.cut_to(kept));
+        }
+        head.write_item(bytes, kept, item, time);
+        true
+    }
+
+    /// Moves those from `first` on, but the one at `gap`, to the front. Returns a head for them.
+    fn close_up(&mut self, cell: Cell, first: usize, gap: usize) -> Head {
+        let (head, count) = (cell.head, cell.head.count());
+        let (bytes, after) =
+            (self.rows.segment(self.row).cell_mut(self.row, cell), count.min(gap + 1));
+        bytes.copy_within(head.item_at(first)..head.item_at(gap), head.item_at(0));
+        bytes.copy_within(head.item_at(after)..head.item_at(count), head.item_at(gap - first));
+        head.cut_to(gap - first + count - after)
+    }
+
+    #[inline(always)]
+    fn resize(&mut self, cell: Cell, head: Head) -> &mut [u8] {
+        self.rows.segment(self.row).resize(self.row, self.key, cell, head)
+    }
+
+    /// Frees what the cell points to. It must then be resized.
+    #[inline(always)]
+    fn emptied(&mut self) -> Cell {
+        let (cell, items) = self.rows.cell(self.row, self.column);
+        if cell.head.is_long() {
+            let number = items.number(0);
+            self.rows.longs.free(number);
+        }
+        cell
+    }
+
+    #[inline(always)]
+    fn emptied_for(&mut self, head: Head) -> &mut [u8] {
+        while !self.rows.has_room(self.row, self.key, head, self.now) {}
+        let cell = self.emptied();
+        self.resize(cell, head)
+    }
+
+    /// Makes a cell long that cannot take another item, or drops a long one that has expired.
+    #[cold]
+    fn overflow(&mut self, cell: Cell, first: usize) {
+        if cell.head.is_long() {
+            return self.clear();
+        }
+        let items = self.rows.cell(self.row, self.column).1;
+        let held = (first..cell.head.count()).map(|nth| (items.time(nth), items.item(nth)));
+        self.lengthen(self.long_of(held));
+    }
+
+    #[inline(never)]
+    fn long_of<'i>(&self, items: impl Iterator<Item = (Time, Padded<'i>)>) -> (Long, Time) {
+        let mut newest = None;
+        let items = items.inspect(|item| newest = Some(item.0));
+        let long = match self.spec.kind.holds_amounts() {
+            true => Long::Counter(items.map(|(time, item)| (time, item.number())).collect()),
+            false => Long::Members(items.map(|(time, it)| (time, self.unpadded(it))).collect()),
+        };
+        // One that is still empty is about to get an item.
+        (long, newest.unwrap_or(self.now))
+    }
+
+    fn unpadded<'i>(&self, item: Padded<'i>) -> &'i [u8] {
+        let mut rest = Decoder(item.bytes());
+        let words = self.spec.shape.item.iter().try_for_each(|&repr| rest.word(repr).map(drop));
+        &item.room[..item.len - words.map_or(0, |()| rest.0.len())]
+    }
+
+    #[inline(never)]
+    fn lengthen(&mut self, (long, newest): (Long, Time)) {
+        let (head, number) = (Head::long(self.column), self.rows.longs.add(long));
+        head.write_item(self.emptied_for(head), 0, Amount::new(number).item(), newest);
+    }
+
+    #[inline(never)]
+    fn long<T>(&mut self, number: u64, work: impl FnOnce(&mut Long) -> T) -> T {
+        self.rows.longs.change(number, self.spec.window(self.now), work)
+    }
+
+    #[inline(never)]
+    fn add_to_long(&mut self, cell: Cell, number: u64, add: impl FnOnce(&mut Long)) -> u64 {
+        cell.head.write_time(self.rows.segment(self.row).cell_mut(self.row, cell), 0, self.now);
+        let count = self.long(number, |long| (add(long), long.count()).1);
+        self.reported(count)
+    }
+
+    #[inline(never)]
+    fn take_from_long(&mut self, number: u64, take: impl FnOnce(&mut Long)) {
+        if self.long(number, |long| (take(long), long.count()).1) == 0 {
+            self.clear();
         }
     }
 }

@@ -88,8 +88,8 @@ impl Run {
         Self {
             whole: Whole::new(program.clone()),
             shards: [(); 3].map(|()| Local::new(program.clone(), 1)),
-            partitions: [(); 3].map(|()| Keyed::new(program.clone())),
-            central: Central::new(program),
+            partitions: [(); 3].map(|()| Keyed::new(program.clone(), 1)),
+            central: Central::new(program, 1),
             now: START,
             is_sliced: true,
             alerts: Vec::new(),

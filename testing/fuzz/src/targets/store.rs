@@ -19,7 +19,7 @@ pub struct Store {
 impl Store {
     pub fn new(detector: &Detector) -> Self {
         let program = detector.program();
-        Self { keyed: Keyed::new(program.clone()), central: Central::new(program.clone()) }
+        Self { keyed: Keyed::new(program.clone(), 1), central: Central::new(program.clone(), 1) }
     }
 
     /// Whether all were well formed.
@@ -42,8 +42,8 @@ impl Store {
 
 pub fn run(input: &[u8]) -> bool {
     let (mut parts, program) = (parts::split(input), BUILT_IN.program());
-    let keyed = Keyed::load(program.clone(), parts.next().unwrap_or_default());
-    let central = Central::load(program.clone(), parts.next().unwrap_or_default());
+    let keyed = Keyed::load(program.clone(), 1, parts.next().unwrap_or_default());
+    let central = Central::load(program.clone(), 1, parts.next().unwrap_or_default());
     let (Ok(keyed), Ok(central)) = (keyed, central) else { return false };
     let mut store = Store { keyed, central };
     let updates = (traffic::START + 20 * SECOND..).zip(parts).map(|(time, bytes)| {

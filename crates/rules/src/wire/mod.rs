@@ -1,6 +1,10 @@
 //! Values as the evaluator holds them, and the one encoding that keys, members and updates share.
 
+mod buffer;
+
 use seine_model::{Addr, put_varint, take_varint};
+
+pub use self::buffer::{Buffer, Padded, load, load_first, store};
 
 /// An address, an `i64` in the low half, or a range of [`Texts`]. Zero is each type's default.
 pub type Word = u128;
@@ -31,13 +35,34 @@ pub enum StateError {
     Version(u8),
 }
 
-/// The bytes of all texts that the handlers of one event, or of one batch of updates, use.
+/// The bytes of all texts that the handlers of one batch use.
 #[derive(Default)]
 pub struct Texts(Vec<u8>);
 
 impl Texts {
     pub fn clear(&mut self) {
         self.0.clear();
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline]
+    pub fn truncate(&mut self, len: usize) {
+        self.0.truncate(len);
+    }
+
+    #[inline]
+    pub fn len_of(text: Word) -> usize {
+        (text >> 64) as usize - text as usize
+    }
+
+    /// With whatever follows it, which may be nothing.
+    #[inline]
+    pub fn padded(&self, text: Word) -> Padded<'_> {
+        Padded { room: &self.0[text as usize..], len: Self::len_of(text) }
     }
 
     #[inline]
@@ -81,23 +106,6 @@ impl Texts {
 const IPV4: u8 = 4;
 const IPV6: u8 = 6;
 
-/// Equal values, and only those, have equal encodings.
-#[inline(always)]
-pub fn put(out: &mut Vec<u8>, repr: Repr, value: Word, texts: &Texts) {
-    match repr {
-        Repr::Addr if Addr(value).is_v4() => {
-            let [a, b, c, d] = (value as u32).to_be_bytes();
-            out.extend_from_slice(&[IPV4, a, b, c, d]);
-        }
-        Repr::Addr => {
-            out.push(IPV6);
-            out.extend_from_slice(&value.to_be_bytes());
-        }
-        Repr::Text => put_bytes(out, texts.get(value)),
-        Repr::Int => put_varint(out, (int(value) << 1 ^ int(value) >> 63) as u64),
-    }
-}
-
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
     out.extend_from_slice(bytes);
@@ -118,6 +126,16 @@ impl<'a> Decoder<'a> {
             Repr::Text => Ok(texts.add(self.bytes()?)),
             Repr::Int => self.int().map(word),
         }
+    }
+
+    /// A value's encoding.
+    pub fn word(&mut self, repr: Repr) -> Result<&'a [u8], StateError> {
+        let before = self.0;
+        match repr {
+            Repr::Text => _ = self.bytes()?,
+            _ => _ = self.value(repr, &mut Texts::default())?,
+        }
+        Ok(&before[..before.len() - self.0.len()])
     }
 
     #[inline(always)]

@@ -4,15 +4,7 @@ use std::collections::VecDeque;
 
 use seine_model::Time;
 
-use super::Spec;
-use super::entry::Window;
-use crate::wire::Decoder;
-
-/// What an encoded number adds to a counter: nothing, unless it is above zero.
-#[inline]
-pub fn amount(item: &[u8]) -> u64 {
-    Decoder(item).int().map_or(0, |int| int.max(0) as u64)
-}
+use crate::table::{Spec, Window};
 
 #[derive(Default)]
 pub struct Counter {
@@ -23,8 +15,8 @@ pub struct Counter {
 
 impl Counter {
     #[inline]
-    pub fn sum(&self) -> u64 {
-        self.sum.min(i64::MAX as u128) as u64
+    pub fn sum(&self) -> u128 {
+        self.sum
     }
 
     /// Oldest first.
@@ -32,36 +24,34 @@ impl Counter {
         self.amounts.iter().copied()
     }
 
-    /// Keeps the fewest amounts, from the newest back, that reach `keep`. Returns the sum.
+    /// Keeps the fewest amounts, from the newest back, that reach `keep`.
     #[inline]
-    pub fn add(&mut self, spec: &Spec, now: Time, amount: u64) -> u64 {
+    pub fn add(&mut self, spec: &Spec, now: Time, amount: u64) {
         self.sum += u128::from(amount);
         self.drop_while(|_, rest| rest >= spec.keep.into());
         match self.amounts.back_mut() {
-            Some((time, newest)) if now.wrapping_sub(*time) < spec.tick_ns() => {
+            Some((time, newest)) if now.wrapping_sub(*time) < spec.tick_ns => {
                 let joined = newest.saturating_add(amount);
                 self.sum -= u128::from(amount - (joined - *newest));
                 *newest = joined;
             }
             _ => self.amounts.push_back((now, amount)),
         }
-        self.sum()
     }
 
     /// Takes from the newest amounts, so that what is left is the greatest sum of any span that
-    /// ends now. Returns it.
-    pub fn lower(&mut self, mut amount: u64) -> u64 {
+    /// ends now.
+    pub fn lower(&mut self, mut amount: u64) {
         while let Some((_, newest)) = self.amounts.back_mut().filter(|_| amount > 0) {
             let taken = amount.min(*newest);
             (*newest, amount) = (*newest - taken, amount - taken);
             self.sum -= u128::from(taken);
             self.amounts.pop_back_if(|(_, left)| *left == 0);
         }
-        self.sum()
     }
 
     #[inline]
-    pub fn trim(&mut self, window: Window) {
+    pub(in crate::table) fn trim(&mut self, window: Window) {
         self.drop_while(|time, _| !window.holds(time));
     }
 

@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use seine_model::prefetch;
-
 /// Most look-ups then find their bucket empty.
 const BUCKETS_PER_SLOT: usize = 4;
 
@@ -35,13 +33,6 @@ impl Chains {
     #[inline]
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.newest) + size_of_val(&*self.earlier)
-    }
-
-    /// Starts to fetch what [`Self::push`] touches.
-    #[inline]
-    pub fn prefetch(&self, hash: u64, serial: u32) {
-        prefetch(&self.newest[self.bucket(hash)]);
-        prefetch(&self.earlier[serial as usize & (self.room() - 1)]);
     }
 
     #[inline]

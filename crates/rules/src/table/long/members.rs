@@ -1,13 +1,14 @@
 //! A set that knows when it last saw each member, with every operation in constant time.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, Hasher};
+use std::sync::LazyLock;
 
-use seine_model::{Time, prefetch};
+use seine_model::Time;
 
+use super::blob::Blob;
 use super::chains::Chains;
-use super::entry::{Blob, Window};
-use super::hash;
-use super::query::{Padded, equal};
+use crate::table::Window;
 
 /// A log up to this long is searched from end to end, and has no index.
 const MAX_UNINDEXED: usize = 8;
@@ -40,22 +41,11 @@ impl Members {
         self.position(member, self.hash(member)).is_some()
     }
 
-    /// Starts to fetch what adding this member reads.
-    #[inline]
-    pub fn prefetch(&self, member: &[u8]) {
-        self.log.front().into_iter().chain(self.log.back()).for_each(|slot| prefetch(slot));
-        if self.index.room() == 0 {
-            self.log.iter().step_by(2).for_each(|slot| prefetch(slot));
-        } else {
-            self.index.prefetch(hash(member), self.first.wrapping_add(self.log.len() as u32));
-        }
-    }
-
     /// Keeps the newest `keep` members, and returns how many there are.
     #[inline]
-    pub fn add(&mut self, now: Time, member: Padded, keep: u64) -> usize {
-        let hash = self.hash(member.bytes());
-        match self.position(member.bytes(), hash) {
+    pub fn add(&mut self, now: Time, member: &[u8], keep: u64) -> usize {
+        let hash = self.hash(member);
+        match self.position(member, hash) {
             Some(at) if at + 1 == self.log.len() => self.log[at].0 = now,
             found => {
                 if let Some(at) = found {
@@ -79,7 +69,7 @@ impl Members {
     }
 
     #[inline]
-    pub fn trim(&mut self, window: Window) {
+    pub(in crate::table) fn trim(&mut self, window: Window) {
         while self.log.front().is_some_and(|(time, _)| !window.holds(*time)) {
             self.take(0);
         }
@@ -100,7 +90,7 @@ impl Members {
 
     #[inline]
     fn position(&self, member: &[u8], hash: u64) -> Option<usize> {
-        let is_at = |at: usize| self.log[at].1.as_deref().is_some_and(|own| equal(own, member));
+        let is_at = |at: usize| self.log[at].1.as_deref().is_some_and(|own| own == member);
         if self.index.room() == 0 {
             return (0..self.log.len()).find(|&at| is_at(at));
         }
@@ -119,7 +109,7 @@ impl Members {
     }
 
     #[inline]
-    fn push(&mut self, time: Time, member: Padded, hash: u64) {
+    fn push(&mut self, time: Time, member: &[u8], hash: u64) {
         let serial = self.first.wrapping_add(self.log.len() as u32);
         let member = Blob::new(member);
         self.len += 1;
@@ -154,9 +144,22 @@ impl Members {
 impl<'a> FromIterator<(Time, &'a [u8])> for Members {
     fn from_iter<I: IntoIterator<Item = (Time, &'a [u8])>>(oldest_first: I) -> Self {
         let mut members = Self::default();
-        oldest_first
-            .into_iter()
-            .for_each(|(time, member)| _ = members.add(time, member.into(), u64::MAX));
+        oldest_first.into_iter().for_each(|(time, member)| _ = members.add(time, member, u64::MAX));
         members
     }
+}
+
+/// Seeded afresh in each process, since attackers choose the members. It never reaches an output.
+#[inline]
+fn hash(bytes: &[u8]) -> u64 {
+    static SEEDED: LazyLock<foldhash::quality::SeedableRandomState> = LazyLock::new(|| {
+        let seed = std::hash::RandomState::new().hash_one(0);
+        foldhash::quality::SeedableRandomState::with_seed(
+            seed,
+            foldhash::SharedSeed::global_random(),
+        )
+    });
+    let mut hasher = SEEDED.build_hasher();
+    hasher.write(bytes);
+    hasher.finish()
 }

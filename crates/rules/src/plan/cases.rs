@@ -1,0 +1,238 @@
+//! Sorts events into cases that the rules cannot tell apart by any test of one field against
+//! constants. Ports, protocols, flags and lengths then cost one look-up each, however many rules
+//! test them, and each case gets code from which those tests are gone.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use seine_model::{Addr, EventKind, FieldType, split_mix};
+
+use crate::analysis::{PROTOCOLS, server_ports};
+use crate::graph::{Graph, Node, Value, field};
+use crate::lookup::Lookup;
+use crate::operators::{Binary, Unary};
+use crate::slice::Sliced;
+use crate::wire::{Repr, Texts, Word, int};
+
+/// Tests against greater constants stay in the code.
+const MAX_EDGE: i64 = 1 << 16;
+const PAGE: usize = 64;
+/// The fields that choose handlers. A coarse case knows only these, and the addresses' families.
+const ESSENTIAL: [Value; 2] = [field::PROTO, field::SERVER_PORT];
+const COARSE: u64 = 1 << 63;
+
+/// A test of one field, or of its length if it is a text. It holds for a number if an odd count of
+/// the edges is at or below that.
+struct Atom {
+    field: Value,
+    edges: Vec<i64>,
+}
+
+impl Atom {
+    fn one_of(field: Value, numbers: impl IntoIterator<Item = i64>) -> Self {
+        Self {
+            field,
+            edges: numbers.into_iter().flat_map(|it| [it, it.saturating_add(1)]).collect(),
+        }
+    }
+
+    fn of(graph: &Graph, value: Value) -> Option<Self> {
+        let is_field = |value: Value, repr| value < field::COUNT && graph.repr(value) == repr;
+        let tested = |value: Value| match *graph.node(value) {
+            Node::Unary(Unary::Length, text) => Some(text).filter(|&it| is_field(it, Repr::Text)),
+            _ => Some(value).filter(|&it| is_field(it, Repr::Int)),
+        };
+        let compared = |a, b| Some((tested(a)?, int(graph.constant(b)?)));
+        let is_empty = |text| match graph.node(text) {
+            Node::Text(text) => text.is_empty(),
+            node => *node == Node::Constant(0),
+        };
+        let atom = match *graph.node(value) {
+            Node::Binary(Binary::Equal, a, b) => {
+                let (field, number) = compared(a, b).or(compared(b, a))?;
+                Self::one_of(field, [number])
+            }
+            Node::Binary(Binary::Less, a, b) => match compared(a, b) {
+                Some((field, limit)) => Self { field, edges: vec![i64::MIN, limit] },
+                None => compared(b, a)
+                    .map(|(field, n)| Self { field, edges: vec![n.saturating_add(1)] })?,
+            },
+            Node::Binary(Binary::TextEqual, text, other) if is_field(text, Repr::Text) => {
+                is_empty(other).then(|| Self::one_of(text, [0]))?
+            }
+            Node::Lookup(lookup, operand) => match &*graph.lookups[lookup] {
+                Lookup::Ints(numbers, _) => Self::one_of(tested(operand)?, numbers.iter().copied()),
+                _ => return None,
+            },
+            _ => return None,
+        };
+        atom.edges.iter().all(|edge| *edge <= MAX_EDGE).then_some(atom)
+    }
+
+    fn holds(&self, number: u64) -> bool {
+        self.edges.iter().filter(|edge| **edge <= number as i64).count() % 2 == 1
+    }
+}
+
+/// Numbers the classes of one field's values.
+struct Selector {
+    field: Value,
+    is_text: bool,
+    /// All values from this one on are alike.
+    last: u64,
+    /// What one step of its class adds to the case's number.
+    stride: u64,
+    /// For each [`PAGE`] of values, where their classes start. Equal pages are one.
+    pages: Box<[u32]>,
+    classes: Box<[u32]>,
+    /// By class, whether it has only one value.
+    is_single: Vec<bool>,
+}
+
+impl Selector {
+    fn new(field: Value, is_text: bool, atoms: &BTreeSet<Vec<i64>>) -> Self {
+        // Each atom has a long random mark, and a value's class is the sum of the marks that hold.
+        let mut toggled = BTreeMap::from([(0, 0)]);
+        for (nth, edges) in (0..).zip(atoms) {
+            let [low, high] = split_mix(nth << 32);
+            let mark = u128::from(high) << 64 | u128::from(low);
+            edges
+                .iter()
+                .for_each(|&edge| *toggled.entry(edge.max(0) as usize).or_default() ^= mark);
+        }
+        let last = toggled.last_key_value().map_or(0, |(edge, _)| *edge);
+        let ends = toggled.keys().copied().skip(1).chain([(last + 2).next_multiple_of(PAGE)]);
+        let (mut by_marks, mut marks) = (HashMap::new(), 0);
+        let (mut all, mut is_single) = (Vec::new(), Vec::new());
+        for (toggle, end) in toggled.values().zip(ends) {
+            marks ^= toggle;
+            let class = *by_marks.entry(marks).or_insert(is_single.len());
+            match is_single.get_mut(class) {
+                Some(is_single) => *is_single = false,
+                None => is_single.push(end == all.len() + 1),
+            }
+            all.resize(end, class as u32);
+        }
+        let (mut pages, mut classes) = (Vec::new(), Vec::new());
+        let mut starts = foldhash::HashMap::default();
+        for page in all.chunks(PAGE) {
+            pages.push(*starts.entry(page).or_insert_with(|| {
+                classes.extend(page);
+                (classes.len() - PAGE) as u32
+            }));
+        }
+        let (pages, classes) = (pages.into(), classes.into());
+        Self { field, is_text, last: last as u64, stride: 0, pages, classes, is_single }
+    }
+
+    #[inline(always)]
+    fn number(&self, fields: &[Word]) -> u64 {
+        let word = fields[usize::from(self.field)];
+        let number = if self.is_text { Texts::len_of(word) as u64 } else { word as u64 };
+        number.min(self.last)
+    }
+
+    #[inline(always)]
+    fn class(&self, number: u64) -> u32 {
+        self.classes[self.pages[number as usize / PAGE] as usize + number as usize % PAGE]
+    }
+}
+
+/// The cases of one kind of event.
+pub struct Cases {
+    /// The essential ones come first.
+    selectors: Vec<Selector>,
+    coarse_cases: u64,
+}
+
+impl Cases {
+    pub fn new<'a>(kind: EventKind, handlers: impl Iterator<Item = &'a Sliced>) -> Self {
+        let mut atoms = Vec::from(PROTOCOLS.map(|it| Atom::one_of(field::PROTO, [it.into()])));
+        atoms.extend([Atom::one_of(field::ZONE, [0]), Atom::one_of(field::SERVER_PORT, [])]);
+        for Sliced { source, .. } in handlers {
+            let graph = &source.graph;
+            atoms.extend(graph.values().filter_map(|value| Atom::of(graph, value)));
+            let ports = server_ports(source).into_iter().flatten().map(i64::from);
+            atoms.push(Atom::one_of(field::SERVER_PORT, ports));
+        }
+        for (nth, _) in (0..).zip(kind.fields()).filter(|(_, own)| own.ty == FieldType::Bool) {
+            atoms.extend([0, 1].map(|truth| Atom::one_of(field::own(nth), [truth])));
+        }
+        let mut by_field = BTreeMap::<_, BTreeSet<_>>::new();
+        for Atom { field, edges } in atoms {
+            by_field.entry((!ESSENTIAL.contains(&field), field)).or_default().insert(edges);
+        }
+        let (mut selectors, mut count, mut coarse_cases) = (Vec::new(), 4_u64, 0);
+        for ((is_extra, field), atoms) in by_field {
+            let is_text = field::repr(field, kind.fields()) == Repr::Text;
+            let selector = Selector { stride: count, ..Selector::new(field, is_text, &atoms) };
+            if let Some(more @ ..COARSE) = count.checked_mul(selector.is_single.len() as u64) {
+                count = more;
+                coarse_cases = if is_extra { coarse_cases } else { count };
+                selectors.push(selector);
+            }
+        }
+        Self { selectors, coarse_cases }
+    }
+
+    #[inline(always)]
+    pub fn number(&self, fields: &[Word]) -> u64 {
+        let [client, server] = families(fields).map(u64::from);
+        let steps =
+            self.selectors.iter().map(|it| it.stride * u64::from(it.class(it.number(fields))));
+        client + 2 * server + steps.sum::<u64>()
+    }
+
+    /// The number of the coarse case that holds this one. Traffic can bring about very many cases,
+    /// but only as many coarse ones as the rules name ports.
+    pub fn coarse(&self, number: u64) -> u64 {
+        (number % self.coarse_cases) | COARSE
+    }
+
+    /// What holds in the case with this number, of which `fields` are an example.
+    pub fn facts(&self, number: u64, fields: &[Word]) -> Facts {
+        let count = if number & COARSE == 0 { self.selectors.len() } else { ESSENTIAL.len() };
+        let examples = self.selectors[..count].iter().map(|selector| {
+            let number = selector.number(fields);
+            let is_only = selector.is_single[selector.class(number) as usize] && !selector.is_text;
+            (selector.field, (number, is_only))
+        });
+        Facts { is_v6: Some(families(fields)), examples: examples.collect() }
+    }
+}
+
+#[inline(always)]
+fn families(fields: &[Word]) -> [bool; 2] {
+    [field::CLIENT, field::SERVER].map(|field| !Addr(fields[usize::from(field)]).is_v4())
+}
+
+/// What is known beforehand. By default that is nothing.
+#[derive(Default)]
+pub struct Facts {
+    /// Of the client and the server.
+    is_v6: Option<[bool; 2]>,
+    /// By field: a number that passes the same tests, and whether it is the only one.
+    examples: BTreeMap<Value, (u64, bool)>,
+}
+
+impl Facts {
+    pub fn decide(&self, graph: &Graph, value: Value) -> Option<Word> {
+        let is_v6 = |addr| {
+            let side = [field::CLIENT, field::SERVER].iter().position(|&field| field == addr)?;
+            Some(self.is_v6?[side])
+        };
+        match *graph.node(value) {
+            Node::Field => self.examples.get(&value).filter(|it| it.1).map(|it| it.0.into()),
+            Node::Unary(Unary::IsV6, addr) => is_v6(addr).map(Word::from),
+            Node::Unary(Unary::NetworkBits { v4_bits, v6_bits }, addr) => {
+                Some(if is_v6(addr)? { v6_bits } else { v4_bits }.into())
+            }
+            Node::Lookup(lookup, addr) if graph.repr(addr) == Repr::Addr => {
+                graph.lookups[lookup].for_all_of_family(is_v6(addr)?)
+            }
+            _ => {
+                let atom = Atom::of(graph, value)?;
+                Some(atom.holds(self.examples.get(&atom.field)?.0).into())
+            }
+        }
+    }
+}
