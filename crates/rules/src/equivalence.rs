@@ -158,8 +158,7 @@ fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
     let compile = |rules| Arc::new(Program::compile_with(&rules, lay_out).unwrap());
     let mut rules = [(); RULES].map(|()| rng.u64(..));
     let mut program = compile(rule_set(&rules, None));
-    let (mut whole, mut cluster) =
-        (Whole::new(program.clone()), Cluster::new(&program, rng));
+    let (mut whole, mut cluster) = (Whole::new(program.clone()), Cluster::new(&program, rng));
     let (mut expected, mut found, mut moment) = (Vec::new(), Vec::new(), Moment::default());
     for _ in 0..12 {
         let count = rng.u32(1..120);

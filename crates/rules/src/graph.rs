@@ -43,6 +43,8 @@ pub mod field {
     /// The one field of an alert.
     pub const SUBJECT: Value = own(0);
 
+    pub type Fields = [super::Word; COUNT as usize];
+
     /// Some fields, one bit each.
     pub type Set = u64;
     const _: () = assert!(COUNT as u32 <= Set::BITS);

@@ -110,6 +110,12 @@ impl Sliced {
         sliced
     }
 
+    /// What comes to a tier of the store.
+    #[inline(always)]
+    pub fn carried(&self, tier: Option<Tier>) -> &Carried {
+        if tier == Some(Tier::Keyed) { &self.keyed } else { &self.central }
+    }
+
     pub fn slot(&self, register: Value) -> Slot {
         Slot { register, repr: self.source.graph.repr(register) }
     }

@@ -51,14 +51,6 @@ impl Type {
         }
     }
 
-    /// For each of those words, the type that it is, or is part of, short of a tuple.
-    pub fn words(&self) -> Vec<Self> {
-        match self {
-            Self::Tuple(parts) => parts.iter().flat_map(Self::words).collect(),
-            _ => vec![self.clone(); self.reprs().len()],
-        }
-    }
-
     /// Whether this is `other`, or a tuple with `other` somewhere inside.
     pub fn holds(&self, other: &Self) -> bool {
         match self {

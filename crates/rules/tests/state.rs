@@ -35,7 +35,8 @@ fn sample() -> Vec<u8> {
 
 #[test]
 fn a_saved_sample_still_opens() {
-    let path = |version| format!("{}/tests/samples/state-v{version}.bin", env!("CARGO_MANIFEST_DIR"));
+    let path =
+        |version| format!("{}/tests/samples/state-v{version}.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("SEINE_WRITE_SAMPLES").is_some() {
         std::fs::write(path(2), sample()).unwrap();
     }

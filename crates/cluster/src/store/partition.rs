@@ -14,7 +14,7 @@ use super::engine::Engine;
 use super::{Partition, Stage};
 use crate::group::state_machine::{Context, LeaderTag};
 use crate::message::map::{GroupId, Shape};
-use crate::message::store::{cell_of, CELLS, Command, Report, Span, write_update};
+use crate::message::store::{CELLS, Command, Report, Span, cell_of, write_update};
 use crate::message::wire::pack;
 
 /// A report to the central partition ends at the first new time past this size.

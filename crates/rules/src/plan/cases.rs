@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use seine_model::{Addr, EventKind, FieldType, split_mix};
 
+use crate::Tier;
 use crate::analysis::{PROTOCOLS, server_ports};
+use crate::graph::field::Fields;
 use crate::graph::{Graph, Node, Value, field};
 use crate::lookup::Lookup;
 use crate::operators::{Binary, Unary};
@@ -125,7 +127,7 @@ impl Selector {
     }
 
     #[inline(always)]
-    fn number(&self, fields: &[Word]) -> u64 {
+    fn number(&self, fields: &Fields) -> u64 {
         let word = fields[usize::from(self.field)];
         let number = if self.is_text { Texts::len_of(word) as u64 } else { word as u64 };
         number.min(self.last)
@@ -141,6 +143,8 @@ impl Selector {
 pub struct Cases {
     /// The essential ones come first.
     selectors: Vec<Selector>,
+    /// How many of them are of the endpoints, which is all that later tiers can count on having.
+    of_endpoints: usize,
     coarse_cases: u64,
 }
 
@@ -171,14 +175,21 @@ impl Cases {
                 selectors.push(selector);
             }
         }
-        Self { selectors, coarse_cases }
+        let of_endpoints = selectors.iter().take_while(|it| it.field < field::TIME).count();
+        Self { selectors, of_endpoints, coarse_cases }
     }
 
     #[inline(always)]
-    pub fn number(&self, fields: &[Word]) -> u64 {
+    fn selectors(&self, tier: Option<Tier>) -> &[Selector] {
+        &self.selectors
+            [..if tier > Some(Tier::Shard) { self.of_endpoints } else { self.selectors.len() }]
+    }
+
+    #[inline(always)]
+    pub fn number(&self, tier: Option<Tier>, fields: &Fields) -> u64 {
         let [client, server] = families(fields).map(u64::from);
-        let steps =
-            self.selectors.iter().map(|it| it.stride * u64::from(it.class(it.number(fields))));
+        let selectors = self.selectors(tier).iter();
+        let steps = selectors.map(|it| it.stride * u64::from(it.class(it.number(fields))));
         client + 2 * server + steps.sum::<u64>()
     }
 
@@ -189,29 +200,35 @@ impl Cases {
     }
 
     /// What holds in the case with this number, of which `fields` are an example.
-    pub fn facts(&self, number: u64, fields: &[Word]) -> Facts {
-        let count = if number & COARSE == 0 { self.selectors.len() } else { ESSENTIAL.len() };
-        let examples = self.selectors[..count].iter().map(|selector| {
+    pub fn facts(&self, tier: Option<Tier>, number: u64, fields: &Fields) -> Facts {
+        let count = if number & COARSE == 0 { usize::MAX } else { ESSENTIAL.len() };
+        let examples = self.selectors(tier).iter().take(count).map(|selector| {
             let number = selector.number(fields);
             let is_only = selector.is_single[selector.class(number) as usize] && !selector.is_text;
             (selector.field, (number, is_only))
         });
-        Facts { is_v6: Some(families(fields)), examples: examples.collect() }
+        Facts {
+            is_v6: Some(families(fields)),
+            examples: examples.collect(),
+            given: BTreeMap::new(),
+        }
     }
 }
 
 #[inline(always)]
-fn families(fields: &[Word]) -> [bool; 2] {
+fn families(fields: &Fields) -> [bool; 2] {
     [field::CLIENT, field::SERVER].map(|field| !Addr(fields[usize::from(field)]).is_v4())
 }
 
 /// What is known beforehand. By default that is nothing.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Facts {
     /// Of the client and the server.
     is_v6: Option<[bool; 2]>,
     /// By field: a number that passes the same tests, and whether it is the only one.
     examples: BTreeMap<Value, (u64, bool)>,
+    /// Fields and inputs of an update, which are then not put in their registers.
+    pub given: BTreeMap<Value, Word>,
 }
 
 impl Facts {

@@ -20,22 +20,27 @@ pub struct Folding<'a> {
     pub handler: &'a Sliced,
     pub tier: Option<Tier>,
     values: Vec<Folded>,
-    /// For each value, whether it needs one of this tier's tables.
-    is_late: Vec<bool>,
+    /// For each value, the last of this tier's effects that it needs.
+    last_effects: Vec<Option<usize>>,
+    pub facts: &'a Facts,
 }
 
 impl<'a> Folding<'a> {
-    pub fn new(handler: &'a Sliced, tier: Option<Tier>, facts: &Facts) -> Self {
-        let mut folding = Self { handler, tier, values: Vec::new(), is_late: Vec::new() };
+    pub fn new(handler: &'a Sliced, tier: Option<Tier>, facts: &'a Facts) -> Self {
+        let mut folding =
+            Self { handler, tier, values: Vec::new(), last_effects: Vec::new(), facts };
         let graph = &handler.source.graph;
         for value in graph.values() {
             let simpler =
                 || facts.decide(graph, value).map(Folded::Constant).or(folding.fold(value));
-            let folded = folding.node(value).and_then(|_| simpler());
+            let given = facts.given.get(&value).copied().map(Folded::Constant);
+            let folded = given.or_else(|| folding.node(value).and_then(|_| simpler()));
             folding.values.push(folded.unwrap_or(Folded::Value(value)));
-            folding.is_late.push(match folding.node(value) {
-                Some(Node::Result(_)) => true,
-                node => node.is_some_and(|node| node.operands().any(|it| folding.is_late(it))),
+            folding.last_effects.push(match folding.node(value) {
+                Some(&Node::Result(effect)) => Some(effect),
+                node => {
+                    node.and_then(|node| node.operands().map(|it| folding.last_effect(it)).max()?)
+                }
             });
         }
         folding
@@ -54,8 +59,9 @@ impl<'a> Folding<'a> {
         (!self.handler.is_input(self.tier, value)).then(|| self.handler.source.graph.node(value))
     }
 
-    pub fn is_late(&self, value: Value) -> bool {
-        matches!(self.of(value), Folded::Value(value) if self.is_late[usize::from(value)])
+    pub fn last_effect(&self, value: Value) -> Option<usize> {
+        let Folded::Value(value) = self.of(value) else { return None };
+        self.last_effects[usize::from(value)]
     }
 
     fn fold(&self, value: Value) -> Option<Folded> {
@@ -149,25 +155,35 @@ impl<'a> Folding<'a> {
                 weakest.push(guard);
             }
         }
+        // A claim seldom holds, so it is tested first.
+        weakest
+            .iter_mut()
+            .for_each(|all| all.sort_by_key(|it| !(it.holds && self.is_claim(it.value))));
         weakest
     }
 
-    /// The effects that matter, each with its guard. `used` is what the tier needs beside them.
-    pub fn effects(&self, mut used: Vec<Value>) -> Vec<(usize, Vec<Condition>)> {
-        let (mut is_used, mut effects) = (vec![false; self.values.len()], Vec::new());
+    /// The effects that matter, each with its guard. A read also gets those conditions of all its
+    /// uses that are known before it, so that it runs only if it is needed.
+    pub fn effects(&self, sends: &[Vec<Condition>]) -> Vec<(usize, Vec<Condition>)> {
+        let (mut uses, mut effects) = (vec![None; self.values.len()], Vec::new());
+        sends
+            .iter()
+            .for_each(|guard| self.use_under(guard, self.handler.sent(self.tier), &mut uses));
         for (index, effect) in self.handler.source.effects.iter().enumerate().rev() {
-            while let Some(value) = used.pop() {
-                if let Folded::Value(value) = self.of(value)
-                    && !std::mem::replace(&mut is_used[usize::from(value)], true)
-                {
-                    used.extend(self.node(value).into_iter().flat_map(Node::operands));
-                }
-            }
+            let mut needs = effect.results.iter().filter_map(|&at| uses[usize::from(at)].as_ref());
             if self.handler.runs_in(self.tier, index)
-                && (!effect.is_read() || effect.results.iter().any(|&at| is_used[usize::from(at)]))
-                && let Some(guard) = self.guard_of(index)
+                && let Some(mut guard) = self.guard_of(index)
             {
-                used.extend(guard.iter().map(|condition| condition.value).chain(effect.operands()));
+                if effect.is_read() {
+                    let Some(first): Option<&Vec<_>> = needs.next() else { continue };
+                    let is_new = |it: &Condition| !guard.contains(it);
+                    let is_known = |it: &Condition| self.last_effect(it.value) < Some(index);
+                    let is_shared = |it: &Condition| needs.clone().all(|need| need.contains(it));
+                    let more =
+                        first.iter().filter(|it| is_new(it) && is_known(it) && is_shared(it));
+                    guard.extend(Vec::from_iter(more.copied()));
+                }
+                self.use_under(&guard, effect.operands(), &mut uses);
                 effects.push((index, guard));
             }
         }
@@ -175,8 +191,31 @@ impl<'a> Folding<'a> {
         effects
     }
 
+    /// Notes that a guard is tested, in its order, and that the values are then used. `uses` has, for
+    /// each value that is used, what holds wherever it is.
+    fn use_under(
+        &self,
+        guard: &[Condition],
+        values: Vec<Value>,
+        uses: &mut [Option<Vec<Condition>>],
+    ) {
+        let tested = guard.iter().enumerate().map(|(nth, it)| (it.value, &guard[..nth]));
+        let mut pending = Vec::from_iter(tested.chain(values.into_iter().map(|it| (it, guard))));
+        while let Some((value, holding)) = pending.pop() {
+            let Folded::Value(value) = self.of(value) else { continue };
+            match &mut uses[usize::from(value)] {
+                _ if self.last_effect(value).is_none() => continue,
+                Some(known) if known.iter().all(|it| holding.contains(it)) => continue,
+                Some(known) => known.retain(|it| holding.contains(it)),
+                unused => *unused = Some(holding.to_vec()),
+            }
+            let operands = self.node(value).into_iter().flat_map(Node::operands);
+            pending.extend(operands.map(|operand| (operand, holding)));
+        }
+    }
+
     /// Whether it is true only for the first of an alert's firings, and so seldom.
-    pub fn is_claim(&self, value: Value) -> bool {
+    fn is_claim(&self, value: Value) -> bool {
         let effect = self.handler.source.source_of(value).and_then(|effect| effect.access());
         effect.is_some_and(|(_, how)| how == Access::Claim)
     }

@@ -1,4 +1,4 @@
-//! Writes the code of one tier of a handler, for one case of event. Pure values are computed where
+//! Writes the code of one tier of handlers, for one case of event. Pure values are computed where
 //! they are first needed.
 
 mod cases;
@@ -9,153 +9,188 @@ use std::mem::take;
 
 pub use self::cases::{Cases, Facts};
 use self::fold::{Folded, Folding};
-use crate::Tier;
-use crate::code::{Item, KeyCode, KeyPart, Op, Plan, TableOp, Test};
+use crate::code::{Amount, KeyCode, Op, Part, Piece, Plan, Probe, Target, Test};
 use crate::graph::{Access, Action, Condition, Entry, Node, Value, field};
 use crate::operators::{Binary, Unary};
-use crate::slice::Sliced;
-use crate::table::{Column, Spec};
+use crate::table::Spec;
 use crate::wire::{Buffer, Repr, Texts, int};
+use crate::{Program, Tier};
 
-/// With no tier, it is the code of the unsliced handler.
-pub fn write(handler: &Sliced, tables: &[Spec], tier: Option<Tier>, facts: &Facts) -> Plan {
-    let folding = &Folding::new(handler, tier, facts);
-    let (sends, sent) = (folding.sends(), handler.sent(tier));
-    let used = sends.iter().flat_map(|guard| guard.iter().map(|it| it.value).chain(sent.clone()));
-    let mut writer = Writer::new(folding, tables);
-    for (effect, guard) in folding.effects(used.collect()) {
+/// Adds a handler's code to the plan. With no tier, it is the code of the unsliced handler.
+pub fn write(program: &Program, index: usize, tier: Option<Tier>, facts: &Facts, plan: &mut Plan) {
+    let folding = &Folding::new(&program.handlers[index], tier, facts);
+    let (sends, mut writer) = (folding.sends(), Writer::new(folding, index as u32));
+    for (effect, guard) in folding.effects(&sends) {
         writer.enter(&guard);
-        writer.effect(effect);
+        writer.effect(effect, &program.tables, plan);
+        writer.ran.push((effect, guard));
     }
-    for mut guard in sends {
-        guard.sort_by_key(|condition| !(condition.holds && folding.is_claim(condition.value)));
+    for guard in sends {
         writer.enter(&guard);
-        sent.iter().for_each(|&value| writer.put_in_place(value));
-        writer.code.push(Op::Send);
+        let part = Box::new(writer.part());
+        writer.code.push(Op::Send { skip: 0, part });
     }
-    writer.finish()
+    plan.code.extend(writer.finish());
 }
 
 struct Writer<'a> {
     folding: &'a Folding<'a>,
-    tables: &'a [Spec],
+    handler: u32,
     code: Vec<Op>,
-    keys: Vec<KeyCode>,
     /// Each guard that the next op is under: its op, and how many values were ready before it.
     open: Vec<(Condition, usize, usize)>,
     /// The values that the next op can count on being in their registers.
     ready: Vec<Value>,
     /// Results that are an entry's count, since its table has not changed.
     counts: Vec<(&'a Entry, Value)>,
+    /// The effects so far, with their guards.
+    ran: Vec<(usize, Vec<Condition>)>,
     /// Results that are used where their effect may not have run.
     zeroed: BTreeSet<Value>,
 }
 
 impl<'a> Writer<'a> {
-    fn new(folding: &'a Folding, tables: &'a [Spec]) -> Self {
-        let (code, keys, open, ready, counts, zeroed) = Default::default();
-        Self { folding, tables, code, keys, open, ready, counts, zeroed }
+    fn new(folding: &'a Folding, handler: u32) -> Self {
+        let (code, open, ready, counts, ran, zeroed) = Default::default();
+        Self { folding, handler, code, open, ready, counts, ran, zeroed }
     }
 
-    fn effect(&mut self, index: usize) {
-        let effect = &self.folding.handler.source.effects[index];
+    fn effect(&mut self, index: usize, tables: &[Spec], plan: &mut Plan) {
+        let (context, effect) =
+            (self.folding.handler.context, &self.folding.handler.source.effects[index]);
         let op = match &effect.action {
-            Action::Access { entry, how, item } => self.access(entry, *how, item, &effect.results),
+            Action::Access { entry, how, item } => {
+                let result = effect.results.first().copied().unwrap_or_default();
+                self.known_count(entry, *how, result).unwrap_or_else(|| {
+                    let table = context.first_table + entry.table;
+                    let key =
+                        position(self.key(&entry.key[..tables[table].key.len()]), &mut plan.keys);
+                    let probe = position(Probe { key, table: table as u32 }, &mut plan.probes);
+                    let target = Target { probe, result };
+                    self.access(&tables[table], target, *how, item, effect.results.len() as u8)
+                })
+            }
             Action::Raise { .. } => {
                 effect.operands().into_iter().for_each(|value| self.put_in_place(value));
-                Op::Raise { effect: index as u16 }
+                Op::Alert { handler: self.handler, effect: index as u16 }
             }
-            Action::CountIgnored => Op::CountIgnored,
+            Action::CountIgnored => Op::CountIgnored { rule: context.rule as u32 },
         };
         self.code.push(op);
         self.ready.extend(&effect.results);
     }
 
-    fn access(&mut self, entry: &'a Entry, how: Access, item: &[Value], results: &[Value]) -> Op {
-        let (folding, result) = (self.folding, results.first().copied().unwrap_or_default());
+    /// Saves looking an entry up again for the count that an earlier access gave.
+    fn known_count(&mut self, entry: &'a Entry, how: Access, result: Value) -> Option<Op> {
         let is_same = |other: &Entry| {
             let mut words = other.key.iter().zip(&entry.key);
-            other.table == entry.table && words.all(|(&a, &b)| folding.of(a) == folding.of(b))
+            other.table == entry.table
+                && words.all(|(&a, &b)| self.folding.of(a) == self.folding.of(b))
         };
-        let known = self.counts.iter().find(|it| is_same(it.0) && self.ready.contains(&it.1));
+        let known = self.counts.iter().find(|it| is_same(it.0) && self.has_run(it.1));
         if let (Access::Count, Some(&(_, from))) = (how, known) {
-            return Op::Copy { to: result, from };
+            return Some(Op::Copy { to: result, from });
         }
         self.counts.retain(|(other, _)| how.is_read() || other.table != entry.table);
         self.counts.extend(matches!(how, Access::Count | Access::Add).then_some((entry, result)));
-
-        let table = folding.handler.context.first_table + entry.table;
-        let spec = &self.tables[table];
-        let (mut column, mut flags) = (spec.column, [None; 2]);
-        for (bit, flag) in spec.shape.flags.iter().map(|&at| entry.key[at]).enumerate() {
-            match folding.constant(flag) {
-                Some(truth) => column += Column::from(truth != 0) << bit,
-                None => flags[bit] = Some(self.register(flag)),
-            }
-        }
-        let item = match item {
-            &[amount] if spec.kind.holds_amounts() => match folding.constant(amount) {
-                Some(amount) => Item::Amount(int(amount).max(0) as u64),
-                None => Item::AmountIn(self.register(amount)),
-            },
-            _ => Item::Words(
-                item.iter().map(|&it| folding.handler.slot(self.register(it))).collect(),
-            ),
-        };
-        let (key, results) = (self.key(entry, spec), results.len() as u8);
-        Op::Access(TableOp { how, table: table as u16, key, column, flags, result, results, item })
+        None
     }
 
-    /// Returns its index among the plan's keys.
-    fn key(&mut self, entry: &Entry, spec: &Spec) -> u16 {
-        let words = (0..spec.shape.key.len()).filter(|at| !spec.shape.flags.contains(at));
-        let words = Vec::from_iter(words.map(|at| entry.key[at]));
-        let mut ahead = Self::new(self.folding, self.tables);
-        ahead.key_parts(&words);
-        let is_early = !words.iter().any(|&word| self.folding.is_late(word));
-        let (parts, early) = (self.key_parts(&words), is_early.then_some(ahead.code));
-        let key = KeyCode { parts, group: spec.group, early };
-        self.keys.iter().position(|known| *known == key).unwrap_or_else(|| {
-            self.keys.push(key);
-            self.keys.len() - 1
-        }) as u16
+    /// Whether the effect with this result has run wherever the next op runs.
+    fn has_run(&self, result: Value) -> bool {
+        let is_open = |condition: &Condition| self.open.iter().any(|open| open.0 == *condition);
+        let mut ran =
+            self.ran.iter().filter(|ran| self.folding.node(result) == Some(&Node::Result(ran.0)));
+        ran.any(|(_, guard)| guard.iter().all(is_open))
     }
 
-    fn key_parts(&mut self, words: &[Value]) -> Vec<KeyPart> {
-        let (folding, mut parts) = (self.folding, Vec::new());
-        for &word in words {
-            let (repr, mut constant) = (folding.handler.slot(word).repr, Buffer::default());
-            match folding.of(word) {
-                Folded::Constant(word) => constant.value(repr, word, &Texts::default()),
-                Folded::Value(value) => match (folding.node(value), repr) {
-                    (Some(Node::Text(text)), _) => {
-                        constant.varint(text.len() as u64);
-                        constant.extend(text);
-                    }
-                    (Some(&Node::Unary(Unary::Network { v4_bits, v6_bits }, addr)), _) => {
-                        parts.push(KeyPart::Network {
-                            addr: self.register(addr),
-                            v4_bits,
-                            v6_bits,
-                        });
-                    }
-                    (_, Repr::Addr) => parts.push(KeyPart::Addr(self.register(value))),
-                    (_, Repr::Int) => parts.push(KeyPart::Int(self.register(value))),
-                    (_, Repr::Text) => parts.push(KeyPart::Text(self.register(value))),
-                },
-            }
-            for &byte in constant.since(0).bytes() {
-                match parts.last_mut() {
-                    Some(KeyPart::Constant { bytes, len: len @ ..8 }) => {
-                        (*bytes, *len) = (*bytes | u64::from(byte) << (8 * *len), *len + 1);
-                    }
-                    _ => parts.push(KeyPart::Constant { bytes: byte.into(), len: 1 }),
+    fn access(
+        &mut self,
+        spec: &Spec,
+        target: Target,
+        how: Access,
+        item: &[Value],
+        results: u8,
+    ) -> Op {
+        match (how, item) {
+            (Access::Count | Access::Exists, _) => Op::Count(target),
+            (_, &[amount]) if spec.kind.holds_amounts() => {
+                let amount = match self.folding.constant(amount) {
+                    Some(amount) => Amount::Constant(int(amount).max(0) as u64),
+                    None => Amount::In(self.register(amount)),
+                };
+                if how == Access::Add {
+                    Op::Raise(target, amount)
+                } else {
+                    Op::Lower(target, amount)
                 }
             }
+            _ => Op::Access { how, results, target, item: self.pieces(None, item).into() },
         }
+    }
+
+    fn key(&mut self, words: &[Value]) -> KeyCode {
+        let (folding, mut ahead) = (self.folding, Self::new(self.folding, self.handler));
+        let is_early = words.iter().all(|&word| folding.last_effect(word).is_none());
+        ahead.pieces(None, words);
+        let mut pieces = self.pieces(None, words);
         let has_zone = folding.handler.context.zoned && folding.constant(field::ZONE) != Some(0);
-        parts.extend(has_zone.then_some(KeyPart::Zone));
-        parts
+        pieces.extend(has_zone.then_some(Piece::Zone));
+        KeyCode { pieces: pieces.into(), early: is_early.then_some(ahead.code) }
+    }
+
+    fn part(&mut self) -> Part {
+        let (sliced, handler) = (self.folding.handler, self.handler);
+        let is_routed = self.folding.tier == Some(Tier::Shard);
+        let carried = if is_routed { &sliced.keyed } else { &sliced.central };
+        let route = is_routed.then_some(sliced.route);
+        route.inspect(|route| self.put_in_place(route.register));
+        let all = Vec::from_iter(carried.registers());
+        let (fields, inputs) = all.split_at(all.len() - carried.inputs.len());
+        let fields = fields
+            .iter()
+            .flat_map(|&it| self.pieces(None, &[it]).into_iter().map(move |piece| (it, piece)));
+        Part {
+            fields: fields.collect(),
+            route,
+            in_order: sliced.context.in_order,
+            handler,
+            field_set: carried.fields,
+            inputs: self.pieces(None, inputs).into(),
+            as_first: self.pieces(Some(handler), &all).into(),
+            without_fields: self.pieces(Some(handler), inputs).into(),
+        }
+    }
+
+    /// What encodes a handler's index, if there is one, and then these words.
+    fn pieces(&mut self, handler: Option<u32>, words: &[Value]) -> Vec<Piece> {
+        let (mut pieces, mut constant) = (Vec::new(), Buffer::default());
+        handler.inspect(|&handler| constant.varint(handler.into()));
+        for &word in words {
+            if let Some(piece) = self.piece(word, &mut constant) {
+                pieces.extend(constant_pieces(&take(&mut constant)).chain([piece]));
+            }
+        }
+        pieces.extend(constant_pieces(&constant));
+        pieces
+    }
+
+    /// `None` for a word that it has added to `constant`.
+    fn piece(&mut self, word: Value, constant: &mut Buffer) -> Option<Piece> {
+        let repr = self.folding.handler.slot(word).repr;
+        match self.folding.of(word) {
+            Folded::Constant(word) => constant.value(repr, word, &Texts::default()),
+            Folded::Value(value) => match (self.folding.node(value), repr) {
+                (Some(Node::Text(text)), _) => constant.text(text),
+                (Some(&Node::Unary(Unary::Network { v4_bits, v6_bits }, addr)), _) => {
+                    return Some(Piece::Network { addr: self.register(addr), v4_bits, v6_bits });
+                }
+                (_, Repr::Addr) => return Some(Piece::Addr(self.register(value))),
+                (_, Repr::Int) => return Some(Piece::Int(self.register(value))),
+                (_, Repr::Text) => return Some(Piece::Text(self.register(value))),
+            },
+        }
+        None
     }
 
     /// Closes and opens guards until the next op is under just these.
@@ -170,16 +205,16 @@ impl<'a> Writer<'a> {
                 let test = if condition.holds { test } else { test.opposite() };
                 self.register(test.value);
                 self.open.push((condition, self.code.len(), self.ready.len()));
-                self.code.push(Op::Guard { test, end: 0 });
+                self.code.push(Op::Guard { test, skip: 0 });
             }
         }
     }
 
     fn close(&mut self) {
-        let here = self.code.len() as u32;
+        let here = self.code.len();
         if let Some((_, op, ready)) = self.open.pop() {
-            if let Op::Guard { end, .. } = &mut self.code[op] {
-                *end = here;
+            if let Op::Guard { skip, .. } = &mut self.code[op] {
+                *skip = (here - op - 1) as u32;
             }
             self.ready.truncate(ready);
         }
@@ -222,18 +257,19 @@ impl<'a> Writer<'a> {
     fn register(&mut self, value: Value) -> Value {
         let to =
             if let Folded::Value(simplest) = self.folding.of(value) { simplest } else { value };
-        let Some(node) = self.folding.node(to).filter(|_| to >= field::COUNT) else { return to };
-        if self.ready.contains(&to) {
+        let (node, handler) = (self.folding.node(to).filter(|_| to >= field::COUNT), self.handler);
+        let is_loaded = node.is_none() && !self.folding.facts.given.contains_key(&to);
+        if is_loaded || self.ready.contains(&to) {
             return to;
         }
-        let op = match (self.folding.constant(to), node) {
+        let op = match (self.folding.constant(to), node.unwrap_or(&Node::Field)) {
             (Some(word), _) => Op::Constant { to, word },
             _ if self.test(to).value != to => {
                 let test = self.test(to);
                 self.register(test.value);
                 Op::Test { to, test }
             }
-            (_, Node::Text(_)) => Op::Text { to },
+            (_, Node::Text(_)) => Op::Text { to, handler },
             (_, &Node::Unary(operator, a)) => Op::Unary { to, operator, operand: self.register(a) },
             (_, &Node::Binary(operator, a, b)) => {
                 Op::Binary { to, operator, a: self.register(a), b: self.register(b) }
@@ -243,10 +279,10 @@ impl<'a> Writer<'a> {
                 Op::Select { to, condition, then, otherwise }
             }
             (_, &Node::Lookup(lookup, a)) => {
-                Op::Lookup { to, lookup: lookup as u16, operand: self.register(a) }
+                Op::Lookup { to, handler, lookup: lookup as u16, operand: self.register(a) }
             }
             (_, Node::Result(_) | Node::Field | Node::Constant(_)) => {
-                self.zeroed.insert(to);
+                self.zeroed.extend((!self.has_run(to)).then_some(to));
                 return to;
             }
         };
@@ -255,16 +291,31 @@ impl<'a> Writer<'a> {
         to
     }
 
-    fn finish(mut self) -> Plan {
+    fn finish(mut self) -> impl Iterator<Item = Op> {
         self.enter(&[]);
-        if !self.zeroed.is_empty() {
-            for op in &mut self.code {
-                if let Op::Guard { end, .. } = op {
-                    *end += 1;
-                }
+        for (after, op) in self.code.iter_mut().rev().enumerate() {
+            if let Op::Send { skip, .. } = op {
+                *skip = after as u32;
             }
-            self.code.insert(0, Op::Zero(take(&mut self.zeroed).into_iter().collect()));
         }
-        Plan { code: self.code, keys: self.keys }
+        let zero = (!self.zeroed.is_empty()).then(|| Op::Zero(self.zeroed.into_iter().collect()));
+        let deliver =
+            self.code.iter().any(|op| matches!(op, Op::Alert { .. })).then_some(Op::Deliver);
+        zero.into_iter().chain(self.code).chain(deliver)
     }
+}
+
+fn constant_pieces(constant: &Buffer) -> impl Iterator<Item = Piece> {
+    constant.since(0).bytes().chunks(size_of::<u64>()).map(|bytes| Piece::Constant {
+        bytes: bytes.iter().rev().fold(0, |number, &byte| number << 8 | u64::from(byte)),
+        len: bytes.len() as u8,
+    })
+}
+
+/// Adds it, if it is not there.
+fn position<T: PartialEq>(item: T, all: &mut Vec<T>) -> u32 {
+    all.iter().position(|known| *known == item).unwrap_or_else(|| {
+        all.push(item);
+        all.len() - 1
+    }) as u32
 }

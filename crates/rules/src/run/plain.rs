@@ -52,14 +52,19 @@ impl Plain {
             }
             match &effect.action {
                 Action::Access { entry, how, item } => {
-                    let spec = &program.tables[handler.context.first_table + entry.table];
+                    let table = handler.context.first_table + entry.table;
+                    let spec = (table, &program.tables[table]);
                     let words = self.access(spec, entry, handler.context.zoned, *how, item);
-                    effect.results.iter().zip(words).for_each(|(&to, it)| self.registers.set(to, it));
+                    effect
+                        .results
+                        .iter()
+                        .zip(words)
+                        .for_each(|(&to, it)| self.registers.set(to, it));
                 }
                 Action::Raise { .. } => {
                     self.raised.extend(raise(index, nth, &self.registers, &mut self.state));
                 }
-                Action::CountIgnored => self.state.count_ignored(index),
+                Action::CountIgnored => self.state.count_ignored(handler.context.rule),
             }
         }
     }
@@ -82,26 +87,26 @@ impl Plain {
 
     fn access(
         &mut self,
-        spec: &Spec,
+        (table, spec): (usize, &Spec),
         entry: &Entry,
         is_zoned: bool,
         how: Access,
         item: &[Value],
     ) -> Vec<Word> {
-        let Self { state: State { rows, .. }, registers, .. } = self;
+        let Self { state: State { tables, .. }, registers, .. } = self;
         let (mut key, mut member) = (Buffer::default(), Buffer::default());
-        key.int(if is_zoned { int(registers.get(field::ZONE)) } else { 0 });
+        key.varint(if is_zoned { registers.get(field::ZONE) as u64 } else { 0 });
         for (words, reprs, out) in
-            [(&entry.key[..], &spec.shape.key, &mut key), (item, &spec.shape.item, &mut member)]
+            [(&entry.key[..], &spec.key, &mut key), (item, &spec.item, &mut member)]
         {
             let words = words.iter().map(|&word| registers.get(word));
             words.zip(reprs).for_each(|(word, &repr)| out.value(repr, word, &registers.texts));
         }
-        rows.hasher.finish(&mut key, 0, spec.group);
-        let (key, member) = (rows.hasher.key(key.since(0)), member.since(0));
+        tables.hasher.finish(&mut key, 0);
+        let (key, member) = (tables.hasher.key(key.since(0)), member.since(0));
         let amount = item.first().map_or(0, |&it| int(registers.get(it)).max(0) as u64);
-        let (row, column, now) = (&mut rows.find(key), spec.column, registers.now());
-        let (mut entry, mut words) = (table::Entry { rows, row, key, spec, column, now }, vec![]);
+        let entry = table::Entry::new(tables.get_or_add(table), key, spec, registers.now());
+        let mut words = Vec::new();
         match how {
             Access::Add if spec.kind.holds_amounts() => words.push(entry.raise(amount).into()),
             Access::Add => words.push(entry.add(member).into()),
@@ -115,7 +120,7 @@ impl Plain {
             Access::FirstSeen => words.push(entry.first_seen().into()),
             Access::Samples => words.push(samples(entry, &mut registers.texts)),
             Access::Get => entry.newest(|value| {
-                let (mut value, reprs) = (Decoder(value), spec.shape.item.iter());
+                let (mut value, reprs) = (Decoder(value), spec.item.iter());
                 words.extend(reprs.map(|&repr| value.value(repr, &mut registers.texts).unwrap()));
             }),
         }

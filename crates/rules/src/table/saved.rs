@@ -1,29 +1,18 @@
-//! Rows as bytes, and their way to other owners. All of them come back through the code that rules
-//! write with, so damaged bytes can give wrong items, but no unsound table.
+//! Tables as bytes, and their way to other owners.
 //!
-//! After the counts of rows and of their bytes in memory, a row is its key and its cells. A cell is
-//! its column and the count of its items, each of which has a step in time and its bytes.
+//! A saved table is its chunks, each with its start, its end, its records as they lie in memory, and
+//! then the items of its long records. Damaged bytes can give wrong items, but no unsound table.
 
 use seine_model::{Time, put_varint};
 
-use super::cell::{Amount, HEAD_BYTES, Items};
-use super::key::{MAX_KEY_BYTES, may_be_digest};
-use super::{Column, Entry, Group, Row, Rows, Spec, Window};
-use crate::wire::{Buffer, Decoder, Padded, Repr, StateError, Texts, put_bytes};
+use super::key::may_be_digest;
+use super::log::{Chunk, MAX_CHUNK_BYTES, PADDING};
+use super::long::Long;
+use super::record::{Amount, Head, Record};
+use super::{Entry, KeyHasher, Spec, Table};
+use crate::wire::{Buffer, Decoder, Padded, Repr, StateError, Texts, Word, put_bytes};
 
-/// The two low bits of a saved column: whether another cell follows, and whether it has one item.
-const MORE: u64 = 1;
-const SINGLE: u64 = 2;
-
-/// What takes over the cells of an earlier table's column.
-#[derive(Clone, Copy)]
-pub struct Successor<'a> {
-    pub spec: &'a Spec,
-    pub column: Column,
-    pub earlier_group: Group,
-}
-
-/// A cell's items, on their way into a row.
+/// An entry's items, on their way into a table.
 #[derive(Default)]
 struct Loose {
     bytes: Buffer,
@@ -37,122 +26,86 @@ impl Loose {
         self.items.clear();
     }
 
-    #[inline]
     fn push(&mut self, time: Time, item: &[u8]) {
         self.items.push((time, self.bytes.len(), item.len()));
         self.bytes.extend(item);
     }
+
+    fn iter(&self) -> impl Iterator<Item = (Time, Padded<'_>)> + Clone {
+        self.items.iter().map(|&(time, at, len)| (time, Padded { len, ..self.bytes.since(at) }))
+    }
 }
 
-impl Rows {
-    /// Leaves out what has expired at `now`.
-    pub fn save(&self, now: Time, out: &mut Vec<u8>) {
-        let (counts_at, mut rows, mut bytes) = (out.len(), 0_u64, 0_u64);
-        out.extend([0; 16]);
-        let mut buffer = Buffer::default();
-        for (segment, _) in &self.segments {
-            for (key, cells) in segment.rows() {
-                let (start, mut last_cell) = (buffer.len(), None);
-                buffer.text(key);
-                for (items, window) in cells.filter_map(|it| Some((it, self.window_of(it, now)?))) {
-                    last_cell.inspect(|&at| buffer.bytes_mut()[at] |= MORE as u8);
-                    last_cell = Some(buffer.len());
-                    bytes += items.head.cell_bytes() as u64;
-                    self.save_cell(items, window, now, &mut buffer);
-                }
-                match last_cell {
-                    Some(_) => {
-                        (rows, bytes) = (rows + 1, bytes + (HEAD_BYTES + key.len + 2) as u64)
-                    }
-                    None => buffer.truncate(start),
+impl Table {
+    /// Leaves out spare room, and what has expired at `now`.
+    pub fn save(&self, spec: &Spec, now: Time, out: &mut Vec<u8>) {
+        let (window, mut longs) = (spec.window(now), Vec::new());
+        for chunk in &self.log.chunks {
+            out.extend([chunk.start, chunk.end, 0].map(u64::to_le_bytes).as_flattened());
+            let (start, mut copied) = (out.len(), 0);
+            // Brief records are copied in runs.
+            for (offset, record) in chunk.records().filter(|(_, record)| !record.head.is_brief()) {
+                out.extend_from_slice(&chunk.bytes[copied..offset]);
+                copied = offset + record.head.record_bytes();
+                if record.newest().is_some_and(|newest| window.holds(newest)) {
+                    let (head, at) = (record.head.with_room(record.head.item_bytes()), out.len());
+                    out.extend_from_slice(&record.bytes[..head.record_bytes()]);
+                    head.write(&mut out[at..]);
+                    longs.extend(head.is_long().then(|| record.number(0)));
                 }
             }
-            out.extend_from_slice(buffer.since(0).bytes());
-            buffer.truncate(0);
-        }
-        out[counts_at..][..16].copy_from_slice([rows, bytes].map(u64::to_le_bytes).as_flattened());
-    }
-
-    #[inline(always)]
-    fn save_cell(&self, items: Items, window: Window, now: Time, out: &mut Buffer) {
-        let (column, mut previous) = (u64::from(items.head.column()) << 2, now);
-        if items.head.is_long() {
-            let (mut count, mut bytes) = (0_u64, Vec::new());
-            self.longs.get(items.number(0)).for_each(|time, item| {
-                let step = time.wrapping_sub(std::mem::replace(&mut previous, time)) as i64;
-                put_varint(&mut bytes, (step << 1 ^ step >> 63) as u64);
-                put_bytes(&mut bytes, item);
-                count += 1;
-            });
-            [column, count].into_iter().for_each(|number| out.varint(number));
-            return out.extend(&bytes);
-        }
-        let live = items.expired(window)..items.head.count();
-        match live.len() {
-            1 => out.varint(column | SINGLE),
-            count => [column, count as u64].into_iter().for_each(|number| out.varint(number)),
-        }
-        for nth in live {
-            let time = items.time(nth);
-            out.int(time.wrapping_sub(std::mem::replace(&mut previous, time)) as i64);
-            out.text(items.item(nth));
+            out.extend_from_slice(&chunk.bytes[copied..chunk.top]);
+            let len = (out.len() - start) as u64;
+            out[start - 8..start].copy_from_slice(&len.to_le_bytes());
+            longs.drain(..).for_each(|number| save_long(self.longs.get(number), out));
         }
     }
 
-    /// `successors` has an entry for each saved column.
-    pub fn load(
-        &mut self,
-        saved: &mut Decoder,
-        now: Time,
-        successors: &[Option<Successor>],
-    ) -> Result<(), StateError> {
-        let [rows, bytes] = [saved.array()?, saved.array()?].map(u64::from_le_bytes);
-        let most = saved.0.len() as u64;
-        self.reserve(rows.min(most / 4) as usize, bytes.min(8 * most) as usize, now);
-        let (mut key, mut loose) = (Buffer::default(), Loose::default());
-        for _ in 0..rows {
-            key.truncate(0);
-            let bytes = Some(saved.bytes()?).filter(|key| key.len() <= MAX_KEY_BYTES);
-            key.extend(bytes.ok_or(StateError::Malformed)?);
-            let key = self.hasher.key(key.since(0));
-            let (mut row, mut head) = (self.find(key), MORE);
-            while head & MORE != 0 {
-                head = saved.varint()?;
-                loose.clear();
-                let mut time = now;
-                for _ in 0..if head & SINGLE != 0 { 1 } else { saved.varint()? } {
-                    time = time.wrapping_add_signed(saved.int()?);
-                    loose.push(time, saved.bytes()?);
+    pub fn load(spec: &Spec, hasher: KeyHasher, saved: &[u8]) -> Result<Self, StateError> {
+        let (mut table, saved) = (Self::new(hasher), &mut Decoder(saved));
+        while !saved.0.is_empty() {
+            let [start, end, len] = [saved.array()?, saved.array()?, saved.array()?];
+            let [start, end, len] = [start, end, len].map(u64::from_le_bytes);
+            let records = saved.0.split_off(..len as usize);
+            let records = records.filter(|records| records.len() <= MAX_CHUNK_BYTES - PADDING);
+            let records = records.ok_or(StateError::Malformed)?;
+            let mut chunk = Chunk { end, ..Chunk::new(records.len(), start) };
+            chunk.bytes[..records.len()].copy_from_slice(records);
+            while chunk.top < records.len() {
+                let record = &mut chunk.bytes[chunk.top..];
+                let head = Head::read(record);
+                (chunk.top, chunk.records) = (chunk.top + head.record_bytes(), chunk.records + 1);
+                if !head.is_sound() || chunk.top > records.len() {
+                    return Err(StateError::Malformed);
                 }
-                let Some(&Some(Successor { spec, column, earlier_group })) =
-                    successors.get(head as usize >> 2)
-                else {
-                    continue;
-                };
-                if spec.group == earlier_group {
-                    Entry { rows: self, row: &mut row, key, spec, column, now }.insert(&loose)?;
-                } else {
-                    let mut moved = Buffer::default();
-                    moved.extend(earlier_group.words(key.bytes.bytes()));
-                    self.hasher.finish(&mut moved, 0, spec.group);
-                    self.insert(moved.since(0), (spec, column), now, &loose)?;
-                    row = self.find(key);
+                if head.is_long() {
+                    let newest = Record::at(record).time(0);
+                    let number = table.longs.add(load_long(spec, saved)?);
+                    head.write_item(record, 0, Amount::new(number).item(), newest);
                 }
             }
+            if chunk.records > 0 {
+                table.log.push(chunk);
+            }
         }
-        Ok(())
+        table.index_anew();
+        Ok(table)
     }
 
-    /// Reads one table as versions up to 0.3.0 saved it. They had a table for each, and its keys
-    /// held their flags.
+    /// Reads one as versions up to 0.3.0 saved it. With no `spec` it is only skipped.
     pub fn load_version_1(
-        &mut self,
-        saved: &mut Decoder,
         spec: Option<&Spec>,
-    ) -> Result<(), StateError> {
-        let (newest, mut key, mut loose) = (saved.varint()?, Buffer::default(), Loose::default());
+        hasher: KeyHasher,
+        saved: &mut Decoder,
+    ) -> Result<Self, StateError> {
+        let (mut table, mut key, mut loose) =
+            (Self::new(hasher), Buffer::default(), Loose::default());
+        let newest = saved.varint()?;
         for _ in 0..saved.varint()? {
-            let (time, whole_key) = (newest.wrapping_sub(saved.varint()?), saved.bytes()?);
+            let time = newest.wrapping_sub(saved.varint()?);
+            key.truncate(0);
+            key.extend(saved.bytes()?);
+            hasher.finish(&mut key, 0);
             loose.clear();
             match saved.array()? {
                 [0] if spec.is_some_and(|spec| spec.kind.holds_amounts()) => {
@@ -171,83 +124,86 @@ impl Rows {
                 }
                 _ => return Err(StateError::Malformed),
             }
-            let Some(spec) = spec else { continue };
-            let (mut rest, mut column) = (Decoder(whole_key), spec.column);
-            key.truncate(0);
-            for (at, &repr) in spec.shape.key.iter().enumerate() {
-                match spec.shape.flags.iter().position(|&flag| flag == at) {
-                    Some(bit) => column += Column::from(rest.int()? != 0) << bit,
-                    None => key.extend(rest.word(repr)?),
-                }
-            }
-            key.extend(rest.0);
-            self.hasher.finish(&mut key, 0, spec.group);
-            // The state's time is not known, so nothing may expire yet.
-            self.insert(key.since(0), (spec, column), 0, &loose)?;
+            spec.inspect(|spec| table.insert(spec, key.since(0), &loose, newest));
         }
-        Ok(())
+        Ok(table)
     }
 
-    /// Hands each cell to the part that `part_of` picks for the word that routes its key. Where that
-    /// is not known, all parts get the cell, and those that are never asked for it let it expire.
-    pub fn split<'s>(
+    /// Hands each entry to the part that `part_of` picks for the word that routes its key. Where that
+    /// is not known, all parts get it, and those that are never asked for it let it expire.
+    pub fn split(
         &self,
-        parts: &mut [&mut Self],
-        table_of: impl Fn(Column) -> Option<&'s Spec>,
-        part_of: impl Fn(Repr, u128, &Texts) -> usize,
-    ) {
+        spec: &Spec,
+        parts: usize,
+        part_of: impl Fn(Repr, Word, &Texts) -> usize,
+    ) -> Vec<Self> {
+        let mut parts = Vec::from_iter((0..parts).map(|_| Self::new(self.hasher)));
         let (mut loose, mut texts) = (Loose::default(), Texts::default());
-        for (key, cells) in self.segments.iter().flat_map(|(segment, _)| segment.rows()) {
-            for items in cells {
-                let column = items.head.column();
-                let Some(spec) = table_of(column) else { continue };
+        for chunk in &self.log.chunks {
+            for (_, record) in chunk.records() {
                 loose.clear();
                 texts.clear();
-                match items.head.is_long() {
-                    true => self.longs.get(items.number(0)).for_each(|at, it| loose.push(at, it)),
-                    false => (0..items.head.count())
-                        .for_each(|nth| loose.push(items.time(nth), items.item(nth).bytes())),
+                match record.head {
+                    head if head.is_brief() => loose.push(
+                        record.brief_time(chunk.start),
+                        Amount::of_brief(head).item().bytes(),
+                    ),
+                    head if head.is_long() => {
+                        self.longs.get(record.number(0)).for_each(|time, it| loose.push(time, it));
+                    }
+                    head => (0..head.count())
+                        .for_each(|nth| loose.push(record.time(nth), record.item(nth).bytes())),
                 }
-                let route = route_of(spec.group.words(key.bytes()), spec, column, &mut texts);
+                let route = route_of(record.key().bytes(), spec, &mut texts);
                 let chosen = route.map(|(repr, word)| part_of(repr, word, &texts));
                 for part in chosen.map_or(0..parts.len(), |part| part..part + 1) {
-                    _ = parts[part].insert(key, (spec, column), 0, &loose);
+                    parts[part].insert(spec, record.key(), &loose, chunk.end);
                 }
             }
         }
+        parts
     }
 
-    fn insert(
-        &mut self,
-        key: Padded,
-        (spec, column): (&Spec, Column),
-        now: Time,
-        loose: &Loose,
-    ) -> Result<(), StateError> {
-        let key = self.hasher.key(key);
-        let row: &mut Row = &mut self.find(key);
-        Entry { rows: self, row, key, spec, column, now }.insert(loose)
+    fn insert(&mut self, spec: &Spec, key: Padded, loose: &Loose, now: Time) {
+        let (key, mut items) = (self.hasher.key(key), loose.iter());
+        match (Entry::new(self, key, spec, now), items.next(), items.next()) {
+            (_, None, _) => {}
+            (entry, Some((time, only)), None) => entry.put_at(only, time),
+            (entry, ..) => entry.fill(loose.iter()),
+        }
     }
 }
 
-impl Entry<'_> {
-    #[inline(always)]
-    fn insert(&mut self, Loose { bytes, items }: &Loose) -> Result<(), StateError> {
-        if self.spec.kind.holds_amounts() && items.iter().any(|item| item.2 > size_of::<u64>()) {
-            return Err(StateError::Malformed);
-        }
-        self.fill(items.iter().map(|&(time, at, len)| (time, Padded { len, ..bytes.since(at) })));
-        Ok(())
-    }
-}
-
-fn route_of(key: &[u8], spec: &Spec, column: Column, texts: &mut Texts) -> Option<(Repr, u128)> {
-    let (route, mut rest) = (spec.shape.route.filter(|_| !may_be_digest(key))?, Decoder(key));
-    let words = spec.shape.key.iter().enumerate().map(|(at, &repr)| {
-        match spec.shape.flags.iter().position(|&flag| flag == at) {
-            Some(bit) => Some((repr, ((column - spec.column) >> bit & 1).into())),
-            None => Some((repr, rest.value(repr, texts).ok()?)),
-        }
+/// The count of its items, and for each a step in time and its bytes.
+fn save_long(long: &Long, out: &mut Vec<u8>) {
+    let (count_at, mut count, mut previous) = (out.len(), 0_u64, 0);
+    out.extend([0; 8]);
+    long.for_each(|time, item| {
+        put_varint(out, time.wrapping_sub(std::mem::replace(&mut previous, time)));
+        put_bytes(out, item);
+        count += 1;
     });
-    words.take(route + 1).collect::<Option<Vec<_>>>()?.pop()
+    out[count_at..][..8].copy_from_slice(&count.to_le_bytes());
+}
+
+fn load_long(spec: &Spec, saved: &mut Decoder) -> Result<Long, StateError> {
+    let mut time: Time = 0;
+    let items = (0..u64::from_le_bytes(saved.array()?)).map(|_| {
+        time = time.wrapping_add(saved.varint()?);
+        Ok((time, saved.bytes()?))
+    });
+    let amount = |item: &[u8]| item.iter().rev().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+    match spec.kind.holds_amounts() {
+        true => {
+            let amounts = items.map(|item| item.map(|(time, item)| (time, amount(item))));
+            amounts.collect::<Result<_, _>>().map(Long::Counter)
+        }
+        false => items.collect::<Result<_, _>>().map(Long::Members),
+    }
+}
+
+fn route_of(key: &[u8], spec: &Spec, texts: &mut Texts) -> Option<(Repr, Word)> {
+    let (route, mut rest) = (spec.route.filter(|_| !may_be_digest(key))?, Decoder(key));
+    spec.key[..route].iter().try_for_each(|&repr| rest.word(repr).map(drop)).ok()?;
+    Some((spec.key[route], rest.value(spec.key[route], texts).ok()?))
 }

@@ -4,7 +4,7 @@ mod buffer;
 
 use seine_model::{Addr, put_varint, take_varint};
 
-pub use self::buffer::{Buffer, Padded, load, load_first, store};
+pub use self::buffer::{Buffer, Padded, Pen, load, load_first, store};
 
 /// An address, an `i64` in the low half, or a range of [`Texts`]. Zero is each type's default.
 pub type Word = u128;
@@ -57,12 +57,6 @@ impl Texts {
     #[inline]
     pub fn len_of(text: Word) -> usize {
         (text >> 64) as usize - text as usize
-    }
-
-    /// With whatever follows it, which may be nothing.
-    #[inline]
-    pub fn padded(&self, text: Word) -> Padded<'_> {
-        Padded { room: &self.0[text as usize..], len: Self::len_of(text) }
     }
 
     #[inline]
@@ -118,13 +112,18 @@ impl<'a> Decoder<'a> {
     #[inline(always)]
     pub(crate) fn value(&mut self, repr: Repr, texts: &mut Texts) -> Result<Word, StateError> {
         match repr {
-            Repr::Addr => match self.array()? {
-                [IPV4] => Ok(Addr::v4(u32::from_be_bytes(self.array()?)).0),
-                [IPV6] => Ok(Word::from_be_bytes(self.array()?)),
-                _ => Err(StateError::Malformed),
-            },
+            Repr::Addr => self.addr(),
             Repr::Text => Ok(texts.add(self.bytes()?)),
             Repr::Int => self.int().map(word),
+        }
+    }
+
+    #[inline(always)]
+    pub fn addr(&mut self) -> Result<Word, StateError> {
+        match self.array()? {
+            [IPV4] => Ok(Addr::v4(u32::from_be_bytes(self.array()?)).0),
+            [IPV6] => Ok(Word::from_be_bytes(self.array()?)),
+            _ => Err(StateError::Malformed),
         }
     }
 

@@ -1,0 +1,140 @@
+//! Finds a table's records by the hash of their keys.
+//!
+//! Places only grow, and the log drops its lowest ones first. So a lane frees itself when its place
+//! leaves the log, each bucket reuses its lanes in turn, and nothing is ever deleted or swept.
+
+use seine_model::prefetch;
+
+use super::log::Place;
+
+const LANES: usize = 12;
+/// Records for each bucket: when an index is made, when it is full, and when it is too large.
+const MADE_WITH: usize = 5;
+const FULL_WITH: usize = 9;
+const SPARSE_WITH: usize = 2;
+
+/// One cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    tags: [u8; LANES],
+    /// The low byte is the lane to use next. The rest is that of the last place that found the
+    /// bucket full.
+    turn: u32,
+    places: [Place; LANES],
+}
+
+impl Bucket {
+    #[inline(always)]
+    fn tag(hash: u64) -> u8 {
+        (hash as u8).max(2)
+    }
+
+    /// The top bit of each lane with this tag, and perhaps of some whose tag differs by its low bit.
+    #[inline(always)]
+    fn lanes_with(&self, tag: u8) -> u128 {
+        const ONES: u128 = (u128::MAX / 255) >> 32;
+        let mut tags = [0; 16];
+        tags[..LANES].copy_from_slice(&self.tags);
+        let spread = u64::from(tag) * ONES as u64;
+        let differences =
+            u128::from_le_bytes(tags) ^ (u128::from(spread) << 64 | u128::from(spread));
+        differences.wrapping_sub(ONES) & !differences & ONES << 7
+    }
+}
+
+pub struct Index(Box<[Bucket]>);
+
+impl Index {
+    pub fn for_records(records: usize) -> Self {
+        Self(vec![Bucket::default(); records / MADE_WITH + 1].into())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+
+    #[inline(always)]
+    pub fn is_full(&self, records: usize) -> bool {
+        records >= self.0.len() * FULL_WITH
+    }
+
+    pub fn is_sparse(&self, records: usize) -> bool {
+        records < (self.0.len() - 1) * SPARSE_WITH
+    }
+
+    #[inline(always)]
+    fn home(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.0.len() as u64) >> 32) as usize
+    }
+
+    #[inline(always)]
+    fn after(&self, bucket: usize) -> usize {
+        if bucket + 1 == self.0.len() { 0 } else { bucket + 1 }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(self.0.as_ptr().wrapping_add(self.home(hash)));
+    }
+
+    /// Offers `pick` each place that may have this hash. Those below `floor` have left the log.
+    #[inline(always)]
+    pub fn find<T>(
+        &self,
+        hash: u64,
+        floor: Place,
+        mut pick: impl FnMut(Place) -> Option<T>,
+    ) -> Option<T> {
+        let (home, tag) = (self.home(hash), Bucket::tag(hash));
+        let mut at = home;
+        loop {
+            let bucket = &self.0[at];
+            let mut lanes = bucket.lanes_with(tag);
+            while lanes != 0 {
+                let lane = lanes.trailing_zeros() / 8;
+                if let place = bucket.places[lane as usize]
+                    && place >= floor
+                    && let found @ Some(_) = pick(place)
+                {
+                    return found;
+                }
+                lanes &= lanes - 1;
+            }
+            if bucket.turn < floor {
+                return None;
+            }
+            at = Some(self.after(at)).filter(|&next| next != home)?;
+        }
+    }
+
+    /// The place must be the highest so far, and the index must not be full.
+    #[inline(always)]
+    pub fn add(&mut self, hash: u64, place: Place, floor: Place) {
+        let mut at = self.home(hash);
+        loop {
+            let bucket = &mut self.0[at];
+            let lane = usize::from(bucket.turn as u8);
+            if bucket.places[lane] < floor {
+                (bucket.tags[lane], bucket.places[lane]) = (Bucket::tag(hash), place);
+                bucket.turn =
+                    bucket.turn & !0xff | if lane + 1 < LANES { lane as u32 + 1 } else { 0 };
+                return;
+            }
+            bucket.turn = place & !0xff | lane as u32;
+            at = self.after(at);
+        }
+    }
+
+    /// Nothing finds this place any more. Its lane stays in use until the place leaves the log.
+    pub fn hide(&mut self, hash: u64, place: Place) {
+        let mut at = self.home(hash);
+        loop {
+            let bucket = &mut self.0[at];
+            if let Some(lane) = bucket.places.iter().position(|&own| own == place) {
+                return bucket.tags[lane] = 0;
+            }
+            at = self.after(at);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! One table: its log, the index of that, and its long collections.
+
+use seine_model::{Time, prefetch};
+
+use super::Window;
+use super::index::Index;
+use super::key::{Key, KeyHasher};
+use super::log::{Chunk, Found, Log, Place};
+use super::long::Longs;
+use super::record::{BRIEF_ITEM_BYTES, HEAD_BYTES, Head, Record};
+use crate::wire::{Padded, load_first, store};
+
+/// The most chunks that one sweep drops, which bounds its pause.
+const SWEEP_CHUNKS: usize = 512;
+
+pub struct Table {
+    index: Index,
+    pub(super) log: Log,
+    pub(super) longs: Longs,
+    pub(super) hasher: KeyHasher,
+}
+
+impl Table {
+    pub fn new(hasher: KeyHasher) -> Self {
+        Self { index: Index::for_records(0), log: Log::default(), longs: Longs::default(), hasher }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let parts = self.index.memory_bytes() + self.log.memory_bytes();
+        size_of::<Self>() + parts + self.longs.memory_bytes()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.log.chunks.is_empty()
+    }
+
+    /// The two steps in which a record comes from memory. The second should wait for the first.
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, hash: u64) {
+        self.index.prefetch(hash);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_record(&self, hash: u64) {
+        self.index.find(hash, self.log.floor(), |place| {
+            let Found { chunk, offset } = self.log.locate(place);
+            let record = self.log.chunks.get(chunk)?.bytes.as_ptr().wrapping_add(offset);
+            prefetch(record);
+            prefetch(record.wrapping_add(63));
+            Some(())
+        });
+    }
+
+    #[inline(always)]
+    pub fn find(&self, key: Key) -> Option<Found> {
+        self.index.find(
+            key.hash,
+            self.log.floor(),
+            #[inline(always)]
+            |place| {
+                let found = self.log.locate(place);
+                let own = Record::at(self.log.bytes(found)).key();
+                let is_it = own.len == key.bytes.len && key.bytes.starts(own.room);
+                is_it.then_some(found)
+            },
+        )
+    }
+
+    /// Gives a key that has no record one with this item. Returns false if no record can hold it.
+    #[inline(always)]
+    pub(super) fn start(&mut self, key: Key, item: Padded, time: Time, now: Time) -> bool {
+        if item.len <= BRIEF_ITEM_BYTES {
+            let head = Head::brief(key.bytes.len, item.number() as u32);
+            self.make_room(head, now);
+            let start = self.log.chunks.back().map_or(0, |last| last.start);
+            if let (Ok(offset), true) = (u32::try_from(time.wrapping_sub(start)), time <= now) {
+                store(&mut self.append(key, head, now).1[head.item_at(0)..], offset.to_le_bytes());
+                return true;
+            }
+        }
+        let Some(head) = Head::empty(key.bytes.len, 0).holding(item.len, 1) else { return false };
+        let head = head.with_room(head.item_bytes());
+        let found = self.add(key, head, now);
+        head.write_item(self.log.bytes_mut(found), 0, item, time);
+        true
+    }
+
+    /// Appends a record with this head and key.
+    #[inline(never)]
+    pub(super) fn add(&mut self, key: Key, head: Head, now: Time) -> Found {
+        self.make_room(head, now);
+        let place = self.append(key, head, now).0;
+        self.log.locate(place)
+    }
+
+    #[inline(always)]
+    fn append(&mut self, key: Key, head: Head, now: Time) -> (Place, &mut [u8]) {
+        let floor = self.log.floor();
+        let (place, record) = self.log.append(head.record_bytes(), now);
+        self.index.add(key.hash, place, floor);
+        head.write(record);
+        match key.bytes.len {
+            len @ ..=16 => {
+                store(&mut record[HEAD_BYTES..], load_first(key.bytes.room, len).to_le_bytes());
+            }
+            len => record[HEAD_BYTES..][..len].copy_from_slice(key.bytes.bytes()),
+        }
+        (place, record)
+    }
+
+    #[inline(always)]
+    fn make_room(&mut self, head: Head, now: Time) {
+        if !self.log.has_room(head.record_bytes()) {
+            self.log.add_chunk(head.record_bytes(), now);
+        }
+        if self.index.is_full(self.log.records) {
+            self.index_anew();
+        }
+    }
+
+    /// Moves a record and its items to the end of the log, where it gets a new head. The old one
+    /// stays behind, empty.
+    pub(super) fn relocate(
+        &mut self,
+        from: Found,
+        key: Key,
+        (old, new): (Head, Head),
+        now: Time,
+    ) -> Found {
+        old.emptied().write(self.log.bytes_mut(from));
+        self.index.hide(key.hash, self.log.place(from.chunk, from.offset));
+        let to = self.add(key, new, now);
+        let items = old.item_at(0)..old.item_at(old.count());
+        self.log.copy(from, items, to);
+        to
+    }
+
+    #[cold]
+    pub(super) fn index_anew(&mut self) {
+        self.log.renumber();
+        // The old one goes first, so that both never take memory at once.
+        self.index = Index::for_records(0);
+        self.index = Index::for_records(self.log.records);
+        let mut hashed: Vec<(u64, Place)> = Vec::new();
+        for (nth, chunk) in self.log.chunks.iter().enumerate() {
+            for (offset, record) in chunk.records() {
+                if record.head.is_brief() || record.head.count() > 0 {
+                    let hash = self.hasher.key(record.key()).hash;
+                    self.index.prefetch(hash);
+                    hashed.push((hash, self.log.place(nth, offset)));
+                }
+            }
+            hashed
+                .drain(..)
+                .for_each(|(hash, place)| self.index.add(hash, place, self.log.floor()));
+        }
+    }
+
+    /// Drops the chunks that are older than the window. Returns false if there are too many at once.
+    pub fn sweep(&mut self, lifetime_ns: u64, now: Time) -> bool {
+        let window = Window::at(now, lifetime_ns);
+        for _ in 0..SWEEP_CHUNKS {
+            let Some(chunk) = self.log.pop_if(|chunk| !window.holds(chunk.end)) else {
+                if self.index.is_sparse(self.log.records) {
+                    self.index_anew();
+                }
+                return true;
+            };
+            if self.log.needs_renumbering() {
+                self.index_anew();
+            }
+            self.keep_living(&chunk, window, now);
+        }
+        false
+    }
+
+    /// Appends those records of a dropped chunk that have changed since they were written.
+    fn keep_living(&mut self, chunk: &Chunk, window: Window, now: Time) {
+        for (_, record) in chunk.records().filter(|(_, record)| !record.head.is_brief()) {
+            let (head, first) = (record.head, record.expired(window));
+            if first < head.count() {
+                let items = &record.bytes[head.item_at(first)..head.item_at(head.count())];
+                let room =
+                    if head.is_long() { items.len() } else { head.room().min(2 * items.len()) };
+                let kept = head.cut_to(head.count() - first).with_room(room);
+                let found = self.add(self.hasher.key(record.key()), kept, now);
+                self.log.bytes_mut(found)[kept.item_at(0)..][..items.len()].copy_from_slice(items);
+            } else if head.is_long() {
+                self.longs.free(record.number(0));
+            }
+        }
+    }
+}
