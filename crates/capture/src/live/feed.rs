@@ -54,7 +54,7 @@ impl std::ops::Add for Totals {
 }
 
 /// A frame in a ring.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Found {
     pub time: Time,
     pub data: *const u8,

@@ -9,118 +9,153 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::{Duration, Instant};
 
-use seine_model::{SECOND, Time};
+use seine_model::{SECOND, Time, prefetch};
 
-use super::cursor::{Cursor, STEP_FRAMES};
-use super::pool::Pool;
-use crate::live::feed::{Found, Ring};
+use super::pool::{Pool, SENT, SHELF_BYTES, Slot};
+use crate::link;
+use crate::live::feed::{Found, LINE_BYTES, Ring};
 use crate::live::memory::BLOCK_BYTES;
 
+const PREFETCHED_SLOTS: usize = 32;
 /// A reader whose pass took less has caught up. To chase the lanes would take their lines from them.
 const SHORT_PASS: Duration = Duration::from_millis(1);
 /// A frame that is further behind the last one was stamped after the clock had been set back. So
 /// it comes after those that are not.
 const SET_BACK: Time = SECOND;
-/// A frame's *rank* is its stamp, its lane and its place in the lane's step, from high bits to low.
-/// So it wraps after ten hours.
-const LANE_BITS: u32 = 13;
-const PLACE_BITS: u32 = (STEP_FRAMES + 1).ilog2();
+/// A lane's rank has its next stamp above so many bits, and its number in them.
+const LANE_BITS: u32 = 14;
 const NO_FRAME: u64 = u64::MAX;
 
-#[repr(align(4096))]
-struct Lane {
-    cursor: Cursor,
-    /// The frames of its last step, until all have been given, and their ranks with [`NO_FRAME`].
-    frames: [Found; STEP_FRAMES],
-    count: usize,
-    ranks: [u64; STEP_FRAMES + 1],
-    /// How many frames the pass's two looks showed.
+/// How far a lane has been read.
+struct Cursor {
+    block: u32,
+    /// The next frame and its slot. The frames end before their slots begin.
+    data: *const u8,
+    slot: *const Slot,
+    /// How many frames it has given, and how many the pass's two looks showed.
+    found: u64,
     due: u64,
     shown: u64,
-    /// Its node in the tournament.
-    leaf: usize,
 }
 
 pub struct Merge {
     pool: Arc<Pool>,
-    lanes: Vec<Lane>,
-    /// Among the lanes that have frames: each node has the lesser rank of the two below.
-    tournament: Vec<u64>,
+    cursors: Vec<Cursor>,
+    /// A tournament among the lanes that have frames: each node has the lesser rank of the two below.
+    ranks: Vec<u64>,
+    /// Each lane's node in it.
+    leaves: Vec<usize>,
     /// Ranks count from this time.
     origin: Time,
     last: Time,
-    /// How many lanes must still give frames in the pass, and when it began.
-    lanes_due: usize,
+    /// The frames that the pass must still give, and when it began.
+    due: u64,
     began: Option<Instant>,
     /// The blocks that the last run has used up, and how many all before it have.
     spent: Vec<u32>,
     freed: u64,
 }
 
-impl Lane {
-    /// It takes one at a time of the frames that are not due, so a pass leaves no step half given.
-    #[inline(never)]
-    fn step(&mut self, pool: &Pool, spent: &mut Vec<u32>) -> io::Result<()> {
-        let until = self.due.max(self.shown.min(self.cursor.found + 1));
-        self.count = match self.cursor.found < until {
-            // SAFETY: one of the looks showed so many.
-            true => unsafe { self.cursor.step(pool, until, &mut self.frames, spent) }?,
-            false => 0,
-        };
+// SAFETY: it points into its pool's mappings, which any thread may read.
+unsafe impl Send for Merge {}
+
+impl Cursor {
+    fn enter(&mut self, pool: &Pool, place: usize, bytes: usize) -> io::Result<()> {
+        self.data = pool.shelf(place, bytes).ok_or_else(malformed)?;
+        self.slot = self.data.wrapping_add(bytes - size_of::<Slot>()).cast();
+        self.block = (place / BLOCK_BYTES) as u32;
+        let has_next = !(place + bytes).is_multiple_of(BLOCK_BYTES);
+        for slot in [self.slot, self.slot.wrapping_byte_add(usize::from(has_next) * SHELF_BYTES)] {
+            (0..PREFETCHED_SLOTS).step_by(4).for_each(|ahead| prefetch(slot.wrapping_sub(ahead)));
+        }
         Ok(())
     }
 
-    /// Returns the first frame's.
-    #[inline(never)]
-    fn rank(&mut self, number: usize, origin: Time) -> u64 {
-        let places = (number as u64) << PLACE_BITS..;
-        for ((rank, found), place) in
-            self.ranks.iter_mut().zip(&self.frames[..self.count]).zip(places)
-        {
-            *rank = found.time.wrapping_sub(origin) << (LANE_BITS + PLACE_BITS) | place;
+    /// The lane must have a frame that has not been found.
+    #[inline(always)]
+    fn next_slot(&mut self, pool: &Pool, spent: &mut Vec<u32>) -> io::Result<Slot> {
+        loop {
+            // SAFETY: it lies on its shelf, and the kernel wrote it before it counted the frame.
+            let slot = unsafe { self.slot.read() };
+            if slot.len != 0 {
+                return Ok(slot);
+            }
+            let block = self.block;
+            self.enter(pool, slot.time as usize, slot.wire_len as usize)?;
+            spent.extend((block != self.block).then_some(block));
         }
-        self.ranks[self.count] = NO_FRAME;
-        self.ranks[0]
     }
+
+    #[inline(always)]
+    fn take(&mut self, Slot { time, wire_len, len }: Slot) -> io::Result<Found> {
+        let (data, is_sent, len) = (self.data, len & SENT != 0, len & !SENT);
+        self.slot = self.slot.wrapping_sub(1);
+        if data.wrapping_add(len as usize) > self.slot.cast() {
+            return Err(malformed());
+        }
+        prefetch(self.slot.wrapping_sub(PREFETCHED_SLOTS));
+        self.data = data.wrapping_add((len as usize).next_multiple_of(LINE_BYTES));
+        self.found += 1;
+        Ok(Found { time, data, len, wire_len, link: link::ETHERNET, is_sent })
+    }
+}
+
+#[cold]
+fn malformed() -> io::Error {
+    io::Error::other("the kernel's ring holds a malformed frame")
 }
 
 impl Merge {
     pub fn new(pool: Arc<Pool>) -> io::Result<Self> {
-        let lane = |number| {
-            let (frames, ranks) = ([Found::default(); _], [NO_FRAME; _]);
-            let (cursor, (count, due, shown, leaf)) =
-                (Cursor::new(&pool, number)?, Default::default());
-            Ok(Lane { cursor, frames, count, ranks, due, shown, leaf })
+        let cursor = |lane| {
+            let (block, data, slot, found, due, shown) = Default::default();
+            let mut cursor = Cursor { block, data, slot, found, due, shown };
+            cursor.enter(&pool, lane * BLOCK_BYTES, SHELF_BYTES).map(|()| cursor)
         };
-        let lanes = (0..pool.lane_count).map(lane).collect::<io::Result<_>>()?;
-        let (tournament, origin, last, lanes_due, began, spent, freed) = Default::default();
-        Ok(Self { pool, lanes, tournament, origin, last, lanes_due, began, spent, freed })
+        let cursors = (0..pool.lane_count).map(cursor).collect::<io::Result<_>>()?;
+        let (ranks, origin, last, due, began, spent, freed) = Default::default();
+        let leaves = vec![0; pool.lane_count];
+        Ok(Self { pool, cursors, ranks, leaves, origin, last, due, began, spent, freed })
     }
 
     fn begin_pass(&mut self) -> io::Result<()> {
-        let Self { pool, lanes, tournament, spent, .. } = self;
+        let lanes = self.pool.lanes();
         self.began = Some(Instant::now());
-        let look = || pool.lanes().iter().map(|lane| lane.frames.load(Acquire));
-        lanes.iter_mut().zip(look()).for_each(|(lane, frames)| lane.due = frames);
-        lanes.iter_mut().zip(look()).for_each(|(lane, frames)| lane.shown = frames);
-        self.lanes_due = lanes.iter().filter(|it| it.count > 0 || it.cursor.found < it.due).count();
-        lanes.iter_mut().filter(|it| it.count == 0).try_for_each(|it| it.step(pool, spent))?;
+        self.cursors
+            .iter_mut()
+            .zip(lanes)
+            .for_each(|(it, lane)| it.due = lane.frames.load(Acquire));
+        self.cursors
+            .iter_mut()
+            .zip(lanes)
+            .for_each(|(it, lane)| it.shown = lane.frames.load(Acquire));
+        self.due = self.cursors.iter().map(|it| it.due - it.found).sum();
 
-        let busy = Vec::from_iter(lanes.iter_mut().enumerate().filter(|(_, it)| it.count > 0));
+        let mut heads = Vec::new();
+        for (lane, cursor) in
+            self.cursors.iter_mut().enumerate().filter(|(_, it)| it.found < it.shown)
+        {
+            heads.push((lane, cursor.next_slot(&self.pool, &mut self.spent)?.time));
+        }
         let earliest = self.last.wrapping_sub(SET_BACK);
-        let heads = busy.iter().map(|(_, lane)| lane.frames[0].time);
-        let first = heads.min_by_key(|time| time.wrapping_sub(earliest));
+        let first = heads.iter().map(|head| head.1).min_by_key(|time| time.wrapping_sub(earliest));
         self.origin = first.unwrap_or(self.last).wrapping_sub(SET_BACK);
 
-        let width = busy.len().next_power_of_two();
-        tournament.clear();
-        tournament.resize(2 * width, NO_FRAME);
-        for (leaf, (number, lane)) in (width..).zip(busy) {
-            lane.leaf = leaf;
-            replay(tournament, leaf, lane.rank(number, self.origin));
+        let width = heads.len().next_power_of_two();
+        self.ranks.clear();
+        self.ranks.resize(2 * width, NO_FRAME);
+        for (leaf, (lane, time)) in (width..).zip(heads) {
+            self.leaves[lane] = leaf;
+            replay(&mut self.ranks, leaf, rank(time, self.origin, lane));
         }
         Ok(())
     }
+}
+
+/// It wraps after 13 days.
+#[inline(always)]
+fn rank(time: Time, origin: Time, lane: usize) -> u64 {
+    time.wrapping_sub(origin) << LANE_BITS | lane as u64
 }
 
 /// Gives a leaf a new rank, and returns the least of all.
@@ -138,34 +173,28 @@ impl Ring for Merge {
     fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()> {
         self.pool.free(&self.spent);
         self.freed += self.spent.drain(..).len() as u64;
-        if self.lanes_due == 0 {
+        if self.due == 0 {
             if self.began.take().is_some_and(|began| began.elapsed() < SHORT_PASS) {
                 return Ok(());
             }
             self.begin_pass()?;
-            self.began.take_if(|_| self.lanes_due == 0);
+            self.began.take_if(|_| self.due == 0);
         }
-        let (lanes, tournament) = (&mut self.lanes[..], &mut self.tournament[..]);
-        let (mut least, mut lanes_due, mut given) = (tournament[1], self.lanes_due, 0);
-        run.resize(wanted, Found::default());
-        for found in run.iter_mut() {
-            if lanes_due == 0 {
-                break;
-            }
-            let number = (least >> PLACE_BITS) as usize % (1 << LANE_BITS);
-            let (lane, place) = (&mut lanes[number], least as usize % (1 << PLACE_BITS));
-            let mut next = lane.ranks[place + 1];
-            (*found, given) = (lane.frames[place], given + 1);
-            if next == NO_FRAME {
-                lanes_due -= usize::from(lane.cursor.found == lane.due);
-                lane.step(&self.pool, &mut self.spent)?;
-                next = lane.rank(number, self.origin);
-            }
-            least = replay(tournament, lane.leaf, next);
+        let Self { pool, cursors, ranks, leaves, spent, .. } = self;
+        let (mut least, mut due) = (ranks[1], self.due);
+        while due > 0 && run.len() < wanted {
+            let lane = (least % (1 << LANE_BITS)) as usize;
+            let cursor = &mut cursors[lane];
+            due -= u64::from(cursor.found < cursor.due);
+            let slot = cursor.next_slot(pool, spent)?;
+            run.push(cursor.take(slot)?);
+            let next = match cursor.found < cursor.shown {
+                true => rank(cursor.next_slot(pool, spent)?.time, self.origin, lane),
+                false => NO_FRAME,
+            };
+            least = replay(ranks, leaves[lane], next);
         }
-        run.truncate(given);
-        self.lanes_due = lanes_due;
-        self.last = run.last().map_or(self.last, |found| found.time);
+        (self.due, self.last) = (due, run.last().map_or(self.last, |found| found.time));
         Ok(())
     }
 
