@@ -64,9 +64,14 @@ impl Cursor {
         self.data = pool.shelf(place, bytes).ok_or_else(malformed)?;
         self.slot = self.data.wrapping_add(bytes - size_of::<Slot>()).cast();
         self.block = (place / BLOCK_BYTES) as u32;
-        let has_next = !(place + bytes).is_multiple_of(BLOCK_BYTES);
-        for slot in [self.slot, self.slot.wrapping_byte_add(usize::from(has_next) * SHELF_BYTES)] {
-            (0..PREFETCHED_SLOTS).step_by(4).for_each(|ahead| prefetch(slot.wrapping_sub(ahead)));
+        // Each shelf's first load waits for the page tables, so a block's shelves wait together.
+        if place.is_multiple_of(BLOCK_BYTES) {
+            for slot in (0..PREFETCHED_SLOTS).step_by(4).map(|ahead| self.slot.wrapping_sub(ahead))
+            {
+                (0..BLOCK_BYTES)
+                    .step_by(SHELF_BYTES)
+                    .for_each(|at| prefetch(slot.wrapping_byte_add(at)));
+            }
         }
         Ok(())
     }
