@@ -65,10 +65,13 @@ impl State {
         self.slots.iter().filter(waits).map(|(id, slot)| (*id, slot))
     }
 
-    /// Those that ride along go first, so that what they send leaves with the others' frames.
+    /// Those that ride along go first, so that what they send leaves with the others' frames. The
+    /// reactor takes none along, since it may find only the start of a frame.
     fn next(&self, now: Instant) -> Option<TaskId> {
+        let has_ride = self.waiting().any(|(id, slot)| id != REACTOR && slot.due <= now);
         let is_ready = |slot: &Slot| {
-            slot.due <= now || (slot.ran_at + slot.early..now + slot.early).contains(&slot.due)
+            slot.due <= now
+                || has_ride && (slot.ran_at + slot.early..now + slot.early).contains(&slot.due)
         };
         let ready = self.waiting().filter(|(_, slot)| is_ready(slot));
         ready.min_by_key(|(_, slot)| (slot.due <= now, slot.due)).map(|(id, _)| id)

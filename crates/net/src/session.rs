@@ -23,7 +23,7 @@ use crate::tls::{Configs, KEEPER_NAME, PROTOCOL};
 /// processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
 /// Within a large frame, the reader sleeps until this much has arrived.
-const MAX_WAKE_BYTES: usize = 256 << 10;
+const MAX_WAKE_BYTES: usize = 8 << 20;
 /// More than rustls can hold of an unfinished record.
 const RECORD_BYTES: usize = 19 << 10;
 const MAX_PIECES_PER_WRITE: usize = 1024;

@@ -21,8 +21,6 @@ use crate::message::watch::Schedule;
 /// as the pool grows.
 const STEP_EVERY: Duration = ms(20);
 const STEP_PER_NODE: Duration = Duration::from_micros(120);
-/// News that does not move the horizon is committed this often.
-const NEWS_EVERY: Duration = ms(150);
 const UNATTENDED_AFTER: Duration = ms(2_000);
 /// Journal bytes between two rounds of checkpoints, for each byte of checkpoint.
 const JOURNAL_PER_CHECKPOINT: u64 = 4;
@@ -43,6 +41,7 @@ pub(super) struct SourceTracker {
     /// Each vault's oldest checkpoint, and its size.
     vaults: BTreeMap<u16, (Time, u64)>,
     stepped_at: Duration,
+    news_since: Option<Duration>,
     /// Horizons that are not yet saved, and when they were reached.
     steps: VecDeque<(Time, Duration)>,
     pub checkpoint_from: Time,
@@ -178,25 +177,37 @@ impl SourceTracker {
         let trim = oldest.unwrap_or(0).min(control.horizon);
         let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
         if trim <= control.trim && news.clone().next().is_none() {
+            self.news_since = None;
             return Duration::MAX;
         }
         let horizon =
             merged_time(control.progress.keys().map(|&source| self.latest(control, source)));
         let closing = news.clone().any(|(_, heard)| heard.standing != Standing::Open);
         let step_every = STEP_EVERY + STEP_PER_NODE * control.pool.nodes.len() as u32;
-        let due = self.stepped_at
-            + if horizon > control.horizon || closing {
-                step_every
-            } else {
-                step_every + NEWS_EVERY
-            };
+        let is_worth_a_round = closing || self.is_full_step(control, horizon, now);
+        // Lesser news waits for the end of the batch, which will most likely bring one.
+        let wait = ms(control.map.shape.tuning.batch_ms) * u32::from(!is_worth_a_round);
+        let due = (self.stepped_at + step_every).max(*self.news_since.get_or_insert(now) + wait);
         if now < due {
             return due;
         }
         let progress = news.map(|(source, heard)| (*source, heard.clone())).collect();
         context.propose(&Command::Advance { progress, trim });
-        self.stepped_at = now;
+        (self.stepped_at, self.news_since) = (now, None);
         Duration::MAX
+    }
+
+    /// A busy source cuts some batches early. Only a file that runs at full speed gains by a round for those.
+    fn is_full_step(&self, control: &Control, horizon: Time, now: Duration) -> bool {
+        let tuning = &control.map.shape.tuning;
+        let is_unpaced = |(source, known): (&SourceId, &Progress)| {
+            !known.standing.is_sealed()
+                && !control.map.sources[source].live
+                && self.schedule(*source, now).is_none()
+        };
+        horizon > control.horizon
+            && (tuning.on_grid(horizon) > control.horizon
+                || control.progress.iter().any(is_unpaced))
     }
 
     fn call_for_checkpoints(
