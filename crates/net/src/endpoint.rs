@@ -143,7 +143,7 @@ impl Endpoint {
         }
     }
 
-    /// The same from a task. The frame waits until the tasks that are ready have had their turns, or
+    /// The same, but the frame waits until the tasks that are ready have had their turns, or
     /// for a few milliseconds, and then leaves in one write with all the others for its peer.
     pub fn send_soon(&self, connection: ConnectionId, frame: impl Into<Frame>) {
         let shared = &self.0.shared;

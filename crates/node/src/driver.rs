@@ -76,8 +76,8 @@ pub(crate) struct Wire {
     deliver: Arc<dyn Fn(Input) + Send + Sync>,
     /// Frames for this keeper need no socket.
     pub own_address: Option<Address>,
-    /// Whether a task sends through it, so that small frames can wait for each other.
-    holds_frames: bool,
+    /// Whether small frames wait for each other.
+    pub holds_frames: bool,
 }
 
 impl Wire {
@@ -235,7 +235,7 @@ impl<A: Actor + ?Sized> Driver<A> {
         self.wire.holds_frames = true;
         let turn = move || {
             let goes_on = self.turn(Duration::ZERO) && go_on(&mut self);
-            goes_on.then(|| Instant::now() + self.due.saturating_sub(uptime()).min(limit))
+            goes_on.then(|| Instant::now() + self.time_to_turn().min(limit))
         };
         task.start(EARLY, turn).expect("a node cannot run without threads");
         task
@@ -256,6 +256,10 @@ impl<A: Actor + ?Sized> Driver<A> {
         let outcome = ended.recv().expect("the endpoint runs, so input can come");
         task.end();
         outcome
+    }
+
+    pub(crate) fn time_to_turn(&self) -> Duration {
+        self.due.saturating_sub(uptime())
     }
 
     /// Makes the next turn start at once, after the actor was changed from outside.
@@ -298,7 +302,7 @@ impl<A: Actor + ?Sized> Driver<A> {
     /// has queued up is handled first, so that one sync covers it. Returns whether input can
     /// still come.
     pub fn turn(&mut self, limit: Duration) -> bool {
-        let wait = self.due.saturating_sub(uptime()).min(limit);
+        let wait = self.time_to_turn().min(limit);
         let Some(inputs) = self.inputs.take_within(wait) else { return false };
         let now = now();
         for (since, input) in inputs {

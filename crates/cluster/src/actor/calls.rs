@@ -58,7 +58,7 @@ impl Answer {
 /// An actor's open calls, each with a tag that says what its answer is for. A command may be
 /// applied more than once, so every command is idempotent.
 pub(crate) struct Calls<T> {
-    port: Port,
+    pub port: Port,
     seeds: Vec<Address>,
     map: Option<Arc<Map>>,
     leaders: BTreeMap<GroupId, Address>,

@@ -15,6 +15,8 @@ pub(crate) struct Subscription {
     pub answers: u64,
     /// What control last told a live ingress.
     pub tap: TapNews,
+    /// Whether the map has a live source.
+    pub has_taps: bool,
     seen: u64,
 }
 
@@ -43,6 +45,7 @@ impl Subscription {
             return Ok(None);
         }
         let is_sound = |map: &Map| map.may_follow(known.map_or(map, |view| &view.map));
+        let has_taps = news.map.as_ref().map(|map| map.sources.values().any(|source| source.live));
         let map = match news.map {
             Some(map) => Some(map).filter(|map| is_sound(map)),
             None => known.map(|view| view.map.clone()),
@@ -52,7 +55,7 @@ impl Subscription {
         let map = map.ok_or("control sent no usable map")?;
         calls.set_map(map.clone());
         self.view = Some(View { map, clock: news.clock });
-        self.tap = news.tap;
+        (self.tap, self.has_taps) = (news.tap, has_taps.unwrap_or(self.has_taps));
         Ok(Some(news.assignment))
     }
 

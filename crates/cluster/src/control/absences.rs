@@ -17,7 +17,8 @@ const OPEN_ENDED: Time = i64::MAX as Time;
 impl Control {
     /// Takes news of a source, before time goes on without it.
     pub(super) fn begin_absence(&mut self, source: SourceId, progress: &Progress) {
-        let Some(info) = self.map.sources.get(&source) else { return };
+        let info = self.map.sources.get(&source).filter(|_| progress.standing.is_sealed());
+        let Some(info) = info else { return };
         let is_one_way = progress.is_one_way == Some(true);
         let mut other_taps = self.map.sources.iter().filter(|(id, tap)| **id != source && tap.live);
         let has_others = other_taps.clone().next().is_some();
@@ -30,7 +31,6 @@ impl Control {
         let others_go_on = other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
         let restart = self.map.shape.tuning.leave_source_after_ms.saturating_mul(1_000_000);
         let mut begun = Vec::from_iter(match progress.standing {
-            Standing::Open | Standing::Waiting => return,
             // A file that did not end by itself may have carried the taps' answers.
             Standing::Ended if !info.live => {
                 let is_cut_short = progress.next_batch == self.progress[&source].next_batch;
@@ -41,7 +41,7 @@ impl Control {
             // It was stopped on purpose, perhaps for a restart.
             Standing::Ended if is_missed && others_go_on => Some(absence(restart, Reach::Everyone)),
             // This falls within the wait of those of its tries whose sequel is cut off.
-            Standing::LeftBehind | Standing::Ended => Some(absence(1, Reach::Own)),
+            _ => Some(absence(1, Reach::Own)),
         });
         // However long it stays away, a client that goes on may have had its answer there.
         begun.extend((is_one_way && has_others).then(|| absence(OPEN_ENDED, Reach::Handshakes)));

@@ -70,13 +70,15 @@ impl<M: StateMachine> Open<M> {
         })?;
         // Before applying: once deposed, an index may hold another leader's entry.
         self.follow_leadership(env, now, out);
+        // The machine can tell only afterwards which of the new entries it will read.
+        self.replica.expect_reads_from(0);
         while let Some(committed) = self.replica.poll_committed()? {
             match committed {
                 Committed::Snapshot { index, data } => self.restore(index, data)?,
                 Committed::Entry { index, data } => self.apply(index, data, out)?,
             }
-            self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
         }
+        self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
         self.follow_leadership(env, now, out);
         let more_in = self.machine.work(&mut self.replica, &env.background)?;
         let leader_due = self.lead(env, now, out);

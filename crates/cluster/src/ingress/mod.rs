@@ -156,7 +156,7 @@ impl Ingress {
         if source.session > self.session.number && !outgoing.is_closed() {
             return Err(IngressError::Fenced);
         }
-        let has_taps = view.map.sources.values().any(|source| source.live);
+        let has_taps = self.control.has_taps;
         let time_now = (self.cluster_time).map(|(time, heard_at)| {
             time.saturating_add((now.uptime - heard_at).as_nanos() as Time)
         });

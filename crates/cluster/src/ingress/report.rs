@@ -10,6 +10,8 @@ use super::{Ingress, Pace};
 use crate::actor::{Actor, Now};
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, Session};
+use crate::message::tuning::ms;
+use crate::message::wire::Port;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Phase {
@@ -63,6 +65,9 @@ impl From<String> for IngressError {
 
 /// The actor of one source, as the process that runs it sees it.
 pub trait SourceIngress: Actor {
+    /// Where the answers to its calls are to go. Only before its first turn.
+    fn answer_at(&mut self, port: Port);
+
     fn phase(&self) -> Phase;
 
     /// Lets a file that is [`Phase::Ready`] go. A live tap waits for nothing.
@@ -73,6 +78,11 @@ pub trait SourceIngress: Actor {
     fn hand_over(&mut self) {}
 
     fn is_stopping(&self) -> bool;
+
+    /// Whether its input can wait for its next turn.
+    fn is_in_step(&self, _now: Now) -> bool {
+        false
+    }
 
     /// How long a live standby has been ready to take over.
     fn standing_by(&self, _now: Now) -> Duration {
@@ -107,6 +117,10 @@ pub trait SourceIngress: Actor {
 }
 
 impl SourceIngress for Ingress {
+    fn answer_at(&mut self, port: Port) {
+        self.calls.port = port;
+    }
+
     fn phase(&self) -> Phase {
         match (&self.failure, &self.writing, self.recognition) {
             (Some(failure), ..) => Phase::Failed(failure.clone()),
@@ -130,6 +144,11 @@ impl SourceIngress for Ingress {
 
     fn is_stopping(&self) -> bool {
         self.stopping
+    }
+
+    fn is_in_step(&self, now: Now) -> bool {
+        let has_just_cut = self.waited(now) < ms(50) && now.uptime - self.cut_at < ms(50);
+        matches!(self.pace, Some(Pace::Realtime { .. })) && has_just_cut
     }
 
     fn progress(&self) -> (u64, u64) {

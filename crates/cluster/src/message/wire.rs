@@ -58,6 +58,8 @@ pub(crate) fn take(bytes: &mut Bytes, len: usize) -> Result<Bytes, WireError> {
 pub enum Port {
     Node,
     Group(GroupId),
+    /// One of the sources that share a connection.
+    Source(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod builds;
 mod files;
+mod lines;
 mod relief;
 mod spool;
 mod spool_place;

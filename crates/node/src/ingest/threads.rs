@@ -1,4 +1,4 @@
-//! Runs each source's ingress on a thread with connections of its own, and starts files together.
+//! Runs each source's ingress on a thread of its own, and starts files together.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,6 +11,7 @@ use seine_cluster::{Pace, Phase, SourceIngress};
 use seine_model::{SECOND, Time};
 
 use super::builds::CapturingBuilds;
+use super::lines::Lines;
 use super::{IngestEvent, STANDING_BY, Schedule, Signals};
 use crate::driver::{Driver, TURN, now};
 use crate::silence::why_silent;
@@ -32,6 +33,7 @@ struct Running {
 
 pub(super) struct Threads {
     running: Vec<Running>,
+    lines: Lines,
     signals: Signals,
     /// One source has failed, so all stop.
     abort: Arc<AtomicBool>,
@@ -41,7 +43,13 @@ pub(super) struct Threads {
 impl Threads {
     pub fn new(signals: Signals) -> Self {
         let changes = crossbeam_channel::unbounded();
-        Self { running: Vec::new(), signals, abort: Arc::default(), changes }
+        Self {
+            running: Vec::new(),
+            lines: Lines::default(),
+            signals,
+            abort: Arc::default(),
+            changes,
+        }
     }
 
     pub fn spawn(
@@ -53,7 +61,7 @@ impl Threads {
         let (phase, waited, why) = (ingress.phase(), Duration::ZERO, String::new());
         let shown = Arc::new(Mutex::new(Shown { phase, progress: (0, 0), waited, why }));
         let (driver, (start, starts)) =
-            (Driver::dialing(ingress, access)?, crossbeam_channel::bounded(1));
+            (self.lines.connect(ingress, access)?, crossbeam_channel::bounded(1));
         let source = Source {
             driver,
             builds,
@@ -77,6 +85,8 @@ impl Threads {
         schedule: Schedule,
         on_event: &mut dyn FnMut(IngestEvent),
     ) -> (Option<seine_detect::Pace>, Vec<Box<dyn SourceIngress>>) {
+        // A line now closes with its last source.
+        self.lines = Lines::default();
         let start_all = |pace| self.running.iter().for_each(|source| _ = source.start.send(pace));
         let (mut started, mut receipt_pace) = (schedule == Schedule::Max, None);
         if started {
@@ -170,6 +180,10 @@ impl Source {
                 driver.stop_actor();
             } else if is_set(&signals.hand_over) {
                 driver.actor.hand_over();
+            }
+            // Among many sources, waking for each answer would cost more than the packets do.
+            if driver.wire.holds_frames && driver.actor.is_in_step(now()) {
+                thread::sleep(driver.time_to_turn().min(TURN));
             }
             driver.turn(TURN - patience);
             if let Some(builds) = &builds {

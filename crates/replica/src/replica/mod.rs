@@ -176,11 +176,7 @@ impl Replica {
                 return Ok(Some(Committed::Entry { index, data }));
             }
         }
-        // Only a leader is read from.
-        let wanted = self.leader.as_ref().map_or(u64::MAX, |leader| {
-            leader.oldest_unsent(&self.config, &self.consensus, self.now).min(self.read_from)
-        });
-        self.consensus.store_mut().shrink_cache(self.applied, wanted);
+        self.expect_reads_from(self.read_from);
         Ok(None)
     }
 
@@ -188,6 +184,11 @@ impl Replica {
     /// that the next ones reuse their memory.
     pub fn expect_reads_from(&mut self, index: u64) {
         self.read_from = index;
+        // Only a leader is read from.
+        let wanted = self.leader.as_ref().map_or(u64::MAX, |leader| {
+            leader.oldest_unsent(&self.config, &self.consensus, self.now).min(index)
+        });
+        self.consensus.store_mut().shrink_cache(self.applied, wanted);
     }
 
     /// A committed entry after the snapshot. The group's own entries read as empty.

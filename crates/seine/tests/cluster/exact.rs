@@ -26,6 +26,13 @@ fn on_generated_traces() {
 }
 
 #[test]
+fn on_paced_sources_that_share_their_connections() {
+    let (lab, source) = (Lab::up(Dir::new(), "--workers 2"), "-r gen:rate=10k,seconds=3,taps=13");
+    lab.seine(&format!("ingest {source} --pace realtime --wait")).exits(0);
+    assert!(lab.equals_reference(source) > 50);
+}
+
+#[test]
 fn on_generated_files() {
     for (mix, pace) in [("read=15%", "max"), ("encap=vxlan", "max"), ("ipv6=60%", "realtime")] {
         let lab = Lab::up(Dir::new(), "--workers 4 --tune batch_bytes=100000");

@@ -11,6 +11,7 @@ use crate::actor::Now;
 use crate::ingress::{Phase, SourceIngress};
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, Session};
+use crate::message::wire::Port;
 
 /// A batch as it was sent, for a checker. Of those with one number, the last session's counts.
 pub struct Shipment {
@@ -45,6 +46,10 @@ impl TapIngress {
 }
 
 impl SourceIngress for TapIngress {
+    fn answer_at(&mut self, port: Port) {
+        self.calls.port = port;
+    }
+
     fn phase(&self) -> Phase {
         match &self.outcome {
             None => Phase::Running,

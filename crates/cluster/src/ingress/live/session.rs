@@ -14,7 +14,7 @@ use crate::ingress::{IngressError, IngressTag};
 use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
-use crate::message::map::{GroupId, View};
+use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
 use crate::message::tap::{FAR, NEAR, TapHealth, TapReport};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
@@ -44,8 +44,7 @@ impl TapIngress {
         }
         let (time_now, knows_time) = (self.clock.time_at(now.uptime), self.clock.is_calibrated());
         let offers = knows_time && self.spool.is_listed();
-        let source =
-            self.control.view.as_ref().and_then(|view| view.map.source_named(&self.options.source));
+        let source = self.control.view.as_ref().and_then(|view| self.source_in(view));
         let is_dead =
             |writer: u64| self.spool.has_adopted(|id| id >> CLAIM_BITS == writer >> CLAIM_BITS);
         let runs =
@@ -173,8 +172,16 @@ impl TapIngress {
         }
     }
 
+    /// A session spares it the search through all names.
+    fn source_in<'a>(&self, view: &'a View) -> Option<(SourceId, &'a SourceInfo)> {
+        match self.session {
+            Some(Session { source, .. }) => Some((source, view.map.sources.get(&source)?)),
+            None => view.map.source_named(&self.options.source),
+        }
+    }
+
     pub(super) fn tend_session(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
-        let source = view.map.source_named(&self.options.source).map(|(_, info)| info);
+        let source = self.source_in(view).map(|(_, info)| info);
         match (self.session, source) {
             (Some(session), Some(info)) if info.session > session.number => {
                 if !info.live {
