@@ -1,4 +1,4 @@
-//! TCP, UDP and ICMP headers.
+//! TCP, UDP, ICMP and SCTP headers.
 
 use seine_model::{Packet, TcpHeader, proto};
 
@@ -33,6 +33,11 @@ pub fn parse(mut packet: Packet) -> Result<Packet, Undecoded> {
             packet.flags = rest.peek::<1>()?[0];
             rest.len.min(8)
         }
+        proto::SCTP => rest.peek::<13>().map_or(0, |header| {
+            (packet.src_port, packet.dst_port) = (be16(header, 0), be16(header, 2));
+            packet.flags = header[12];
+            12
+        }),
         _ => 0,
     };
     packet.len = rest.len.checked_sub(header_len).ok_or(BadTransportHeader)?;

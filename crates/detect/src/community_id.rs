@@ -6,9 +6,7 @@ use std::net::IpAddr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use seine_model::{Endpoints, proto};
 
-const SCTP: u8 = 132;
-
-/// `None` where the hash covers what flows are not keyed by: ICMP's type and SCTP's ports.
+/// `None` where the hash covers what flows are not keyed by: ICMP's type.
 pub(crate) fn community_id(flow: &Endpoints) -> Option<String> {
     let mut ends = [(flow.client, flow.client_port), (flow.server, flow.server_port)];
     ends.sort();
@@ -21,8 +19,8 @@ pub(crate) fn community_id(flow: &Endpoints) -> Option<String> {
     }
     hash.update(&[flow.proto, 0]);
     match flow.proto {
-        proto::ICMP | proto::ICMPV6 | SCTP => return None,
-        proto::TCP | proto::UDP => ends.iter().for_each(|end| hash.update(&end.1.to_be_bytes())),
+        proto::ICMP | proto::ICMPV6 => return None,
+        proto::TCP | proto::UDP | proto::SCTP => ends.iter().for_each(|end| hash.update(&end.1.to_be_bytes())),
         _ => {}
     }
     Some(format!("1:{}", BASE64_STANDARD.encode(hash.digest().bytes())))

@@ -67,7 +67,7 @@ impl Serialize for Metadata<'_> {
 /// wall-clock time at which it was saved.
 pub fn eve_json(alert: &Alert, saved: Option<(u64, Time)>) -> String {
     let flow = &alert.endpoints;
-    let has_ports = matches!(flow.proto, proto::TCP | proto::UDP);
+    let has_ports = matches!(flow.proto, proto::TCP | proto::UDP | proto::SCTP);
     let record = Record {
         timestamp: eve_timestamp(alert.time),
         event_type: "alert",

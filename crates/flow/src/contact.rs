@@ -6,7 +6,7 @@
 //! For rules that keep scores, the timer that finds a silence also reports an answer or a refusal.
 //! They see contacts in the order of their tries, so the misses of a burst do not follow its answers.
 
-use seine_model::{EventData, proto, tcp};
+use seine_model::{EventData, proto, sctp, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
 use crate::key::Side;
@@ -57,6 +57,10 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
                 // Once both sides have sent, nothing says which of them began.
                 self.report(opener, true);
                 return self.flow.state &= !bit::UNANSWERED;
+            }
+            // A half-open scan gets no further than these.
+            None if packet.proto == proto::SCTP => {
+                !matches!(packet.flags, sctp::INIT | sctp::INIT_ACK | sctp::ABORT)
             }
             _ if has_handshake && flow.has(bit::CLOSED) => false,
             // A health check aborts a connection that it has made, which acknowledges the answer. The

@@ -3,7 +3,7 @@
 //! What a packet does is a function of the flow's state and a few bits of the packet. It touches
 //! nothing but that state, and leaves the rest to its caller, so its results can be [kept](crate::steps).
 
-use seine_model::{EventData, EventKind, proto, tcp};
+use seine_model::{EventData, EventKind, proto, sctp, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
 use crate::key::Side;
@@ -11,6 +11,8 @@ use crate::timers::Purpose;
 use crate::{Config, contact, sessions};
 
 const ECHO_REQUEST: u8 = 8;
+const TIMESTAMP_REQUEST: u8 = 13;
+const MASK_REQUEST: u8 = 17;
 const ECHO_REQUEST_V6: u8 = 128;
 
 /// A packet only moves its flow's deadline, unless it is its side's first, is TCP with one of these flags,
@@ -179,7 +181,7 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         self.release();
         let is_probe = matches!(
             (proto, flags),
-            (proto::UDP, _) | (proto::ICMP, ECHO_REQUEST) | (proto::ICMPV6, ECHO_REQUEST_V6)
+            (proto::UDP, _) | (proto::ICMP, ECHO_REQUEST | TIMESTAMP_REQUEST | MASK_REQUEST) | (proto::ICMPV6, ECHO_REQUEST_V6)
         );
         let wants_probes = [EventKind::ProbeAnswered, EventKind::ProbeUnanswered]
             .into_iter()
@@ -201,8 +203,12 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
             _ => {}
         }
         if self.config.wants_contacts() {
-            // Other ICMP expects no answer.
-            let is_try = is_probe || !matches!(proto, proto::TCP | proto::ICMP | proto::ICMPV6);
+            let is_try = match proto {
+                // Other ICMP expects no answer.
+                proto::TCP | proto::ICMP | proto::ICMPV6 => is_probe,
+                proto::SCTP => matches!(flags, sctp::INIT | sctp::COOKIE_ECHO),
+                _ => true,
+            };
             if segment.map_or(is_try, |first| first != Segment::SynAck) {
                 contact::await_it(&mut self.flow);
             }

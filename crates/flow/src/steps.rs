@@ -14,7 +14,7 @@ use crate::life::{Input, Life};
 const PAIRS: usize = 1 << 11;
 
 /// The protocols that [`Life`] tells apart, after one for all others.
-const PROTOS: [u8; 5] = [0, proto::TCP, proto::UDP, proto::ICMP, proto::ICMPV6];
+const PROTOS: [u8; 6] = [0, proto::TCP, proto::UDP, proto::ICMP, proto::ICMPV6, proto::SCTP];
 
 /// A flow's state and an [`Input`], in one word.
 #[derive(Clone, Copy)]
@@ -112,7 +112,7 @@ fn a_kept_step_is_the_one_that_life_takes() {
             rng.seed(round / 20_000);
         }
         let (state, proto, flags) =
-            (rng.u16(..), [1, 6, 6, 6, 17, 50, 58][rng.usize(..7)], rng.u8(..));
+            (rng.u16(..), [1, 6, 6, 6, 17, 50, 58, 132][rng.usize(..8)], rng.u8(..));
         let (has_data, sender, [low, high]) =
             (rng.bool(), Side::high_if(rng.bool()), [rng.u32(..3), 1]);
         let by_port = if low == high { sender } else { Side::high_if(low < high) };

@@ -6,6 +6,15 @@ pub mod proto {
     pub const TCP: u8 = 6;
     pub const UDP: u8 = 17;
     pub const ICMPV6: u8 = 58;
+    pub const SCTP: u8 = 132;
+}
+
+/// The types of some SCTP chunks.
+pub mod sctp {
+    pub const INIT: u8 = 1;
+    pub const INIT_ACK: u8 = 2;
+    pub const ABORT: u8 = 6;
+    pub const COOKIE_ECHO: u8 = 10;
 }
 
 /// TCP flag bits.
@@ -32,7 +41,7 @@ pub struct Packet<'a> {
     /// Both ports are 0 in a fragment and in a protocol without ports.
     pub src_port: u16,
     pub dst_port: u16,
-    /// TCP's flags, or ICMP's type.
+    /// TCP's flags, ICMP's type, or the type of SCTP's first chunk.
     pub flags: u8,
     pub seq: u32,
     /// The time to live, or IPv6's hop limit.

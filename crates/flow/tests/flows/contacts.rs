@@ -288,3 +288,29 @@ fn one_login_to_an_account_in_five_minutes_is_not_routine() {
     let routine = Vec::from_iter(found.iter().map(|seen| seen.marks == ["routine"]));
     assert_eq!(routine, logins.map(|each| each.2));
 }
+
+#[test]
+fn an_sctp_contact_takes_more_than_half_a_handshake() {
+    use seine_model::sctp::{ABORT, COOKIE_ECHO, INIT, INIT_ACK};
+    let chunks = |chunks: &[(bool, u8)]| {
+        let mut talk = Talk::new(proto::SCTP, 2905);
+        chunks.iter().for_each(|&(up, chunk)| _ = talk.flags(up, chunk));
+        contacts(&talk)
+    };
+    for first in [INIT, COOKIE_ECHO] {
+        assert_eq!(chunks(&[(UP, first)]), ["missed@1000"]);
+        assert_eq!(chunks(&[(UP, first), (DOWN, ABORT)]), ["missed@1000"]);
+    }
+    assert_eq!(chunks(&[(UP, INIT), (DOWN, INIT_ACK), (UP, ABORT)]), ["missed@1000"]);
+    assert_eq!(chunks(&[(UP, INIT), (DOWN, INIT_ACK), (UP, COOKIE_ECHO)]), ["made answered@1000"]);
+    assert_eq!(chunks(&[(UP, INIT), (UP, COOKIE_ECHO)]), ["made@1000"]);
+    // An association that began earlier, seen one way.
+    assert!(chunks(&[(UP, 0), (UP, 4)]).is_empty());
+}
+
+#[test]
+fn a_request_for_the_time_or_a_mask_is_a_ping() {
+    for (kind, misses) in [(8, 1), (13, 1), (17, 1), (14, 0), (3, 0)] {
+        assert_eq!(contacts(Talk::new(proto::ICMP, 0).flags(UP, kind)).len(), misses, "{kind}");
+    }
+}
