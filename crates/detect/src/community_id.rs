@@ -20,7 +20,9 @@ pub(crate) fn community_id(flow: &Endpoints) -> Option<String> {
     hash.update(&[flow.proto, 0]);
     match flow.proto {
         proto::ICMP | proto::ICMPV6 => return None,
-        proto::TCP | proto::UDP | proto::SCTP => ends.iter().for_each(|end| hash.update(&end.1.to_be_bytes())),
+        proto::TCP | proto::UDP | proto::SCTP => {
+            ends.iter().for_each(|end| hash.update(&end.1.to_be_bytes()))
+        }
         _ => {}
     }
     Some(format!("1:{}", BASE64_STANDARD.encode(hash.digest().bytes())))

@@ -181,7 +181,9 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         self.release();
         let is_probe = matches!(
             (proto, flags),
-            (proto::UDP, _) | (proto::ICMP, ECHO_REQUEST | TIMESTAMP_REQUEST | MASK_REQUEST) | (proto::ICMPV6, ECHO_REQUEST_V6)
+            (proto::UDP, _)
+                | (proto::ICMP, ECHO_REQUEST | TIMESTAMP_REQUEST | MASK_REQUEST)
+                | (proto::ICMPV6, ECHO_REQUEST_V6)
         );
         let wants_probes = [EventKind::ProbeAnswered, EventKind::ProbeUnanswered]
             .into_iter()

@@ -104,7 +104,7 @@ impl Sessions {
         };
         readers
             .search_datagram(packet, sender == flow.client(), &mut |finding| found(flow, finding));
-        if readers.datagram(packet, &mut |finding| found(flow, finding)) {
+        if readers.datagram(packet, self.key, &mut |finding| found(flow, finding)) {
             let index = self.session_for(flow);
             self.slots[index].iter_mut().for_each(|session| session.is_open = true);
             self.change(flow, false, |flow, session| {

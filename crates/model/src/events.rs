@@ -52,6 +52,8 @@ declare_events! {
     ShortSession "short_session" "an encrypted session closes as a refused login does" {
         service: ServiceId,
         spoofable: bool,
+        refused_tries: u16,
+        sent_bytes: u32 = "by the client, after the handshake",
     }
     LongSession "long_session" "an encrypted session goes further than a refused login does" {
         service: ServiceId,
@@ -96,6 +98,18 @@ declare_events! {
         stray: bool,
         refused: bool,
     }
+    UserRefused "user_refused" "a server turns away a name or a number, whatever the password" {
+        service: ServiceId,
+        user: &'a [u8],
+        doubtful: bool = "if it may say the same of one that exists",
+    }
+    UserAccepted "user_accepted" "such a server goes on with a name or a number" {
+        service: ServiceId,
+        user: &'a [u8],
+    }
+    CommunitySent "community_sent" "a request of SNMP 1 or 2" { password: Digest }
+    CommunityAccepted "community_accepted" "a response of SNMP 1 or 2" { password: Digest }
+    SnmpRefused "snmp_refused" "an agent of SNMP 3 reports an unknown user or a wrong key" { user: &'a [u8] }
 }
 
 impl EventData<'_> {

@@ -58,6 +58,10 @@ impl Password {
         }
     }
 
+    pub fn is_empty(self) -> bool {
+        self.len == 0
+    }
+
     pub fn digest(self) -> Digest {
         if self.len <= MAX_PASSWORD_BYTES { self.hasher.finish() } else { Digest::UNKNOWN }
     }

@@ -60,6 +60,8 @@ pub(crate) struct Limits {
     bytes: u32,
     /// Whether a server that refuses closes the connection before the client says more.
     server_closes: bool,
+    /// Whether a refused client may try again in the same session.
+    takes_retries: bool,
 }
 
 impl Limits {
@@ -72,14 +74,20 @@ impl Limits {
         replies: 4,
         bytes: 900,
         server_closes: false,
+        takes_retries: true,
     };
     /// The replies to a pipelined mail are as long as refusals. `AUTH CRAM-MD5` holds no credentials.
     pub const SMTP: Self = Self { has_one_refusal: true, login_bytes: 16, ..Self::POP3 };
     /// Each command has a tag, so CAPABILITY takes up to 18 bytes.
     pub const IMAP: Self = Self { opens_with_login: true, login_bytes: 19, ..Self::POP3 };
     pub const FTP: Self = Self { replies: 5, ..Self::POP3 };
-    pub const POSTGRES: Self =
-        Self { refusal_bytes: 0..=u32::MAX, bytes: 1600, server_closes: true, ..Self::POP3 };
+    pub const POSTGRES: Self = Self {
+        refusal_bytes: 0..=u32::MAX,
+        bytes: 1600,
+        server_closes: true,
+        takes_retries: false,
+        ..Self::POP3
+    };
     pub const MYSQL: Self = Self { opens_with_login: true, ..Self::POSTGRES };
     /// Network Level Authentication has two or three exchanges. A desktop has dozens.
     pub const RDP: Self = Self {
@@ -131,6 +139,17 @@ struct Progress {
     stage: Stage,
     /// When either side last sent anything, if that is known.
     heard_at: Option<Time>,
+    retries: Retries,
+}
+
+/// The tries that got an earlier refusal again. Commands that only repeat are none, unless the server
+/// takes its time over them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Retries {
+    count: u16,
+    last_bytes: u32,
+    /// Whether the present reply came after a pause.
+    is_delayed: bool,
 }
 
 /// Up to version 3, the saved flows hold a bare [`Stage`].
@@ -141,26 +160,28 @@ enum SavedProgress {
     Refused,
     Leaving,
     LoggedIn,
-    Timed(Stage, Option<Time>),
+    Timed(Stage, Option<Time>, Retries),
 }
 
 impl From<Progress> for SavedProgress {
-    fn from(Progress { stage, heard_at }: Progress) -> Self {
-        Self::Timed(stage, heard_at)
+    fn from(Progress { stage, heard_at, retries }: Progress) -> Self {
+        Self::Timed(stage, heard_at, retries)
     }
 }
 
 impl From<SavedProgress> for Progress {
     fn from(saved: SavedProgress) -> Self {
         let stage = match saved {
-            SavedProgress::Timed(stage, heard_at) => return Self { stage, heard_at },
+            SavedProgress::Timed(stage, heard_at, retries) => {
+                return Self { stage, heard_at, retries };
+            }
             SavedProgress::Opening => Stage::Opening,
             SavedProgress::Done => Stage::Done,
             SavedProgress::Refused => Stage::Refused,
             SavedProgress::Leaving => Stage::Leaving,
             SavedProgress::LoggedIn => Stage::LoggedIn,
         };
-        Self { stage, heard_at: None }
+        Self { stage, ..Self::default() }
     }
 }
 
@@ -182,7 +203,7 @@ pub(crate) struct Encrypted {
 impl Encrypted {
     /// One that has nothing more to tell.
     pub fn done() -> Self {
-        Self { progress: Progress { stage: Stage::Done, heard_at: None }, ..Self::default() }
+        Self { progress: Progress { stage: Stage::Done, ..Progress::default() }, ..Self::default() }
     }
 
     pub fn data(
@@ -195,6 +216,7 @@ impl Encrypted {
         let before = self.progress.heard_at.replace(now);
         if !from_client && before.is_some_and(|before| now.saturating_sub(before) >= PAUSE) {
             self.pause(limits);
+            self.progress.retries.is_delayed = true;
         }
         self.gap(from_client, len as u32, limits);
         if self.is_long(limits) {
@@ -237,7 +259,13 @@ impl Encrypted {
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
-            self.tell(EventData::ShortSession { service: service.into(), spoofable: false }, emit);
+            let (service, refused_tries) =
+                (service.into(), whole.progress.retries.count.saturating_add(1));
+            let sent_bytes = whole.client_bytes;
+            self.tell(
+                EventData::ShortSession { service, spoofable: false, refused_tries, sent_bytes },
+                emit,
+            );
         }
     }
 
@@ -273,15 +301,29 @@ impl Encrypted {
             // The reply to the last flight holds tickets too.
             let has_tickets = self.turns == limits.turns_before_tls + 1;
             self.progress.stage = self.next_stage(client_bytes, reply, has_tickets, limits);
+            self.count_retry(request, reply, limits);
             if !self.replies.contains(&reply) && self.replies.len() <= limits.replies {
                 self.replies.push(reply);
                 let bytes = if has_tickets { 0 } else { request.saturating_add(reply) };
                 self.bytes = self.bytes.saturating_add(bytes);
             }
         }
+        self.progress.retries.is_delayed = false;
         self.client_bytes = self.client_bytes.saturating_add(client_bytes);
         self.turns = self.turns.saturating_add((reply > 0).into());
         client_bytes
+    }
+
+    fn count_retry(&mut self, request: u32, reply: u32, limits: &Limits) {
+        let Progress { stage, retries, .. } = &mut self.progress;
+        if limits.takes_retries
+            && *stage == Stage::Refused
+            && limits.refusal_bytes.contains(&self.handshake.text(reply))
+        {
+            let differs = std::mem::replace(&mut retries.last_bytes, request) != request;
+            let is_retry = self.replies.contains(&reply) && (differs || retries.is_delayed);
+            retries.count = retries.count.saturating_add(is_retry.into());
+        }
     }
 
     fn next_stage(&self, request: u32, reply: u32, has_tickets: bool, limits: &Limits) -> Stage {

@@ -1,11 +1,11 @@
-//! PostgreSQL logins.
+//! PostgreSQL logins, and its sessions that begin with TLS.
 
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::{Credentials, Password, extend_user};
-use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
+use crate::encrypted::{Encrypted, LOGINS_AND_SESSIONS, Limits, SESSIONS};
 use crate::lines::contains;
-use crate::protocol::{Context, Emit, Registration, Segment, Tcp, take};
+use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Segment, Tcp, take};
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::{PasswordKey, Probe, Service};
 
@@ -205,5 +205,60 @@ impl Cleartext for Startup {
             .map(Vec::len)
             .iter()
             .sum()
+    }
+}
+
+/// A session that is TLS from its first byte, which only its port shows to be PostgreSQL.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DirectTls(Option<Encrypted>);
+
+impl DirectTls {
+    pub const REGISTRATION: Registration = Registration {
+        name: Postgres::REGISTRATION.name,
+        events: SESSIONS,
+        tcp: Some(Tcp {
+            // Each further server on a machine takes the next port. The last is PgBouncer's.
+            ports: &[5432, 5433, 5434, 5435, 6432],
+            from_client: Reads::Picked(|_, kept| kept.add(0..1)),
+            from_server: Reads::Picked(|_, _| {}),
+            ..Tcp::DEFAULT
+        }),
+        udp: None,
+    };
+}
+
+impl Protocol for DirectTls {
+    fn data(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) {
+        let is_hello = from_client && bytes.first() == Some(&TLS_HANDSHAKE_RECORD);
+        let start = || if is_hello { Encrypted::default() } else { Encrypted::done() };
+        let session = self.0.get_or_insert_with(start);
+        session.data(
+            (from_client, bytes.len(), context.now),
+            Service::Postgres,
+            &Limits::POSTGRES,
+            emit,
+        );
+    }
+
+    fn gap(&mut self, from_client: bool, len: u32) {
+        self.0.get_or_insert_with(Encrypted::done).gap(from_client, len, &Limits::POSTGRES);
+    }
+
+    fn missed_start(&mut self, _from_client: bool) {
+        self.0 = Some(Encrypted::done());
+    }
+
+    fn end(&mut self, _: Context, emit: Emit) {
+        self.0
+            .iter_mut()
+            .for_each(|session| session.end(Service::Postgres, &Limits::POSTGRES, emit));
+    }
+
+    fn is_done(&self) -> bool {
+        self.0.as_ref().is_some_and(Encrypted::is_done)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, Encrypted::heap_bytes)
     }
 }

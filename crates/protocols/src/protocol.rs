@@ -82,7 +82,7 @@ pub(crate) struct Udp {
     /// Picks the bytes that matter, those that make `probe` agree among them.
     pub keep: fn(&[u8], &mut Kept),
     /// Reads a datagram that needs no other. Without this, it goes to [`Protocol::datagram`].
-    pub read: Option<fn(&[u8], Emit)>,
+    pub read: Option<fn(&[u8], PasswordKey, Emit)>,
 }
 
 #[derive(Clone, Copy)]
@@ -184,6 +184,17 @@ impl<'a> Finding<'a> {
             },
             false => EventData::LoginFailed { service, user, password, repeated, spoofable },
         };
+        Self { data, from_client: false }
+    }
+
+    pub(crate) fn user_refused(service: Service, user: &'a [u8], doubtful: bool) -> Self {
+        let data =
+            EventData::UserRefused { service: service.into(), user: cut_user(user), doubtful };
+        Self { data, from_client: false }
+    }
+
+    pub(crate) fn user_accepted(service: Service, user: &'a [u8]) -> Self {
+        let data = EventData::UserAccepted { service: service.into(), user: cut_user(user) };
         Self { data, from_client: false }
     }
 

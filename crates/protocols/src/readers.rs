@@ -10,7 +10,7 @@ use crate::registry::Sides;
 use crate::signature::{Prefilter, probe};
 use crate::thinning::Kept;
 use crate::unreachable::{QUOTE_BYTES, closed_port};
-use crate::{Context, Conversation, Finding, Probe, Service};
+use crate::{Context, Conversation, Finding, PasswordKey, Probe, Service};
 
 /// The readers that one rule set needs.
 #[derive(Debug)]
@@ -227,13 +227,18 @@ impl Readers {
 
     /// Reads a UDP datagram as far as it needs no other. Says whether [`Self::related_datagram`]
     /// has more to read of it.
-    pub fn datagram(&self, packet: &Packet, emit: &mut impl FnMut(Finding)) -> bool {
+    pub fn datagram(
+        &self,
+        packet: &Packet,
+        key: PasswordKey,
+        emit: &mut impl FnMut(Finding),
+    ) -> bool {
         let mut needs_others = false;
         self.for_each_of_datagram(
             packet,
             #[inline(always)]
             |_, udp| match udp.read {
-                Some(read) => read(packet.payload, &mut self.only_wanted(emit)),
+                Some(read) => read(packet.payload, key, &mut self.only_wanted(emit)),
                 None => needs_others = true,
             },
         );

@@ -79,6 +79,10 @@ register! {
     17 wrapped::Imaps,
     18 wrapped::Pop3s,
     19 wrapped::Ftps,
+    20 postgres::DirectTls,
+    21 ldap::Ldap,
+    22 vnc::Vnc,
+    23 snmp::Snmp,
 }
 
 impl Service {

@@ -64,3 +64,13 @@ fn an_older_rules_own_names_hide_newer_fields() {
     fail_with(&mut run, 9);
     assert_eq!(run.raised(), ["counted 1", "variable 3"]);
 }
+
+#[test]
+fn so_do_its_definitions_and_constants() {
+    let text = "define sent_bytes = 7
+        rule defined { on short_session { alert sent_bytes } }
+        rule set { param refused_tries = 9\n on short_session { alert refused_tries } }";
+    let mut run = Run::new(text, &[]);
+    run.send(event(EventKind::ShortSession, host(1), host(2), 993));
+    assert_eq!(run.raised(), ["defined 7", "set 9"]);
+}

@@ -202,3 +202,43 @@ fn tunnels_are_told_from_other_long_names() {
     ];
     others.into_iter().for_each(|other| assert_eq!(asked(other), NOTHING));
 }
+
+#[test]
+fn unanswered_random_names_are_a_flood_whoever_shares_them() {
+    let shared = |bots: u32, count| {
+        fired(count, |run, rng| {
+            let name = random(rng, LETTERS, 12) + ".victim.com";
+            let fields = [("name", name.as_bytes()), ("registered_domain", b"victim.com")];
+            let query = event(DnsQuery, host(1000 + rng.u32(..bots)), host(100), 53);
+            run.send(with_fields(query, &fields.map(|(name, text)| (name, Value::Text(text)))));
+        })
+    };
+    assert_eq!(shared(1, 500), ["domain_flood"]);
+    assert_eq!(shared(50, 2500), ["domain_flood"]);
+    // Browsers that each try a few names under their provider's search suffix.
+    assert_eq!(shared(3000, 9000), NOTHING);
+}
+
+#[test]
+fn random_names_are_no_flood_if_they_are_answered_or_few_among_others() {
+    let among = |kind, others| {
+        fired(2000, |run, rng| {
+            send(run, DnsQuery, 0, A, &(random(rng, LETTERS, 12) + ".cdn.com"));
+            (0..others).for_each(|_| send(run, kind, 0, A, "www.shop.com"));
+        })
+    };
+    assert_eq!(among(DnsAnswered, 1), NOTHING);
+    assert_eq!(among(DnsQuery, 5), NOTHING);
+}
+
+#[test]
+fn a_short_session_of_a_tunnel_is_named_by_its_few_long_names() {
+    let nth = &mut 0;
+    let named = fired(80, |run, rng| {
+        *nth += 1;
+        let labels = if *nth % 4 == 0 { vec![50; 3] } else { vec![10] };
+        let data = Vec::from_iter(labels.into_iter().map(|len| random(rng, LETTERS, len)));
+        send(run, DnsQuery, 0, TXT, &(data.join(".") + ".t.example"));
+    });
+    assert_eq!(named, ["dns_tunnel"]);
+}

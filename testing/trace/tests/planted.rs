@@ -12,6 +12,8 @@ use seine_model::Alert;
 use seine_rules::RuleSet;
 use seine_trace::{Planted, Spec, Verdict, check};
 
+const SLOW_RULES: [&str; 2] = ["slow_guessing", "slow_encrypted_guessing"];
+
 fn detector(settings: &[&str]) -> Arc<Detector> {
     let settings: Vec<_> = settings.iter().map(|setting| setting.to_string()).collect();
     Arc::new(Detector::compile(&RuleSet::load(None, &settings).unwrap()).unwrap())
@@ -48,9 +50,9 @@ fn every_attack_is_raised_on_time_and_nothing_else() {
 
 #[test]
 fn slow_guessing_is_planted_in_a_trace_that_is_long_enough() {
-    let spec = spec("rate=1,seconds=1100,waves=600,alerts=0");
-    let slow = |planted: &&Planted| planted.rule == "slow_guessing";
-    assert_eq!(spec.planted().iter().filter(slow).count(), 2);
+    let spec = spec("rate=1,seconds=1100,waves=600,alerts=0,attacks=all");
+    let slow = |planted: &&Planted| SLOW_RULES.contains(&&*planted.rule);
+    assert_eq!(spec.planted().iter().filter(slow).count(), 2 * SLOW_RULES.len());
     let verdict = verdict(&spec, &detector(&[]));
     assert!(verdict.is_exact(), "{verdict}");
 }
@@ -121,12 +123,12 @@ fn small_traces_are_exact_for_every_seed() {
 
 #[test]
 fn every_built_in_rule_is_planted_at_its_threshold_with_a_decoy_one_short() {
-    let spec = spec("rate=1k,seconds=5,alerts=0");
+    let spec = spec("rate=1k,seconds=5,alerts=0,attacks=all");
     let builtin = detector(&[]);
     let mut rules: BTreeSet<_> =
         builtin.program().rules().into_iter().map(|rule| rule.name).collect();
-    // It needs a longer trace, and has a test of its own.
-    rules.remove("slow_guessing");
+    // They need a longer trace, and have a test of their own.
+    rules.retain(|rule| !SLOW_RULES.contains(&rule.as_str()));
     assert_eq!(rules, spec.planted().into_iter().map(|planted| planted.rule).collect());
     for (rule, threshold) in [
         ("address_scan", 25),
@@ -156,6 +158,9 @@ fn every_built_in_rule_is_planted_at_its_threshold_with_a_decoy_one_short() {
         ("tcp_overlap", 10),
         ("protocol_scan", 25),
         ("encrypted_guessing", 25),
+        ("user_enumeration", 25),
+        ("snmp_guessing", 20),
+        ("domain_flood", 200),
     ] {
         let with =
             |threshold| verdict(&spec, &detector(&[&format!("{rule}.threshold={threshold}")]));

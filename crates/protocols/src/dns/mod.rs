@@ -146,7 +146,13 @@ impl Dns {
         name: "dns",
         events: &[EventKind::Nxdomain, EventKind::DnsQuery, EventKind::DnsAnswered],
         tcp: Some(Tcp { ports: PORTS, probe: probe_stream, ..Tcp::DEFAULT }),
-        udp: Some(Udp { ports: PORTS, may_have, probe, keep, read: Some(read) }),
+        udp: Some(Udp {
+            ports: PORTS,
+            may_have,
+            probe,
+            keep,
+            read: Some(|message, _, emit| read(message, emit)),
+        }),
     };
 }
 

@@ -38,6 +38,8 @@ impl Ftp {
             EventKind::ShortSession,
             EventKind::LongSession,
             EventKind::PortAnnounced,
+            EventKind::UserRefused,
+            EventKind::UserAccepted,
         ],
         tcp: Some(Tcp { ports: &[21], probe, ..Tcp::TEXT }),
         udp: None,
@@ -126,7 +128,14 @@ impl Control {
             return Next::Cleartext;
         }
         match (self.waiting.pop(), code) {
-            (Some(Sent::User(user)), _) => self.user = user,
+            (Some(Sent::User(user)), _) => {
+                match code {
+                    530 => emit(Finding::user_refused(Service::Ftp, &user, false)),
+                    230 | 331 => emit(Finding::user_accepted(Service::Ftp, &user)),
+                    _ => {}
+                }
+                self.user = user;
+            }
             (Some(Sent::Pass(password)), 230 | 530) => {
                 let login = Finding::login(Service::Ftp, code == 230, &self.user, password);
                 emit(login.unasked_if(is_one_way))

@@ -1,10 +1,11 @@
-//! The start line and headers of a SIP message, as far as they bear on a login.
+//! The start line and headers of a SIP message, as far as they bear on a login or on whom it is for.
 
 use std::hash::{Hash, Hasher};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use siphasher::sip::SipHasher13;
 
+use super::target::Target;
 use crate::Probe;
 use crate::digest::parameter;
 use crate::lines::{after, number};
@@ -25,6 +26,7 @@ enum Header {
     ContentLength,
     Credentials,
     Challenge,
+    To,
 }
 
 const HEADERS: &[(&str, Header)] = &[
@@ -37,6 +39,8 @@ const HEADERS: &[(&str, Header)] = &[
     ("Proxy-Authorization", Header::Credentials),
     ("WWW-Authenticate", Header::Challenge),
     ("Proxy-Authenticate", Header::Challenge),
+    ("To", Header::To),
+    ("t", Header::To),
 ];
 
 fn split_header(line: &[u8]) -> Option<(Header, &[u8])> {
@@ -113,6 +117,31 @@ pub(super) struct Head {
     pub is_stale: bool,
     /// The latest header, which the next line may go on with.
     header: Vec<u8>,
+    /// See [`SavedHead`].
+    #[serde(skip)]
+    pub target: Target,
+}
+
+/// Up to version 3, the saved flows hold an optional head with no target.
+#[derive(Serialize, Deserialize)]
+enum SavedHead<H, T> {
+    None,
+    Bare(H),
+    WithTarget(H, T),
+}
+
+pub(super) fn save<S: Serializer>(head: &Option<Head>, to: S) -> Result<S::Ok, S::Error> {
+    head.as_ref()
+        .map_or(SavedHead::None, |head| SavedHead::WithTarget(head, &head.target))
+        .serialize(to)
+}
+
+pub(super) fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Head>, D::Error> {
+    Ok(match SavedHead::deserialize(from)? {
+        SavedHead::None => None,
+        SavedHead::Bare(head) => Some(head),
+        SavedHead::WithTarget(head, target) => Some(Head { target, ..head }),
+    })
 }
 
 /// The answer to a challenge.
@@ -158,8 +187,10 @@ impl Head {
             Header::Sequence => {
                 let method = value.iter().rev().take_while(|byte| byte.is_ascii_alphabetic());
                 let method = Vec::from_iter(method.map(u8::to_ascii_uppercase));
+                self.target.set_method(&value[value.len() - method.len()..]);
                 self.transaction ^= fingerprint((number(value, 10), method));
             }
+            Header::To => self.target.set_address(value),
             Header::ContentLength => self.body_bytes = number(value, 10).unwrap_or(0),
             // A mobile phone's first request names its user, with an empty response.
             Header::Credentials if get("response").is_some_and(|response| response.is_empty()) => {}
@@ -182,6 +213,9 @@ impl Head {
 
     pub fn heap_bytes(&self) -> usize {
         let user = self.credentials.as_ref().map_or(0, |answer| answer.user.len());
-        self.header.len() + user + self.challenges.len() * size_of::<u64>()
+        self.header.len()
+            + user
+            + self.target.heap_bytes()
+            + self.challenges.len() * size_of::<u64>()
     }
 }

@@ -1,15 +1,17 @@
-//! SIP logins with Digest authentication, over UDP and TCP.
+//! SIP logins with Digest authentication, and users that are turned away, over UDP and TCP.
 
 mod head;
+mod target;
 mod transactions;
 
+use seine_model::EventKind::{LoginFailed, LoginSucceeded, UserAccepted, UserRefused};
 use serde::{Deserialize, Serialize};
 
 use self::head::{Head, keep};
 use self::transactions::Transactions;
 use crate::Probe;
 use crate::lines::Lines;
-use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Tcp, Udp, take};
+use crate::protocol::{Context, Emit, Protocol, Registration, Tcp, Udp, take};
 
 const PORTS: &[u16] = &[5060];
 
@@ -23,6 +25,7 @@ pub(crate) struct Sip {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Stream {
     lines: Lines,
+    #[serde(serialize_with = "head::save", deserialize_with = "head::load")]
     head: Option<Head>,
     body_left: u64,
 }
@@ -30,7 +33,7 @@ struct Stream {
 impl Sip {
     pub const REGISTRATION: Registration = Registration {
         name: "sip",
-        events: LOGINS,
+        events: &[LoginFailed, LoginSucceeded, UserRefused, UserAccepted],
         tcp: Some(Tcp { ports: PORTS, probe: |segment| head::probe(segment.bytes), ..Tcp::TEXT }),
         udp: Some(Udp {
             ports: PORTS,
@@ -61,6 +64,9 @@ impl Protocol for Sip {
         let stream = &mut self.streams.get_or_insert_default()[usize::from(from_client)];
         while !bytes.is_empty() {
             if let Some(head) = stream.next(&mut bytes) {
+                if let Some(status) = head.status.filter(|_| !from_client) {
+                    head.target.judge(status, emit);
+                }
                 self.transactions.message(from_client, head, context.now, emit);
             }
         }
@@ -80,6 +86,7 @@ impl Protocol for Sip {
             .map(|line| line.strip_suffix(b"\r").unwrap_or(line));
         let mut head = Head::new(lines.next().unwrap_or_default());
         lines.take_while(|line| !line.is_empty()).chain([&[][..]]).for_each(|line| head.line(line));
+        head.status.into_iter().for_each(|status| head.target.judge(status, emit));
         self.transactions.message(forward, head, context.now, emit);
     }
 

@@ -30,7 +30,7 @@ fn read(readers: &Readers, from_client: bool, payload: &[u8]) -> Vec<String> {
     let thinned = Tap::new().thin(whole);
     let [whole, thinned] = [whole, Packet { payload: &thinned, ..whole }].map(|packet| {
         let mut found = Vec::new();
-        readers.datagram(&packet, &mut |finding| found.push(describe(finding)));
+        readers.datagram(&packet, Default::default(), &mut |finding| found.push(describe(finding)));
         found
     });
     assert_eq!(whole, thinned);
@@ -78,7 +78,7 @@ fn the_registered_domain_follows_the_public_suffix_list() {
             let payload = message(flags, &Vec::from_iter(name.split('.')));
             let packet = Packet { proto: proto::UDP, ..segment(53, from_client, &payload) };
             let mut found = Vec::new();
-            readers(&[]).datagram(&packet, &mut |finding| {
+            readers(&[]).datagram(&packet, Default::default(), &mut |finding| {
                 found.push(finding.data.field("registered_domain").unwrap().text().to_vec());
             });
             assert_eq!(found, [domain.as_bytes()], "{name}");
@@ -104,7 +104,7 @@ fn a_query_is_known_on_any_port_but_netbios_and_multicast_are_not() {
         let payload = message(flags, labels);
         let (packet, mut found) =
             (Packet { proto: proto::UDP, ..segment(5300, true, &payload) }, 0);
-        readers(&[]).datagram(&packet, &mut |_| found += 1);
+        readers(&[]).datagram(&packet, Default::default(), &mut |_| found += 1);
         found
     };
     assert_eq!([query(QUERY, &["a", "b"]), query(QUERY, &["a"]), query(0, &["a", "b"])], [1, 0, 0]);

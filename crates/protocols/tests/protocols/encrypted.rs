@@ -129,3 +129,24 @@ fn pipelined_commands_are_tries_if_the_server_delays_its_replies() {
     // A whole poll in one record.
     play(995, 1, 300, &[]);
 }
+
+#[test]
+fn a_try_counts_again_if_its_length_changes_or_its_refusal_is_delayed() {
+    let tries = |requests: &[usize], milliseconds| {
+        let mut script = session(&[]);
+        script.pop();
+        for &request in requests {
+            script.extend([up(vec![7; request]), Step::Wait { milliseconds }, down([7; 75])]);
+        }
+        let (readers, mut tries) = (readers(&[]), Vec::new());
+        let mut conversation = readers.open(993);
+        Player::plain().resume(&readers, &mut conversation, 993, &script);
+        conversation.end(&readers, Default::default(), &mut |finding| {
+            tries.push(finding.data.field("refused_tries").unwrap().number());
+        });
+        tries
+    };
+    assert_eq!(tries(&[60, 62, 59, 64], 0), [4]);
+    assert_eq!(tries(&[60; 4], 2000), [4]);
+    assert_eq!(tries(&[60; 4], 0), [1]);
+}

@@ -90,3 +90,14 @@ fn lines_that_are_answered_twice_or_never_hide_nothing() {
     );
     check(21, &[up(b"\xff\xf4PASS a\r\n"), down("530 no\r\n")], &["-"]);
 }
+
+#[test]
+fn the_reply_to_user_says_whether_the_server_goes_on() {
+    let script = [
+        down("220 Ready\r\n"),
+        up("USER eve\r\nUSER bob\r\nPASS x\r\nUSER ann\r\n"),
+        down("530 Permission denied.\r\n331 Password\r\n530 Wrong\r\n421 Busy\r\n"),
+    ];
+    check_with(&user_readers(), 21, &script, &["?eve", "=bob"]);
+    check(21, &script, &["-bob"]);
+}

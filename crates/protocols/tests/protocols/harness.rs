@@ -42,8 +42,15 @@ pub fn readers(patterns: &[Pattern]) -> Readers {
     Readers::new(&needs(patterns)).unwrap()
 }
 
+/// Those that only say which users exist.
+pub fn user_readers() -> Readers {
+    Readers::new(&Needs { events: [UserAccepted, UserRefused].into(), ..Needs::default() }).unwrap()
+}
+
 pub fn needs(patterns: &[Pattern]) -> Needs {
-    let events = seine_model::EventKind::ALL.iter().copied().collect();
+    // Every login of FTP and SIP raises these too, so they have tests of their own.
+    let is_wanted = |kind: &_| ![UserAccepted, UserRefused].contains(kind);
+    let events = seine_model::EventKind::ALL.iter().copied().filter(is_wanted).collect();
     Needs { events, patterns: patterns.to_vec(), ..Needs::default() }
 }
 
@@ -59,7 +66,10 @@ pub fn describe(finding: Finding) -> String {
     let text = |name| finding.data.field(name).unwrap().text().escape_ascii();
     let number = |name| finding.data.field(name).unwrap().number();
     match finding.data.kind() {
-        LoginFailed => format!("-{}", text("user")),
+        UserRefused if number("doubtful") == 1 => format!("??{}", text("user")),
+        UserRefused => format!("?{}", text("user")),
+        UserAccepted => format!("={}", text("user")),
+        LoginFailed | SnmpRefused => format!("-{}", text("user")),
         LoginSucceeded => format!("+{}", text("user")),
         Nxdomain => format!("no {} [{}]", text("name"), text("domain")),
         DnsQuery => format!("ask {} [{}] {}", text("name"), text("domain"), number("query_type")),

@@ -9,6 +9,7 @@ mod harness;
 mod http;
 mod http_random;
 mod mail;
+mod management;
 mod passwords;
 mod patterns;
 mod recorded;

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::harness::*;
-use crate::sip::over_udp;
+use crate::sip::over_udp_with;
 
 pub struct Scene {
     pub name: &'static str,
@@ -43,9 +43,9 @@ pub fn scenes() -> impl Iterator<Item = Scene> {
 
 impl Scene {
     fn read(&self, port: u16, seed: Option<u64>) -> String {
-        let readers = readers(&[]);
+        let readers = if self.expected.starts_with('?') { user_readers() } else { readers(&[]) };
         let read = |script: &Vec<Step>| match self.is_udp {
-            true => over_udp(port, script),
+            true => over_udp_with(&readers, port, script),
             false => {
                 let mut player = seed.map_or_else(Player::plain, Player::varied);
                 Vec::from_iter(player.play(&readers, port, script).into_iter().map(|found| found.1))
@@ -78,7 +78,7 @@ fn segments_thinning_and_saving_change_nothing() {
 #[test]
 fn each_protocol_is_known_on_any_port() {
     // Nothing but its port says what a stream of TLS carries.
-    let shows_itself = |scene: &Scene| ![465, 993, 995].contains(&scene.port);
+    let shows_itself = |scene: &Scene| ![465, 993, 995, 5433].contains(&scene.port);
     for seed in [None, Some(1), Some(2)] {
         check_all(|scene| shows_itself(scene).then(|| scene.read(4242, seed)));
     }

@@ -1,11 +1,14 @@
 use seine_model::{Packet, proto};
-use seine_protocols::{Context, Conversation};
+use seine_protocols::{Context, Conversation, Readers};
 
 use crate::harness::*;
 
 /// Reads each step as a datagram, and checks that it reads the same when thinned and saved.
 pub fn over_udp(port: u16, script: &[Step]) -> Vec<String> {
-    let readers = readers(&[]);
+    over_udp_with(&readers(&[]), port, script)
+}
+
+pub fn over_udp_with(readers: &Readers, port: u16, script: &[Step]) -> Vec<String> {
     let [whole, thinned] = [false, true].map(|thins| {
         let (mut conversation, mut context, mut found) =
             (Conversation::default(), Context::default(), Vec::new());
@@ -16,6 +19,9 @@ pub fn over_udp(port: u16, script: &[Step]) -> Vec<String> {
                     let packet = Packet { proto: proto::UDP, ..segment(port, from_client, bytes) };
                     let payload = &if thins { Tap::new().thin(packet) } else { bytes.clone() };
                     let datagram = (&Packet { payload, ..packet }, from_client);
+                    readers.datagram(datagram.0, context.key, &mut |finding| {
+                        found.push(describe(finding))
+                    });
                     readers.related_datagram(
                         &mut conversation,
                         datagram,
@@ -172,4 +178,26 @@ fn any_datagram_reads_the_same_when_thinned() {
         found += over_udp(5060, &[down(first), up(second), down(third)]).len();
     }
     assert!(found > 30, "{found}");
+}
+
+#[test]
+fn a_response_says_whether_its_user_exists() {
+    let cases: [(&str, &str, &str, &[&str]); 9] = [
+        ("404", "REGISTER", "To: <sip:100@a>;tag=b@c", &["?100"]),
+        ("484", "invite", "t: \"<sip:x@y>\"\r\n <SIPS:9011@a>", &["?9011"]),
+        ("404", "INVITE", "To: <tel:+4420;ext=1>", &["?+4420"]),
+        ("401", "REGISTER", "To: sip:100@a", &["??100"]),
+        ("180", "INVITE", "To: <sip:100@a>", &["=100"]),
+        ("486", "INVITE", "To: <sip:100@a>", &["=100"]),
+        ("503", "INVITE", "To: <sip:100@a>", &[]),
+        ("200", "BYE", "To: <sip:100@a>", &[]),
+        ("404", "OPTIONS", "To: <sip:a>", &[]),
+    ];
+    for (status, method, to, expected) in cases {
+        let response =
+            format!("SIP/2.0 {status} Text\r\nVia: x\r\n{to}\r\nCSeq: 1 {method}\r\n\r\n");
+        let script = [down(response)];
+        assert_eq!(over_udp_with(&user_readers(), 5060, &script), expected, "{to}");
+        check_with(&user_readers(), 5060, &script, expected);
+    }
 }

@@ -24,6 +24,9 @@ const FIELDS_IN_0_1: [(EventKind, usize); 9] = [
     (EventKind::StreamMatch, 1),
 ];
 
+/// The names that no field had in 0.3.0. A definition written then may have one, and hides the field.
+pub const NAMES_SINCE_0_3: [&str; 3] = ["refused_tries", "sent_bytes", "doubtful"];
+
 #[derive(Clone)]
 pub struct Field {
     pub name: &'static str,

@@ -184,6 +184,20 @@ pub fn encrypted(campaign: &mut Campaign, short: usize) {
     campaign.expect("encrypted_guessing", subject, ENCRYPTED_SESSIONS, &times);
 }
 
+/// The same for hours, with passwords of many lengths.
+pub fn slowly_encrypted(campaign: &mut Campaign, short: usize) {
+    let (pair, count) = ((campaign.attacker(0), campaign.victim()), SLOW_GUESSES - short);
+    let guess = |nth| {
+        let now = campaign.moment(nth, count);
+        let mut flow = campaign.flow(now, |scene| scene.tcp(pair, 993));
+        tls::connect(&mut flow, campaign.out);
+        tls::mail_dialogue(&mut flow, campaign.out, 30 + nth % 9, false)
+    };
+    let times: Vec<_> = (0..count).map(guess).collect();
+    let subject = format!("{} {} 993", pair.0, pair.1);
+    campaign.expect("slow_encrypted_guessing", subject, SLOW_GUESSES, &times);
+}
+
 pub fn at_one_account(campaign: &mut Campaign, short: usize) {
     let times = fail(campaign, ACCOUNT_PAIRS - short, 1, |campaign, nth| {
         let pair = (campaign.attacker(nth / 3), campaign.target(nth % 3));

@@ -5,6 +5,7 @@
 mod campaign;
 mod evasions;
 mod guessing;
+mod management;
 mod names;
 mod probes;
 mod scans;
@@ -84,8 +85,17 @@ const MEDIUM: &[Attack] = &[
     ("commands under decoys", guessing::under_decoys),
     ("stolen credentials that work", guessing::stuffing),
 ];
-/// A full wave has this and its decoy where the rest of the trace is long enough.
-const SLOW: Attack = ("slow guessing", guessing::slowly);
+/// The same, for `attacks=all`.
+const RARE: &[Attack] = &[
+    ("SIP extensions", management::sip_extensions),
+    ("SNMP communities", management::snmp_communities),
+    ("unanswered flood of subdomains", names::unanswered_flood),
+];
+/// A full wave has the first and its decoy where the rest of the trace is long enough.
+const SLOW: &[Attack] = &[
+    ("slow guessing", guessing::slowly),
+    ("slow guessing inside TLS", guessing::slowly_encrypted),
+];
 /// Each wave has these once, far over their thresholds.
 const LARGE: &[Attack] =
     &[("30,000-host scan", scans::wide_scan), ("spread guessing", guessing::spread)];
@@ -101,13 +111,13 @@ fn steady_per_second(spec: &Spec) -> u64 {
     match spec.attacks {
         Attacks::None => 0,
         Attacks::Light => spec.alerts.unwrap_or(1),
-        Attacks::Full => spec.alerts.unwrap_or(20),
+        Attacks::Full | Attacks::All => spec.alerts.unwrap_or(20),
     }
 }
 
 /// Whether each campaign can have addresses of its own.
 pub fn fits(spec: &Spec) -> bool {
-    let in_wave = 2 * (SMALL.len() + MEDIUM.len() + 1) + LARGE.len();
+    let in_wave = 2 * (SMALL.len() + MEDIUM.len() + RARE.len() + SLOW.len()) + LARGE.len();
     let in_waves = match spec.attacks {
         Attacks::None => 0.0,
         _ => in_wave as f64 / f64::from(spec.waves),
@@ -147,8 +157,10 @@ impl Schedule {
     }
 
     fn wave(&mut self, spec: &Spec, out: &mut Calendar) {
-        let (start, full) = (self.next_wave, spec.attacks == Attacks::Full);
-        let paired = SMALL.iter().chain(MEDIUM.iter().filter(|_| full));
+        let (start, all) = (self.next_wave, spec.attacks == Attacks::All);
+        let full = all || spec.attacks == Attacks::Full;
+        let paired =
+            SMALL.iter().chain(MEDIUM.iter().filter(|_| full)).chain(RARE.iter().filter(|_| all));
         let pairs = paired.flat_map(|&attack| [(attack, 0), (attack, 1)]);
         let large = LARGE.iter().filter(|_| full).map(|&attack| (attack, 0));
         let room = (self.end - start).min(LONGEST_CAMPAIGN);
@@ -161,9 +173,10 @@ impl Schedule {
         }
         let room = (self.end - start).min(SLOW_CAMPAIGN.end).min(out.horizon());
         if full && room >= SLOW_CAMPAIGN.start {
-            for short in [0, 1] {
+            let slow = if all { SLOW } else { &SLOW[..1] };
+            for (attack, short) in slow.iter().flat_map(|&attack| [(attack, 0), (attack, 1)]) {
                 let length = self.rng.u64(SLOW_CAMPAIGN.start..=room);
-                self.run(spec, out, SLOW, short, start..start + length);
+                self.run(spec, out, attack, short, start..start + length);
             }
         }
         self.next_wave += Time::from(spec.waves) * SECOND;
@@ -195,7 +208,7 @@ impl Schedule {
 
 impl Actor for Schedule {
     fn play(&mut self, slice: &Slice, out: &mut Calendar) {
-        if self.campaigns == 0 && slice.spec.attacks == Attacks::Full {
+        if self.campaigns == 0 && matches!(slice.spec.attacks, Attacks::Full | Attacks::All) {
             self.run(slice.spec, out, OUTBREAK, 0, 0..QUIET_START * 9 / 10);
         }
         // In order of time, so that the draws do not depend on where slices end.

@@ -9,6 +9,8 @@ use crate::talk::domain;
 
 const NXDOMAIN_DOMAINS: usize = 50;
 const FLOOD_NAMES: usize = 150;
+/// A bot's first nine only make it a suspect.
+const UNANSWERED_NAMES: usize = 200 + 9;
 const TUNNEL_NAMES: usize = 50;
 
 /// Looks up `count` names, each made from a number of its own.
@@ -43,6 +45,19 @@ pub fn flood(campaign: &mut Campaign, short: usize) {
     let times: Vec<_> = lookups.iter().map(|lookup| lookup.answered).collect();
     let subject = format!("{} {domain}", campaign.attacker(0));
     campaign.expect("subdomain_flood", subject, FLOOD_NAMES, &times);
+}
+
+/// The same, once nothing answers for the victim.
+pub fn unanswered_flood(campaign: &mut Campaign, short: usize) {
+    let (domain, count) = (domain(campaign.id), UNANSWERED_NAMES - short);
+    let pair = (campaign.attacker(0), campaign.victim());
+    let ask = |nth| {
+        let now = campaign.moment(nth, count);
+        let mut flow = campaign.flow(now, |scene| scene.udp(pair, 53));
+        dns::ask_in_vain(&mut flow, campaign.out, &format!("xkcdqz{nth}.{domain}"))
+    };
+    let times: Vec<_> = (0..count).map(ask).collect();
+    campaign.expect("domain_flood", domain, UNANSWERED_NAMES, &times);
 }
 
 /// Data packed into long labels under one domain.

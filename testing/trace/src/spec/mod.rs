@@ -84,6 +84,8 @@ pub enum Attacks {
     /// Some of the small campaigns, chosen by the seed: a few thousand packets.
     Light,
     Full,
+    /// Also those that are kept out of `Full`, so that its frames stay the same in every release.
+    All,
 }
 
 /// What every packet is wrapped in.

@@ -115,7 +115,7 @@ macro_rules! words {
 }
 
 words!(Load: Steady Day Step Burst);
-words!(Attacks: None Light Full);
+words!(Attacks: None Light Full All);
 words!(Encap: None Vlan Qinq Mpls Pppoe Ipip Gre Erspan Vxlan Geneve Gtpu Mixed);
 
 macro_rules! keys {

@@ -46,6 +46,12 @@ pub fn look_up_type(
     exchange(flow, out, id, (name, wanted), answer)
 }
 
+pub fn ask_in_vain(flow: &mut Flow, out: &mut Calendar, name: &str) -> Time {
+    let query = message([flow.rng.u16(..), 0x0100, 1, 0, 0, 0], name, A);
+    flow.datagram(out, Side::Client, &query);
+    flow.now
+}
+
 fn exchange(
     flow: &mut Flow,
     out: &mut Calendar,

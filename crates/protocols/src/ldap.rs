@@ -1,0 +1,238 @@
+//! LDAP logins: binds and their results (RFC 4511, 4.2).
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ber::{self, INTEGER, OCTETS, SEQUENCE};
+use crate::credentials::{Credentials, Password, extend_user};
+use crate::ntlm::Ntlm;
+use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp, take};
+use crate::{PasswordKey, Probe, Service};
+
+/// From each segment that starts with a result, and with a bind, which may hold a ticket.
+const DEPTH_BYTES: [u32; 2] = [2048, Probe::DIALOGUE_BYTES];
+/// A client must await each bind's result, so one beyond this many takes the place of the oldest.
+const MAX_WAITING: usize = 64;
+
+const BIND_REQUEST: u8 = 0x60;
+const BIND_RESPONSE: u8 = 0x61;
+const ENUMERATED: u8 = 0x0a;
+const SIMPLE: u8 = 0x80;
+const SUCCESS: u64 = 0;
+const INVALID_CREDENTIALS: u64 = 49;
+/// The starts of the names of SASL's mechanisms that hold no password, unless they wrap NTLM.
+const WITHOUT_PASSWORD: [&[u8]; 2] = [b"GSS", b"EXT"];
+/// A tag, a length and such a start.
+const MECHANISM_BYTES: usize = 5;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ldap {
+    /// The server's, then the client's.
+    messages: [Message; 2],
+    /// By its id, each bind that awaits its result, with its credentials if it is a try.
+    waiting: VecDeque<(u64, Option<Credentials>)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Message {
+    field: Field,
+    /// What has come of the field's tag and length.
+    header: Vec<u8>,
+    /// What is left of the field's content, and of the message after that.
+    left: u64,
+    left_after: u64,
+    id: u64,
+    code: u64,
+    user: Vec<u8>,
+    password: Password,
+    mechanism: Vec<u8>,
+    ntlm: Ntlm,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Field {
+    #[default]
+    Envelope,
+    Id,
+    Operation,
+    Version,
+    Name,
+    Simple,
+    /// SASL, or Microsoft's own NTLM.
+    OtherAuthentication,
+    Code,
+    Rest,
+}
+
+impl Ldap {
+    pub const REGISTRATION: Registration = Registration {
+        name: "ldap",
+        events: LOGINS,
+        tcp: Some(Tcp { probe, ..Tcp::DEFAULT }),
+        udp: None,
+    };
+
+    /// Takes the tag and length of the next field, and goes into it or starts on its content.
+    fn begin(&mut self, from_client: bool, (tag, len): (u8, u64)) {
+        let message = &mut self.messages[usize::from(from_client)];
+        match (message.field, tag) {
+            (Field::Envelope, _) => (message.field, message.left_after) = (Field::Id, len),
+            // This is no message, so its length says nothing.
+            (Field::Id, _) if tag != INTEGER => *message = Message::default(),
+            (Field::Operation, BIND_REQUEST) if from_client => {
+                message.field = Field::Version;
+                self.waiting.drain(..usize::from(self.waiting.len() >= MAX_WAITING));
+                self.waiting.push_back((message.id, Some(Credentials::default())));
+            }
+            (Field::Operation, BIND_RESPONSE) if !from_client => message.field = Field::Code,
+            (Field::Operation, _) => message.start(Field::Rest, u64::MAX),
+            (Field::Simple, _) if tag != SIMPLE => message.start(Field::OtherAuthentication, len),
+            (field, _) => message.start(field, len),
+        }
+    }
+
+    fn content(&mut self, from_client: bool, piece: &[u8], key: PasswordKey) {
+        let message = &mut self.messages[usize::from(from_client)];
+        let extended =
+            |number: u64| piece.iter().fold(number, |all, &byte| all << 8 | u64::from(byte));
+        match message.field {
+            Field::Id => message.id = extended(message.id),
+            Field::Code => message.code = extended(message.code),
+            Field::Name => extend_user(&mut message.user, piece),
+            Field::Simple => message.password.extend(key, piece),
+            Field::OtherAuthentication => {
+                let room = MECHANISM_BYTES.saturating_sub(message.mechanism.len());
+                message.mechanism.extend(piece.iter().take(room));
+                message.ntlm.read(piece);
+                // A ticket can be longer than what is read.
+                if WITHOUT_PASSWORD.iter().any(|start| message.mechanism.ends_with(start)) {
+                    self.waiting.back_mut().into_iter().for_each(|bind| bind.1 = None);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes the end of a field's content.
+    fn finish(&mut self, from_client: bool, context: Context, emit: Emit) {
+        let message = &mut self.messages[usize::from(from_client)];
+        let mut note = |tried| _ = self.waiting.back_mut().map(|bind| bind.1 = tried);
+        match message.field {
+            Field::Id => return message.field = Field::Operation,
+            Field::Version => return message.field = Field::Name,
+            Field::Name => return message.field = Field::Simple,
+            // Without a password, anybody is let in as nobody.
+            Field::Simple if message.password.is_empty() => note(None),
+            Field::Simple => note(Some(Credentials {
+                user: message.user[..].into(),
+                password: message.password.digest(),
+            })),
+            Field::OtherAuthentication => {
+                if let Some(user) = message.ntlm.user() {
+                    note((!user.is_empty()).then(|| Credentials::of_user(user)));
+                }
+            }
+            Field::Code => {
+                let asked = self.waiting.iter().position(|bind| bind.0 == message.id);
+                let bind = asked.and_then(|at| self.waiting.remove(at));
+                let succeeded = message.code == SUCCESS;
+                match bind {
+                    _ if !succeeded && message.code != INVALID_CREDENTIALS => {}
+                    Some((_, Some(tried))) => emit(tried.judged(Service::Ldap, succeeded)),
+                    None if !succeeded || context.is_one_way => {
+                        emit(Credentials::unseen(Service::Ldap, succeeded))
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        let (left, field) = (
+            message.left_after,
+            if message.left_after > 0 { Field::Rest } else { Field::Envelope },
+        );
+        *message = Message { field, left, ..Message::default() };
+    }
+}
+
+impl Message {
+    fn start(&mut self, field: Field, len: u64) {
+        (self.field, self.left) = (field, len.min(self.left_after));
+        self.left_after -= self.left;
+    }
+}
+
+/// A message's envelope and id, the operation, and its first number and the tag after that.
+fn probe(Segment { mut bytes, from_client, .. }: Segment) -> Probe {
+    let (operation, first) =
+        if from_client { (BIND_REQUEST, INTEGER) } else { (BIND_RESPONSE, ENUMERATED) };
+    for (tag, lens) in [
+        (SEQUENCE, None),
+        (INTEGER, Some(1..=4)),
+        (operation, None),
+        (first, Some(1..=1)),
+        (OCTETS, None),
+    ] {
+        match bytes {
+            [other, ..] if *other != tag => return Probe::No,
+            [_, 0x80 | 0x89.., ..] => return Probe::No,
+            _ => {}
+        }
+        let Some((_, len)) = ber::header(&mut bytes) else { return Probe::More };
+        match lens {
+            Some(lens) if !lens.contains(&len) => return Probe::No,
+            Some(_) => _ = take(&mut bytes, &mut { len }),
+            None => {}
+        }
+    }
+    Probe::Yes(DEPTH_BYTES[usize::from(from_client)])
+}
+
+impl Protocol for Ldap {
+    fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
+        let side = usize::from(from_client);
+        while !bytes.is_empty() {
+            let message = &mut self.messages[side];
+            if message.left > 0 {
+                let piece = take(&mut bytes, &mut message.left);
+                self.content(from_client, piece, context.key);
+            } else {
+                let before = message.field;
+                message.header.extend(take(&mut bytes, &mut 1));
+                message.left_after = message.left_after.saturating_sub(1);
+                if before == Field::Envelope && message.header[0] != SEQUENCE {
+                    message.header.clear();
+                }
+                let Some(header) = ber::header(&mut &message.header[..]) else { continue };
+                message.header.clear();
+                self.begin(from_client, header);
+                let has_entered = matches!(before, Field::Envelope | Field::Operation);
+                if has_entered && self.messages[side].field != Field::Rest {
+                    continue;
+                }
+            }
+            if self.messages[side].left == 0 {
+                self.finish(from_client, context, emit);
+            }
+        }
+    }
+
+    fn gap(&mut self, from_client: bool, _len: u32) {
+        self.messages[usize::from(from_client)] = Message::default();
+    }
+
+    fn has_try(&self) -> bool {
+        self.waiting.iter().any(|bind| bind.1.is_some())
+    }
+
+    fn heap_bytes(&self) -> usize {
+        let of_message = |Message { header, user, mechanism, ntlm, .. }: &Message| {
+            header.len() + user.len() + mechanism.len() + ntlm.heap_bytes()
+        };
+        let of_bind = |bind: &(u64, Option<Credentials>)| {
+            size_of_val(bind) + bind.1.as_ref().map_or(0, |tried| tried.user.len())
+        };
+        self.messages.iter().map(of_message).chain(self.waiting.iter().map(of_bind)).sum()
+    }
+}

@@ -1,0 +1,93 @@
+//! VNC logins: the password of RFB's own authentication (RFC 6143, 7.1 and 7.2.2).
+
+use serde::{Deserialize, Serialize};
+
+use crate::credentials::Credentials;
+use crate::lines::contains;
+use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp};
+use crate::{Probe, Service};
+
+const VERSION: &[u8] = b"RFB 00#.###\n";
+/// The response is as long.
+const CHALLENGE_BYTES: usize = 16;
+/// Enough for the longest list of security types, and the result.
+const DEPTH_BYTES: u32 = 320;
+const NO_PASSWORD: u8 = 1;
+const PASSWORD: u8 = 2;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Vnc {
+    /// All that the server has said.
+    heard: Vec<u8>,
+    sent_bytes: u32,
+    /// The client's byte after its version. From RFB 3.7 on, that is its security type.
+    choice: Option<u8>,
+    is_done: bool,
+}
+
+impl Vnc {
+    pub const REGISTRATION: Registration = Registration {
+        name: "vnc",
+        events: LOGINS,
+        tcp: Some(Tcp { probe, may_have: |at, byte| byte == VERSION[at], ..Tcp::DEFAULT }),
+        udp: None,
+    };
+
+    /// Whether the client was let in, once the server has said so.
+    fn verdict(&self) -> Option<bool> {
+        let from_challenge = match self.heard.get(VERSION.len()..)? {
+            // It has locked this client out.
+            [0, 0, 0, 0, reason @ ..] => return contains(reason, "failures").then_some(false),
+            // In RFB 3.3 the server chooses.
+            [0, 0, 0, PASSWORD, rest @ ..] => rest,
+            [count, rest @ ..] => {
+                let (types, rest) = rest.split_at_checked((*count).into())?;
+                let may_be_skipped = types.contains(&NO_PASSWORD);
+                let is_chosen = self.choice.map_or(!may_be_skipped, |choice| choice == PASSWORD);
+                (is_chosen && types.contains(&PASSWORD)).then_some(rest)?
+            }
+            [] => return None,
+        };
+        match from_challenge.get(CHALLENGE_BYTES..)? {
+            [0, 0, 0, result @ 0..=2, ..] => Some(*result == 0),
+            _ => None,
+        }
+    }
+}
+
+fn probe(Segment { bytes, is_start, .. }: Segment) -> Probe {
+    if is_start { Probe::pattern(bytes, &[VERSION]).up_to(DEPTH_BYTES) } else { Probe::No }
+}
+
+impl Protocol for Vnc {
+    fn data(&mut self, from_client: bool, bytes: &[u8], _: Context, emit: Emit) {
+        if from_client {
+            let at = VERSION.len().checked_sub(self.sent_bytes as usize);
+            self.choice = self.choice.or(at.and_then(|at| bytes.get(at).copied()));
+            self.sent_bytes = self.sent_bytes.saturating_add(bytes.len() as u32);
+            return;
+        }
+        let room = (DEPTH_BYTES as usize).saturating_sub(self.heard.len());
+        self.heard.extend(bytes.iter().take(room));
+        if let Some(succeeded) = self.verdict() {
+            let is_unasked = (self.sent_bytes as usize) < VERSION.len();
+            emit(Credentials::of_user([]).judged(Service::Vnc, succeeded).unasked_if(is_unasked));
+            self.is_done = true;
+        }
+    }
+
+    fn gap(&mut self, from_client: bool, len: u32) {
+        match from_client {
+            true => self.sent_bytes = self.sent_bytes.saturating_add(len),
+            false => self.is_done = true,
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.heard.len()
+    }
+}

@@ -1,0 +1,33 @@
+# Signalling, management, DNS floods and more encrypted logins
+
+## The problem
+Fifteen captures of everyday attacks raised nothing. Each stands for a kind, so each got one idea, and the aim was to add as few
+rules as possible. The first version of each idea named its capture, and left the 139 earlier verdicts right.
+
+| Kind | The idea | Options that were not taken |
+|---|---|---|
+| SCTP scans | SCTP has ports, and INIT or COOKIE ECHO is a try. INIT, INIT ACK and ABORT make no contact. The TCP scan rules count it. | Mapping chunks to TCP's flags would have raised `attempt_failed`, which is promised for TCP alone. |
+| ICMP's time and mask | They are pings. | |
+| LDAP, VNC | Ordinary logins, known by content, so searches and screens are not shipped. | Reading port 389 whole would ship every search result. |
+| FTP's refusal at USER; SIP without credentials | One event, `user_refused`, and one score for each pair. Each real name excuses four, once. | Failed logins: no password was judged, and every honest phone is challenged first. |
+| SNMP | A score for each pair counts communities that no response repeats, and version 3's reports. | Failed logins: a poller with one stale password for 30 routers would be named, since version 3 hides passwords. And a wrong community gets no verdict at all. |
+| Floods that end in SERVFAIL or silence, or are shared | Count queries, not answers. A pair is in debt while it asks for random names, little else, and gets few good answers. Only then do its names count for the domain. | An event for SERVFAIL covers one of the three. Counting every client's random names would name a provider's search suffix, under which each browser tries three. |
+| A short tunnel session | A long name scores by its length. | A lower threshold costs false alerts everywhere. |
+| Many tries in one TLS session | `short_session` says how many tries got the same refusal, by requests of changing length or after a delay. | An event at each try: a mail's recipients also change in length and get equal replies, and only the session's end tells them apart. |
+| Slow guessing under encryption | A 12-hour score of sessions whose size changed, with at least five sizes. RDP always counts. | |
+| One SSH key for many users | `key_refused` counts in `encrypted_guessing`. The user does not show, so only the rate can tell. | |
+| PostgreSQL's direct TLS | Lengths are followed on its usual ports. | Its ALPN lies deep in the hello, and each direction is recognised alone, so every TLS flow would have had its first lengths shipped. |
+
+## Real clients and servers
+On loopback: OpenLDAP, Net-SNMP, TigerVNC, vsftpd, Kamailio, Dovecot, PostgreSQL with `sslnegotiation=direct`, and MySQL's own server over
+TLS 1.3, against their own clients, hydra, svwar and Python's imaplib. Sixteen of those conversations are in `recorded.txt`, and so seed the fuzzer.
+
+- hydra's runs against LDAP, SNMP and FTP, svwar, and 12 guesses in one IMAPS session were named. A walk of an agent, and 30 polls in one IMAPS session, were not.
+- TigerVNC locks a client out after five failures, so its lock-out counts as a refusal. hydra then slows down, and its 10 refusals in 15 s were too few.
+- MySQL's login in the same turn as Finished was already read rightly, by the earlier work on pipelined tries.
+- The machine's kernel has no SCTP, so only nmap's side of that was real.
+
+## Mistakes
+- A definition could not share its name with any event's field. So the new field `tries` stopped the released built-in rules from compiling, and
+  any new field could have done that to a user's. Definitions now hide the fields that came later.
+- LDAP first read 2 KiB of a client. A Kerberos ticket outran that, the reader forgot the bind, and its refusal counted as a guess. It now reads 16 KiB.
