@@ -50,13 +50,21 @@ pub struct Searches<K> {
     /// The tuples whose tags are at home from the start, and the others, mostly new, from the end.
     sorted: Vec<u32>,
     likely: usize,
+    /// Of the others.
+    hashes: Vec<u64>,
     /// The flows that it has added, each with its hash.
     blank: Vec<(Place, u64)>,
 }
 
 impl<K> Default for Searches<K> {
     fn default() -> Self {
-        Self { homes: Vec::new(), sorted: Vec::new(), likely: 0, blank: Vec::new() }
+        Self {
+            homes: Vec::new(),
+            sorted: Vec::new(),
+            likely: 0,
+            hashes: Vec::new(),
+            blank: Vec::new(),
+        }
     }
 }
 
@@ -113,8 +121,11 @@ impl<K: Key> Searches<K> {
         flows: &mut [*mut Flow],
     ) -> Result<(), u64> {
         self.blank.clear();
-        let mut search = |key: K| {
-            let hash = key.hash(seed);
+        let (likely, others) = self.sorted.split_at(self.likely);
+        self.hashes.clear();
+        self.hashes.extend(others.iter().map(|&index| tuples[index as usize].0.hash(seed)));
+        self.hashes.iter().for_each(|&hash| family.prefetch_record(hash));
+        let mut search = |key: K, hash| {
             let place = family.find(hash, |held| held.key == key).or_else(|| {
                 let place = family.try_add(hash, Record { flow: Flow::default(), key })?;
                 self.blank.push((place, hash));
@@ -122,18 +133,17 @@ impl<K: Key> Searches<K> {
             });
             place.map(|place| family.pointer(place).cast()).ok_or(hash)
         };
-        let (likely, others) = self.sorted.split_at(self.likely);
-        for &index in others {
-            let (key, series) = tuples[index as usize];
-            flows[series as usize] = search(key)?;
-        }
         for &index in likely {
             let (key, series) = tuples[index as usize];
             let flow = &mut flows[series as usize];
             // SAFETY: adding a record moves no other.
             if unsafe { (*flow.cast::<Record<K>>()).key } != key {
-                *flow = search(key)?;
+                *flow = search(key, key.hash(seed))?;
             }
+        }
+        for (&index, &hash) in others.iter().zip(&self.hashes) {
+            let (key, series) = tuples[index as usize];
+            flows[series as usize] = search(key, hash)?;
         }
         Ok(())
     }

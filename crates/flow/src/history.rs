@@ -51,7 +51,7 @@ impl History {
     #[inline(always)]
     pub fn prefetch_group(&self, ends: &Endpoints) -> u64 {
         let hash = self.memories.hash(self.memories.service(ends));
-        self.memories.table.prefetch_group(hash);
+        self.memories.table.prefetch_groups(hash);
         hash
     }
 

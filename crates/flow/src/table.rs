@@ -85,20 +85,25 @@ impl<R: Copy + Default> Table<R> {
         self.parts.first().into_iter().for_each(prefetch_whole);
     }
 
+    /// Starts loading a hash's group and the next, which takes what that has no room for.
     #[inline(always)]
-    pub fn prefetch_group(&self, hash: u64) {
+    pub fn prefetch_groups(&self, hash: u64) {
         if let Some(part) = self.parts.get(self.part_of(hash)) {
-            prefetch(part.groups.as_ptr().wrapping_add(part.home(hash)));
+            let home = part.groups.as_ptr().wrapping_add(part.home(hash));
+            [home, home.wrapping_add(1)].into_iter().for_each(prefetch);
         }
     }
 
-    /// Starts loading the record that most likely has this hash, or else the slot that one would get.
+    /// Starts loading the record in those that most likely has this hash, or else the slot that one would get.
     #[inline(always)]
     pub fn prefetch_record(&self, hash: u64) {
         let Some(part) = self.parts.get(self.part_of(hash)) else { return };
-        let (at, tag) = (part.home(hash), tag(hash));
-        let (same, free) = (part.groups[at].having(tag), part.groups[at].having(NO_TAG));
-        let lane = select_unpredictable(same != 0, same, free | 1 << SLOTS).trailing_zeros();
+        let at = part.home(hash);
+        let groups = [at, part.after(at)].map(|at| &part.groups[at]);
+        let having =
+            |tag| u64::from(groups[0].having(tag)) | u64::from(groups[1].having(tag)) << SLOTS;
+        let (same, free) = (having(tag(hash)), having(NO_TAG));
+        let lane = select_unpredictable(same != 0, same, free).trailing_zeros();
         prefetch(part.records.as_ptr().wrapping_add(at * SLOTS + lane as usize));
     }
 
