@@ -313,7 +313,7 @@ impl Unpacked {
         let mut odd = std::mem::take(&mut self.odd);
         for (at, record) in odd.drain(..) {
             let body = self.body_of(&record);
-            self.burst.arrivals[at] = self.burst.arrival_for(&record.packet, body);
+            self.burst.arrivals[at] = self.burst.arrival_for(&record.packet, body, 0);
             self.burst
                 .fragments
                 .extend(record.packet.fragment.map(|fragment| (at as u32, fragment)));

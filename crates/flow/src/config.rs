@@ -46,7 +46,10 @@ impl Config {
     #[inline(always)]
     pub fn is_telling(&self, packet: &Packet) -> bool {
         let (ports, is_syn) = ([packet.src_port, packet.dst_port], packet.flags & tcp::SYN != 0);
-        (packet.proto != proto::TCP) | is_telling(&self.readers, ports, is_syn, packet.payload)
+        match packet.proto {
+            proto::TCP => is_telling(&self.readers, ports, is_syn, packet.payload),
+            _ => self.readers.may_read(packet),
+        }
     }
 
     #[inline]

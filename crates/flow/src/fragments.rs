@@ -33,7 +33,7 @@ pub fn reassemble(
             counts.bad_datagrams += 1;
             continue;
         };
-        burst.arrivals[at as usize] = burst.arrival_for(&whole, Some(datagrams.len() as u32));
+        burst.arrivals[at as usize] = burst.arrival_for(&whole, Some(datagrams.len() as u32), 0);
         burst.arrivals[at as usize].marks |= REASSEMBLED;
         datagrams.push(datagram);
     }

@@ -170,6 +170,21 @@ impl Series {
 }
 
 impl Packet<'_> {
+    /// With its sender as client.
+    #[inline(always)]
+    fn ends(&self) -> Endpoints {
+        let &Packet {
+            src: client,
+            dst: server,
+            src_port: client_port,
+            dst_port: server_port,
+            proto,
+            zone,
+            ..
+        } = self;
+        Endpoints { client, server, client_port, server_port, proto, zone }
+    }
+
     /// Its ends with the low side as client, and whether the high side has sent it.
     #[inline(always)]
     pub fn ordered_ends(&self) -> (Endpoints, bool) {
@@ -188,43 +203,53 @@ impl Burst {
     /// Takes the tuple of the series with this index, whose client is the low side.
     #[inline(always)]
     pub fn series_for(&mut self, index: usize, ends: &Endpoints) -> Series {
-        if Narrow::fits(ends) {
-            let tuple = Narrow::of(ends);
-            self.narrow.push((tuple, index as u32));
-            Series::new(self.narrow.len() - 1, false, tuple.ports, tuple.proto)
-        } else {
-            let tuple = Wide::of(ends);
-            self.wide.push((tuple, index as u32));
-            Series::new(self.wide.len() - 1, true, tuple.ports, tuple.proto)
+        match Narrow::fits(ends) {
+            true => self.narrow_series(index, Narrow::of(ends)),
+            false => self.wide_series(index, Wide::of(ends)),
         }
     }
 
-    /// Gives an arrival a series of its own.
     #[inline(always)]
-    pub fn alone(&mut self, arrival: Arrival, ends: &Endpoints) -> Arrival {
-        let index = self.series.len();
-        let mut series = self.series_for(index, ends);
+    fn narrow_series(&mut self, index: usize, tuple: Narrow) -> Series {
+        self.narrow.push((tuple, index as u32));
+        Series::new(self.narrow.len() - 1, false, tuple.ports, tuple.proto)
+    }
+
+    #[inline(always)]
+    fn wide_series(&mut self, index: usize, tuple: Wide) -> Series {
+        self.wide.push((tuple, index as u32));
+        Series::new(self.wide.len() - 1, true, tuple.ports, tuple.proto)
+    }
+
+    /// Adds a series that has only this arrival.
+    #[inline(always)]
+    fn alone(&mut self, mut series: Series, arrival: Arrival) -> Arrival {
         series.add(&arrival);
         self.series.push(series);
-        Arrival { series: index as u32, ..arrival }
+        Arrival { series: self.series.len() as u32 - 1, ..arrival }
     }
 
-    /// Gives a packet a series of its own, and returns its arrival.
+    /// Gives a packet a series of its own, and returns its arrival, which lacks the marks in `without`.
     #[inline(always)]
-    pub fn arrival_for(&mut self, packet: &Packet, body: Option<u32>) -> Arrival {
-        let (ends, is_from_high) = packet.ordered_ends();
-        self.alone(Arrival::of(packet, 0, is_from_high, body), &ends)
+    pub fn arrival_for(&mut self, packet: &Packet, body: Option<u32>, without: u16) -> Arrival {
+        let (sent, index) = (packet.ends(), self.series.len());
+        let (series, is_from_high) = if Narrow::fits(&sent) {
+            let (tuple, is_turned) = Narrow::of(&sent).ordered();
+            (self.narrow_series(index, tuple), is_turned)
+        } else {
+            let (ends, is_turned) = packet.ordered_ends();
+            (self.wide_series(index, Wide::of(&ends)), is_turned)
+        };
+        let arrival = Arrival::of(packet, 0, is_from_high, body);
+        self.alone(series, Arrival { marks: arrival.marks & !without, ..arrival })
     }
 
-    /// The packet lacks the marks in `without`.
     #[inline(always)]
     pub fn push(&mut self, packet: &Packet, body: Option<u32>, without: u16) {
         if let Some(fragment) = packet.fragment {
             self.fragments.push((self.arrivals.len() as u32, fragment));
         }
-        let (ends, is_from_high) = packet.ordered_ends();
-        let arrival = Arrival::of(packet, 0, is_from_high, body);
-        let arrival = self.alone(Arrival { marks: arrival.marks & !without, ..arrival }, &ends);
+        let arrival = self.arrival_for(packet, body, without);
         self.arrivals.push(arrival);
     }
 
@@ -234,7 +259,8 @@ impl Burst {
         let moved = |at| at - arrivals.start as u32 + self.arrivals.len() as u32;
         self.fragments.extend(own.map(|&(at, fragment)| (moved(at), fragment)));
         for arrival in &other.arrivals[arrivals] {
-            let arrival = self.alone(*arrival, &other.ends(arrival.series));
+            let series = self.series_for(self.series.len(), &other.ends(arrival.series));
+            let arrival = self.alone(series, *arrival);
             self.arrivals.push(arrival);
         }
     }

@@ -1,5 +1,7 @@
 //! A flow's ends in few bytes, and in the same order for both directions: by address, then port.
 
+use std::hint::select_unpredictable;
+
 use crate::{Addr, Endpoints};
 
 pub trait Tuple: Copy + Eq + Default {
@@ -32,6 +34,20 @@ impl Narrow {
     #[inline(always)]
     pub fn fits(ends: &Endpoints) -> bool {
         ends.client.is_v4() & ends.server.is_v4() & (ends.zone == 0)
+    }
+
+    /// Puts the ends in order, and says whether that has turned them.
+    #[inline(always)]
+    pub(crate) fn ordered(self) -> (Self, bool) {
+        let Self { addresses, ports, proto } = self;
+        let (other_addresses, other_ports) = (addresses.rotate_left(32), ports.rotate_left(16));
+        let is_turned = (other_addresses << 32 | u64::from(other_ports as u16))
+            < (addresses << 32 | u64::from(ports as u16));
+        let addresses = select_unpredictable(is_turned, other_addresses, addresses);
+        (
+            Self { addresses, ports: select_unpredictable(is_turned, other_ports, ports), proto },
+            is_turned,
+        )
     }
 }
 

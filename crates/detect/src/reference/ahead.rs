@@ -3,76 +3,108 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use seine_model::{Arrival, Body, Burst, Packet, TcpHeader, Time, mark};
+use seine_capture::{Frame, Headers, Source};
+use seine_model::{
+    Arrival, BURST, Body, Burst, Packet, Places, Stamp, TcpHeader, Time, mark, proto, tcp,
+};
 
 use crate::Detector;
 
+/// In the number of a body: it is among the others.
+const OTHER: u32 = 1 << 31;
+
 pub(super) struct Ahead {
-    /// Every detector that may meet a packet.
-    detectors: Vec<Arc<Detector>>,
+    rank: u16,
+    /// The one that meets every packet, unless the rules change.
+    detector: Option<Arc<Detector>>,
     burst: Burst,
     taken: usize,
-    /// One for each packet.
-    bodies: Vec<Kept>,
+    /// The first `used` are. Few bodies are ever asked for, so those of plain frames stay in their columns.
+    decoded: Vec<Decoded>,
+    used: usize,
+    /// Each with the places of its raw TCP header, if it has one, and its payload.
+    others: Vec<(Body<'static>, [Range<usize>; 2])>,
     copies: Vec<u8>,
 }
 
-struct Kept {
-    seq: u32,
-    len: u32,
-    ttl: u8,
-    /// Unless it is raw.
-    tcp_header: TcpHeader<'static>,
-    /// Where the raw TCP header is, and then the payload. Of a header alone, they may be nowhere.
-    bytes: Range<usize>,
-    header_len: u8,
-    /// Whether they are among the copies, or still in the reader's buffer.
+struct Decoded {
+    headers: Box<Headers>,
+    /// Where each frame is: among the copies, or still in the reader's buffer.
+    bytes: [Range<usize>; BURST],
     is_copied: bool,
 }
 
 impl Ahead {
-    pub fn new(detectors: impl Iterator<Item = Arc<Detector>>) -> Self {
-        let (burst, taken, bodies, copies) = Default::default();
-        Self { detectors: detectors.collect(), burst, taken, bodies, copies }
+    pub fn new(rank: u16, schedule: &[(Time, Arc<Detector>)]) -> Self {
+        let detector = (schedule.len() == 1).then(|| schedule[0].1.clone());
+        let (burst, taken, decoded, used, others, copies) = Default::default();
+        Self { rank, detector, burst, taken, decoded, used, others, copies }
     }
 
     pub fn clear(&mut self) {
         self.burst.clear();
-        self.bodies.clear();
+        self.others.clear();
         self.copies.clear();
-        self.taken = 0;
+        (self.taken, self.used) = (0, 0);
     }
 
-    /// Bytes at the addresses of `buffer` stay there until their packet has been applied.
-    #[inline(always)]
-    pub fn push(&mut self, packet: &Packet, buffer: &Range<usize>) {
-        let [mut is_read, mut is_telling] = [packet.fragment.is_some(); 2];
-        for detector in &self.detectors {
-            is_read |= detector.config.readers().may_read(packet);
-            is_telling |= detector.config.is_telling(packet);
+    /// Has `source` accept a burst. Bytes at the addresses of `buffer` stay there until their
+    /// packet has been applied.
+    pub fn accept(&mut self, source: &mut Source, frames: &[Frame], buffer: &Range<usize>) {
+        if self.used == self.decoded.len() {
+            let bytes = [const { 0..0 }; BURST];
+            self.decoded.push(Decoded { headers: Headers::new(), bytes, is_copied: false });
         }
+        let Decoded { headers, bytes, is_copied } = &mut self.decoded[self.used];
+        source.accept_burst(frames, headers);
+        *is_copied = false;
+        for (frame, bytes) in frames.iter().zip(&mut *bytes) {
+            let start = frame.data.as_ptr().addr().wrapping_sub(buffer.start);
+            *bytes = start..start.wrapping_add(frame.data.len());
+            *is_copied |= start >= buffer.len();
+        }
+        if *is_copied {
+            frames
+                .iter()
+                .zip(bytes)
+                .for_each(|(frame, bytes)| *bytes = copy(frame.data, &mut self.copies));
+        }
+        let mut next = 0;
+        for other in Places::all(frames.len()) - headers.plain {
+            self.push_plain(frames, next..other);
+            let stamp = Stamp { source: self.rank, ..self.decoded[self.used].headers.stamp(other) };
+            source.decode(&frames[other], stamp).inspect(|packet| self.push_other(packet));
+            next = other + 1;
+        }
+        self.push_plain(frames, next..frames.len());
+        self.used += 1;
+    }
+
+    #[inline(never)]
+    fn push_plain(&mut self, frames: &[Frame], places: Range<usize>) {
+        let (headers, first) = (&*self.decoded[self.used].headers, self.used * BURST);
+        let config = self.detector.as_ref().map(|detector| &detector.config);
+        for (frame, place) in frames[places.clone()].iter().zip(places.start..BURST) {
+            let mut packet = headers.packet(place, frame);
+            packet.stamp.source = self.rank;
+            let is_bare =
+                (packet.proto == proto::TCP) & (packet.len == 0) & (packet.flags & tcp::SYN == 0);
+            let is_dull = config.is_some_and(|config| !config.is_telling(&packet));
+            let body = (!is_bare).then_some((first + place) as u32);
+            self.burst.push(&packet, body, u16::from(is_dull) * mark::TELLING);
+        }
+    }
+
+    #[inline(never)]
+    fn push_other(&mut self, packet: &Packet) {
+        self.burst.push(packet, Some(OTHER | self.others.len() as u32), 0);
+        let &Packet { seq, len, ttl, .. } = packet;
         let (raw, tcp_header) = match packet.tcp_header {
             TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
             _ => (&[][..], packet.decoded_tcp_header()),
         };
-        let &Packet { seq, len, ttl, payload, .. } = packet;
-        let (first, bytes) =
-            (payload.as_ptr().addr().wrapping_sub(raw.len()), raw.len() + payload.len());
-        let is_whole = raw.is_empty() | (raw.as_ptr().addr() == first);
-        let is_copied =
-            !(is_whole & buffer.contains(&first) & (first.wrapping_add(bytes) <= buffer.end));
-        let mut start = first.wrapping_sub(buffer.start);
-        if is_copied {
-            start = self.copies.len();
-            if is_read {
-                self.copies.extend_from_slice(raw);
-                self.copies.extend_from_slice(payload);
-            }
-        }
-        let body = is_read.then_some(self.bodies.len() as u32);
-        self.burst.push(packet, body, u16::from(!is_telling) * mark::TELLING);
-        let (bytes, header_len) = (start..start + bytes, raw.len() as u8);
-        self.bodies.push(Kept { seq, len, ttl, tcp_header, bytes, header_len, is_copied });
+        let places = [raw, packet.payload].map(|bytes| copy(bytes, &mut self.copies));
+        self.others.push((Body { seq, len, ttl, tcp_header, payload: &[] }, places));
     }
 
     pub fn next_time(&self) -> Option<Time> {
@@ -90,11 +122,22 @@ impl Ahead {
     }
 
     pub fn body<'a>(&'a self, arrival: &Arrival, buffer: &'a [u8]) -> Body<'a> {
-        let Kept { seq, len, ttl, tcp_header, ref bytes, header_len, is_copied } =
-            self.bodies[arrival.detail as usize];
-        let held = if is_copied { &self.copies } else { buffer };
-        let (raw, payload) = held[bytes.clone()].split_at(header_len.into());
-        let tcp_header = if raw.is_empty() { tcp_header } else { TcpHeader::Raw(raw) };
-        Body { seq, len, ttl, tcp_header, payload }
+        if arrival.detail & OTHER != 0 {
+            let (body, places) = &self.others[(arrival.detail & !OTHER) as usize];
+            let [raw, payload] = places.clone().map(|place| &self.copies[place]);
+            let tcp_header = if raw.is_empty() { body.tcp_header } else { TcpHeader::Raw(raw) };
+            return Body { tcp_header, payload, ..*body };
+        }
+        let (decoded, place) = (arrival.detail as usize / BURST, arrival.detail as usize % BURST);
+        let Decoded { headers, bytes, is_copied } = &self.decoded[decoded];
+        let data = &(if *is_copied { &self.copies } else { buffer })[bytes[place].clone()];
+        Body::of(
+            &headers.packet(place, &Frame { data, time: 0, link: 0, wire_len: 0, next_time: None }),
+        )
     }
+}
+
+fn copy(bytes: &[u8], copies: &mut Vec<u8>) -> Range<usize> {
+    copies.extend_from_slice(bytes);
+    copies.len() - bytes.len()..copies.len()
 }

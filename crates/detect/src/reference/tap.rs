@@ -1,15 +1,15 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use seine_capture::{Frame, Frames, Headers, Offered, Refusal, Source, offer_bursts};
-use seine_model::{Arrival, Bodies, Body, Burst, Packet, SECOND, Stamp, Time};
+use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer_bursts};
+use seine_model::{Arrival, Bodies, Body, Burst, SECOND, Time};
 
 use super::ahead::Ahead;
 use super::{Options, Progress, SourceSummary};
 use crate::{Grouper, RefusedRange};
 
 /// How many frames are decoded before the first is applied.
-const LOOK_AHEAD: usize = 512;
+const LOOK_AHEAD: usize = 256;
 
 /// How far an idle live source's time stays behind the clock. The kernel stamps a frame some
 /// time before it hands it over, and such a frame must not be late.
@@ -29,7 +29,6 @@ pub(super) struct Tap {
     /// From the receipt: the ranges not yet passed, latest first.
     listed: Vec<RefusedRange>,
     grouper: Grouper,
-    headers: Box<Headers>,
     ahead: Ahead,
     summary: SourceSummary,
 }
@@ -59,8 +58,7 @@ impl Tap {
             promised: receipt.promised_ns,
             listed,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
-            headers: Headers::new(),
-            ahead: Ahead::new(options.schedule.iter().map(|(_, detector)| detector.clone())),
+            ahead: Ahead::new(rank, &options.schedule),
             summary: SourceSummary { name, ..SourceSummary::default() },
         }
     }
@@ -156,16 +154,7 @@ impl Tap {
                 }
             }
         }
-        let Self { source, headers, ahead, rank, .. } = self;
-        source.accept_burst(&frames[..accepted], headers);
-        for (place, frame) in frames[..accepted].iter().enumerate() {
-            let stamp = Stamp { source: *rank, ..headers.stamp(place) };
-            if headers.plain.has(place) {
-                ahead.push(&Packet { stamp, ..headers.packet(place, frame) }, buffer);
-            } else if let Some(packet) = source.decode(frame, headers.stamp(place)) {
-                ahead.push(&Packet { stamp, ..packet }, buffer);
-            }
-        }
+        self.ahead.accept(&mut self.source, &frames[..accepted], buffer);
     }
 
     #[inline]
