@@ -15,6 +15,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 ## Capture
 - [Reading a live interface](live-capture.md)
 - [Capturing without a packet socket](capture-hook.md)
+- [A lane for each processor, and what a captured frame costs](capture-lanes.md)
 - [One busy interface, and what a live frame costs](one-busy-interface.md)
 - [Reading captures: copy or map](reading-captures.md)
 - [Skimming a file out of order](skimming.md)

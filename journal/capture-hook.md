@@ -1,3 +1,5 @@
+Its one ring for all cores is replaced: see `capture-lanes.md`.
+
 # Capturing without a packet socket
 
 ## The problem
