@@ -102,7 +102,7 @@ def crowd_losses(r: Rig) -> None:
     for tap in ("east", "ret", "out"):
         with r.fault(f"overflow {tap}", loses="east ret out", rest=2):
             r.signal("STOP", tap)
-            r.wires.flood(tap, 6000)
+            r.wires.flood(tap, 6000, 400)
             sleep(1.5)
             r.signal("CONT", tap)
         r.must_have_lost(tap, "kernel_drops")

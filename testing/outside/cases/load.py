@@ -46,7 +46,7 @@ def ring(r: Rig) -> None:
     with r.fault("rings overflow", loses="west ret"):
         for _ in range(12):
             r.signal("STOP", "west", "ret")
-            r.wires.flood("west", 1200, 1000)
+            r.wires.flood("west", 2000, 1000)
             sleep(0.7)
             r.signal("CONT", "west", "ret")
             sleep(1.3)
@@ -85,7 +85,7 @@ def scan_beside_drops(r: Rig) -> None:
         big = next(c for c in r.wires.scanners if c not in before and r.wires.scanners[c][0] == "west")
         for _ in range(15):
             r.signal("STOP", "west")
-            r.wires.flood("west", 9000)
+            r.wires.flood("west", 9000, 128)
             sleep(0.3)
             r.signal("CONT", "west")
             sleep(0.7)

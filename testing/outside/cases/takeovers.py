@@ -146,7 +146,7 @@ def standby_drops(r: Rig) -> None:
         sleep(5)
         with r.fault(f"kill the writer of a paused standby on {wire}", loses="east", rest=4):
             r.signal("STOP", f"s{i}")
-            r.wires.flood("east", 10000)
+            r.wires.flood("east", 10000, 200)
             sleep(0.8)
             r.signal("KILL", writer)
             sleep(i % 2 * 0.7)
