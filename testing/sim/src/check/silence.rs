@@ -367,11 +367,20 @@ fn no_loss_accuses(
                 && others.any(|wire| wire.has_loss_in(&(wait.start - delay..wait.start - delay)))
         })
     };
+    // No real answer has its try's own nanosecond. One that has comes first where ingress moves
+    // the try by a few, to part two chunks.
+    let is_moved_past_its_answer = |alert: &Alert| {
+        let tried_at = wait_of(alert).start;
+        let has = |source: &&Source| {
+            source.files[0].iter().any(|it| (tried_at - 10..tried_at).contains(&it.due()))
+        };
+        scenario.sources.iter().filter(has).count() > 1
+    };
     let is_false = |alert: &&Alert| match alert.rule.as_str() {
         _ if !(from..files_until).contains(&alert.time) => false,
         // A SYN that goes round in a loop is no client's try.
         _ if wires.iter().any(|wire| wire.repeats.contains(&wait_of(alert).start)) => false,
-        _ if is_from_the_future(alert) => false,
+        _ if is_from_the_future(alert) || is_moved_past_its_answer(alert) => false,
         "unconfirmed" if alert.time >= until => false,
         // A SYN that its client never follows up is a miss, whether or not it was answered.
         "failed" => !is_true(&["failed", "missed", "refused"], alert),
