@@ -1,13 +1,15 @@
 /* Preloaded into one process, this makes it see a machine whose clock is wrong. It shifts the time
- * of day and the stamps of captured frames. The kernel writes those, so the process gets a copy of
- * each ring, which a thread fills. $SKEW_FILE holds a `struct shared`. */
+ * of day and the stamps of captured frames. The kernel writes those, so an eBPF program is changed
+ * as it is loaded, and a packet socket's ring is copied by a thread. $SKEW_FILE holds a `struct shared`. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/bpf.h>
 #include <linux/if_packet.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdatomic.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -19,8 +21,9 @@
 
 enum { SECOND = 1000000000, REST_US = 300, MOST_RINGS = 256 };
 
-/* The harness may change the offset at any time. The count proves to it that stamps were shifted. */
-static struct shared { _Atomic int64_t offset_ns, shifted_stamps; } *shared;
+/* The harness may change the offset at any time. The eBPF program has a copy in the kernel. */
+static struct shared { _Atomic int64_t offset_ns, has_shifted; } *shared, *kernel;
+static int kernel_map;
 static struct ring { char *real, *copy; size_t bytes, block_bytes; } rings[MOST_RINGS];
 static atomic_int ring_count;
 static _Thread_local size_t requested_block_bytes;
@@ -40,6 +43,10 @@ __attribute__((constructor)) static void start(void) {
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     if (!real_clock_gettime) return syscall(SYS_clock_gettime, clock, time);
+    if (kernel) {
+        kernel->offset_ns = shared->offset_ns;
+        shared->has_shifted |= kernel->has_shifted;
+    }
     int result = real_clock_gettime(clock, time);
     if (result == 0 && clock == CLOCK_REALTIME) {
         int64_t ns = time->tv_sec * SECOND + time->tv_nsec + shared->offset_ns;
@@ -48,23 +55,58 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-/* The eBPF program describes each frame in a slot, as crates/capture/src/live/hook/ring.rs has it.
- * It starts BEFORE_WRAP slots before the end. A written `mark` is never 0, nor that of the lap before. */
-enum { BEFORE_WRAP = 256 };
-struct slot { int64_t time; uint32_t wire_len; _Atomic uint32_t mark; };
+/* Appends code that adds the offset to a register. It overwrites register 1. */
+static struct bpf_insn *add_offset(struct bpf_insn *end, int to) {
+    *end++ = (struct bpf_insn){BPF_LD | BPF_DW | BPF_IMM, 1, BPF_PSEUDO_MAP_VALUE, 0, kernel_map};
+    *end++ = (struct bpf_insn){0};
+    *end++ = (struct bpf_insn){BPF_ST | BPF_DW | BPF_MEM, 1, 0, offsetof(struct shared, has_shifted), 1};
+    *end++ = (struct bpf_insn){BPF_LDX | BPF_DW | BPF_MEM, 1, 1, offsetof(struct shared, offset_ns), 0};
+    *end++ = (struct bpf_insn){BPF_ALU64 | BPF_ADD | BPF_X, to, 1, 0, 0};
+    return end;
+}
 
-_Noreturn static void *copy_slots(void *argument) {
-    struct ring *ring = argument;
-    size_t count = ring->bytes / sizeof(struct slot);
-    for (size_t number = count - BEFORE_WRAP;; number++) {
-        struct slot *from = (struct slot *)ring->real + number % count;
-        struct slot *to = (struct slot *)ring->copy + number % count;
-        while (from->mark == 0 || from->mark == to->mark) usleep(REST_US);
-        to->time = from->time + shared->offset_ns;
-        to->wire_len = from->wire_len;
-        to->mark = from->mark;
-        shared->shifted_stamps++;
+/* Each instruction that reads a frame's stamp or the clock becomes a detour, which shifts the result. */
+static void shift_program(union bpf_attr *load) {
+    if (!kernel) {
+        union bpf_attr map = {.map_type = BPF_MAP_TYPE_ARRAY, .key_size = 4, .value_size = sizeof *kernel,
+                              .max_entries = 1, .map_flags = BPF_F_MMAPABLE};
+        kernel_map = syscall(SYS_bpf, BPF_MAP_CREATE, &map, sizeof map);
+        void *mapped = real_mmap(NULL, sizeof *kernel, PROT_READ | PROT_WRITE, MAP_SHARED, kernel_map, 0);
+        if (mapped == MAP_FAILED) abort();
+        kernel = mapped;
+        kernel->offset_ns = shared->offset_ns;
     }
+    size_t bytes = load->insn_cnt * sizeof(struct bpf_insn);
+    struct bpf_insn *code = memcpy(malloc(9 * bytes), (void *)load->insns, bytes), *end = code + load->insn_cnt;
+    for (struct bpf_insn *at = code; at < code + load->insn_cnt; at++) {
+        struct bpf_insn read = *at;
+        int is_stamp = read.code == (BPF_LDX | BPF_DW | BPF_MEM) && read.off == offsetof(struct __sk_buff, tstamp);
+        int is_clock = read.code == (BPF_JMP | BPF_CALL) && read.imm == BPF_FUNC_ktime_get_tai_ns;
+        if (!is_stamp && !is_clock) continue;
+        *at = (struct bpf_insn){BPF_JMP | BPF_JA, .off = end - at - 1};
+        *end++ = read;
+        if (is_stamp) { /* A frame with no stamp has 0. */
+            *end = (struct bpf_insn){BPF_JMP | BPF_JEQ | BPF_K, read.dst_reg, .off = at - end};
+            end++;
+        }
+        end = add_offset(end, read.dst_reg);
+        *end = (struct bpf_insn){BPF_JMP | BPF_JA, .off = at - end};
+        end++;
+    }
+    load->insns = (uintptr_t)code;
+    load->insn_cnt = end - code;
+}
+
+long syscall(long number, ...) {
+    static long (*real)(long, ...);
+    if (!real) real = dlsym(RTLD_NEXT, "syscall");
+    long word[6];
+    va_list words;
+    va_start(words, number);
+    for (int index = 0; index < 6; index++) word[index] = va_arg(words, long);
+    va_end(words);
+    if (number == SYS_bpf && (int)word[0] == BPF_PROG_LOAD) shift_program((void *)word[1]);
+    return real(number, word[0], word[1], word[2], word[3], word[4], word[5]);
 }
 
 static struct tpacket_block_desc *block(const struct ring *ring, char *base, size_t number) {
@@ -105,7 +147,7 @@ _Noreturn static void *copy_blocks(void *argument) {
         for (uint32_t left = to->hdr.bh1.num_pkts; left > 0; left--) {
             struct tpacket3_hdr *frame = (void *)at;
             shift(frame, frame);
-            shared->shifted_stamps++;
+            shared->has_shifted = 1;
             at += frame->tp_next_offset;
         }
         *status(to) = *status(from);
@@ -119,13 +161,6 @@ int setsockopt(int fd, int level, int name, const void *value, socklen_t bytes) 
     return syscall(SYS_setsockopt, fd, level, name, value, bytes);
 }
 
-static int holds_slots(int fd) {
-    struct bpf_map_info map = {0};
-    union bpf_attr request = {.info = {.bpf_fd = fd, .info_len = sizeof map, .info = (uintptr_t)&map}};
-    return syscall(SYS_bpf, BPF_OBJ_GET_INFO_BY_FD, &request, sizeof request.info) == 0
-        && map.value_size == sizeof(struct slot);
-}
-
 static int is_packet_socket(int fd) {
     int domain = 0;
     return getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &(socklen_t){sizeof domain}) == 0 && domain == AF_PACKET;
@@ -133,14 +168,12 @@ static int is_packet_socket(int fd) {
 
 void *mmap(void *at, size_t bytes, int protection, int flags, int fd, off_t offset) {
     void *real = real_mmap(at, bytes, protection, flags, fd, offset);
-    if (fd < 0 || real == MAP_FAILED) return real;
-    void *(*fill)(void *) = is_packet_socket(fd) ? copy_blocks : holds_slots(fd) ? copy_slots : NULL;
-    if (!fill) return real;
+    if (fd < 0 || real == MAP_FAILED || !is_packet_socket(fd)) return real;
     int index = ring_count++;
     void *copy = real_mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (index >= MOST_RINGS || copy == MAP_FAILED) abort();
     rings[index] = (struct ring){real, copy, bytes, requested_block_bytes};
-    if (pthread_create(&(pthread_t){0}, NULL, fill, &rings[index])) abort();
+    if (pthread_create(&(pthread_t){0}, NULL, copy_blocks, &rings[index])) abort();
     return copy;
 }
 
