@@ -3,6 +3,7 @@
 import collections
 import heapq
 import itertools
+import os
 import random
 import socket
 import struct
@@ -87,7 +88,12 @@ class Wires:
         ]
         while not all("listening" in Path(f"dump-{t}.log").read_text() for t in self.taps):
             time.sleep(0.1)
-        threading.Thread(target=self.pump, daemon=True).start()
+        self.sender = threading.Thread(target=self.pump, daemon=True)
+        self.sender.start()
+
+    def keep_to_one_core(self) -> None:
+        """A ring keeps some room for each core, so only then does a flood fill all that a frame can find."""
+        os.sched_setaffinity(self.sender.native_id or 0, [self.random.choice(sorted(os.sched_getaffinity(0)))])
 
     def reopen(self, name: str) -> None:
         self.sockets[name] = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)

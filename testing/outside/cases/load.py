@@ -79,13 +79,14 @@ def ring_floods(r: Rig) -> None:
 @case()
 def scan_beside_drops(r: Rig) -> None:
     r.up(flags={"west": "--ring 1MiB"}, real=False, bursts=False, rate=2000)
+    r.wires.keep_to_one_core()
     before = set(r.wires.scanners)
     with r.fault("a few drops each second", loses="west"):
         r.wires.scan("west", "west", 20000, 15)
         big = next(c for c in r.wires.scanners if c not in before and r.wires.scanners[c][0] == "west")
         for _ in range(15):
             r.signal("STOP", "west")
-            r.wires.flood("west", 9000, 128)
+            r.wires.flood("west", 8000, 40)
             sleep(0.3)
             r.signal("CONT", "west")
             sleep(0.7)

@@ -140,6 +140,7 @@ def standby_drops(r: Rig) -> None:
     """The standby's own ring overflows just before it must take over."""
     r.shifted = True
     r.up(copies={"east": ("late", 0.4)}, real=False, rate=1000)
+    r.wires.keep_to_one_core()
     writer = "east"
     for i, wire in enumerate(["late", "late", "east", "late"]):
         r.ingest(f"s{i}", "east", "--standby --ring 1MiB", wire=wire)
