@@ -26,7 +26,7 @@ pub trait Frames: Send {
         0
     }
 
-    /// Asks for about this many frames in each loan, where the caller can take more than a burst.
+    /// Allows this many frames in each loan, where the caller can take more than a burst.
     fn set_run_frames(&mut self, _frames: usize) {}
 
     /// The bytes that frames from [`Self::lend`] lie in. They stay until [`Self::next`] is called.

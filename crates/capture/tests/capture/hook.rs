@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use seine_capture::{Frame, Frames, Offered, offer, open_live};
+use seine_capture::{Frame, Frames, Offered, offer_bursts, open_live};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::build::*;
@@ -87,11 +87,12 @@ fn checked(frame: &Frame) -> (usize, u32) {
 /// Reads until the tap has been idle a few times.
 fn read(frames: &mut dyn Frames, mut each: impl FnMut(&Frame)) {
     for _ in 0..4 {
-        let mut take = |frame: &Frame| {
-            each(frame);
-            None::<()>
+        let mut take = |burst: &mut [Frame]| {
+            assert!(burst.len() <= seine_model::BURST);
+            burst.iter().for_each(&mut each);
+            None::<(usize, ())>
         };
-        while offer(frames, 777, &mut take).unwrap() != Offered::Idle {}
+        while offer_bursts(frames, 777, &mut take).unwrap() != Offered::Idle {}
     }
 }
 
