@@ -79,7 +79,10 @@ Senders' frames interleave one by one, so a lane has no long runs to take. About
 
 The thread that follows the interface took 0.8 ms for each look, or 8 ns a frame at 1 Mpps. It now surveys the machine at every fourth, or when the interface changes.
 
-## Two ways to lose frames at a high rate
+## Losses
+**A ring that was only partly full.** The outside check found honest hosts named after an overflow, in two runs of four. The recorder dates a loss by the hole that a full ring leaves in the stamps,
+but a lane with room in its own block went on while the others dropped. Now the first lane that finds no block stops them all, until the reader is back.
+
 **Drops that were not there.** At 2 Mpps the drill found 71 frames that were both accepted and counted as dropped. The audit read the interface's count and the capture's at one moment,
 and took an excess at three looks for hidden frames. But on a busy link some frames are always on their way. The capture then blamed another program and moved to a packet socket,
 which really lost 5 to 20% in the new test. Now the capture's count is read 20 ms later, and the hook gives way only if it has another program beside it. The price is that under steady traffic,
@@ -92,6 +95,6 @@ hidden frames are found only once they exceed 20 ms of it.
 | Lost | 4% | 5% | 36% | 16% | 35% | 47% | 81% |
 
 That reader needed 0.8 of a core, and a machine with half again as much work as cores gives a thread two thirds. Its ring lasted 0.45 s. So starvation is enough to explain the loss, though
-the run itself left no record to prove it. The two other suspects are too small. The 4% came with traffic that began 0.3 s after the start, while the first ring was in use.
+the run itself left no record to prove it. The two other suspects are too small. The 4% and the 36% came with traffic that began 0.3 s after the start, on the first ring, and fit the same line.
 The slowest of 900 `RTM_GETLINK` calls took 45 ms, while tests made and deleted namespaces. `nice` did not help, since it counts only within a session's or a service's group.
 So the systemd unit has a `CPUWeight`, and a frame now costs the reader much less.

@@ -532,3 +532,22 @@ fn frames_that_always_queue_before_the_hook_are_not_taken_for_hidden_ones() {
         assert_eq!((read_frames, counters.kernel_drops, bound_sockets().len()), (sent, 0, 0));
     });
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_ring_that_is_full_for_one_core_is_full_for_all_until_it_is_read() {
+    in_own_namespace(|| {
+        add_veth();
+        let (mut frames, socket, cores) = (hooked(1 << 20), sender(c"far"), cores());
+        for _ in 0..2 {
+            for number in 0..5_000 {
+                move_to_core(if number < 4_000 { &cores[..1] } else { &cores }, number);
+                (&socket).write_all(&numbered(0, number)).unwrap();
+            }
+            let mut numbers = Vec::new();
+            read(&mut *frames, |frame| numbers.push(checked(frame).1));
+            assert!((1_000..4_000).contains(&numbers.len()));
+            assert_eq!(numbers, Vec::from_iter(0..numbers.len() as u32));
+        }
+    });
+}

@@ -177,6 +177,7 @@ fn replay(ranks: &mut [u64], mut node: usize, mut rank: u64) -> u64 {
 impl Ring for Merge {
     fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()> {
         self.pool.free(&self.spent);
+        self.pool.reopen();
         self.freed += self.spent.drain(..).len() as u64;
         if self.due == 0 {
             if self.began.take().is_some_and(|began| began.elapsed() < SHORT_PASS) {

@@ -34,6 +34,9 @@ pub struct Control {
     pub tai_ahead_ns: AtomicU64,
     /// Until this time, a frame for another host ends at the hook.
     pub ends_frames_until: AtomicU64,
+    /// Once a lane finds no block, all drop their frames until the reader is back. The hole in the
+    /// stamps tells it when frames were lost.
+    pub is_full: AtomicU32,
     pub zero: u32,
 }
 
@@ -120,6 +123,7 @@ impl Pool {
         let blocks =
             first_block(number).max(self.lane_count)..first_block(number + 1).min(self.block_count);
         self.free(&Vec::from_iter(blocks.map(|block| block as u32)));
+        self.reopen();
         Ok(())
     }
 
@@ -138,6 +142,14 @@ impl Pool {
             stack[last as usize].store(free as u32, Relaxed);
             Some(((free >> 32) + 1) << 32 | u64::from(first))
         });
+    }
+
+    /// Lets the lanes try again after it was full.
+    pub fn reopen(&self) {
+        // To write for nothing would take the line from every lane.
+        if self.control().is_full.load(Relaxed) != 0 {
+            self.control().is_full.store(0, Relaxed);
+        }
     }
 
     /// `None` if there can be no shelf of this size at this place.
