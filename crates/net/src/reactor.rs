@@ -23,7 +23,7 @@ use crate::{ConnectionId, Incoming, Role};
 pub const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Read from one connection before the next gets its turn.
-const READ_BYTES: usize = 64 << 10;
+const READ_BYTES: usize = 256 << 10;
 const ACCEPTS_PER_TURN: usize = 32;
 
 /// What only the reactor knows about a connection.

@@ -24,6 +24,8 @@ use crate::tls::{Configs, KEEPER_NAME, PROTOCOL};
 const WRITE_BYTES: usize = 256 << 10;
 /// Within a large frame, the reader sleeps until this much has arrived.
 const MAX_WAKE_BYTES: usize = 8 << 20;
+/// Sealed bytes that come with their frame's header are copied twice.
+const FIRST_READ_BYTES: usize = 32 << 10;
 /// More than rustls can hold of an unfinished record.
 const RECORD_BYTES: usize = 19 << 10;
 const MAX_PIECES_PER_WRITE: usize = 1024;
@@ -100,28 +102,35 @@ impl Session {
 
     /// Reads once, and appends the frames that this completes, also when it then fails.
     pub fn read(&mut self, buffer: &mut [u8], arrivals: &mut Arrivals) -> io::Result<Progress> {
+        let most = if self.assembler.missing_bytes() == 0 { FIRST_READ_BYTES } else { usize::MAX };
+        let most = most.min(buffer.len());
         let (read, room) = match self.assembler.bare_room() {
             Some(room) => (self.socket.read(room), room.len()),
-            None => (self.socket.read(buffer), buffer.len()),
+            None => (self.socket.read(&mut buffer[..most]), most),
         };
         let count = match read {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer")),
             Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Progress::Waiting),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return self.wait(),
             Err(error) => return Err(error),
         };
         match self.assembler.bare_room() {
             Some(_) => self.assembler.note_filled(count, arrivals),
             None => self.take(&buffer[..count], arrivals)?,
         }
+        // A short read has emptied the socket, which saves asking again.
+        if count < room { self.wait() } else { Ok(Progress::More) }
+    }
+
+    /// Asks for the next event only once the unfinished frame can be whole.
+    fn wait(&mut self) -> io::Result<Progress> {
         let unsure = if self.assembler.bare_room().is_some() { 0 } else { RECORD_BYTES };
         let certain_to_come = self.assembler.missing_bytes().saturating_sub(unsure);
         let wake_bytes = certain_to_come.clamp(1, MAX_WAKE_BYTES);
         if mem::replace(&mut self.wake_bytes, wake_bytes) != wake_bytes {
             socket::wake_at(&self.socket, wake_bytes)?;
         }
-        // A short read has emptied the socket, which saves asking again.
-        Ok(if count < room { Progress::Waiting } else { Progress::More })
+        Ok(Progress::Waiting)
     }
 
     fn take(&mut self, mut unread: &[u8], arrivals: &mut Arrivals) -> io::Result<()> {

@@ -70,15 +70,18 @@ impl<M: StateMachine> Open<M> {
         })?;
         // Before applying: once deposed, an index may hold another leader's entry.
         self.follow_leadership(env, now, out);
-        // The machine can tell only afterwards which of the new entries it will read.
-        self.replica.expect_reads_from(0);
+        let applied_before = self.applied;
         while let Some(committed) = self.replica.poll_committed()? {
             match committed {
                 Committed::Snapshot { index, data } => self.restore(index, data)?,
                 Committed::Entry { index, data } => self.apply(index, data, out)?,
             }
+            // To ask the machine after each entry would cost more than applying it.
+            self.replica.expect_reads_from(0);
         }
-        self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
+        if self.applied != applied_before {
+            self.replica.expect_reads_from(self.machine.oldest_expected().unwrap_or(u64::MAX));
+        }
         self.follow_leadership(env, now, out);
         let more_in = self.machine.work(&mut self.replica, &env.background)?;
         let leader_due = self.lead(env, now, out);
