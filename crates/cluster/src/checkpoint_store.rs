@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_encryption::Seal;
 use seine_model::{Role, Time};
 
 use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMachine};
-use crate::message::checkpoint::{Piece, Pieces, Wanted};
+use crate::message::checkpoint::{Deposit, Piece, Pieces, Wanted};
 use crate::message::control::Note;
 use crate::message::map::{Shape, ShardId};
 use crate::message::wire::{WireError, pack};
 
 struct StoredPiece {
     piece: Piece,
-    /// Its entry, and its place in that entry's bulk.
+    /// Its entry, and its place in that entry's list.
     index: u64,
-    start: usize,
+    place: usize,
 }
 
 pub(crate) struct CheckpointStore {
@@ -64,11 +65,11 @@ impl CheckpointStore {
 }
 
 impl StateMachine for CheckpointStore {
-    type Command = Pieces;
+    type Command = Deposit;
     type Query = Wanted;
     type Leader = Notifier;
 
-    fn permits_command(role: Role, _: &Pieces) -> bool {
+    fn permits_command(role: Role, _: &Deposit) -> bool {
         role == Role::Worker
     }
 
@@ -76,16 +77,18 @@ impl StateMachine for CheckpointStore {
         role == Role::Worker
     }
 
-    fn apply(&mut self, index: u64, command: Pieces, bulk: Bytes) -> Result<Bytes, Rejection> {
-        let total = command.0.iter().try_fold(0usize, |sum, piece| sum.checked_add(piece.len));
+    fn seal(command: &Deposit) -> Option<Seal> {
+        command.seal
+    }
+
+    fn apply(&mut self, index: u64, command: Deposit, bulk: Bytes) -> Result<Bytes, Rejection> {
+        let total = command.lengths().try_fold(0, usize::checked_add);
         let ours = |piece: &Piece| self.shards.binary_search(&piece.shard).is_ok();
-        if total != Some(bulk.len()) || !command.0.iter().all(ours) {
+        if total != Some(bulk.len()) || !command.pieces.iter().all(ours) {
             return Err(WireError::Malformed.into());
         }
-        let mut start = 0;
-        for piece in command.0 {
-            self.add(StoredPiece { piece, index, start });
-            start += piece.len;
+        for (place, piece) in command.pieces.into_iter().enumerate() {
+            self.add(StoredPiece { piece, index, place });
         }
         Ok(pack(&()))
     }
@@ -105,15 +108,16 @@ impl StateMachine for CheckpointStore {
                 continue;
             };
             let next = stored.iter().position(|stored| stored.piece.follows(last.as_ref()));
-            for &StoredPiece { piece, index, start } in &stored[next.unwrap_or(0)..] {
+            for &StoredPiece { piece, index, place } in &stored[next.unwrap_or(0)..] {
                 if !piece.fits(bytes, self.answer_bytes) {
                     break 'answer;
                 }
                 if !entries.contains_key(&index) {
-                    entries.extend([(index, context.read::<Pieces>(index)?.1)]);
+                    entries.extend([(index, context.read::<Deposit>(index)?)]);
                 }
                 pieces.push(piece);
-                bulk.push(entries[&index].slice(start..start + piece.len));
+                let (deposit, its_bulk) = &entries[&index];
+                bulk.push(deposit.open(place, its_bulk)?);
                 bytes += piece.len;
             }
         }
@@ -153,7 +157,9 @@ mod tests {
     fn replay(log: &Log, from: usize) -> (Vec<u8>, Option<u64>) {
         let mut vault = CheckpointStore::new(0, &Shape::smallest());
         for (index, (piece, bytes)) in (0..).zip(log).skip(from) {
-            vault.apply(index, Pieces(vec![*piece]), bytes.clone()).unwrap();
+            vault
+                .apply(index, Deposit { pieces: vec![*piece], seal: None }, bytes.clone())
+                .unwrap();
         }
         let pieces = vault.stored.values().flatten();
         let blob = pieces.flat_map(|stored| log[stored.index as usize].1.clone());

@@ -34,6 +34,11 @@ impl Seal {
     /// How much longer a sealed piece is.
     pub const PIECE_OVERHEAD: usize = TAG_BYTES;
 
+    /// Short pieces are not worth a tag each, and are better encrypted at every step.
+    pub fn is_worth(bytes: usize, pieces: usize) -> bool {
+        bytes > 16 * Self::PIECE_OVERHEAD * pieces
+    }
+
     /// Gives the sealed pieces end to end. Each opens by itself, under its number.
     ///
     /// # Panics

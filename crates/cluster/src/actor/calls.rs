@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_encryption::Seal;
 use seine_model::{GOLDEN_RATIO, Role};
 use serde::de::DeserializeOwned;
 
@@ -94,17 +95,11 @@ impl<T> Calls<T> {
     }
 
     pub fn command(&mut self, group: GroupId, body: Vec<Bytes>, tag: T) {
-        self.sealed_command(group, body, 0, tag);
+        self.sealed_command(group, body, None, tag);
     }
 
-    pub fn sealed_command(
-        &mut self,
-        group: GroupId,
-        body: Vec<Bytes>,
-        sealed_bytes: usize,
-        tag: T,
-    ) {
-        self.call(group, Verb::Command, (body, sealed_bytes), tag);
+    pub fn sealed_command(&mut self, group: GroupId, body: Vec<Bytes>, seal: Option<Seal>, tag: T) {
+        self.call(group, Verb::Command, (body, seal.map_or(0, |seal| seal.bytes())), tag);
     }
 
     pub fn query(&mut self, group: GroupId, body: Bytes, tag: T) {

@@ -17,8 +17,6 @@ use crate::message::wire::pack;
 
 /// Batches that may be on their way at once.
 const WINDOW: usize = 6;
-/// Shorter slices are not worth a tag each, and are encrypted at every step instead.
-const SEALED_FROM_MEAN_BYTES: usize = 256;
 
 struct Unsettled {
     batch: Batch,
@@ -128,7 +126,7 @@ impl Outgoing {
         for Unsettled { batch, slices, .. } in self.unsettled.iter().take(WINDOW).skip(self.sent) {
             let head = pack(&Command::Append(Box::new(batch.clone())));
             let (body, tag) = (vec![head, slices.clone()], IngressTag::Append(batch.number));
-            calls.sealed_command(journal, body, batch.seal.map_or(0, |seal| seal.bytes()), tag);
+            calls.sealed_command(journal, body, batch.seal, tag);
             self.sent += 1;
         }
     }
@@ -150,7 +148,7 @@ impl Outgoing {
 }
 
 fn seal(mut batch: Batch, slices: Bytes) -> (Batch, Bytes) {
-    if slices.len() <= SEALED_FROM_MEAN_BYTES * batch.slices.len() {
+    if !Seal::is_worth(slices.len(), batch.slices.len()) {
         return (batch, slices);
     }
     let pieces = batch.slices.iter().scan(&slices[..], |rest, &(shard, len)| {

@@ -2,14 +2,55 @@
 //! so that no size of shard is too much for a message.
 
 use bytes::Bytes;
+use seine_encryption::{Opener, Seal};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::map::ShardId;
+use crate::message::wire::{WireError, pack};
 
 /// Describes pieces that follow end to end. A shard that never had a checkpoint has an empty one.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Pieces(pub Vec<Piece>);
+
+/// A worker node's command, which its pieces follow end to end.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Deposit {
+    pub pieces: Vec<Piece>,
+    /// With one, each piece is sealed under its place in the list.
+    #[serde(default)]
+    pub seal: Option<Seal>,
+}
+
+impl Deposit {
+    /// The command's body, and its seal.
+    pub fn pack(pieces: Vec<Piece>, mut bulk: Vec<Bytes>) -> (Vec<Bytes>, Option<Seal>) {
+        let mut seal = None;
+        if Seal::is_worth(bulk.iter().map(Bytes::len).sum(), bulk.len()) {
+            let (made, sealed) = Seal::over((0..).zip(bulk.iter().map(|piece| &piece[..])));
+            (seal, bulk) = (Some(made), vec![sealed.into()]);
+        }
+        bulk.insert(0, pack(&Self { pieces, seal }));
+        (bulk, seal)
+    }
+
+    /// How much of the bulk each piece takes.
+    pub fn lengths(&self) -> impl Iterator<Item = usize> {
+        let overhead = self.seal.map_or(0, |_| Seal::PIECE_OVERHEAD);
+        self.pieces.iter().map(move |piece| piece.len.saturating_add(overhead))
+    }
+
+    /// The piece at this place in the list. The lengths must add up to `bulk`.
+    pub fn open(&self, place: usize, bulk: &Bytes) -> Result<Bytes, WireError> {
+        let mut lengths = self.lengths();
+        let start: usize = lengths.by_ref().take(place).sum();
+        let piece = bulk.slice(start..start + lengths.next().ok_or(WireError::Malformed)?);
+        let Some(seal) = self.seal else { return Ok(piece) };
+        let mut plain = Vec::new();
+        let is_open = Opener::new(&seal.key).open(place as u32, &piece, &mut plain);
+        is_open.then(|| plain.into()).ok_or(WireError::Malformed)
+    }
+}
 
 /// The shards to load, each with the last piece that has come of it.
 pub(crate) type Wanted = Vec<(ShardId, Option<Piece>)>;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_encryption::Seal;
 
 use super::meter::Meter;
 use super::reports::Reports;
@@ -12,10 +13,9 @@ use super::stagger::Stagger;
 use super::{Slots, WorkerTag};
 use crate::actor::Now;
 use crate::actor::calls::Calls;
-use crate::message::checkpoint::{Piece, Pieces};
+use crate::message::checkpoint::{Deposit, Piece};
 use crate::message::map::{GroupId, View};
 use crate::message::tuning::ms;
-use crate::message::wire::pack;
 
 /// A batch of routine checkpoints ends at this size, since packets wait while it is taken.
 const BATCH_BYTES: usize = 16 << 20;
@@ -32,7 +32,7 @@ struct Upload {
 }
 
 impl Upload {
-    fn next_message(&mut self, most: usize) -> Vec<Bytes> {
+    fn next_message(&mut self, most: usize) -> (Vec<Bytes>, Option<Seal>) {
         let (mut body, mut bytes) = (Vec::new(), 0);
         while let Some((piece, bulk)) =
             self.unsent.pop_front_if(|(piece, _)| piece.fits(bytes, most))
@@ -41,8 +41,7 @@ impl Upload {
             self.sending.push(piece);
             body.push(bulk);
         }
-        body.insert(0, pack(&Pieces(self.sending.clone())));
-        body
+        Deposit::pack(self.sending.clone(), body)
     }
 }
 
@@ -73,8 +72,14 @@ impl Checkpointer {
         }
         if reports.committed() >= self.rounds {
             for (&vault, upload) in self.batch.iter_mut().filter(|(_, up)| up.sending.is_empty()) {
-                let body = upload.next_message(view.map.shape.tuning.checkpoint_piece_bytes());
-                calls.command(GroupId::Vault(vault), body, WorkerTag::Checkpoint { vault });
+                let (body, seal) =
+                    upload.next_message(view.map.shape.tuning.checkpoint_piece_bytes());
+                calls.sealed_command(
+                    GroupId::Vault(vault),
+                    body,
+                    seal,
+                    WorkerTag::Checkpoint { vault },
+                );
             }
         }
     }

@@ -88,12 +88,18 @@ pub(crate) use stored;
 stored! {
     seine_model::Alert => Alert,
     alert_log::Append => Append,
-    checkpoint::Pieces => Checkpoints,
     control::Command => ControlCommand,
     journal::Command => JournalCommand,
     std::collections::BTreeMap<map::SourceId, ledger::Ledger> => Ledgers,
     map::Map => Map,
     store::Command => StoreCommand,
+}
+
+/// It was its first field alone.
+impl Stored for checkpoint::Deposit {
+    type V1 = (v1::Checkpoints,);
+    type V2 = (v2::Checkpoints,);
+    type V3 = (v3::Checkpoints,);
 }
 
 impl Stored for u64 {
@@ -147,7 +153,7 @@ mod tests {
     #[test]
     fn every_value_of_an_earlier_format_converts() {
         assert_converts::<alert_log::Append>();
-        assert_converts::<checkpoint::Pieces>();
+        assert_converts::<checkpoint::Deposit>();
         assert_converts::<control::Command>();
         assert_converts::<journal::Command>();
         assert_converts::<BTreeMap<map::SourceId, ledger::Ledger>>();
