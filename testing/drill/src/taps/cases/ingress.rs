@@ -217,7 +217,7 @@ fn crash_alone(rig: &mut Rig) -> Outcome {
 }
 
 fn starved(rig: &mut Rig) -> Outcome {
-    let [_, west] = rig.begin_with(&[], &["--ring", "4MiB"])?;
+    let [_, west] = rig.begin_with(&[], &["--ring", "1MiB"])?;
     let from = unix_now();
     rig.fault("paused", |rig| pause(rig, west))?;
     let span = from..unix_now() + START_S;
