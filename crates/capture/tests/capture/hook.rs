@@ -322,7 +322,9 @@ fn frames_that_another_program_takes_first_are_counted_and_later_ones_are_seen()
     in_own_namespace(|| {
         add_veth();
         let (mut frames, _firewall) = (hooked(16 << 20), drop_all_first());
-        let send = || (0..5).for_each(|number| inject(c"far", &numbered(0, number)));
+        // To close a socket after each frame could take until the capture has moved.
+        let socket = sender(c"far");
+        let send = || (0..5).for_each(|number| (&socket).write_all(&numbered(0, number)).unwrap());
         send();
         await_counters(&mut *frames, |it| it.kernel_drops == 5);
         send();
