@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use seine_model::Addr;
 
@@ -14,9 +15,9 @@ use crate::wire::{Texts, Word, int, word};
 pub enum Lookup {
     /// Whether a number is one of these, which are sorted. Each sets the bit of its low byte.
     Ints(Vec<i64>, [u64; 4]),
-    Texts(BTreeSet<Vec<u8>>),
+    Texts(HashSet<Vec<u8>>),
     /// Whether a name is one of these, or under one, in either case.
-    Domains(BTreeSet<Vec<u8>>),
+    Domains(HashSet<Vec<u8>>),
     /// Whether any of these tests of membership holds.
     Any(Vec<Arc<Lookup>>),
     /// The number of the longest prefix that holds an address, or `otherwise`.
@@ -26,18 +27,18 @@ pub enum Lookup {
     },
 }
 
-/// The prefixes of one family and length, sorted, each with its number.
+/// The prefixes of one family and length, each with its number.
 #[derive(Debug)]
 pub struct Level {
     v4: bool,
     bits: u8,
-    numbers: Vec<(Word, i64)>,
+    numbers: HashMap<Word, i64>,
 }
 
 impl Lookup {
     /// Tests membership. The members have one type, and addresses are given as prefixes.
     pub fn any_of(members: &[Constant]) -> Self {
-        let (mut ints, mut texts, mut prefixes) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        let (mut ints, mut texts, mut prefixes) = (BTreeSet::new(), HashSet::default(), Vec::new());
         for member in members {
             match member {
                 Constant::Int(int) | Constant::Duration(int) => _ = ints.insert(*int),
@@ -71,16 +72,13 @@ impl Lookup {
 
     /// Of two numbers for one prefix, the later counts.
     pub fn by_prefix(numbers: &[(IpNet, i64)], otherwise: i64) -> Self {
-        let mut levels = BTreeMap::<_, Vec<(Word, i64)>>::new();
-        for (prefix, number) in numbers.iter().rev() {
+        let mut levels = BTreeMap::<_, HashMap<Word, i64>>::new();
+        for (prefix, number) in numbers {
             let level = levels.entry((prefix.prefix_len(), prefix.addr().is_ipv4())).or_default();
-            level.push((Addr::from(prefix.addr()).0, *number));
+            level.insert(Addr::from(prefix.addr()).0, *number);
         }
-        let levels = levels.into_iter().rev().map(|((bits, v4), mut numbers)| {
-            numbers.sort_by_key(|(network, _)| *network);
-            numbers.dedup_by_key(|(network, _)| *network);
-            Level { v4, bits, numbers }
-        });
+        let levels =
+            levels.into_iter().rev().map(|((bits, v4), numbers)| Level { v4, bits, numbers });
         Self::Prefixes { longest_first: levels.collect(), otherwise }
     }
 
@@ -127,8 +125,7 @@ impl Lookup {
             Self::Prefixes { longest_first, otherwise } => {
                 let mut levels = longest_first.iter().filter(|l| l.v4 == Addr(value).is_v4());
                 let number = levels.find_map(|Level { bits, numbers, .. }| {
-                    let network = mask(value, *bits, *bits);
-                    numbers.binary_search_by_key(&network, |n| n.0).ok().map(|at| numbers[at].1)
+                    numbers.get(&mask(value, *bits, *bits)).copied()
                 });
                 word(number.unwrap_or(*otherwise))
             }

@@ -111,6 +111,8 @@ impl Writer {
         let kind = self.pick(&[set, set, Kind::Counter, Kind::Score, Kind::Value(item)]);
         self.tables.push((key, kind));
         let takes_keep = self.declares_keep && matches!(kind, Kind::Set(_) | Kind::Counter);
+        let forgets = matches!(kind, Kind::Counter | Kind::Score) && self.rng.bool();
+        let forget = if forgets { " forget 2 after 300ms" } else { "" };
         let kind = match kind {
             Kind::Set(item) => format!("set<{}>", name(item)),
             Kind::Value(item) => format!("value<{}>", name(item)),
@@ -121,7 +123,7 @@ impl Writer {
         let window = self.pick(&["window", "window", "700ms", "20s"]);
         let keep = if takes_keep { " keep 3" } else { "" };
         format!(
-            "table t{}[{}]: {kind} within {window}{keep}\n",
+            "table t{}[{}]: {kind} within {window}{keep}{forget}\n",
             self.tables.len() - 1,
             key.join(", ")
         )

@@ -72,6 +72,7 @@ fn mistakes_in_declarations() {
         ("rule flow { }", "kept for settings"),
         ("use builtin rule port_scan { }", "declared twice"),
         ("use builtin rule r { id 1000001 }", "the id `1000001` is declared twice"),
+        ("rule r { table t: set<int> within 9s forget 1 after 2s }", "only a counter or a score"),
         ("use builtin disable slow_scna", "did you mean `slow_scan`?"),
         ("const A = [1, \"a\"]", "expected int"),
     ] {

@@ -4,7 +4,7 @@ mod common;
 
 use common::{NOTHING, Run, START, addr, compile, event, host, with_texts};
 use fastrand::Rng;
-use seine_model::{Addr, EventKind, Order, SECOND};
+use seine_model::{Addr, Event, EventData, EventKind, Order, SECOND};
 use seine_rules::{Central, Keyed, Local, StateError, Whole};
 
 /// The sample's rules are its own, so that the built-in ones can change.
@@ -138,11 +138,14 @@ fn one_off_sources_cost_little_and_are_forgotten() {
     }
     assert_eq!(run.raised(), NOTHING);
     let store_bytes = |run: &Run| run.partitions.iter().map(Keyed::memory_bytes).sum::<usize>();
-    assert!((96 * SOURCES..155 * SOURCES).contains(&store_bytes(&run)), "{}", store_bytes(&run));
-    for second in 0..1100 {
-        run.partitions.iter_mut().for_each(|keyed| keyed.expire(START + second * SECOND));
+    assert!((64 * SOURCES..125 * SOURCES).contains(&store_bytes(&run)), "{}", store_bytes(&run));
+    // After a minute, only the few that came twice are left.
+    for (seconds, most) in [(0..65, SOURCES), (65..1100, 0)] {
+        for second in seconds {
+            run.partitions.iter_mut().for_each(|keyed| keyed.expire(START + second * SECOND));
+        }
+        assert!(store_bytes(&run) <= most, "{}", store_bytes(&run));
     }
-    assert_eq!(store_bytes(&run), 0);
 }
 
 #[test]
@@ -151,4 +154,24 @@ fn a_hot_key_keeps_only_its_newest_members() {
     (0..50_000).for_each(|server| run.miss(host(1), host(server), 22));
     let bytes: usize = run.partitions.iter().map(Keyed::memory_bytes).sum();
     assert!((1000..150_000).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn an_unanswered_query_with_a_long_name_costs_little() {
+    const QUERIES: usize = 20_000;
+    let mut run = Run::new("", &[]);
+    for nth in 0..QUERIES as u32 {
+        let domain = format!("d{nth}.com");
+        let name = format!("{0}.{0}.{0}.{1}.{domain}", "x".repeat(63), "y".repeat(40));
+        let mut query = event(EventKind::DnsQuery, Addr::v4(nth << 8), host(1), 53);
+        query.endpoints.proto = 17;
+        run.send(with_texts(
+            query,
+            &[("name", name.as_bytes()), ("registered_domain", domain.as_bytes())],
+        ));
+        run.send(Event { data: EventData::with_fields(EventKind::ContactMissed, &[]), ..query });
+    }
+    let store: usize = run.partitions.iter().map(Keyed::memory_bytes).sum();
+    let bytes = (store + run.shards.iter().map(Local::memory_bytes).sum::<usize>()) / QUERIES;
+    assert!((250..1500).contains(&bytes), "{bytes}");
 }

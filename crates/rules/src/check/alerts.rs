@@ -42,6 +42,7 @@ impl Body<'_> {
             item: Type::Bool,
             window_ns: self.settings.window_ns(),
             keep: None,
+            forget: None,
         });
         let key = subject.words.iter().copied().chain(self.key_suffix).collect();
         let entry = Entry { table, key, span, trail };

@@ -9,7 +9,7 @@ use super::statements::{Body, MAX_WORDS};
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{Effect, Graph, MAX_VALUES, Node, Value};
 use crate::syntax::ast::{self, Name};
-use crate::table::{Kind, stable_hash};
+use crate::table::{Forget, Kind, stable_hash};
 use crate::types::{Escaped, Type};
 
 /// A rule without an `id` gets one from this range, by its name.
@@ -51,6 +51,7 @@ pub struct Table {
     pub window_ns: u64,
     /// How many of a key's newest values it holds, where the rule says so.
     pub keep: Option<u64>,
+    pub forget: Option<Forget>,
 }
 
 pub struct Handler {
@@ -194,7 +195,18 @@ impl Table {
             Some(keep) => Some(constants.int(keep, 1..=i64::MAX)? as u64),
             None => None,
         };
-        Ok(Self { name: name.text.clone(), span: name.span, kind, key, item, window_ns, keep })
+        let forget = match &table.forget {
+            Some((amount, _)) if !kind.holds_amounts() => {
+                return Err(Error::new(amount.span, "only a counter or a score takes `forget`"));
+            }
+            Some((amount, after)) => Some(Forget {
+                amount: constants.int(amount, 1..=u32::MAX.into())? as u64,
+                after_ns: constants.duration(after)?,
+            }),
+            None => None,
+        };
+        let (name, span) = (name.text.clone(), name.span);
+        Ok(Self { name, span, kind, key, item, window_ns, keep, forget })
     }
 }
 

@@ -13,14 +13,17 @@ use crate::graph::{Graph, Node, Value, field};
 use crate::lookup::Lookup;
 use crate::operators::{Binary, Unary};
 use crate::slice::Sliced;
-use crate::wire::{Repr, Texts, Word, int};
+use crate::wire::{Repr, Word, int};
 
 /// Tests against greater constants stay in the code.
 const MAX_EDGE: i64 = 1 << 16;
 const PAGE: usize = 64;
-/// The fields that choose handlers. A coarse case knows only these, and the addresses' families.
+/// The fields that choose handlers. A coarse case knows only these, the addresses' families, and
+/// whether there is a zone.
 const ESSENTIAL: [Value; 2] = [field::PROTO, field::SERVER_PORT];
 const COARSE: u64 = 1 << 63;
+/// The truth values of an event are the top bits of its number.
+const FIRST_FLAG: u64 = COARSE >> EventKind::MAX_FIELDS;
 
 /// A test of one field, or of its length if it is a text. It holds for a number if an odd count of
 /// the edges is at or below that.
@@ -129,8 +132,8 @@ impl Selector {
     #[inline(always)]
     fn number(&self, fields: &Fields) -> u64 {
         let word = fields[usize::from(self.field)];
-        let number = if self.is_text { Texts::len_of(word) as u64 } else { word as u64 };
-        number.min(self.last)
+        // A text's halves are its start and its end, and a number's upper half is 0.
+        (word as u64).abs_diff((word >> 64) as u64).min(self.last)
     }
 
     #[inline(always)]
@@ -145,71 +148,88 @@ pub struct Cases {
     selectors: Vec<Selector>,
     /// How many of them are of the endpoints, which is all that later tiers can count on having.
     of_endpoints: usize,
+    flags: Vec<Value>,
     coarse_cases: u64,
 }
 
 impl Cases {
     pub fn new<'a>(kind: EventKind, handlers: impl Iterator<Item = &'a Sliced>) -> Self {
         let mut atoms = Vec::from(PROTOCOLS.map(|it| Atom::one_of(field::PROTO, [it.into()])));
-        atoms.extend([Atom::one_of(field::ZONE, [0]), Atom::one_of(field::SERVER_PORT, [])]);
+        atoms.push(Atom::one_of(field::SERVER_PORT, []));
         for Sliced { source, .. } in handlers {
             let graph = &source.graph;
             atoms.extend(graph.values().filter_map(|value| Atom::of(graph, value)));
             let ports = server_ports(source).into_iter().flatten().map(i64::from);
             atoms.push(Atom::one_of(field::SERVER_PORT, ports));
         }
-        for (nth, _) in (0..).zip(kind.fields()).filter(|(_, own)| own.ty == FieldType::Bool) {
-            atoms.extend([0, 1].map(|truth| Atom::one_of(field::own(nth), [truth])));
-        }
+        let own = (0..).zip(kind.fields()).filter(|(_, own)| own.ty == FieldType::Bool);
+        let flags = Vec::from_iter(own.map(|(nth, _)| field::own(nth)));
+        atoms.retain(|atom| !flags.contains(&atom.field));
         let mut by_field = BTreeMap::<_, BTreeSet<_>>::new();
         for Atom { field, edges } in atoms {
             by_field.entry((!ESSENTIAL.contains(&field), field)).or_default().insert(edges);
         }
-        let (mut selectors, mut count, mut coarse_cases) = (Vec::new(), 4_u64, 0);
+        let (mut selectors, mut count, mut coarse_cases) = (Vec::new(), 8_u64, 0);
         for ((is_extra, field), atoms) in by_field {
             let is_text = field::repr(field, kind.fields()) == Repr::Text;
             let selector = Selector { stride: count, ..Selector::new(field, is_text, &atoms) };
-            if let Some(more @ ..COARSE) = count.checked_mul(selector.is_single.len() as u64) {
+            if let Some(more @ ..FIRST_FLAG) = count.checked_mul(selector.is_single.len() as u64) {
                 count = more;
                 coarse_cases = if is_extra { coarse_cases } else { count };
                 selectors.push(selector);
             }
         }
         let of_endpoints = selectors.iter().take_while(|it| it.field < field::TIME).count();
-        Self { selectors, of_endpoints, coarse_cases }
+        Self { selectors, of_endpoints, flags, coarse_cases }
     }
 
     #[inline(always)]
-    fn selectors(&self, tier: Option<Tier>) -> &[Selector] {
-        &self.selectors
-            [..if tier > Some(Tier::Shard) { self.of_endpoints } else { self.selectors.len() }]
+    fn known_in(&self, tier: Option<Tier>) -> (&[Selector], &[Value]) {
+        match tier {
+            None | Some(Tier::Shard) => (&self.selectors, &self.flags),
+            _ => (&self.selectors[..self.of_endpoints], &[]),
+        }
     }
 
     #[inline(always)]
     pub fn number(&self, tier: Option<Tier>, fields: &Fields) -> u64 {
-        let [client, server] = families(fields).map(u64::from);
-        let selectors = self.selectors(tier).iter();
-        let steps = selectors.map(|it| it.stride * u64::from(it.class(it.number(fields))));
-        client + 2 * server + steps.sum::<u64>()
+        let ([client, server], (selectors, flags)) =
+            (families(fields).map(u64::from), self.known_in(tier));
+        let mut number = client + 2 * server + 4 * u64::from(fields[usize::from(field::ZONE)] != 0);
+        for selector in selectors {
+            number += selector.stride * u64::from(selector.class(selector.number(fields)));
+        }
+        number
+            + FIRST_FLAG
+                * flags.iter().fold(0, |bits, &it| 2 * bits + fields[usize::from(it)] as u64)
     }
 
     /// The number of the coarse case that holds this one. Traffic can bring about very many cases,
     /// but only as many coarse ones as the rules name ports.
     pub fn coarse(&self, number: u64) -> u64 {
-        (number % self.coarse_cases) | COARSE
+        (number % FIRST_FLAG % self.coarse_cases) | COARSE
     }
 
     /// What holds in the case with this number, of which `fields` are an example.
     pub fn facts(&self, tier: Option<Tier>, number: u64, fields: &Fields) -> Facts {
-        let count = if number & COARSE == 0 { usize::MAX } else { ESSENTIAL.len() };
-        let examples = self.selectors(tier).iter().take(count).map(|selector| {
+        let (selectors, flags) = match number & COARSE {
+            0 => self.known_in(tier),
+            _ => (&self.selectors[..ESSENTIAL.len()], &[][..]),
+        };
+        let zone = Some(field::ZONE).filter(|&zone| fields[usize::from(zone)] == 0);
+        let exact = flags
+            .iter()
+            .copied()
+            .chain(zone)
+            .map(|it| (it, (fields[usize::from(it)] as u64, true)));
+        let examples = selectors.iter().map(|selector| {
             let number = selector.number(fields);
             let is_only = selector.is_single[selector.class(number) as usize] && !selector.is_text;
             (selector.field, (number, is_only))
         });
         Facts {
             is_v6: Some(families(fields)),
-            examples: examples.collect(),
+            examples: examples.chain(exact).collect(),
             given: BTreeMap::new(),
         }
     }

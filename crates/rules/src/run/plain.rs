@@ -105,7 +105,7 @@ impl Plain {
         tables.hasher.finish(&mut key, 0);
         let (key, member) = (tables.hasher.key(key.since(0)), member.since(0));
         let amount = item.first().map_or(0, |&it| int(registers.get(it)).max(0) as u64);
-        let entry = table::Entry::new(tables.get_or_add(table), key, spec, registers.now());
+        let entry = table::Entry::new(tables.get_or_add(table), &key, spec, registers.now());
         let mut words = Vec::new();
         match how {
             Access::Add if spec.kind.holds_amounts() => words.push(entry.raise(amount).into()),

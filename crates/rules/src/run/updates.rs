@@ -28,9 +28,13 @@ pub fn form(
     for addr in [field::CLIENT, field::SERVER] {
         registers.set(addr, if is_given(addr) { unread.addr().ok()? } else { 0 });
     }
-    for number in [field::CLIENT_PORT, field::SERVER_PORT, field::PROTO, field::ZONE] {
-        registers.set(number, if is_given(number) { word(unread.int().ok()?) } else { 0 });
+    // Not a loop, so that each has branches of its own.
+    macro_rules! read {
+        ($($field:expr),*) => {$(
+            registers.set($field, if is_given($field) { word(unread.int().ok()?) } else { 0 });
+        )*};
     }
+    read!(field::CLIENT_PORT, field::SERVER_PORT, field::PROTO, field::ZONE);
     let len = unread.0.len();
     let rest = match bytes.last_chunk() {
         _ if len >= size_of::<u128>() => return None,
@@ -47,7 +51,8 @@ pub struct Parts {
     /// Each one's handler, and how many of the values it and those before it have.
     handlers: Vec<(usize, usize)>,
     values: Vec<(Slot, Word)>,
-    fields: field::Set,
+    /// Whether the first part lacks some, so that its case is not that of all.
+    pub has_later_endpoints: bool,
 }
 
 impl Parts {
@@ -79,7 +84,9 @@ impl Parts {
             }
             self.handlers.push((index, self.values.len()));
         }
-        self.fields = given;
+        let first =
+            self.handlers.first().map_or(0, |first| program.handlers[first.0].carried(tier).fields);
+        self.has_later_endpoints = given & !first & ENDPOINTS != 0;
         Ok(())
     }
 
@@ -102,8 +109,7 @@ impl Parts {
     ) -> Option<PlanId> {
         let first = &program.handlers[form.handler as usize];
         let has_text = self.values.iter().any(|(slot, word)| slot.repr == Repr::Text && *word != 0);
-        let has_later_endpoints = self.fields & !first.carried(plans.tier).fields & ENDPOINTS != 0;
-        if has_text || has_later_endpoints || !plans.is_worth_a_plan(&form) {
+        if has_text || self.has_later_endpoints || !plans.is_worth_a_plan(&form) {
             return None;
         }
         let mut facts =

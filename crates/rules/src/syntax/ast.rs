@@ -74,6 +74,8 @@ pub struct Table {
     pub item: Option<Type>,
     pub window: Expr,
     pub keep: Option<Expr>,
+    /// An amount and a duration.
+    pub forget: Option<(Expr, Expr)>,
 }
 
 pub enum Type {

@@ -133,7 +133,12 @@ impl Parser<'_> {
             .map_err(|error| error.help("every table forgets: end it with `within window`"))?;
         let window = self.expression()?;
         let keep = self.eat("keep").then(|| self.expression()).transpose()?;
-        Ok(Table { name, key, kind, item, window, keep })
+        let forget = self.eat("forget").then(|| {
+            let amount = self.expression()?;
+            self.expect("after")?;
+            Ok((amount, self.expression()?))
+        });
+        Ok(Table { name, key, kind, item, window, keep, forget: forget.transpose()? })
     }
 
     fn ty(&mut self) -> Checked<Type> {

@@ -5,28 +5,27 @@ use seine_model::Time;
 use super::key::Key;
 use super::log::Found;
 use super::present::{Held, Present};
-use super::record::{Amount, Head, Record};
+use super::record::{Amount, BRIEF_ITEM_BYTES, Head, Record};
 use super::records::Table;
 use super::{MAX_SAMPLES, Spec};
 use crate::wire::Padded;
 
-/// The inlined operations serve keys with no record or a brief one, which most are.
 pub struct Entry<'a> {
     pub table: &'a mut Table,
     /// As [`Table::find`] gave it for `key`.
     pub found: Option<Found>,
-    pub key: Key<'a>,
+    pub key: &'a Key<'a>,
     pub spec: &'a Spec,
     pub now: Time,
 }
 
 impl<'a> Entry<'a> {
-    pub fn new(table: &'a mut Table, key: Key<'a>, spec: &'a Spec, now: Time) -> Self {
+    pub fn new(table: &'a mut Table, key: &'a Key<'a>, spec: &'a Spec, now: Time) -> Self {
         Self { found: table.find(key), table, key, spec, now }
     }
 
     /// A set's members, a counter's or a score's sum, or whether there is a value.
-    #[inline(always)]
+    #[inline(never)]
     pub fn count(self) -> u64 {
         let spec = self.spec;
         let Some(entry) = self.present() else { return 0 };
@@ -46,16 +45,27 @@ impl<'a> Entry<'a> {
         let (spec, now) = (self.spec, self.now);
         match self.found {
             _ if amount == 0 => self.count(),
-            None if self.table.start(self.key, Amount::new(amount).item(), now, now) => {
+            None if amount >> (8 * BRIEF_ITEM_BYTES) == 0
+                && self.table.start_brief(self.key, amount as u32, now) =>
+            {
                 reported(spec, amount.into())
             }
-            _ => reported(spec, self.opened().raise(amount)),
+            _ => reported(spec, self.raise_in_full(amount)),
         }
+    }
+
+    #[inline(never)]
+    fn raise_in_full(self, amount: u64) -> u128 {
+        if self.found.is_some() {
+            return self.opened().raise(amount);
+        }
+        self.put(Amount::new(amount).item());
+        amount.into()
     }
 
     /// Takes from a score's newest amounts, so that what is left is the greatest sum of any span
     /// that ends now.
-    #[inline(always)]
+    #[inline(never)]
     pub fn lower(self, amount: u64) {
         let Some(mut entry) = self.present() else { return };
         let head = entry.head;

@@ -27,19 +27,24 @@ struct Bucket {
 impl Bucket {
     #[inline(always)]
     fn tag(hash: u64) -> u8 {
-        (hash as u8).max(2)
+        (hash as u8).max(1)
     }
 
-    /// The top bit of each lane with this tag, and perhaps of some whose tag differs by its low bit.
+    /// A bit for each lane with this tag.
     #[inline(always)]
-    fn lanes_with(&self, tag: u8) -> u128 {
-        const ONES: u128 = (u128::MAX / 255) >> 32;
-        let mut tags = [0; 16];
-        tags[..LANES].copy_from_slice(&self.tags);
-        let spread = u64::from(tag) * ONES as u64;
-        let differences =
-            u128::from_le_bytes(tags) ^ (u128::from(spread) << 64 | u128::from(spread));
-        differences.wrapping_sub(ONES) & !differences & ONES << 7
+    fn lanes_with(&self, tag: u8) -> u32 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every such processor has SSE2, and a bucket has 16 aligned bytes at its start.
+        unsafe {
+            use std::arch::x86_64::{
+                _mm_cmpeq_epi8, _mm_load_si128, _mm_movemask_epi8, _mm_set1_epi8,
+            };
+            let equal =
+                _mm_cmpeq_epi8(_mm_load_si128((&raw const *self).cast()), _mm_set1_epi8(tag as i8));
+            _mm_movemask_epi8(equal) as u32 % (1 << LANES)
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        self.tags.iter().rev().fold(0, |lanes, &own| lanes << 1 | u32::from(own == tag))
     }
 }
 
@@ -78,6 +83,13 @@ impl Index {
         prefetch(self.0.as_ptr().wrapping_add(self.home(hash)));
     }
 
+    /// Most keys that it lacks are told by this.
+    #[inline(always)]
+    pub fn may_have(&self, hash: u64, floor: Place) -> bool {
+        let bucket = &self.0[self.home(hash)];
+        (bucket.lanes_with(Bucket::tag(hash)) != 0) | (bucket.turn >= floor)
+    }
+
     /// Offers `pick` each place that may have this hash. Those below `floor` have left the log.
     #[inline(always)]
     pub fn find<T>(
@@ -92,7 +104,7 @@ impl Index {
             let bucket = &self.0[at];
             let mut lanes = bucket.lanes_with(tag);
             while lanes != 0 {
-                let lane = lanes.trailing_zeros() / 8;
+                let lane = lanes.trailing_zeros();
                 if let place = bucket.places[lane as usize]
                     && place >= floor
                     && let found @ Some(_) = pick(place)

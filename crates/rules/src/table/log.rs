@@ -115,6 +115,7 @@ impl Log {
         self.chunks.back().is_some_and(|last| last.top + bytes + PADDING <= last.bytes.len())
     }
 
+    #[cold]
     pub fn add_chunk(&mut self, record_bytes: usize, now: Time) {
         let bytes = (self.bytes / 8).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) - PADDING;
         self.push(Chunk::new(bytes.max(record_bytes), now));

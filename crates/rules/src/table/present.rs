@@ -14,7 +14,7 @@ pub struct Present<'a> {
     pub table: &'a mut Table,
     pub found: Found,
     pub head: Head,
-    pub key: Key<'a>,
+    pub key: &'a Key<'a>,
     pub spec: &'a Spec,
     pub now: Time,
 }
@@ -53,7 +53,7 @@ impl Present<'_> {
                 (sum, first) = (sum - u128::from(record.number(first)), first + 1);
             }
             let (mut item, mut time, mut replaced) = (amount, now, count);
-            if first < count && now.wrapping_sub(record.time(count - 1)) < spec.tick_ns {
+            if spec.joins(count - first, || record.time(count - 1), now) {
                 let newest = record.number(count - 1);
                 (item, time) = (newest.saturating_add(amount), record.time(count - 1));
                 (sum, replaced) = (sum - u128::from(amount - (item - newest)), count - 1);
@@ -136,7 +136,8 @@ impl Present<'_> {
 
     #[inline(always)]
     pub fn is_brief_held(&self) -> bool {
-        self.spec.window(self.now).holds(self.brief_time())
+        let start = self.table.log.chunks[self.found.chunk].start;
+        self.record().brief_held(start, self.spec, self.now).is_some()
     }
 
     /// Turns a brief record into a full one, with room for another item.
@@ -158,7 +159,7 @@ impl Present<'_> {
     #[inline(always)]
     pub fn held(&self) -> Held<'_> {
         let record = self.record();
-        match record.expired(self.spec.window(self.now)) {
+        match record.expired(self.spec, self.now) {
             0 if self.head.is_long() => Held::Long(record.number(0)),
             first => Held::Short(record, first),
         }
@@ -252,7 +253,7 @@ impl Present<'_> {
 
     #[inline(never)]
     pub fn long<T>(&mut self, number: u64, work: impl FnOnce(&mut Long) -> T) -> T {
-        self.table.longs.change(number, self.spec.window(self.now), work)
+        self.table.longs.change(number, self.spec, self.now, work)
     }
 
     fn add_to_long(&mut self, number: u64, add: impl FnOnce(&mut Long)) -> u128 {

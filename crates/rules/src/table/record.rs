@@ -7,7 +7,7 @@
 
 use seine_model::Time;
 
-use super::Window;
+use super::Spec;
 use crate::wire::{Padded, load, load_first, store};
 
 pub const HEAD_BYTES: usize = 4;
@@ -221,11 +221,21 @@ impl<'a> Record<'a> {
         self.item(nth).number()
     }
 
-    /// How many of the oldest have left the window.
+    /// How many of the oldest have left the window, or are forgotten.
     #[inline(always)]
-    pub fn expired(self, window: Window) -> usize {
-        let count = self.head.count();
-        (0..count).find(|&nth| window.holds(self.time(nth))).unwrap_or(count)
+    pub fn expired(self, spec: &Spec, now: Time) -> usize {
+        let (count, window) = (self.head.count(), spec.window(now));
+        let first = (0..count).find(|&nth| window.holds(self.time(nth)));
+        let is_forgotten = |first| spec.forgets(self.time(count - 1), || self.sum(first), now);
+        first.filter(|&first| self.head.is_long() || !is_forgotten(first)).unwrap_or(count)
+    }
+
+    /// The time of a brief record's item, if it still holds that.
+    #[inline(always)]
+    pub fn brief_held(self, chunk_start: Time, spec: &Spec, now: Time) -> Option<Time> {
+        let time = self.brief_time(chunk_start);
+        let is_forgotten = spec.forgets(time, || self.head.brief_item().into(), now);
+        (spec.window(now).holds(time) && !is_forgotten).then_some(time)
     }
 
     #[inline(always)]

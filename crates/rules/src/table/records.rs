@@ -2,12 +2,12 @@
 
 use seine_model::{Time, prefetch};
 
-use super::Window;
 use super::index::Index;
 use super::key::{Key, KeyHasher};
 use super::log::{Chunk, Found, Log, Place};
 use super::long::Longs;
-use super::record::{BRIEF_ITEM_BYTES, HEAD_BYTES, Head, Record};
+use super::record::{Amount, BRIEF_ITEM_BYTES, HEAD_BYTES, Head, Record};
+use super::{Spec, Window};
 use crate::wire::{Padded, load_first, store};
 
 /// The most chunks that one sweep drops, which bounds its pause.
@@ -52,7 +52,12 @@ impl Table {
     }
 
     #[inline(always)]
-    pub fn find(&self, key: Key) -> Option<Found> {
+    pub fn may_have(&self, hash: u64) -> bool {
+        self.index.may_have(hash, self.log.floor())
+    }
+
+    #[inline(never)]
+    pub fn find(&self, key: &Key) -> Option<Found> {
         self.index.find(
             key.hash,
             self.log.floor(),
@@ -67,16 +72,11 @@ impl Table {
     }
 
     /// Gives a key that has no record one with this item. Returns false if no record can hold it.
-    #[inline(always)]
-    pub(super) fn start(&mut self, key: Key, item: Padded, time: Time, now: Time) -> bool {
-        if item.len <= BRIEF_ITEM_BYTES {
-            let head = Head::brief(key.bytes.len, item.number() as u32);
-            self.make_room(head, now);
-            let start = self.log.chunks.back().map_or(0, |last| last.start);
-            if let (Ok(offset), true) = (u32::try_from(time.wrapping_sub(start)), time <= now) {
-                store(&mut self.append(key, head, now).1[head.item_at(0)..], offset.to_le_bytes());
-                return true;
-            }
+    #[inline(never)]
+    pub(super) fn start(&mut self, key: &Key, item: Padded, time: Time, now: Time) -> bool {
+        let is_brief = item.len <= BRIEF_ITEM_BYTES && time == now;
+        if is_brief && self.start_brief(key, item.number() as u32, now) {
+            return true;
         }
         let Some(head) = Head::empty(key.bytes.len, 0).holding(item.len, 1) else { return false };
         let head = head.with_room(head.item_bytes());
@@ -85,16 +85,27 @@ impl Table {
         true
     }
 
+    /// The same for an item that fits in a head. Returns false if the last chunk is too old for that.
+    #[inline(never)]
+    pub(super) fn start_brief(&mut self, key: &Key, item: u32, now: Time) -> bool {
+        let head = Head::brief(key.bytes.len, item);
+        self.make_room(head, now);
+        let start = self.log.chunks.back().map_or(0, |last| last.start);
+        let Ok(offset) = u32::try_from(now.wrapping_sub(start)) else { return false };
+        store(&mut self.append(key, head, now).1[head.item_at(0)..], offset.to_le_bytes());
+        true
+    }
+
     /// Appends a record with this head and key.
     #[inline(never)]
-    pub(super) fn add(&mut self, key: Key, head: Head, now: Time) -> Found {
+    pub(super) fn add(&mut self, key: &Key, head: Head, now: Time) -> Found {
         self.make_room(head, now);
         let place = self.append(key, head, now).0;
         self.log.locate(place)
     }
 
     #[inline(always)]
-    fn append(&mut self, key: Key, head: Head, now: Time) -> (Place, &mut [u8]) {
+    fn append(&mut self, key: &Key, head: Head, now: Time) -> (Place, &mut [u8]) {
         let floor = self.log.floor();
         let (place, record) = self.log.append(head.record_bytes(), now);
         self.index.add(key.hash, place, floor);
@@ -123,7 +134,7 @@ impl Table {
     pub(super) fn relocate(
         &mut self,
         from: Found,
-        key: Key,
+        key: &Key,
         (old, new): (Head, Head),
         now: Time,
     ) -> Found {
@@ -156,9 +167,9 @@ impl Table {
         }
     }
 
-    /// Drops the chunks that are older than the window. Returns false if there are too many at once.
-    pub fn sweep(&mut self, lifetime_ns: u64, now: Time) -> bool {
-        let window = Window::at(now, lifetime_ns);
+    /// Drops the chunks whose records may have expired. Returns false if there are too many at once.
+    pub fn sweep(&mut self, spec: &Spec, now: Time) -> bool {
+        let window = Window::at(now, spec.lifetime_ns.min(spec.forget.after_ns));
         for _ in 0..SWEEP_CHUNKS {
             let Some(chunk) = self.log.pop_if(|chunk| !window.holds(chunk.end)) else {
                 if self.index.is_sparse(self.log.records) {
@@ -169,21 +180,29 @@ impl Table {
             if self.log.needs_renumbering() {
                 self.index_anew();
             }
-            self.keep_living(&chunk, window, now);
+            self.keep_living(&chunk, spec, now);
         }
         false
     }
 
-    /// Appends those records of a dropped chunk that have changed since they were written.
-    fn keep_living(&mut self, chunk: &Chunk, window: Window, now: Time) {
-        for (_, record) in chunk.records().filter(|(_, record)| !record.head.is_brief()) {
-            let (head, first) = (record.head, record.expired(window));
+    /// Appends those records of a dropped chunk that still hold something.
+    fn keep_living(&mut self, chunk: &Chunk, spec: &Spec, now: Time) {
+        for (_, record) in chunk.records() {
+            if record.head.is_brief() {
+                if let Some(time) = record.brief_held(chunk.start, spec, now) {
+                    let (key, item) =
+                        (self.hasher.key(record.key()), Amount::of_brief(record.head));
+                    self.start(&key, item.item(), time, now);
+                }
+                continue;
+            }
+            let (head, first) = (record.head, record.expired(spec, now));
             if first < head.count() {
                 let items = &record.bytes[head.item_at(first)..head.item_at(head.count())];
                 let room =
                     if head.is_long() { items.len() } else { head.room().min(2 * items.len()) };
                 let kept = head.cut_to(head.count() - first).with_room(room);
-                let found = self.add(self.hasher.key(record.key()), kept, now);
+                let found = self.add(&self.hasher.key(record.key()), kept, now);
                 self.log.bytes_mut(found)[kept.item_at(0)..][..items.len()].copy_from_slice(items);
             } else if head.is_long() {
                 self.longs.free(record.number(0));

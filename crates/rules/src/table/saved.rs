@@ -166,7 +166,7 @@ impl Table {
 
     fn insert(&mut self, spec: &Spec, key: Padded, loose: &Loose, now: Time) {
         let (key, mut items) = (self.hasher.key(key), loose.iter());
-        match (Entry::new(self, key, spec, now), items.next(), items.next()) {
+        match (Entry::new(self, &key, spec, now), items.next(), items.next()) {
             (_, None, _) => {}
             (entry, Some((time, only)), None) => entry.put_at(only, time),
             (entry, ..) => entry.fill(loose.iter()),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use seine_model::SECOND;
 
-use super::{Entry, KeyHasher, Kind, Spec, Table};
+use super::{Entry, Forget, KeyHasher, Kind, Spec, Table};
 use crate::types::Type;
 use crate::wire::{Buffer, Padded};
 
@@ -23,11 +23,11 @@ impl Tested {
     fn at<T>(&mut self, key: &[u8], now: u64, work: impl FnOnce(Entry) -> T) -> T {
         let bytes = padded(key, now);
         let key = self.table.hasher.key(Padded { len: key.len(), ..bytes.since(0) });
-        work(Entry::new(&mut self.table, key, &self.spec, now))
+        work(Entry::new(&mut self.table, &key, &self.spec, now))
     }
 
     fn sweep(&mut self, now: u64) {
-        assert!(self.table.sweep(self.spec.lifetime_ns, now));
+        assert!(self.table.sweep(&self.spec, now));
     }
 
     fn reload(&mut self, now: u64) {
@@ -113,7 +113,7 @@ fn a_large_table_keeps_exactly_its_window_and_little_else() {
     for _ in 0..2 {
         for key in 300_000..400_000_u64 {
             let count = table.at(&key.to_le_bytes(), 399_999 * GAP, |entry| entry.count());
-            assert_eq!(count, (key >= 350_000).into());
+            assert_eq!(count, u64::from(key >= 350_000));
         }
         table.reload(399_999 * GAP);
     }
@@ -168,4 +168,46 @@ fn a_score_has_no_cap_yet_stays_small_and_leaves_nothing_at_zero() {
     assert!(table.table.memory_bytes() < 4096 && table.table.longs.memory_bytes() == 0);
     table.sweep(2_000_000 * SECOND);
     assert!(table.table.is_empty());
+}
+
+#[test]
+fn a_small_sum_is_forgotten_once_its_newest_amount_is_old() {
+    for seed in 0..200 {
+        let rng = &mut Rng::with_seed(seed);
+        let (window_ns, amount, after_ns) = (rng.u64(1..900), rng.u64(1..60), rng.u64(1..60));
+        let mut table = Tested::new(Kind::Counter, window_ns, 0);
+        table.spec = table.spec.bounded(Some(rng.u64(1..80)), Some(Forget { amount, after_ns }));
+        let (mut model, mut now) = (Vec::<(u64, u64)>::new(), 0);
+        let sum = |model: &[(u64, u64)]| model.iter().map(|added| added.1).sum::<u64>();
+        for _ in 0..1500 {
+            now += if rng.u8(..40) == 0 { rng.u64(..window_ns) } else { rng.u64(..6) };
+            model.retain(|added| added.0 + window_ns > now);
+            if sum(&model) <= amount && model.last().is_some_and(|it| it.0 + after_ns <= now) {
+                model.clear();
+            }
+            match rng.u8(..20) {
+                0 => table.reload(now),
+                1..5 => table.sweep(now),
+                5..10 => {
+                    model.push((now, [1, 1, 2, 70][rng.usize(..3 + seed as usize % 2)]));
+                    table.at(b"key", now, |entry| entry.raise(model[model.len() - 1].1));
+                }
+                _ => {}
+            }
+            let count = table.at(b"key", now, |entry| entry.count());
+            assert_eq!(count, sum(&model).min(table.spec.keep), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_busy_sum_stays_small_and_fades_at_most_a_tick_early() {
+    const WINDOW: u64 = 128_000;
+    let mut table = Tested::new(Kind::Counter, WINDOW, 0);
+    table.spec = table.spec.bounded(Some(1 << 30), None);
+    for now in 0..3 * WINDOW {
+        let (sum, exact) = (table.at(b"key", now, |entry| entry.raise(1)), WINDOW.min(now + 1));
+        assert!((exact.min(WINDOW - WINDOW / 128)..=exact).contains(&sum), "{sum} at {now}");
+    }
+    assert!(table.table.memory_bytes() < 12_000, "{}", table.table.memory_bytes());
 }

@@ -55,11 +55,6 @@ impl Texts {
     }
 
     #[inline]
-    pub fn len_of(text: Word) -> usize {
-        (text >> 64) as usize - text as usize
-    }
-
-    #[inline]
     pub fn add(&mut self, text: &[u8]) -> Word {
         if text.is_empty() {
             return 0;
@@ -120,11 +115,14 @@ impl<'a> Decoder<'a> {
 
     #[inline(always)]
     pub fn addr(&mut self) -> Result<Word, StateError> {
-        match self.array()? {
-            [IPV4] => Ok(Addr::v4(u32::from_be_bytes(self.array()?)).0),
-            [IPV6] => Ok(Word::from_be_bytes(self.array()?)),
-            _ => Err(StateError::Malformed),
-        }
+        let (addr, len) = match self.0 {
+            [IPV4, rest @ ..] => {
+                (rest.first_chunk().map(|it| Addr::v4(u32::from_be_bytes(*it)).0), 5)
+            }
+            [IPV6, rest @ ..] => (rest.first_chunk().map(|it| Word::from_be_bytes(*it)), 17),
+            _ => (None, 0),
+        };
+        addr.inspect(|_| self.0 = &self.0[len..]).ok_or(StateError::Malformed)
     }
 
     /// A value's encoding.

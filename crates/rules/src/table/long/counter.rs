@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use seine_model::Time;
 
-use crate::table::{Spec, Window};
+use crate::table::Spec;
 
 #[derive(Default)]
 pub struct Counter {
@@ -29,8 +29,9 @@ impl Counter {
     pub fn add(&mut self, spec: &Spec, now: Time, amount: u64) {
         self.sum += u128::from(amount);
         self.drop_while(|_, rest| rest >= spec.keep.into());
+        let held = self.amounts.len();
         match self.amounts.back_mut() {
-            Some((time, newest)) if now.wrapping_sub(*time) < spec.tick_ns => {
+            Some((time, newest)) if spec.joins(held, || *time, now) => {
                 let joined = newest.saturating_add(amount);
                 self.sum -= u128::from(amount - (joined - *newest));
                 *newest = joined;
@@ -51,8 +52,11 @@ impl Counter {
     }
 
     #[inline]
-    pub(in crate::table) fn trim(&mut self, window: Window) {
-        self.drop_while(|time, _| !window.holds(time));
+    pub fn trim(&mut self, spec: &Spec, now: Time) {
+        self.drop_while(|time, _| !spec.window(now).holds(time));
+        if self.amounts.back().is_some_and(|newest| spec.forgets(newest.0, || self.sum, now)) {
+            *self = Self::default();
+        }
     }
 
     #[inline]
