@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use seine_model::{Order, Time};
 use seine_rules::{Program, RuleSet, StateError};
 
@@ -86,6 +87,17 @@ impl<T: Tier> Cell<T> {
     pub fn load(rules: &Rules, time: Time, updates: u64, saved: &[u8]) -> Result<Self, Rejection> {
         let tier = rules.before(time)?.map(|it| T::load(it, rules.secret, saved)).transpose()?;
         Ok(Self { tier, time, updates, skipped: None, pending: Pending::default() })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.tier.as_ref().map_or(0, T::memory_bytes)
+    }
+
+    pub fn save(&self) -> Bytes {
+        // Room that is not used costs nothing, and growing would copy it all to fresh pages.
+        let mut saved = Vec::with_capacity(self.memory_bytes());
+        self.tier.iter().for_each(|tier| tier.save(&mut saved));
+        saved.into()
     }
 
     /// Applies the updates before `until`, or stops at the first new time after `most` of them.

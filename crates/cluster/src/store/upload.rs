@@ -18,15 +18,13 @@ pub(crate) struct Upload {
 pub(super) fn next_piece<T: Tier>(
     upload: &mut Option<Upload>,
     catalog: &Catalog,
-    engine: &Engine<T>,
+    engine: &mut Engine<T>,
 ) -> Option<Bytes> {
     if !catalog.may_log_an_image() {
         return None;
     }
     if upload.is_none() {
-        let (cell, time) = catalog.stalest();
-        let (head, unsent) =
-            engine.image(catalog.images.len(), cell, catalog.inputs.cells_from.max(time + 1))?;
+        let (head, unsent) = engine.take_image(catalog)?;
         *upload = Some(Upload { head, sent: 0, unsent });
     }
     // Whoever starts from the image cannot make the output before it again.

@@ -22,6 +22,8 @@ pub struct Leader {
     pub term: u64,
     /// Its user has too much to load or apply before it can serve.
     pub is_behind: bool,
+    /// The followers that keep ready to take over.
+    standbys: Vec<MemberId>,
     /// Who is to take over, once it has applied its backlog.
     heir: Option<MemberId>,
     since: Duration,
@@ -51,6 +53,7 @@ impl Leader {
         let mut leader = Self {
             term: consensus.term(),
             is_behind: false,
+            standbys: Vec::new(),
             heir: None,
             since: now,
             reconfigured_at: now,
@@ -150,8 +153,22 @@ impl Leader {
         answering.map(|(&id, _)| consensus.progress(id).next).min().unwrap_or(u64::MAX)
     }
 
+    /// The first candidate that answers, and the next ones for as long as none before them is ready.
+    pub fn choose_standbys(&mut self, config: &Config, now: Duration, candidates: &[MemberId]) {
+        self.standbys.clear();
+        for &id in candidates {
+            let Some(follower) = self.followers.get(&id).filter(|it| it.answers(config, now)) else {
+                continue;
+            };
+            self.standbys.push(id);
+            if follower.has_applied(config) {
+                break;
+            }
+        }
+    }
+
     fn lets_rest(&self, id: MemberId) -> bool {
-        !self.is_behind && self.heir != Some(id)
+        !self.is_behind && self.heir != Some(id) && !self.standbys.contains(&id)
     }
 
     /// The followers that may leave their backlogs undone.

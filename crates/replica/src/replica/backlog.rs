@@ -11,8 +11,13 @@ impl Replica {
         self.backlog_bytes = bytes;
     }
 
-    /// Whether the user should work its backlog off. That is so for a leader and the member that it
-    /// means to hand over to, and for all while the leader is silent or behind.
+    /// Says whether a backlog would take too long for a takeover, so that one follower must keep up.
+    pub fn want_standby(&mut self, wants_standby: bool) {
+        self.wants_standby = wants_standby;
+    }
+
+    /// Whether the user should work its backlog off. That is so for a leader, its standby and the
+    /// member that it means to hand over to, and for all while the leader is silent or behind.
     pub fn may_lead_soon(&self) -> bool {
         self.now >= self.rests_until || self.leader.is_some() || self.leader().is_none()
     }

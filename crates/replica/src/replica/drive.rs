@@ -41,6 +41,8 @@ impl Replica {
             if leader.has_quorum(&self.config, &self.consensus, self.now) {
                 leader.is_behind = is_behind;
                 leader.reconfigure(&self.config, &mut self.consensus, self.now, &self.wanted);
+                let candidates = if self.wants_standby { &self.wanted[..] } else { &[] };
+                leader.choose_standbys(&self.config, self.now, candidates);
             } else {
                 self.consensus.drop_leader();
                 self.track_role();

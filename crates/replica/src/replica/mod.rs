@@ -71,6 +71,7 @@ pub struct Replica {
     /// The last index that `poll_committed` has handed out.
     applied: u64,
     backlog_bytes: u64,
+    wants_standby: bool,
     rests_until: Duration,
     read_from: u64,
     /// The stored snapshot's data, until it is handed out.
@@ -111,6 +112,7 @@ impl Replica {
             compaction: None,
             applied: 0,
             backlog_bytes: 0,
+            wants_standby: false,
             rests_until: Duration::ZERO,
             read_from: 0,
             snapshot,

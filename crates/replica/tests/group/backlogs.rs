@@ -60,3 +60,18 @@ fn a_busy_member_that_is_elected_hands_over_at_once() {
     group.run(ms(150));
     assert_eq!((group.leader(), group.status(3).term), (Some(3), term + 2));
 }
+
+#[test]
+fn one_follower_stands_by_and_another_stands_in_until_it_is_ready() {
+    let mut group = running(3);
+    group.want(&[1, 2, 3]);
+    group.replica(1).want_standby(true);
+    for (backlog, expected) in [(1 << 30, [true; 3]), (0, [true, true, false])] {
+        group.replica(2).set_backlog(backlog);
+        group.run(ms(1_000));
+        assert_eq!(may_lead_soon(&mut group), expected);
+    }
+    group.member(2).asleep_until = group.now + ms(4_000);
+    group.run(ms(1_500));
+    assert!(group.replica(3).may_lead_soon());
+}
