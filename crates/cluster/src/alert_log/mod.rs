@@ -52,9 +52,12 @@ pub(crate) struct AlertLog {
 #[derive(Default)]
 pub(crate) struct Leader {
     offers: VecDeque<(Caller, Offer)>,
-    /// Those at the end of the log, with what they want and when to tell them "nothing yet".
-    readers: Vec<(Caller, Search, Duration)>,
+    /// In the order in which they came.
+    readers: Vec<Reader>,
 }
+
+/// With what it wants, and when to tell it "nothing yet" if it is at the end of the log.
+type Reader = (Caller, Search, Duration);
 
 impl AlertLog {
     pub fn new(shape: &Shape) -> Self {
@@ -120,12 +123,28 @@ impl AlertLog {
         Page { rest, kept, unseen_rules, ..Page::default() }
     }
 
-    /// `entry` reads the entry with that index.
+    fn due_at(&self, (_, search, until): &Reader) -> Duration {
+        let waits = search.want == Want::OldestFirst && !search.offsets.is_empty();
+        if waits && search.offsets.start >= self.len { *until } else { Duration::ZERO }
+    }
+
+    /// Returns the work that it took.
+    fn answer(&self, caller: Caller, search: &Search, context: &mut Context) -> usize {
+        let step = self.step(search, &mut |index| Ok(context.replica.read(index)?));
+        let (page, work) = step.unwrap_or_else(|Rejection(error)| {
+            tracing::error!(error, "saved alerts are unreadable here until they are repaired");
+            (self.blank_page(search), 0)
+        });
+        context.answer(caller, &page, Vec::new());
+        work
+    }
+
+    /// `entry` reads the entry with that index. Also returns the work that it took.
     fn step(
         &self,
         search: &Search,
         entry: &mut dyn FnMut(u64) -> Result<Bytes, Rejection>,
-    ) -> Result<Page, Rejection> {
+    ) -> Result<(Page, usize), Rejection> {
         let (Search { filter, want, .. }, mut page, mut work) =
             (search, self.blank_page(search), 0);
         let forwards = *want == Want::OldestFirst;
@@ -156,7 +175,7 @@ impl AlertLog {
                 Want::Counts => found.for_each(|saved| count((&saved.alert.rule, 1))),
             }
         }
-        Ok(page)
+        Ok((page, work))
     }
 
     /// The alerts of these slots that are `within` those offsets.
@@ -245,19 +264,25 @@ impl StateMachine for AlertLog {
     fn lead(&mut self, Leader { offers, readers }: &mut Leader, context: &mut Context) -> Duration {
         self.take_offers(offers, context);
         let now = context.now.uptime;
-        let is_due = |(_, search, until): &mut (Caller, Search, Duration)| {
-            let waits = search.want == Want::OldestFirst && !search.offsets.is_empty();
-            !waits || search.offsets.start < self.len || *until <= now
-        };
-        for (caller, search, _) in readers.extract_if(.., is_due) {
-            let page = self.step(&search, &mut |index| Ok(context.replica.read(index)?));
-            let page = page.unwrap_or_else(|Rejection(error)| {
-                tracing::error!(error, "saved alerts are unreadable here until they are repaired");
-                self.blank_page(&search)
-            });
-            context.answer(caller, &page, Vec::new());
-        }
-        readers.iter().map(|(_, _, until)| *until).min().unwrap_or(Duration::MAX)
+        // Offers wait for two steps at most. The oldest reader goes first, so that each gets its turn,
+        // and then those with least to read, such as the ones that follow the log.
+        let mut due = Vec::from_iter(readers.extract_if(.., |it| self.due_at(it) <= now).enumerate());
+        due.sort_by_key(|(nth, (_, search, _))| {
+            let Range { start, end } = overlap(&search.offsets, &self.kept());
+            (*nth > 0, end.saturating_sub(start))
+        });
+        let mut spent = 0;
+        due.retain(|(nth, (caller, search, _))| {
+            let has_turn = spent < STEP_WORK;
+            if has_turn {
+                let work = self.answer(*caller, search, context);
+                spent += if *nth > 0 { work } else { 0 };
+            }
+            !has_turn
+        });
+        due.sort_by_key(|(nth, _)| *nth);
+        readers.splice(..0, due.into_iter().map(|(_, reader)| reader));
+        readers.iter().map(|reader| self.due_at(reader)).min().unwrap_or(Duration::MAX)
     }
 
     fn snapshot(&self) -> Bytes {

@@ -60,7 +60,7 @@ impl Log {
                 reads += 1;
                 Ok(self.entries[index as usize].clone())
             };
-            let page = self.machine.step(&search, &mut entry).unwrap();
+            let (page, _) = self.machine.step(&search, &mut entry).unwrap();
             offsets.extend(page.alerts.iter().map(|saved| saved.offset));
             page.counts.into_iter().for_each(|(rule, n)| *counts.entry(rule).or_default() += n);
             search.offsets = page.rest;
