@@ -6,13 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use seine_encryption::Seal;
 use seine_model::{Role, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMachine};
-use crate::message::checkpoint::{Deposit, Piece, Pieces, Wanted};
+use crate::message::checkpoint::{Deposit, Piece, Pieces, Refused, Wanted};
 use crate::message::control::Note;
 use crate::message::map::{Shape, ShardId};
-use crate::message::wire::{WireError, pack};
+use crate::message::wire::{FORMAT, WireError, pack, unpack};
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct StoredPiece {
     piece: Piece,
     /// Its entry, and its place in that entry's list.
@@ -25,9 +27,7 @@ pub(crate) struct CheckpointStore {
     shards: Vec<ShardId>,
     answer_bytes: usize,
     stored: BTreeMap<ShardId, Vec<StoredPiece>>,
-    /// Unfinished checkpoints by shard, time and digest, until one as new is stored. No attempt
-    /// displaces another, so a replica that replays only the entries that are still needed comes to
-    /// the same state.
+    /// Unfinished checkpoints by shard, time and digest, until one as new is stored.
     arriving: BTreeMap<(ShardId, Time, u32), Vec<StoredPiece>>,
 }
 
@@ -38,7 +38,7 @@ impl CheckpointStore {
         Self {
             number,
             shards,
-            answer_bytes: shape.tuning.checkpoint_piece_bytes(),
+            answer_bytes: shape.tuning.checkpoint_message_bytes(),
             stored,
             arriving,
         }
@@ -51,8 +51,18 @@ impl CheckpointStore {
     fn add(&mut self, stored: StoredPiece) {
         let piece @ Piece { shard, time, digest, .. } = stored.piece;
         let key = (shard, time, digest);
+        if time <= self.time_of(shard) {
+            return;
+        }
+        if let Some(base) = self.stored.get(&shard)
+            && piece.builds_on == Some(base[0].piece.version())
+            && let Some(kept @ [_, ..]) = base.get(..piece.before as usize)
+        {
+            let keep = |it: &StoredPiece| StoredPiece { piece: it.piece.kept_by(piece), ..*it };
+            self.arriving.entry(key).or_insert_with(|| kept.iter().map(keep).collect());
+        }
         let last = self.arriving.get(&key).and_then(|pieces| pieces.last());
-        if time <= self.time_of(shard) || !piece.follows(last.map(|last| &last.piece)) {
+        if !piece.follows(last.map(|last| &last.piece)) {
             return;
         }
         let pieces = self.arriving.entry(key).or_default();
@@ -87,10 +97,14 @@ impl StateMachine for CheckpointStore {
         if total != Some(bulk.len()) || !command.pieces.iter().all(ours) {
             return Err(WireError::Malformed.into());
         }
+        let mut refused = Refused::new();
         for (place, piece) in command.pieces.into_iter().enumerate() {
             self.add(StoredPiece { piece, index, place });
+            if piece.after == 0 && self.time_of(piece.shard) < piece.time {
+                refused.push(piece.shard);
+            }
         }
-        Ok(pack(&()))
+        Ok(pack(&refused))
     }
 
     fn query(
@@ -132,14 +146,20 @@ impl StateMachine for CheckpointStore {
         notifier.tell(context, Note::Vault { number: self.number, oldest, bytes })
     }
 
-    /// A snapshot only replaces entries whose pieces have all been superseded.
+    /// A snapshot is only used once all of its pieces have been superseded. It lists them so that the
+    /// entries after it are taken or refused as they were at first.
     fn snapshot(&self) -> Bytes {
-        pack(&())
+        pack(&(&self.stored, &self.arriving))
     }
 
-    fn restore(&mut self, _: Bytes) -> Result<(), Rejection> {
-        (self.stored, self.arriving) = Default::default();
-        Ok(())
+    fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
+        (self.stored, self.arriving) = match unpack(&snapshot) {
+            // In formats 1 to 3 no checkpoint built on another.
+            Err(WireError::Format(..FORMAT)) => Default::default(),
+            present => present?.0,
+        };
+        let is_whole = self.stored.values().chain(self.arriving.values()).all(|it| !it.is_empty());
+        Ok(is_whole.then_some(()).ok_or(WireError::Malformed)?)
     }
 
     fn oldest_needed(&self) -> Option<u64> {
@@ -166,6 +186,41 @@ mod tests {
         (blob.collect(), vault.oldest_needed())
     }
 
+    /// Each checkpoint is one more layer and then a rest, and each byte says whose it is.
+    #[test]
+    fn a_checkpoint_builds_only_on_its_own_base_and_every_replica_agrees() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        let new = || CheckpointStore::new(0, &Shape::smallest());
+        let (mut vault, mut log, mut outcomes) = (new(), Log::new(), [0; 2]);
+        let mut writers = [(); 2].map(|()| (None, Vec::new()));
+        for time in 1..=250 {
+            let (kept, layers) = &mut writers[usize::from(rng.u8(..4) == 0)];
+            if kept.is_none() || rng.u8(..4) == 0 {
+                (*kept, *layers) = (None, Vec::new());
+            }
+            let parts = [vec![time; 3].into(), vec![!time; 3].into()];
+            let (pieces, mut replica) = (Piece::cut((0, time.into()), *kept, &parts, 2), new());
+            replica.restore(vault.snapshot()).unwrap();
+            let mut refused = Refused::new();
+            for (piece, bytes) in pieces.iter().flat_map(|it| [it, it]).cloned() {
+                let [answer, same] = [&mut vault, &mut replica]
+                    .map(|it| it.apply(log.len() as u64, Deposit { pieces: vec![piece], seal: None }, bytes.clone()).unwrap());
+                assert_eq!((&answer, vault.snapshot()), (&same, replica.snapshot()));
+                refused = unpack(&answer).unwrap().0;
+                log.push((piece, bytes));
+            }
+            outcomes[refused.len()] += 1;
+            *kept = refused.is_empty().then_some(pieces[1].0);
+            layers.extend([time; 3]);
+            if refused.is_empty() {
+                assert_eq!(replay(&log, 0).0, [&layers[..], &[!time; 3]].concat());
+                let stored = &vault.stored[&0];
+                assert!(stored.windows(2).all(|two| two[1].piece.follows(Some(&two[0].piece))));
+            }
+        }
+        assert!(outcomes.iter().all(|count| *count > 20), "{outcomes:?}");
+    }
+
     /// Writers of one shard overlap, repeat pieces and give up.
     #[test]
     fn the_newest_finished_checkpoint_is_stored_whole_also_after_a_snapshot() {
@@ -174,7 +229,7 @@ mod tests {
             let mut writer = |_| {
                 let (time, bytes) = (rng.u8(1..4), rng.u8(..2));
                 let blob = Vec::from_iter((0..5).map(|at| 100 * bytes + 10 * time + at));
-                (Log::from_iter(Piece::cut(0, time.into(), blob.clone().into(), 2)), blob, 0)
+                (Piece::cut((0, time.into()), None, &[blob.clone().into()], 2), blob, 0)
             };
             let mut writers = [(); 4].map(&mut writer);
             let (mut log, mut finished) = (Log::new(), 0);

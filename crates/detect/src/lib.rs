@@ -21,7 +21,7 @@ pub use receipt::{
     SourceReceipt,
 };
 pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
-pub use shard::{Shard, ShardError, Tally};
+pub use shard::{Layered, Shard, ShardError, Tally};
 pub use slices::Slices;
 pub use tournament::Tournament;
 

@@ -13,6 +13,8 @@ use crate::{Conversations, Detector, Grouper, Loss, Ranking, Slices};
 
 /// Version 1 had no blind spots, and version 2 did not know their sources.
 const VERSION: u8 = 3;
+/// In the place of the version, before a layer and its length as a `u64`.
+const LAYER: u8 = 0x80;
 
 /// A burst of about this many packets, and its flows, stay in the cache.
 const BURST_PACKETS: u64 = 2048;
@@ -43,6 +45,14 @@ pub struct Tally {
     pub ignored: u64,
     /// Events that no rule got, because of a blind spot.
     pub withheld: u64,
+}
+
+/// A checkpoint is its layers, oldest first, and then the rest.
+pub struct Layered {
+    /// Whether it needs the layers that the last one had.
+    pub builds_on_last: bool,
+    pub layer: Vec<u8>,
+    pub rest: Vec<u8>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -170,15 +180,32 @@ impl Shard {
     /// A checkpoint: the version, the blind spots, the packets, checksum and length of the flows as
     /// `u64`s, the flows, and the rule state.
     pub fn save(&self) -> Vec<u8> {
+        let mut out = self.save_head();
+        let start = out.len();
+        self.flows.save(&mut out);
+        self.save_tail(start, out)
+    }
+
+    /// A checkpoint that leaves out what the layers of the last one hold, if it `may_build` on them.
+    pub fn save_in_layers(&mut self, may_build: bool) -> Layered {
+        let (mut layer, mut rest) = (vec![LAYER; 9], self.save_head());
+        let start = rest.len();
+        let builds_on_last = self.flows.save_in_layers(may_build, &mut layer, &mut rest);
+        put_length(&mut layer, 9);
+        Layered { builds_on_last, layer, rest: self.save_tail(start, rest) }
+    }
+
+    fn save_head(&self) -> Vec<u8> {
         let mut out = vec![VERSION];
         self.blind.save(&mut out);
         out.extend(
             [self.applied.frames, self.applied.checksum, 0].map(u64::to_le_bytes).as_flattened(),
         );
-        let start = out.len();
-        self.flows.save(&mut out);
-        let flow_bytes = (out.len() - start) as u64;
-        out[start - 8..start].copy_from_slice(&flow_bytes.to_le_bytes());
+        out
+    }
+
+    fn save_tail(&self, flows_at: usize, mut out: Vec<u8>) -> Vec<u8> {
+        put_length(&mut out, flows_at);
         self.rules.save(&mut out);
         out
     }
@@ -188,6 +215,11 @@ impl Shard {
         secret: u64,
         mut bytes: &[u8],
     ) -> Result<Self, ShardError> {
+        let mut layers = Vec::new();
+        while let Some(rest) = bytes.strip_prefix(&[LAYER]) {
+            bytes = rest;
+            layers.push(take_part(&mut bytes)?);
+        }
         let mut blind = BlindSpots::new(Grouper::key_of(secret));
         match *bytes.split_off_first().ok_or(ShardError::Malformed)? {
             1 => {}
@@ -195,16 +227,27 @@ impl Shard {
             VERSION => blind.load(&mut bytes).ok_or(ShardError::Malformed)?,
             version => return Err(ShardError::Version(version)),
         }
-        let mut word = || {
-            let (word, rest) = bytes.split_first_chunk().ok_or(ShardError::Malformed)?;
-            bytes = rest;
-            Ok::<_, ShardError>(u64::from_le_bytes(*word))
-        };
-        let (applied, flow_bytes) = (Sum { frames: word()?, checksum: word()? }, word()?);
-        let (flows, rules) =
-            bytes.split_at_checked(flow_bytes as usize).ok_or(ShardError::Malformed)?;
-        let rules = Local::load(detector.program().clone(), secret, rules)?;
-        let flows = Flows::load(flows, &detector.needs().limits)?;
+        let applied = Sum { frames: take_word(&mut bytes)?, checksum: take_word(&mut bytes)? };
+        let mut flows = Flows::load(take_part(&mut bytes)?, &detector.needs().limits)?;
+        flows.load_layers(&layers)?;
+        let rules = Local::load(detector.program().clone(), secret, bytes)?;
         Ok(Self { detector, flows, blind, rules, applied, pace: Time::MAX })
     }
+}
+
+/// Puts the length of all from `start` on in the eight bytes before it.
+fn put_length(out: &mut [u8], start: usize) {
+    let length = (out.len() - start) as u64;
+    out[start - 8..start].copy_from_slice(&length.to_le_bytes());
+}
+
+fn take_word(bytes: &mut &[u8]) -> Result<u64, ShardError> {
+    let (word, rest) = bytes.split_first_chunk().ok_or(ShardError::Malformed)?;
+    *bytes = rest;
+    Ok(u64::from_le_bytes(*word))
+}
+
+fn take_part<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], ShardError> {
+    let length = take_word(bytes)? as usize;
+    bytes.split_off(..length).ok_or(ShardError::Malformed)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seine_batch::{Cursor, Encoder, Sharder};
 use seine_capture::{Frames, Next, Source};
-use seine_detect::{Detector, Options, Reference, Shard, ShardError, Slices, eve_json};
+use seine_detect::{Detector, Layered, Options, Reference, Shard, ShardError, Slices, eve_json};
 use seine_model::{Alert, Order, SECOND, Time};
 use seine_rules::{Central, Keyed, RuleSet};
 use seine_trace::Spec;
@@ -86,7 +86,7 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
     let mut ends: Vec<_> = steps.chain(schedule[1..].iter().map(|next| next.0)).collect();
     ends.push(end);
     ends.sort();
-    let mut start = 0;
+    let (mut start, mut layers) = (0, vec![Vec::new(); shards.len()]);
     for (round, end) in ends.into_iter().enumerate() {
         let mut updates: Vec<(u64, Order, Vec<u8>)> = Vec::new();
         for (shard, slices) in shards.iter_mut().zip(&mut slices) {
@@ -102,7 +102,15 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
         }
 
         let moved = round % shards.len();
-        shards[moved] = Shard::load(detector.clone(), SECRET, &shards[moved].save()).unwrap();
+        for (nth, (shard, layers)) in shards.iter_mut().zip(&mut layers).enumerate() {
+            let Layered { builds_on_last, layer, rest } = shard.save_in_layers(true);
+            layers.truncate(if builds_on_last { layers.len() } else { 0 });
+            layers.extend(layer);
+            if nth == moved {
+                let saved = if round % 3 == 0 { shard.save() } else { [&layers[..], &rest].concat() };
+                *shard = Shard::load(detector.clone(), SECRET, &saved).unwrap();
+            }
+        }
         slices[moved] = journal.slices[moved].clone();
         if let Some((_, next)) = schedule.iter().find(|next| next.0 == end) {
             detector = next;

@@ -14,6 +14,8 @@ const EPOCH_MS: u64 = 1 << 33;
 const NAME_BITS: u32 = 24;
 const STATE_AT: u32 = NAME_BITS;
 const DEADLINE_AT: u32 = STATE_AT + 3;
+/// It has been written since the last layer was saved.
+const CHANGED: u64 = 1 << 63;
 const NAME_MASK: u64 = (1 << NAME_BITS) - 1;
 
 /// What an entry is about, in 88 bits. Those are the whole of an IPv4 client and service. Anything
@@ -25,7 +27,7 @@ pub struct Name(u64, u64);
 #[repr(C, align(16))]
 pub struct Entry {
     name: u64,
-    /// From the low end: the rest of the name, the state and the deadline.
+    /// From the low end: the rest of the name, the state, the deadline and [`CHANGED`].
     rest: u64,
 }
 
@@ -44,13 +46,18 @@ impl Entry {
 
     #[inline(always)]
     fn deadline(&self) -> u64 {
-        self.rest >> DEADLINE_AT
+        (self.rest & !CHANGED) >> DEADLINE_AT
     }
 
     #[inline(always)]
     fn write(&mut self, state: u8, deadline: u64) {
-        let deadline = deadline.min(u64::MAX >> DEADLINE_AT) << DEADLINE_AT;
+        let deadline = deadline.min(!CHANGED >> DEADLINE_AT) << DEADLINE_AT | CHANGED;
         self.rest = deadline | u64::from(state) << STATE_AT | self.rest & NAME_MASK;
+    }
+
+    #[inline(always)]
+    fn save(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice([self.name, self.rest & !CHANGED].map(u64::to_le_bytes).as_flattened());
     }
 }
 
@@ -58,6 +65,7 @@ impl Entry {
 pub struct Known<'a> {
     entry: &'a mut Entry,
     now: u64,
+    has_layers: &'a mut bool,
 }
 
 impl Known<'_> {
@@ -75,7 +83,10 @@ impl Known<'_> {
     /// It gets this state, and lives so long from now.
     #[inline(always)]
     pub fn set(&mut self, state: u8, life: Time) {
-        self.entry.write(state, self.now + life / MS);
+        let deadline = self.now + life / MS;
+        // It could expire unsaved, and the longer life in an earlier layer would bring it back.
+        *self.has_layers &= deadline >= self.entry.deadline();
+        self.entry.write(state, deadline);
     }
 }
 
@@ -103,6 +114,8 @@ impl Reaper<Entry> for EntryReaper<'_> {
 pub struct Memories {
     pub table: Table<Entry>,
     pub epoch: u64,
+    /// Whether the layers that were saved, and the entries changed since, make up the table.
+    pub has_layers: bool,
     seed: Seed,
     /// For the hash of long names.
     keys: [u64; 12],
@@ -110,7 +123,7 @@ pub struct Memories {
 
 impl Memories {
     pub fn new(seed: Seed) -> Self {
-        Self { table: Table::default(), epoch: 0, seed, keys: seed.spread() }
+        Self { table: Table::default(), epoch: 0, has_layers: false, seed, keys: seed.spread() }
     }
 
     /// The name of a client and a service.
@@ -160,6 +173,7 @@ impl Memories {
 
     #[cold]
     fn move_epoch(&mut self, epoch: u64) {
+        self.has_layers = false;
         let moved = epoch - std::mem::replace(&mut self.epoch, epoch);
         self.table.change_each(|entry| {
             entry.write(entry.state(), entry.deadline().saturating_sub(moved));
@@ -178,7 +192,7 @@ impl Memories {
         let (now, hash) = (self.clock(now), self.hash(name));
         let place = match self.table.find(hash, |entry| is_named(entry, name)) {
             Some(place) if self.table.at(place).deadline() > now => {
-                return Some(Known { entry: self.table.at(place), now });
+                return Some(Known { entry: self.table.at(place), now, has_layers: &mut self.has_layers });
             }
             Some(place) => place,
             None => {
@@ -186,7 +200,7 @@ impl Memories {
                 self.table.add(hash, entry, &mut EntryReaper { seed: &self.seed, now })
             }
         };
-        Known { entry: self.table.at(place), now }.set(state?, life);
+        Known { entry: self.table.at(place), now, has_layers: &mut self.has_layers }.set(state?, life);
         None
     }
 
@@ -198,17 +212,35 @@ impl Memories {
     /// Appends the entries that have not expired.
     pub fn save(&self, now: Time, out: &mut Vec<u8>) {
         let now = (now / MS).saturating_sub(self.epoch);
-        self.table.records().filter(|entry| entry.deadline() > now).for_each(|entry| {
-            out.extend_from_slice([entry.name, entry.rest].map(u64::to_le_bytes).as_flattened());
-        });
+        self.table.records().filter(|entry| entry.deadline() > now).for_each(|it| it.save(out));
     }
 
-    pub fn load(&mut self, saved: &[[u8; Entry::SAVED_BYTES]]) {
-        self.reserve(saved.len());
+    /// The same for only those that have changed since the last call, unless it starts `anew`.
+    pub fn save_layer(&mut self, now: Time, anew: bool, out: &mut Vec<u8>) {
+        let now = (now / MS).saturating_sub(self.epoch);
+        self.table.change_each(|entry| {
+            if (anew || entry.rest & CHANGED != 0) && entry.deadline() > now {
+                entry.save(out);
+            }
+            entry.rest &= !CHANGED;
+        });
+        self.has_layers = true;
+    }
+
+    /// Takes what `save` or `save_layer` gave, oldest first. A later entry replaces an earlier one.
+    pub fn load(&mut self, now: Time, layers: &[&[[u8; Entry::SAVED_BYTES]]]) {
+        let now = (now / MS).saturating_sub(self.epoch);
+        let saved = layers.iter().copied().flatten().copied().map(u128::from_le_bytes);
+        let entries = saved.map(|both| Entry { name: both as u64, rest: (both >> 64) as u64 });
+        let entries = entries.filter(|entry| entry.deadline() > now);
+        self.reserve(entries.clone().count());
         let reaper = &mut EntryReaper { seed: &self.seed, now: 0 };
-        for both in saved.iter().copied().map(u128::from_le_bytes) {
-            let entry = Entry { name: both as u64, rest: (both >> 64) as u64 };
-            self.table.add(reaper.hash(&entry), entry, reaper);
+        for entry in entries {
+            let hash = reaper.hash(&entry);
+            match self.table.find(hash, |earlier| is_named(earlier, entry.name())) {
+                Some(place) => *self.table.at(place) = entry,
+                None => _ = self.table.add(hash, entry, reaper),
+            }
         }
     }
 
@@ -221,4 +253,33 @@ impl Memories {
 #[inline(always)]
 fn is_named(entry: &Entry, Name(first, second): Name) -> bool {
     (entry.name ^ first) | (entry.rest & NAME_MASK ^ second) == 0
+}
+
+/// Lives grow and shrink, and entries expire between layers.
+#[test]
+fn the_layers_make_up_the_table() {
+    let (rng, seed) = (&mut fastrand::Rng::with_seed(1), Seed::new(1));
+    let (mut memories, mut layers, mut built) = (Memories::new(seed), Vec::new(), 0);
+    for now in (0..2_000).map(|step| step * 10 * MS) {
+        let (name, state) = (Name(rng.u64(..40), 0), rng.u8(1..7));
+        let life = if rng.u8(..20) == 0 { 20 * MS } else { SECOND };
+        if let Some(mut known) = memories.find_or_add(name, now, Some(state), life) {
+            known.set(state, life);
+        }
+        if rng.u8(..6) == 0 {
+            let anew = !memories.has_layers;
+            built += usize::from(!anew);
+            layers.truncate(if anew { 0 } else { layers.len() });
+            memories.save_layer(now, anew, &mut layers);
+            let mut loaded = Memories::new(seed);
+            loaded.load(now, &[layers.as_chunks().0]);
+            let [loaded, kept] = [&loaded, &memories].map(|memories| {
+                let mut saved = Vec::new();
+                memories.save(now, &mut saved);
+                std::collections::BTreeSet::from_iter(saved.chunks(16).map(<[u8]>::to_vec))
+            });
+            assert_eq!(loaded, kept);
+        }
+    }
+    assert!(built > 200, "{built}");
 }

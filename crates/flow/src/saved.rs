@@ -57,6 +57,32 @@ struct SavedTimer {
 
 impl Flows {
     pub fn save(&self, out: &mut Vec<u8>) {
+        self.save_with(|now, out| self.history.memories.save(now, out), out);
+    }
+
+    /// Saves all but the history, which is large and seldom changes. Of that, `layer` gets what has
+    /// changed since the last call, or everything. Returns whether it builds on the earlier layers,
+    /// which it does only if it `may`.
+    pub fn save_in_layers(&mut self, may: bool, layer: &mut Vec<u8>, out: &mut Vec<u8>) -> bool {
+        let memories = &mut self.history.memories;
+        let builds = may && memories.has_layers;
+        memories.save_layer(self.now.saturating_sub(1), !builds, layer);
+        self.save_with(|_, _| {}, out);
+        builds
+    }
+
+    /// Takes the layers that go with what was loaded, oldest first.
+    pub fn load_layers(&mut self, layers: &[&[u8]]) -> Result<(), LoadError> {
+        let entries = layers.iter().map(|layer| match layer.as_chunks() {
+            (entries, []) => Ok(entries),
+            _ => Err(LoadError::Damaged),
+        });
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        self.history.memories.load(self.now.saturating_sub(1), &entries);
+        Ok(())
+    }
+
+    fn save_with(&self, history: impl FnOnce(Time, &mut Vec<u8>), out: &mut Vec<u8>) {
         let &Self { seed, now, counts, .. } = self;
         out.reserve(self.memory_bytes() * 2 / 3);
         out.push(VERSION);
@@ -65,7 +91,7 @@ impl Flows {
         save_family(&self.wide, &self.sessions, now, out);
         counted(out, |out| {
             let start = out.len();
-            self.history.memories.save(now.saturating_sub(1), out);
+            history(now.saturating_sub(1), out);
             (out.len() - start) / Entry::SAVED_BYTES
         });
         put(out, &self.timers.queues().len());
@@ -108,10 +134,9 @@ impl Flows {
         let reaper = &mut FlowReaper { seed: &seed, now, sessions: &mut flows.sessions };
         load_family(&mut flows.narrow, reaper, input)?;
         load_family(&mut flows.wide, reaper, input)?;
-        let memories = &mut flows.history.memories;
-        memories.epoch = epoch;
+        flows.history.memories.epoch = epoch;
         let entries = input.number(4)? as usize;
-        memories.load(input.take(entries * Entry::SAVED_BYTES)?.as_chunks().0);
+        flows.load_layers(&[input.take(entries * Entry::SAVED_BYTES)?])?;
         for _ in 0..input.value::<usize>()? {
             let (delay, timers): (Time, usize) = input.value()?;
             for _ in 0..timers {

@@ -232,7 +232,7 @@ impl StateMachine for Control {
             return told_at.min(status_at);
         }
         let due = sources
-            .plan(self, gauge.disk_room, placer.journals_hold_bytes(), context)
+            .plan(self, gauge.disk_room, context)
             .min(status_at)
             .min(review_at);
         let due =

@@ -43,11 +43,6 @@ pub(super) struct Placer {
 }
 
 impl Placer {
-    pub fn journals_hold_bytes(&self) -> u64 {
-        let journals = self.health.iter().filter(|(group, _)| matches!(group, GroupId::Journal(_)));
-        journals.fold(0, |sum, (_, health)| sum.saturating_add(health.replica.disk_bytes))
-    }
-
     pub fn hear(&mut self, keeper: KeeperInfo, now: Duration) {
         self.heard.insert(keeper.id(), (keeper, now));
     }

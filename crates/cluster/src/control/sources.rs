@@ -22,8 +22,8 @@ use crate::message::watch::Schedule;
 const STEP_EVERY: Duration = ms(20);
 const STEP_PER_NODE: Duration = Duration::from_micros(120);
 const UNATTENDED_AFTER: Duration = ms(2_000);
-/// Journal bytes between two rounds of checkpoints, for each byte of checkpoint.
-const JOURNAL_PER_CHECKPOINT: u64 = 4;
+/// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
+const JOURNAL_PER_CHECKPOINT: u64 = 3;
 const SOONER_WHEN_TIGHT: u64 = 8;
 /// Steps of the horizon whose time is remembered until their alerts are saved.
 const TIMED_STEPS: usize = 4_096;
@@ -45,8 +45,9 @@ pub(super) struct SourceTracker {
     /// Horizons that are not yet saved, and when they were reached.
     steps: VecDeque<(Time, Duration)>,
     pub checkpoint_from: Time,
-    /// The latest uptime for the next call for checkpoints, and the journals' bytes at the last.
-    next_checkpoints: Option<(Duration, u64)>,
+    /// The journals' bytes when that was set.
+    called_at_bytes: u64,
+    disk_room: Room,
 }
 
 impl SourceTracker {
@@ -152,6 +153,8 @@ impl SourceTracker {
             horizon: control.horizon,
             saved: self.saved.until,
             trim: control.trim,
+            journal_bytes: journal_bytes(control),
+            checkpoint_after_bytes: self.checkpoint_after_bytes(control),
             checkpoint_from: self.checkpoint_from,
             pressure,
             ..Clock::default()
@@ -162,7 +165,6 @@ impl SourceTracker {
         &mut self,
         control: &Control,
         disk_room: Room,
-        journals_hold_bytes: u64,
         context: &mut Context,
     ) -> Duration {
         let now = context.now.uptime;
@@ -170,7 +172,8 @@ impl SourceTracker {
         if timed < control.horizon && self.steps.len() < TIMED_STEPS {
             self.steps.push_back((control.horizon, now));
         }
-        self.call_for_checkpoints(control, disk_room, journals_hold_bytes, now);
+        self.disk_room = disk_room;
+        self.call_for_checkpoints(control);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
         let oldest = self.vaults.values().map(|(oldest, _)| *oldest).min().filter(|_| all_vaults);
@@ -210,35 +213,27 @@ impl SourceTracker {
                 || control.progress.iter().any(is_unpaced))
     }
 
-    fn call_for_checkpoints(
-        &mut self,
-        control: &Control,
-        disk_room: Room,
-        journals_hold_bytes: u64,
-        now: Duration,
-    ) {
-        let tuning = &control.map.shape.tuning;
-        let bytes = total(control.progress.values().map(|source| source.totals.bytes));
-        let every = ms(tuning.checkpoint_after_ms);
-        // A new leader goes by the checkpoints' age in packet time. If it began the wait afresh,
-        // a run of elections would put them off for ever.
-        let age = Duration::from_nanos(control.horizon.saturating_sub(control.trim));
-        let (due_at, bytes_then) =
-            *self.next_checkpoints.get_or_insert((now + every.saturating_sub(age), bytes));
-        let mut worth = tuning
-            .checkpoint_after_bytes
-            .max(self.checkpoint_bytes().saturating_mul(JOURNAL_PER_CHECKPOINT));
-        if disk_room != Room::Plenty {
-            worth /= SOONER_WHEN_TIGHT;
+    fn checkpoint_after_bytes(&self, control: &Control) -> u64 {
+        if self.vaults.len() < control.map.shape.vaults.into() {
+            return u64::MAX;
         }
-        // Until its own first call, a leader also counts what was written under earlier ones.
-        let knows_worth = self.vaults.len() == usize::from(control.map.shape.vaults);
-        let inherited =
-            if self.checkpoint_from == 0 && knows_worth { journals_hold_bytes } else { 0 };
-        let due = bytes.saturating_sub(bytes_then).max(inherited) >= worth || due_at <= now;
-        if due && self.checkpoint_from <= control.trim && control.trim < control.horizon {
-            self.checkpoint_from = control.horizon;
-            self.next_checkpoints = Some((now + every, bytes));
+        let least = control.map.shape.tuning.checkpoint_after_bytes;
+        let worth = least.max(self.checkpoint_bytes().saturating_mul(JOURNAL_PER_CHECKPOINT));
+        if self.disk_room == Room::Plenty { worth } else { worth / SOONER_WHEN_TIGHT }
+    }
+
+    /// With full disks, the shards do not wait for their turns.
+    fn call_for_checkpoints(&mut self, control: &Control) {
+        let grown = journal_bytes(control).saturating_sub(self.called_at_bytes);
+        if self.disk_room == Room::Full
+            && grown >= self.checkpoint_after_bytes(control)
+            && (self.checkpoint_from..control.horizon).contains(&control.trim)
+        {
+            (self.checkpoint_from, self.called_at_bytes) = (control.horizon, journal_bytes(control));
         }
     }
+}
+
+fn journal_bytes(control: &Control) -> u64 {
+    total(control.progress.values().map(|source| source.totals.bytes))
 }

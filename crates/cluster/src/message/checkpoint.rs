@@ -70,26 +70,50 @@ pub(crate) struct Piece {
     pub before: u32,
     #[serde(default)]
     pub after: u32,
+    /// The pieces before this one are not sent: they are those of the stored checkpoint, if that has
+    /// this time and digest.
+    #[serde(default)]
+    pub builds_on: Option<(Time, u32)>,
 }
 
+/// The shards whose checkpoints were not stored, because they build on one that the store lacks.
+pub(crate) type Refused = Vec<ShardId>;
+
 impl Piece {
-    /// Equal checkpoints are cut alike, so any node's piece can follow another's.
+    /// Cuts each part by itself. They follow `kept`, which is a piece of the checkpoint before, and all
+    /// up to it. Equal checkpoints are cut alike, so any node's piece can follow another's.
     pub fn cut(
-        shard: ShardId,
-        time: Time,
-        mut blob: Bytes,
+        (shard, time): (ShardId, Time),
+        kept: Option<Self>,
+        parts: &[Bytes],
         most: usize,
-    ) -> impl Iterator<Item = (Self, Bytes)> {
-        let (digest, count) = (crc32fast::hash(&blob), blob.len().div_ceil(most) as u32);
-        (0..count).map(move |before| {
-            let (len, after) = (most.min(blob.len()), count - 1 - before);
-            (Self { shard, time, len, digest, before, after }, blob.split_to(len))
-        })
+    ) -> Vec<(Self, Bytes)> {
+        let mut digest = crc32fast::Hasher::new_with_initial(kept.map_or(0, |kept| kept.digest));
+        parts.iter().for_each(|part| digest.update(part));
+        let cuts = parts.iter().flat_map(|part| part.chunks(most).map(|cut| part.slice_ref(cut)));
+        let (digest, first) = (digest.finalize(), kept.map_or(0, |kept| kept.before + 1));
+        let (end, mut base) = (first + cuts.clone().count() as u32, kept.map(|it| it.version()));
+        let piece = |(before, cut): (u32, Bytes)| {
+            let (len, after, builds_on) = (cut.len(), end - 1 - before, base.take());
+            (Self { shard, time, len, digest, before, after, builds_on }, cut)
+        };
+        (first..).zip(cuts).map(piece).collect()
+    }
+
+    pub fn version(&self) -> (Time, u32) {
+        (self.time, self.digest)
+    }
+
+    /// What it is in the checkpoint of `heir`, which builds on it.
+    pub fn kept_by(self, heir: Self) -> Self {
+        let after = heir.before.wrapping_add(heir.after).wrapping_sub(self.before);
+        Self { len: self.len, before: self.before, after, builds_on: None, ..heir }
     }
 
     /// Whether it is the next piece after `last`, or the first if there is none.
     pub fn follows(&self, last: Option<&Self>) -> bool {
-        let checkpoint = |piece: &Self| (piece.shard, piece.time, piece.digest);
+        let checkpoint = 
+|it: &Self| (it.shard, it.time, it.digest, it.before.wrapping_add(it.after));
         last.map_or(self.before == 0, |last| {
             checkpoint(self) == checkpoint(last) && self.before.checked_sub(1) == Some(last.before)
         })

@@ -19,7 +19,7 @@ pub struct Tuning {
     pub live_credit_bytes: u64,
     /// How much a worker node fetches at once, for each source and worker.
     pub pull_bytes: u64,
-    /// The least journal between two rounds of checkpoints.
+    /// The least journal between two checkpoints of a shard.
     pub checkpoint_after_bytes: u64,
     /// The most time between them.
     pub checkpoint_after_ms: u64,
@@ -82,8 +82,12 @@ impl Tuning {
         }
     }
 
+    pub(crate) fn checkpoint_period(&self) -> Duration {
+        ms(self.checkpoint_after_ms.max(1))
+    }
+
     /// The most bytes of checkpoints in one message. Each message costs a vault a sync.
-    pub(crate) fn checkpoint_piece_bytes(&self) -> usize {
+    pub(crate) fn checkpoint_message_bytes(&self) -> usize {
         (8 * self.transfer_piece_bytes).min(64 * MIB) as usize
     }
 

@@ -10,7 +10,7 @@ use crate::message::map::{Address, GroupId, KeeperId};
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
-const FORMAT: u8 = 4;
+pub(crate) const FORMAT: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WireError {

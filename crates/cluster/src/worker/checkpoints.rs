@@ -1,6 +1,7 @@
 //! Takes checkpoints a few at a time, and sends each once all output before it is committed.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use super::{Slots, WorkerTag};
 use crate::actor::Now;
 use crate::actor::calls::Calls;
 use crate::message::checkpoint::{Deposit, Piece};
-use crate::message::map::{GroupId, View};
+use crate::message::map::{GroupId, ShardId, View};
 use crate::message::tuning::ms;
 
 /// A batch of routine checkpoints ends at this size, since packets wait while it is taken.
@@ -23,15 +24,27 @@ const BATCH_BYTES: usize = 16 << 20;
 const BATCH_EVERY: Duration = ms(500);
 /// A node with many large shards must be through them before the journals fill the disks.
 const FULL_BATCH_EVERY: Duration = ms(50);
+/// Checkpoints that are so many laps late no longer make way for the journal.
+const HURRY_AFTER_LAPS: f64 = 0.25;
+/// A batch is sent over this much of its shards' share of a lap, and at most so many laps.
+const SENT_OVER: f64 = 0.75;
+const LONGEST_SENDING: f64 = 1.0 / 32.0;
 
 /// A vault's part of a batch. One message is on its way at a time, so pieces arrive in order.
 #[derive(Default)]
 struct Upload {
     unsent: VecDeque<(Piece, Bytes)>,
     sending: Vec<Piece>,
+    /// How many pieces it began with.
+    pieces: usize,
 }
 
 impl Upload {
+    fn is_due(&self, share: f64) -> bool {
+        let sent = self.pieces - self.unsent.len();
+        self.sending.is_empty() && sent as f64 <= share * self.pieces as f64
+    }
+
     fn next_message(&mut self, most: usize) -> (Vec<Bytes>, Option<Seal>) {
         let (mut body, mut bytes) = (Vec::new(), 0);
         while let Some((piece, bulk)) =
@@ -52,6 +65,8 @@ pub(super) struct Checkpointer {
     batch: BTreeMap<u16, Upload>,
     /// How many rounds had been run when it was taken.
     rounds: u64,
+    /// The laps over which it is sent, unless it is late.
+    sent_over: Option<Range<f64>>,
     next_at: Duration,
 }
 
@@ -60,47 +75,63 @@ impl Checkpointer {
         &mut self,
         now: Now,
         view: &View,
-        slots: &Slots,
+        slots: &mut Slots,
         meter: &Meter,
         reports: &Reports,
         calls: &mut Calls<WorkerTag>,
     ) {
-        self.stagger.follow(now.uptime, view, slots);
+        let tuning = &view.map.shape.tuning;
+        self.stagger.follow(now.uptime, tuning.checkpoint_period(), &view.clock);
         if self.batch.is_empty() {
             self.take_batch(now, view, slots, meter);
             self.rounds = reports.rounds();
         }
         if reports.committed() >= self.rounds {
-            for (&vault, upload) in self.batch.iter_mut().filter(|(_, up)| up.sending.is_empty()) {
-                let (body, seal) =
-                    upload.next_message(view.map.shape.tuning.checkpoint_piece_bytes());
-                calls.sealed_command(
-                    GroupId::Vault(vault),
-                    body,
-                    seal,
-                    WorkerTag::Checkpoint { vault },
-                );
+            // A journal's write may have to wait for a whole message, so pieces go one by one and
+            // evenly, unless a move or a full disk waits for them.
+            let is_awaited =
+                |slot: &Slot| slot.must_hand_over() || slot.checkpointed < view.clock.checkpoint_from;
+            let (share, most) = match &self.sent_over {
+                Some(Range { start, end }) if !slots.values().any(is_awaited) => {
+                    ((self.stagger.laps - start) / (end - start), tuning.transfer_piece_bytes as usize)
+                }
+                _ => (1.0, tuning.checkpoint_message_bytes()),
+            };
+            for (&vault, upload) in self.batch.iter_mut().filter(|(_, up)| up.is_due(share)) {
+                let (body, seal) = upload.next_message(most);
+                calls.sealed_command(GroupId::Vault(vault), body, seal, WorkerTag::Checkpoint { vault });
             }
         }
     }
 
-    fn take_batch(&mut self, now: Now, view: &View, slots: &Slots, meter: &Meter) {
-        let is_routine = |slot: &Slot| {
-            self.next_at <= now.uptime
-                && slot.checkpointed < self.stagger.from
-                && self.stagger.has_come(slot.id, slot.time, now.uptime)
-        };
-        let (shape, mut bytes) = (&view.map.shape, 0);
-        let most = shape.tuning.checkpoint_piece_bytes();
+    fn take_batch(&mut self, now: Now, view: &View, slots: &mut Slots, meter: &Meter) {
+        let (shape, clock, mut bytes) = (&view.map.shape, &view.clock, 0);
+        let (most, period) =
+            (shape.tuning.transfer_piece_bytes as usize, shape.tuning.checkpoint_period());
         let (mut timer, mut is_cut) = (None, false);
-        for slot in slots.values() {
-            if slot.leaves_at.is_some_and(|at| slot.checkpointed < at)
-                || bytes < BATCH_BYTES && is_routine(slot)
-            {
+        let (own, mut taken, mut is_late) = (slots.len() as f64, 0.0, false);
+        let mut due = Vec::new();
+        for slot in slots.values_mut() {
+            let first = || self.stagger.first(slot.id, slot.checkpointed, period, clock);
+            let turn = *slot.turn.get_or_insert_with(first);
+            let is_called = (slot.checkpointed + 1..=slot.time).contains(&clock.checkpoint_from);
+            let overdue = self.stagger.overdue(turn, slot.time).or(is_called.then_some(1.0));
+            if slot.must_hand_over() || self.next_at <= now.uptime && overdue.is_some() {
+                due.push((overdue.unwrap_or(0.0), slot));
+            }
+        }
+        due.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        for (overdue, slot) in due {
+            if slot.must_hand_over() || bytes < BATCH_BYTES {
+                (taken, is_late) = (taken + 1.0, is_late || overdue > HURRY_AFTER_LAPS);
+                slot.turn = Some(self.stagger.next(slot.id, slot.time));
                 let has_time = timer.get_or_insert_with(|| meter.time_round());
-                let save = || Piece::cut(slot.id, slot.time, slot.shard.save().into(), most);
-                let pieces =
-                    meter.time_shard(slot.id, save).inspect(|(piece, _)| bytes += piece.len);
+                if slot.checkpointed < clock.checkpoint_from {
+                    slot.layers.forget();
+                }
+                let at = (slot.id, slot.time);
+                let pieces = meter.time_shard(at.0, || slot.layers.add(&mut slot.shard, at, most));
+                bytes += pieces.iter().map(|(piece, _)| piece.len).sum::<usize>();
                 self.batch.entry(shape.vault_of(slot.id)).or_default().unsent.extend(pieces);
                 is_cut = !has_time();
                 if is_cut {
@@ -109,16 +140,25 @@ impl Checkpointer {
             }
         }
         if bytes > 0 {
+            self.batch.values_mut().for_each(|upload| upload.pieces = upload.unsent.len());
+            let (start, laps) = (self.stagger.laps, LONGEST_SENDING.min(SENT_OVER * taken / own));
+            self.sent_over = (!is_late).then_some(start..start + laps);
             let pause = if is_cut || bytes >= BATCH_BYTES { FULL_BATCH_EVERY } else { BATCH_EVERY };
             self.next_at = now.uptime + pause;
         }
     }
 
-    pub fn acknowledge(&mut self, vault: u16, slots: &mut Slots) {
+    pub fn acknowledge(&mut self, vault: u16, refused: &[ShardId], slots: &mut Slots) {
         let sent = self.batch.get_mut(&vault).map(|upload| std::mem::take(&mut upload.sending));
         for Piece { shard, time, .. } in sent.into_iter().flatten().filter(|piece| piece.after == 0)
         {
-            slots.entry(shard).and_modify(|slot| slot.checkpointed = slot.checkpointed.max(time));
+            let Some(slot) = slots.get_mut(&shard) else { continue };
+            if refused.contains(&shard) {
+                slot.layers.forget();
+                slot.turn = None;
+            } else {
+                slot.checkpointed = slot.checkpointed.max(time);
+            }
         }
         self.batch.retain(|_, upload| !(upload.unsent.is_empty() && upload.sending.is_empty()));
     }

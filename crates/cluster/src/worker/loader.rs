@@ -52,7 +52,7 @@ impl Loader {
 
 #[test]
 fn pieces_of_two_checkpoints_are_never_joined() {
-    let cut = |blob: &'static str| Vec::from_iter(Piece::cut(0, 5, blob.into(), 2));
+    let cut = |blob: &'static str| Piece::cut((0, 5), None, &[blob.into()], 2);
     let (one, other, mut loader) = (cut("abcde"), cut("edcba"), Loader::default());
     let mut join = |pieces: &[&(Piece, Bytes)]| {
         Vec::from_iter(

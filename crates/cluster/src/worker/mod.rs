@@ -6,6 +6,7 @@ mod executor;
 mod fault;
 mod feed;
 mod fetch_progress;
+mod layers;
 mod loader;
 mod meter;
 mod reports;
@@ -36,7 +37,7 @@ use crate::actor::subscription::Subscription;
 use crate::actor::vitals::{Vitals, WorkerVitals};
 use crate::actor::{Actor, Executor, Input, Now, Outbox};
 use crate::group::state_machine::Rejection;
-use crate::message::checkpoint::Pieces;
+use crate::message::checkpoint::{Pieces, Refused};
 use crate::message::journal::Pulled;
 use crate::message::map::{Address, RulesVersion, ShardId, View, in_force};
 use crate::message::memory::MemoryLimit;
@@ -159,8 +160,8 @@ impl WorkerNode {
                 self.reports.acknowledge(partition);
             }
             WorkerTag::Checkpoint { vault } => {
-                answer.value::<()>().map_err(Rejection)?;
-                self.checkpointer.acknowledge(vault, &mut self.slots);
+                let refused: Refused = answer.value().map_err(Rejection)?;
+                self.checkpointer.acknowledge(vault, &refused, &mut self.slots);
             }
         }
         Ok(())
@@ -302,7 +303,7 @@ impl WorkerNode {
         self.checkpointer.tend(
             now,
             &view,
-            &self.slots,
+            &mut self.slots,
             &self.meter,
             &self.reports,
             &mut self.calls,

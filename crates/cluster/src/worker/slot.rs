@@ -7,6 +7,8 @@ use seine_model::{Moment, Order, Time};
 use seine_rules::Updates;
 
 use super::fetch_progress::Arrival;
+use super::layers::Layers;
+use super::stagger::Turn;
 use crate::message::checkpoint::Piece;
 use crate::message::map::{Shape, ShardId};
 use crate::message::store::{Skipped, Tally, cell_of, write_update};
@@ -65,6 +67,8 @@ pub(super) struct Slot {
     packets_measured: u64,
     /// The time of the newest checkpoint that is known to be committed.
     pub checkpointed: Time,
+    pub turn: Option<Turn>,
+    pub layers: Layers,
     /// Once it has a checkpoint from this time on, it can move.
     pub leaves_at: Option<Time>,
 }
@@ -102,6 +106,8 @@ impl Slot {
             tally_reported: None,
             packets_measured: tally.packets,
             checkpointed: time,
+            turn: None,
+            layers: Layers::default(),
             leaves_at: None,
         })
     }
@@ -125,6 +131,11 @@ impl Slot {
         self.time = round.to;
         self.tally = Tally { skipped: self.output.skipped, ..tally(&self.shard) };
         Ok(())
+    }
+
+    /// Whether a move waits for its checkpoint.
+    pub fn must_hand_over(&self) -> bool {
+        self.leaves_at.is_some_and(|at| self.checkpointed < at)
     }
 
     /// The packets applied since the last call.

@@ -1,61 +1,68 @@
-//! Gives each shard its turn in a round of checkpoints. If all went at once, they would fill the
+//! Spreads checkpoints evenly over time. A dial goes round once for each period, every shard has its
+//! place on it, and takes a checkpoint when the dial passes. If all went at once, they would fill the
 //! keepers' links and disks, and alerts would wait behind them.
 
 use std::time::Duration;
 
 use seine_model::Time;
 
-use super::Slots;
-use crate::message::map::{ShardId, View};
-use crate::message::tuning::ms;
+use crate::message::map::{Clock, ShardId};
 
-/// How much of the workers' state a vault takes in a second if there is time, in transfer pieces.
-const PIECES_PER_S: f64 = 16.0;
-/// A round lasts for at most this share of the time since the one before.
-const LONGEST_SHARE: f64 = 0.5;
 /// Multiples of the golden ratio scatter any run of shards evenly.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
+/// When a shard's next checkpoint is due.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Turn {
+    laps: f64,
+    /// The shard must have passed this packet time.
+    after: Time,
+}
+
 #[derive(Default)]
 pub(super) struct Stagger {
-    /// The round asks for checkpoints from this packet time on.
-    pub from: Time,
-    /// The horizon and the uptime when it began here.
-    began: (Time, Duration),
-    lasts: Duration,
+    pub laps: f64,
+    /// The uptime and the journals' bytes when the present lap began.
+    began: Option<(Duration, u64)>,
+    /// The growth that ends it. Checkpoints that grow lengthen only the next lap.
+    lap_bytes: u64,
 }
 
 impl Stagger {
-    /// A round is finished before the next is taken up. Each new leader of control may call one,
-    /// and the last shards would never get their turn.
-    pub fn follow(&mut self, now: Duration, view: &View, slots: &Slots) {
-        let (clock, shape) = (&view.clock, &view.map.shape);
-        let from = clock.checkpoint_from;
-        if from > self.from && slots.values().all(|slot| slot.checkpointed >= self.from) {
-            let own_bytes: f64 = slots.values().map(|slot| slot.tally.worker_bytes as f64).sum();
-            let shards_per_vault = f64::from(shape.shards) / view.map.separate_vaults() as f64;
-            let vault_bytes = own_bytes / slots.len().max(1) as f64 * shards_per_vault;
-            let since_last = Duration::from_nanos(from.saturating_sub(clock.trim));
-            let vault_pieces = vault_bytes / shape.tuning.transfer_piece_bytes as f64;
-            let lasts = length(vault_pieces, since_last.min(ms(shape.tuning.checkpoint_after_ms)));
-            *self = Self { from, began: (clock.horizon, now), lasts };
-        }
-        if clock.pressure.disks_are_full {
-            self.lasts = Duration::ZERO;
+    /// A lap ends after `period`, or sooner if the journals grow fast.
+    pub fn follow(&mut self, now: Duration, period: Duration, clock: &Clock) {
+        let worth = clock.checkpoint_after_bytes.max(1);
+        self.lap_bytes = if self.began.is_some() { self.lap_bytes.min(worth) } else { worth };
+        let (at, bytes) = *self.began.get_or_insert((now, clock.journal_bytes));
+        let grown = clock.journal_bytes.saturating_sub(bytes) as f64;
+        let share = (grown / self.lap_bytes as f64)
+            .max((now - at).div_duration_f64(period))
+            .min(1.0);
+        self.laps = self.laps.max(self.laps.floor() + share);
+        if share == 1.0 {
+            (self.began, self.lap_bytes) = (Some((now, clock.journal_bytes)), worth);
         }
     }
 
-    /// Goes by the faster clock: packet time races in a file, and stands in an idle cluster.
-    pub fn has_come(&self, shard: ShardId, reached: Time, now: Duration) -> bool {
-        let turn = self.lasts.mul_f64((f64::from(shard) * GOLDEN_RATIO).fract());
-        let packet_time = Duration::from_nanos(reached.saturating_sub(self.began.0));
-        reached >= self.from && packet_time.max(now - self.began.1) >= turn
+    /// For a shard that has just taken a checkpoint at this time.
+    pub fn next(&self, shard: ShardId, time: Time) -> Turn {
+        let place = (f64::from(shard) * GOLDEN_RATIO).fract();
+        Turn { laps: (self.laps - place).floor() + 1.0 + place, after: time }
     }
-}
 
-fn length(vault_pieces: f64, since_last: Duration) -> Duration {
-    let longest_s = since_last.as_secs_f64() * LONGEST_SHARE;
-    Duration::from_secs_f64(longest_s.min(vault_pieces / PIECES_PER_S))
+    /// For a shard that was loaded from a checkpoint of this time. Its age counts, or nodes that die
+    /// young would put the next off for ever. The replay comes first.
+    pub fn first(&self, shard: ShardId, time: Time, period: Duration, clock: &Clock) -> Turn {
+        let age = Duration::from_nanos(clock.horizon.saturating_sub(time));
+        let latest = self.laps + 1.0 - age.div_duration_f64(period);
+        let after = time.max(clock.horizon.saturating_sub(1));
+        Turn { laps: self.next(shard, time).laps.min(latest), after }
+    }
+
+    /// By how many laps the turn has passed.
+    pub fn overdue(&self, turn: Turn, reached: Time) -> Option<f64> {
+        (reached > turn.after && self.laps >= turn.laps).then_some(self.laps - turn.laps)
+    }
 }
 
 #[cfg(test)]
@@ -63,28 +70,41 @@ mod tests {
     use seine_model::SECOND;
 
     use super::*;
+    use crate::message::tuning::ms;
 
-    /// How many of every other one of 200 shards are due, so long after a call at 30 s.
-    fn due(vault_mib: u32, packet_ms: u64, wall_ms: u64) -> usize {
-        let lasts = length(vault_mib.into(), ms(30_000));
-        let stagger = Stagger { from: 30 * SECOND, began: (30 * SECOND, ms(0)), lasts };
-        let reached = 30 * SECOND + packet_ms * 1_000_000;
-        (0..200).step_by(2).filter(|&shard| stagger.has_come(shard, reached, ms(wall_ms))).count()
+    const PERIOD: Duration = ms(30_000);
+
+    /// How many of every other one of 200 shards take a checkpoint in each of 90 seconds.
+    fn each_second(bytes_per_s: u64) -> Vec<usize> {
+        let mut stagger = Stagger::default();
+        let mut turns = Vec::from_iter((0..200).step_by(2).map(|id| (id, stagger.next(id, 0))));
+        let taken = (0..=90).map(|second| {
+            let journal_bytes = second * bytes_per_s;
+            let clock = Clock { journal_bytes, checkpoint_after_bytes: 900, ..Clock::default() };
+            stagger.follow(ms(1_000 * second), PERIOD, &clock);
+            let due = turns.iter_mut().filter(|(_, turn)| stagger.overdue(*turn, 1).is_some());
+            due.map(|(id, turn)| *turn = stagger.next(*id, 0)).count()
+        });
+        taken.skip(1).collect()
     }
 
     #[test]
-    fn a_round_lasts_as_long_as_its_size_needs_but_ends_well_before_the_next() {
-        assert_eq!(due(1, 100, 100), 100);
-        for (vault_mib, tenth_ms) in [(80, 500), (2_000, 1_500)] {
-            for tenths in 1..=10 {
-                let due = due(vault_mib, tenths * tenth_ms, tenths * tenth_ms);
-                assert!(due.abs_diff(10 * tenths as usize) <= 2, "{due} after {tenths} tenths");
-            }
+    fn each_second_has_its_share_of_a_period_or_of_the_journals_growth() {
+        for (bytes_per_s, laps) in [(0, 3), (29, 3), (90, 9)] {
+            let taken = each_second(bytes_per_s);
+            assert_eq!(taken.iter().sum::<usize>(), 100 * laps);
+            assert!(taken.iter().all(|count| count.abs_diff(100 * laps / 90) <= 2), "{taken:?}");
         }
     }
 
     #[test]
-    fn either_clock_ends_a_round() {
-        assert_eq!((due(2_000, 15_000, 0), due(2_000, 0, 15_000)), (100, 100));
+    fn an_old_checkpoint_is_replaced_as_soon_as_its_replay_is_over() {
+        let (stagger, horizon) = (Stagger::default(), 100 * SECOND);
+        let is_due = |time_s, reached| {
+            let clock = Clock { horizon, ..Clock::default() };
+            stagger.overdue(stagger.first(1, time_s * SECOND, PERIOD, &clock), reached).is_some()
+        };
+        let due = [is_due(69, horizon), is_due(69, horizon - 1), is_due(71, horizon)];
+        assert_eq!(due, [true, false, false]);
     }
 }
