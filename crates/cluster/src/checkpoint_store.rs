@@ -203,8 +203,14 @@ mod tests {
             replica.restore(vault.snapshot()).unwrap();
             let mut refused = Refused::new();
             for (piece, bytes) in pieces.iter().flat_map(|it| [it, it]).cloned() {
-                let [answer, same] = [&mut vault, &mut replica]
-                    .map(|it| it.apply(log.len() as u64, Deposit { pieces: vec![piece], seal: None }, bytes.clone()).unwrap());
+                let [answer, same] = [&mut vault, &mut replica].map(|it| {
+                    it.apply(
+                        log.len() as u64,
+                        Deposit { pieces: vec![piece], seal: None },
+                        bytes.clone(),
+                    )
+                    .unwrap()
+                });
                 assert_eq!((&answer, vault.snapshot()), (&same, replica.snapshot()));
                 refused = unpack(&answer).unwrap().0;
                 log.push((piece, bytes));

@@ -107,7 +107,8 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
             layers.truncate(if builds_on_last { layers.len() } else { 0 });
             layers.extend(layer);
             if nth == moved {
-                let saved = if round % 3 == 0 { shard.save() } else { [&layers[..], &rest].concat() };
+                let saved =
+                    if round % 3 == 0 { shard.save() } else { [&layers[..], &rest].concat() };
                 *shard = Shard::load(detector.clone(), SECRET, &saved).unwrap();
             }
         }

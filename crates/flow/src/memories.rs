@@ -57,7 +57,9 @@ impl Entry {
 
     #[inline(always)]
     fn save(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice([self.name, self.rest & !CHANGED].map(u64::to_le_bytes).as_flattened());
+        out.extend_from_slice(
+            [self.name, self.rest & !CHANGED].map(u64::to_le_bytes).as_flattened(),
+        );
     }
 }
 
@@ -192,7 +194,11 @@ impl Memories {
         let (now, hash) = (self.clock(now), self.hash(name));
         let place = match self.table.find(hash, |entry| is_named(entry, name)) {
             Some(place) if self.table.at(place).deadline() > now => {
-                return Some(Known { entry: self.table.at(place), now, has_layers: &mut self.has_layers });
+                return Some(Known {
+                    entry: self.table.at(place),
+                    now,
+                    has_layers: &mut self.has_layers,
+                });
             }
             Some(place) => place,
             None => {
@@ -200,7 +206,8 @@ impl Memories {
                 self.table.add(hash, entry, &mut EntryReaper { seed: &self.seed, now })
             }
         };
-        Known { entry: self.table.at(place), now, has_layers: &mut self.has_layers }.set(state?, life);
+        Known { entry: self.table.at(place), now, has_layers: &mut self.has_layers }
+            .set(state?, life);
         None
     }
 

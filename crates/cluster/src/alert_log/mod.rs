@@ -266,7 +266,8 @@ impl StateMachine for AlertLog {
         let now = context.now.uptime;
         // Offers wait for two steps at most. The oldest reader goes first, so that each gets its turn,
         // and then those with least to read, such as the ones that follow the log.
-        let mut due = Vec::from_iter(readers.extract_if(.., |it| self.due_at(it) <= now).enumerate());
+        let mut due =
+            Vec::from_iter(readers.extract_if(.., |it| self.due_at(it) <= now).enumerate());
         due.sort_by_key(|(nth, (_, search, _))| {
             let Range { start, end } = overlap(&search.offsets, &self.kept());
             (*nth > 0, end.saturating_sub(start))

@@ -231,10 +231,7 @@ impl StateMachine for Control {
         if !context.settled {
             return told_at.min(status_at);
         }
-        let due = sources
-            .plan(self, gauge.disk_room, context)
-            .min(status_at)
-            .min(review_at);
+        let due = sources.plan(self, gauge.disk_room, context).min(status_at).min(review_at);
         let due =
             due.min(scaler.plan(self, (sources, scheduler, &gauge.pressure), all_led, context));
         let due =

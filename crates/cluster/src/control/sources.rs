@@ -161,12 +161,7 @@ impl SourceTracker {
         }
     }
 
-    pub fn plan(
-        &mut self,
-        control: &Control,
-        disk_room: Room,
-        context: &mut Context,
-    ) -> Duration {
+    pub fn plan(&mut self, control: &Control, disk_room: Room, context: &mut Context) -> Duration {
         let now = context.now.uptime;
         let timed = self.steps.back().map_or(self.saved.until, |(horizon, _)| *horizon);
         if timed < control.horizon && self.steps.len() < TIMED_STEPS {
@@ -229,7 +224,8 @@ impl SourceTracker {
             && grown >= self.checkpoint_after_bytes(control)
             && (self.checkpoint_from..control.horizon).contains(&control.trim)
         {
-            (self.checkpoint_from, self.called_at_bytes) = (control.horizon, journal_bytes(control));
+            (self.checkpoint_from, self.called_at_bytes) =
+                (control.horizon, journal_bytes(control));
         }
     }
 }

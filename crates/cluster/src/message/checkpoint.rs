@@ -112,8 +112,8 @@ impl Piece {
 
     /// Whether it is the next piece after `last`, or the first if there is none.
     pub fn follows(&self, last: Option<&Self>) -> bool {
-        let checkpoint = 
-|it: &Self| (it.shard, it.time, it.digest, it.before.wrapping_add(it.after));
+        let checkpoint =
+            |it: &Self| (it.shard, it.time, it.digest, it.before.wrapping_add(it.after));
         last.map_or(self.before == 0, |last| {
             checkpoint(self) == checkpoint(last) && self.before.checked_sub(1) == Some(last.before)
         })

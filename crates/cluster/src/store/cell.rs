@@ -89,6 +89,10 @@ impl<T: Tier> Cell<T> {
         Ok(Self { tier, time, updates, skipped: None, pending: Pending::default() })
     }
 
+    pub fn waiting(&self) -> usize {
+        self.pending.count()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.tier.as_ref().map_or(0, T::memory_bytes)
     }

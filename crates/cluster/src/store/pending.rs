@@ -28,6 +28,10 @@ impl Pending {
         self.bytes.extend_from_slice(update);
     }
 
+    pub fn count(&self) -> usize {
+        self.updates.len() - self.done
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }

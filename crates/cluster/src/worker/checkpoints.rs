@@ -89,17 +89,24 @@ impl Checkpointer {
         if reports.committed() >= self.rounds {
             // A journal's write may have to wait for a whole message, so pieces go one by one and
             // evenly, unless a move or a full disk waits for them.
-            let is_awaited =
-                |slot: &Slot| slot.must_hand_over() || slot.checkpointed < view.clock.checkpoint_from;
+            let is_awaited = |slot: &Slot| {
+                slot.must_hand_over() || slot.checkpointed < view.clock.checkpoint_from
+            };
             let (share, most) = match &self.sent_over {
-                Some(Range { start, end }) if !slots.values().any(is_awaited) => {
-                    ((self.stagger.laps - start) / (end - start), tuning.transfer_piece_bytes as usize)
-                }
+                Some(Range { start, end }) if !slots.values().any(is_awaited) => (
+                    (self.stagger.laps - start) / (end - start),
+                    tuning.transfer_piece_bytes as usize,
+                ),
                 _ => (1.0, tuning.checkpoint_message_bytes()),
             };
             for (&vault, upload) in self.batch.iter_mut().filter(|(_, up)| up.is_due(share)) {
                 let (body, seal) = upload.next_message(most);
-                calls.sealed_command(GroupId::Vault(vault), body, seal, WorkerTag::Checkpoint { vault });
+                calls.sealed_command(
+                    GroupId::Vault(vault),
+                    body,
+                    seal,
+                    WorkerTag::Checkpoint { vault },
+                );
             }
         }
     }

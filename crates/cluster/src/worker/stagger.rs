@@ -35,9 +35,8 @@ impl Stagger {
         self.lap_bytes = if self.began.is_some() { self.lap_bytes.min(worth) } else { worth };
         let (at, bytes) = *self.began.get_or_insert((now, clock.journal_bytes));
         let grown = clock.journal_bytes.saturating_sub(bytes) as f64;
-        let share = (grown / self.lap_bytes as f64)
-            .max((now - at).div_duration_f64(period))
-            .min(1.0);
+        let share =
+            (grown / self.lap_bytes as f64).max((now - at).div_duration_f64(period)).min(1.0);
         self.laps = self.laps.max(self.laps.floor() + share);
         if share == 1.0 {
             (self.began, self.lap_bytes) = (Some((now, clock.journal_bytes)), worth);

@@ -157,7 +157,8 @@ impl Leader {
     pub fn choose_standbys(&mut self, config: &Config, now: Duration, candidates: &[MemberId]) {
         self.standbys.clear();
         for &id in candidates {
-            let Some(follower) = self.followers.get(&id).filter(|it| it.answers(config, now)) else {
+            let Some(follower) = self.followers.get(&id).filter(|it| it.answers(config, now))
+            else {
                 continue;
             };
             self.standbys.push(id);
