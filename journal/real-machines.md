@@ -147,3 +147,23 @@ All five promises held. The median alert took 0.29 s, the slowest 0.57 s in the 
 
 The store and the disk were still creeping, so we ran two hours at 0.3 Mpps (8c2d6f8). In spans of 20 minutes the store peaked at 74, 83,
 88, 89, 90 and 90 MiB, and a keeper's disk at 988, 1,063, 1,101, 1,090, 1,099 and 1,123 MiB.
+
+## The peak again, half way through the roofline work (985ac02)
+The 66 machines: 24 keepers of 3 cores, 200 workers on 25 machines of 4, 16 ingress machines of 3, and a reader; 32 journals and 16 partitions.
+`rate=62M,flows=40M,cut`, paced. Alerts were held against the planted list, since the reference would take an hour.
+
+**32 taps with `--shed`, stopped after 95 s.** The opening put alerts 3.6 s behind, waiting for the store, and from 4 s to 9 s half of the frames were refused: 179M, which
+cost 112 of about 1,980 attacks. The lag would have drained unaided. After that one machine, whose two reading threads were both full, held time back by 5 to 7 s. Over half of
+such a thread is the generator. Ingress used 21 cores, keepers 4 and workers 6, where 5a64161 had used 19, 12 and 8. A keeper wrote 63 MB/s.
+
+**64 taps without shedding, for 170 s.** All 3,717 attacks were named at their exact times, no decoy was, and nothing was doubled.
+
+| When | Median | Slowest |
+|---|---|---|
+| The opening, which took 25 s to work off | 4.0 s | 4.8 s |
+| From 25 s to 90 s | 0.55 s | 0.7 s, and up to 1.3 s about every 30 s |
+| A worker machine freezes. | | 5.0 s |
+| A keeper freezes. | | 4.1 s |
+| A keeper loses power; it returns. | | 3.6 s; 2.6 s |
+
+The strangers' `rotating_slow_scan` was the generator's fault: each /64 had targets of its own, and at this rate a /48 fills with 32 of them. A site's strangers now share 64 targets.
