@@ -12,6 +12,7 @@ in one row were taken side by side. Every design writes the bytes that frames gi
 | Columns of whole words, and frames prefetched while writing (66bf3e5) | 132, 116, 134 | 87, 88, 94 | |
 | Writing a burst one turn late (40f5ee6) | 87, 88, 94 | 90, 89, 107 | Nothing by itself |
 | With that, three lines of the thinner's table prefetched | 111, 109, 90 | 102, 108, 101 | Within the noise; the profile shows 8 ns of waiting fall to 5 |
+| Prefetching frames as lines that are read once, on a quiet machine (not kept) | 95, 95, 93, 93 | 86, 97, 107, 91 | Nothing |
 
 The thinner's [own table](thinning-at-speed.md) changed between the first row and the second.
 
