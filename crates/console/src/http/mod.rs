@@ -5,7 +5,7 @@ mod reply;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hyper::server::conn::http1;
@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use self::gate::Gate;
@@ -24,14 +24,15 @@ use crate::{Error, Site};
 
 pub const DEFAULT_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7480);
 
-/// Further connections wait in the kernel's queue.
+/// A further one takes the place of the oldest that has asked for nothing, or else of the oldest.
 const MAX_CONNECTIONS: usize = 128;
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// For a handshake, and for each request's head.
 const SPEAK_WITHIN: Duration = Duration::from_secs(10);
-/// Frees the place of a client that has stopped reading.
-const CONNECTION_LIFE: Duration = Duration::from_secs(600);
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// Set once a connection has had a request admitted.
+type HasAsked = Arc<OnceLock<()>>;
 
 pub struct Server {
     runtime: Runtime,
@@ -67,14 +68,22 @@ impl Server {
     pub fn serve(self, site: Site) -> ! {
         let Self { runtime, listener, gate, .. } = self;
         let (site, gate) = (Arc::new(site), Arc::new(gate));
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let mut visits: Vec<(JoinHandle<()>, HasAsked)> = Vec::new();
         runtime.block_on(async {
             loop {
-                let place = places.clone().acquire_owned().await;
                 match listener.accept().await {
                     Ok((stream, _)) => {
-                        let visit = visit(stream, gate.clone(), site.clone());
-                        tokio::spawn(async move { (timeout(CONNECTION_LIFE, visit).await, place) });
+                        visits.retain(|(visit, _)| !visit.is_finished());
+                        if visits.len() == MAX_CONNECTIONS {
+                            let silent =
+                                visits.iter().position(|(_, has_asked)| has_asked.get().is_none());
+                            visits.remove(silent.unwrap_or(0)).0.abort();
+                        }
+                        let has_asked = HasAsked::default();
+                        let visit = visit(stream, gate.clone(), site.clone(), has_asked.clone());
+                        visits.push((tokio::spawn(visit), has_asked));
+                        // It gets its turn before a crowd behind it can push it out.
+                        tokio::task::yield_now().await;
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -86,23 +95,31 @@ impl Server {
     }
 }
 
-async fn visit(stream: TcpStream, gate: Arc<Gate>, site: Arc<Site>) {
+async fn visit(stream: TcpStream, gate: Arc<Gate>, site: Arc<Site>, has_asked: HasAsked) {
     let _ = stream.set_nodelay(true);
     match &gate.keys().tls {
-        None => converse(stream, &gate, &site).await,
+        None => converse(stream, &gate, &site, &has_asked).await,
         Some(tls) => {
             if let Ok(Ok(stream)) = timeout(SPEAK_WITHIN, tls.accept(stream)).await {
-                converse(stream, &gate, &site).await;
+                converse(stream, &gate, &site, &has_asked).await;
             }
         }
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, gate: &Gate, site: &Arc<Site>) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    gate: &Gate,
+    site: &Arc<Site>,
+    has_asked: &HasAsked,
+) {
     let service = service_fn(|request| async move {
         let (head, _) = request.into_parts();
         let reply = match gate.keys().admit(&head) {
-            Ok(()) => site.answer(head.uri).await,
+            Ok(()) => {
+                has_asked.get_or_init(|| ());
+                site.answer(head.uri).await
+            }
             Err(refusal) => Err(refusal),
         };
         Ok::<_, Infallible>(reply.unwrap_or_else(Refusal::into_reply))

@@ -2,6 +2,8 @@
 //! crates/console/web.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Command;
 
 use seine_drill::Node;
@@ -43,6 +45,26 @@ fn check_with_promtool(lab: &Lab, sheet: &str) {
     promtool.args(["check", "metrics"]).stdin(fs::File::open(lab.path("sheet")).unwrap());
     let output = promtool.output().expect("promtool is installed");
     assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn idle_connections_give_way_to_those_that_ask() {
+    let lab = Lab::up(Dir::new(), "--workers 2");
+    let health = url(&lab, &lab.nodes("keeper")[0], "/healthz");
+    let connect = || TcpStream::connect(health.split('/').nth(2).unwrap()).unwrap();
+    let is_answered = |stream: &mut TcpStream| {
+        let _ = stream.write_all(b"HEAD /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        let mut answer = [0; 4096];
+        stream.read(&mut answer).is_ok() && answer.starts_with(b"HTTP/1.1 200")
+    };
+    let mut regular = connect();
+    assert!(is_answered(&mut regular));
+    let mut idle = Vec::new();
+    for _ in 0..4 {
+        idle.extend((0..100).map(|_| connect()));
+        assert!(is_answered(&mut connect()) && is_answered(&mut regular));
+    }
+    assert!(!is_answered(&mut idle[0]) && is_answered(&mut idle[399]));
 }
 
 #[test]
