@@ -83,7 +83,8 @@ impl Unpacked {
     ) -> Result<Sum, SliceError> {
         let (first_arrival, first_body) = (self.burst.arrivals.len(), self.bodies.bodies.len());
         let (base, start, mut sum) = (self.base, cursor.place, Sum::default());
-        self.base += cursor.slice.len() as u64 + GAP;
+        // Each slice then uses the same few slots of the walker, which stay in the cache.
+        self.base += (cursor.slice.len() as u64).next_multiple_of(GAP) + GAP;
         self.count = 0;
         self.odd.clear();
         self.read_records(cursor, (source, until), base, &mut sum)?;

@@ -199,7 +199,7 @@ impl Defragmenter {
     /// Gives up the datagrams that are due at or before `now`.
     #[inline]
     pub fn expire(&mut self, now: Time) {
-        while self.next_expiry().is_some_and(|due| due <= now) {
+        while !self.is_empty() && self.next_expiry().is_some_and(|due| due <= now) {
             self.remove_oldest();
             self.expired += 1;
         }

@@ -118,9 +118,9 @@ impl Flows {
             loop {
                 let due = &mut scratch.plan.due;
                 due.clear();
-                due.extend(std::iter::from_fn(|| self.timers.pop(first)).take(TIMERS_AT_ONCE));
+                self.timers.take_due(first, TIMERS_AT_ONCE, due);
                 if due.len() < TIMERS_AT_ONCE {
-                    break due.extend(std::iter::from_fn(|| self.timers.pop(until)));
+                    break self.timers.take_due(until, usize::MAX, due);
                 }
                 let (mut none, no_bodies) = (Burst::default(), &Body::default());
                 self.take(config, scratch, (&mut none, no_bodies), (first, first), emit);

@@ -56,6 +56,7 @@ impl Header {
 pub struct Segment {
     pub header: Header,
     pub reason: Reason,
+    #[serde(with = "serde_bytes")]
     pub captured: Box<[u8]>,
 }
 

@@ -15,6 +15,7 @@ use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
 use crate::sessions::PREFETCH_DEPTH;
+use crate::steps::Case;
 use crate::timers::Timer;
 
 const _: () = assert!(mark::SENDERS >> 8 == bit::SENT | bit::SENT << 1);
@@ -25,7 +26,8 @@ pub struct Plan {
     /// The timers that fire, with their times. Their series follow those of the packets.
     pub due: Vec<(Time, Timer)>,
     /// The arrivals that are taken one by one, in merge order.
-    pub turns: Vec<u32>,
+    pub turns: Vec<Turn>,
+    picked: Vec<u32>,
     /// By series.
     flows: Vec<*mut Flow>,
     /// By series: the marks that make one of its arrivals a turn.
@@ -35,7 +37,22 @@ pub struct Plan {
     narrow: Searches<Narrow>,
     wide: Searches<Wide>,
     services: Vec<u64>,
-    merged: Vec<u64>,
+    /// The sessions that will be read.
+    read: Vec<u32>,
+}
+
+/// An arrival, with all that its step needs but the state of its flow. Whether a step is rare is known only
+/// at the end of a chain of loads, and each wrong guess waits for that chain.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    flow: *mut Flow,
+    pub time: Time,
+    /// With no state.
+    pub case: Case,
+    pub arrival: u32,
+    pub has_body: bool,
+    /// Whether it must move its flow on, beside being read.
+    pub is_stirred: bool,
 }
 
 /// The flows of a burst's series, between [`Plan::find`] and [`Plan::end`].
@@ -47,6 +64,12 @@ impl Found<'_> {
         // SAFETY: the pointer is to a record of a table that nothing else touches until the plan
         // ends. Series may share a flow, but this lends only one at a time.
         unsafe { &mut *self.0[series] }
+    }
+
+    #[inline(always)]
+    pub fn flow_of(&mut self, turn: &Turn) -> &mut Flow {
+        // SAFETY: as above.
+        unsafe { &mut *turn.flow }
     }
 }
 
@@ -100,32 +123,51 @@ impl Plan {
         self.apply_quiet(burst, idle, if is_plain { None } else { Some(until) });
         self.list_active(burst);
         let (mut found, sessions) = (Found(&self.flows), &all.sessions);
-        self.merged.resize(self.active.len(), 0);
+        self.read.resize(self.active.len(), 0);
         let mut reads = 0;
         for &series in &self.active {
             let flow = found.flow(series as usize);
             flow.heeded = 0;
-            self.merged[reads] = flow.reading.into();
+            self.read[reads] = flow.reading;
             reads += usize::from(flow.has(bit::HAS_SESSION));
         }
-        let read = &self.merged[..reads];
         let prefetch_sessions =
-            |depth| read.iter().for_each(|&index| sessions.prefetch(index as u32, depth));
-        prefetch_sessions(0);
+            |read: &[u32], depth| read.iter().for_each(|&index| sessions.prefetch(index, depth));
+        prefetch_sessions(&self.read[..reads], 0);
 
-        self.turns.resize(burst.arrivals.len(), 0);
-        let (turns, wanted, mut count) = (&mut self.turns[..], &self.wanted[..], 0);
+        self.pick_arrivals(burst);
+        prefetch_sessions(&self.read[..reads], 1);
+        self.turns.clear();
+        let (arrivals, series) = (&burst.arrivals[..], &burst.series[..]);
+        let (flows, wanted) = (&self.flows[..], &self.wanted[..]);
+        self.turns.extend(self.picked.iter().map(|&at| {
+            let arrival = &arrivals[at as usize];
+            let own = arrival.series as usize;
+            Turn {
+                flow: flows[own],
+                time: arrival.time,
+                case: Case::new(&series[own], arrival.marks),
+                arrival: at,
+                has_body: arrival.has(mark::BODY),
+                is_stirred: wanted[own] & mark::SENDERS != 0,
+            }
+        }));
+        (2..PREFETCH_DEPTH).for_each(|depth| prefetch_sessions(&self.read[..reads], depth));
+        if arrivals.first().map(|first| first.source) != arrivals.last().map(|last| last.source) {
+            // Among equal times they are in merge order already.
+            self.turns.sort_by_key(|turn| turn.time);
+        }
+    }
+
+    #[inline(never)]
+    fn pick_arrivals(&mut self, burst: &Burst) {
+        self.picked.resize(burst.arrivals.len(), 0);
+        let (picked, wanted, mut count) = (&mut self.picked[..], &self.wanted[..], 0);
         for (index, arrival) in burst.arrivals.iter().enumerate() {
-            turns[count] = index as u32;
+            picked[count] = index as u32;
             count += usize::from(arrival.has(wanted[arrival.series as usize]));
         }
-        self.turns.truncate(count);
-        (1..PREFETCH_DEPTH).for_each(prefetch_sessions);
-        if burst.arrivals.first().map(|first| first.source)
-            != burst.arrivals.last().map(|last| last.source)
-        {
-            self.merge(burst, first);
-        }
+        self.picked.truncate(count);
     }
 
     /// A series that looks quiet is applied at once. If another stirs its flow, its packets set the deadline
@@ -166,24 +208,6 @@ impl Plan {
             count += usize::from(series.marks & *wanted != 0);
         }
         self.active.truncate(count);
-    }
-
-    /// Whether a series' packets must move their flow on, beside being read.
-    #[inline(always)]
-    pub fn is_stirred(&self, series: u32) -> bool {
-        self.wanted[series as usize] & mark::SENDERS != 0
-    }
-
-    /// Sorts the turns by time. Among equal times they are in merge order already.
-    #[inline(never)]
-    fn merge(&mut self, burst: &Burst, first: Time) {
-        let key =
-            |&turn: &u32| (burst.arrivals[turn as usize].time - first) << 32 | u64::from(turn);
-        self.merged.clear();
-        self.merged.extend(self.turns.iter().map(key));
-        #[expect(clippy::stable_sort_primitive, reason = "it merges the runs that it finds")]
-        self.merged.sort();
-        self.turns.iter_mut().zip(&self.merged).for_each(|(turn, &key)| *turn = key as u32);
     }
 
     /// Gives the tables back.

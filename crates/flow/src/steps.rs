@@ -28,7 +28,7 @@ impl Case {
 
     /// It has a sender, so it is never 0, as an unused entry's is.
     #[inline(always)]
-    pub fn new(state: u16, series: &Series, marks: u16) -> Self {
+    pub fn new(series: &Series, marks: u16) -> Self {
         static NUMBERS: [u32; 256] = {
             let (mut numbers, mut at) = ([0; 256], 0);
             while at < PROTOS.len() {
@@ -39,7 +39,13 @@ impl Case {
         };
         let tuple = NUMBERS[usize::from(series.proto)]
             | u32::from(series.port_order) << Self::PORT_ORDER_AT;
-        Self(u32::from(state) | u32::from(marks & Self::MARKS) << Self::MARKS_AT | tuple)
+        Self(u32::from(marks & Self::MARKS) << Self::MARKS_AT | tuple)
+    }
+
+    /// Takes the state that it lacks.
+    #[inline(always)]
+    pub fn with(self, state: u16) -> Self {
+        Self(self.0 | u32::from(state))
     }
 
     #[inline(always)]
@@ -121,7 +127,7 @@ fn a_kept_step_is_the_one_that_life_takes() {
         life.packet(input);
         let marks =
             u16::from(flags) | mark::FROM_LOW << sender as u8 | (u16::from(has_data) * mark::DATA);
-        let case = Case::new(state, &Series::new(0, false, high << 16 | low, proto), marks);
+        let case = Case::new(&Series::new(0, false, high << 16 | low, proto), marks).with(state);
         assert_eq!(config.step(case), (life.flow.state, life.effects), "{input:?}");
     }
 }

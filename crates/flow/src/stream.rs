@@ -74,6 +74,7 @@ impl<'a> Payload<'a> {
 
 #[derive(Serialize, Deserialize)]
 struct Piece {
+    #[serde(with = "serde_bytes")]
     captured: Box<[u8]>,
     len: u32,
     starts_segment: bool,

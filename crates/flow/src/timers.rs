@@ -70,13 +70,29 @@ impl Timers {
         self.queues.iter().filter_map(Queue::first).fold(Time::MAX, |next, due| next.min(due.time))
     }
 
-    /// Takes the next timer, if it is due before `until`, and gives its time.
-    #[inline(always)]
-    pub fn pop(&mut self, until: Time) -> Option<(Time, Timer)> {
-        let firsts = self.queues.iter_mut().filter_map(|queue| Some((queue.first()?, queue)));
-        let due = firsts.filter(|(moment, _)| moment.time < until);
-        let (moment, queue) = due.min_by_key(|(moment, _)| *moment)?;
-        Some((moment.time, queue.timers.pop_front()?))
+    /// Moves the next timers that are due before `until` to `due`, with their times, until it has `most`.
+    pub fn take_due(&mut self, until: Time, most: usize, due: &mut Vec<(Time, Timer)>) {
+        while due.len() < most {
+            let mut firsts =
+                self.queues.iter().enumerate().filter_map(|(at, queue)| Some((queue.first()?, at)));
+            let Some(mut first) = firsts.next() else { return };
+            let mut end = Moment { time: until, cause: Stamp::default() };
+            for other in firsts {
+                end = end.min(first.max(other).0);
+                first = first.min(other);
+            }
+            if first.0.time >= until {
+                return;
+            }
+            let Queue { delay, timers } = &mut self.queues[first.1];
+            let moment = |&Timer { cause, .. }: &Timer| Moment {
+                time: cause.time.saturating_add(*delay),
+                cause,
+            };
+            let later = timers.iter().skip(1).take(most - due.len() - 1);
+            let count = 1 + later.take_while(|timer| moment(timer) < end).count();
+            due.extend(timers.drain(..count).map(|timer| (moment(&timer).time, timer)));
+        }
     }
 
     #[inline]

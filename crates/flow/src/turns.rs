@@ -61,29 +61,24 @@ impl<'a> Turns<'a> {
         let (mut due, mut replies) = (&plan.due[..], 0);
         let time_of = |due: &[(Time, Timer)]| due.first().map_or(Time::MAX, |due| due.0);
         let mut next_timer = time_of(due);
-        for &turn in &plan.turns {
-            let arrival = &burst.arrivals[turn as usize];
-            while next_timer <= arrival.time
+        for turn in &plan.turns {
+            while next_timer <= turn.time
                 && let [timer, later @ ..] = due
             {
                 self.fire(found.flow(burst.series.len() - due.len()), timer);
                 (due, next_timer) = (later, time_of(later));
             }
-            let (series, flow) =
-                (&burst.series[arrival.series as usize], found.flow(arrival.series as usize));
-            let known =
-                select_unpredictable(flow.deadline > arrival.time, u16::MAX, bit::HAS_SESSION);
-            let case = Case::new(flow.state & known, series, arrival.marks);
+            let flow = found.flow_of(turn);
+            let known = select_unpredictable(flow.deadline > turn.time, u16::MAX, bit::HAS_SESSION);
+            let case = turn.case.with(flow.state & known);
             let (state, effects) = config.step(case);
             let life = effects & effect::LIFE;
-            let deadline = arrival.time.saturating_add(lives[usize::from(life)]);
-            let deadline = select_unpredictable(
-                (life != 0) & plan.is_stirred(arrival.series),
-                deadline,
-                flow.deadline,
-            );
+            let deadline = turn.time.saturating_add(lives[usize::from(life)]);
+            let deadline =
+                select_unpredictable((life != 0) & turn.is_stirred, deadline, flow.deadline);
             replies += u64::from(effects & effect::REPLIES != 0);
-            if (effects & effect::RARE) | (arrival.marks & mark::BODY) != 0 {
+            if turn.has_body | (effects & effect::RARE != 0) {
+                let arrival = &burst.arrivals[turn.arrival as usize];
                 self.take(flow, arrival, Step { case, state, effects, deadline });
             } else {
                 (flow.state, flow.deadline) = (state, deadline);
