@@ -1,7 +1,9 @@
 //! Reads slices into a [`Burst`].
 
 use bytes::Bytes;
-use seine_model::{Arrival, Bodies, Body, Burst, Narrow, Series, Time, Wide, mark};
+use seine_model::{
+    Arrival, Bodies, Body, Burst, Endpoints, Narrow, Packet, Series, Time, Wide, mark,
+};
 
 use crate::body::{self, StoredPayload};
 use crate::cursor::{Cursor, Record, find_tuple};
@@ -38,13 +40,18 @@ pub struct StoredBodies {
 }
 
 impl Bodies for StoredBodies {
-    fn sketch(&self, arrival: &Arrival) -> Body<'_> {
-        self.bodies[arrival.detail as usize].0
+    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
+        arrival.packet(ends, &self.bodies[arrival.detail as usize].0)
     }
 
-    fn payload<'a>(&'a self, arrival: &Arrival, scratch: &'a mut Vec<u8>) -> &'a [u8] {
+    fn complete<'a>(
+        &'a self,
+        arrival: &Arrival,
+        sketch: &mut Packet<'a>,
+        scratch: &'a mut Vec<u8>,
+    ) {
         let (_, payload, slice) = &self.bodies[arrival.detail as usize];
-        payload.bytes(&self.slices[*slice as usize], scratch)
+        sketch.payload = payload.bytes(&self.slices[*slice as usize], scratch);
     }
 }
 

@@ -83,12 +83,15 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
                 (ends.client, ends.client_port, ends.server, ends.server_port) =
                     (server, server_port, client, client_port);
             }
-            let (body, payload) = match arrival.has(mark::BODY) {
-                true => (bodies.sketch(arrival), bodies.payload(arrival, &mut scratch).to_vec()),
-                false => (Body { len: arrival.detail, ..Body::default() }, Vec::new()),
-            };
+            let mut packet =
+                arrival.packet(&ends, &Body { len: arrival.detail, ..Body::default() });
+            if arrival.has(mark::BODY) {
+                packet = bodies.sketch(arrival, &ends);
+                bodies.complete(arrival, &mut packet, &mut scratch);
+            }
+            let payload = packet.payload.to_vec();
             let fragment = burst.fragments.iter().find(|part| part.0 == at).map(|part| part.1);
-            let packet = Packet { fragment, ..arrival.packet(&ends, &body) };
+            let packet = Packet { fragment, ..packet };
             let tcp_header = match packet.tcp_header {
                 TcpHeader::Decoded { ack, urgent, checksum, sum } => {
                     TcpHeader::Decoded { ack, urgent, checksum, sum }

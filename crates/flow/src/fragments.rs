@@ -1,7 +1,7 @@
 //! Puts a burst's datagrams together. That needs no flow, so it is done before any is looked up.
 
 use seine_decode::{Datagram, Defragmenter};
-use seine_model::{Bodies, Body, Burst, Packet, Time, mark};
+use seine_model::{Bodies, Burst, Packet, Time, mark};
 
 use crate::Counts;
 use crate::key::{Ends, Side};
@@ -24,8 +24,8 @@ pub fn reassemble(
         let arrival = burst.arrivals[at as usize];
         let ends = Ends(&burst.ends(arrival.series))
             .endpoints(Side::high_if(arrival.has(mark::FROM_HIGH)));
-        let body = Body { payload: bodies.payload(&arrival, scratch), ..bodies.sketch(&arrival) };
-        let packet = Packet { fragment: Some(fragment), ..arrival.packet(&ends, &body) };
+        let mut packet = Packet { fragment: Some(fragment), ..bodies.sketch(&arrival, &ends) };
+        bodies.complete(&arrival, &mut packet, scratch);
         burst.arrivals[at as usize].marks = 0;
         burst.series[arrival.series as usize].marks = 0;
         let Some(datagram) = fragments.push_keeping(&packet, life) else { continue };

@@ -17,7 +17,7 @@ use crate::session::{Session, Wait};
 const LARGE_READER_BYTES: u32 = 2048;
 
 /// How many loads lie between a flow and the state of its readers.
-pub const PREFETCH_DEPTH: u8 = 3;
+pub const PREFETCH_DEPTH: u8 = 4;
 
 /// A session, and its memory as last counted.
 struct Metered {
@@ -85,7 +85,7 @@ impl Sessions {
         match depth {
             0 => prefetch(slot),
             1 => slot.as_deref().into_iter().for_each(prefetch_whole),
-            _ => slot.iter().for_each(|session| session.duplex.conversation.prefetch()),
+            _ => slot.iter().for_each(|session| session.duplex.conversation.prefetch(depth > 2)),
         }
     }
 
@@ -127,7 +127,7 @@ impl Sessions {
     pub fn segment<'a>(
         &mut self,
         flow: &mut Flow,
-        (sketch, payload): (&Packet<'a>, impl FnOnce() -> &'a [u8]),
+        (sketch, complete): (&mut Packet<'a>, impl FnOnce(&mut Packet<'a>)),
         sender: Side,
         counts: &mut Counts,
         output: &mut Output,
@@ -140,14 +140,19 @@ impl Sessions {
         {
             return None;
         }
-        let payload = payload();
+        complete(sketch);
         // Most segments belong to transfers that nothing reads.
         if !flow.is_read()
-            && !is_telling(readers, output.key.ports(), is_syn & !flow.has(bit::READ_OUT), payload)
+            && !is_telling(
+                readers,
+                output.key.ports(),
+                is_syn & !flow.has(bit::READ_OUT),
+                sketch.payload,
+            )
         {
             return None;
         }
-        self.read_segment(flow, &Packet { payload, ..*sketch }, sender, counts, output)
+        self.read_segment(flow, sketch, sender, counts, output)
     }
 
     #[inline(never)]

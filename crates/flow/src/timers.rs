@@ -55,7 +55,15 @@ impl Timers {
     #[inline(always)]
     pub fn set(&mut self, delay: Time, timer: Timer) {
         match self.queues.iter_mut().find(|queue| queue.delay == delay) {
-            Some(queue) => queue.timers.push_back(timer),
+            Some(Queue { timers, .. }) => {
+                // A write that waits for memory holds up every later one.
+                let next = timers
+                    .back()
+                    .map_or(std::ptr::null(), std::ptr::from_ref)
+                    .wrapping_add(LOADED_AHEAD);
+                [0, 64].into_iter().for_each(|at| prefetch(next.wrapping_byte_add(at)));
+                timers.push_back(timer);
+            }
             None => self.queues.push(Queue { delay, timers: [timer].into() }),
         }
     }
@@ -103,7 +111,10 @@ impl Timers {
     #[inline]
     pub fn prefetch_first(&self) {
         for Queue { timers, .. } in &self.queues {
-            timers.iter().take(LOADED_AHEAD).for_each(|timer| prefetch(timer));
+            timers.iter().take(LOADED_AHEAD).for_each(prefetch_whole);
+            let last = timers.back().map_or(std::ptr::null(), std::ptr::from_ref);
+            let bytes = (0..LOADED_AHEAD * size_of::<Timer>()).step_by(64);
+            bytes.for_each(|at| prefetch(last.wrapping_add(1).wrapping_byte_add(at)));
         }
     }
 

@@ -144,7 +144,7 @@ impl<'a> Turns<'a> {
         let len = match self.config.lengths {
             false => 0,
             true if arrival.has(REASSEMBLED) => self.datagram(arrival).len,
-            true if arrival.has(mark::BODY) => self.bodies.sketch(arrival).len,
+            true if arrival.has(mark::BODY) => self.bodies.sketch(arrival, ends).len,
             true => arrival.detail,
         };
         let say = |client, mut data: EventData<'static>, is_new| {
@@ -194,33 +194,40 @@ impl<'a> Turns<'a> {
     fn read(&mut self, flow: &mut Flow, ends: &Endpoints, arrival: &Arrival) -> Option<Wait> {
         let (config, key, sender, bodies) = (self.config, Ends(ends), sender(arrival), self.bodies);
         let is_whole = arrival.has(REASSEMBLED);
-        let sketch = match is_whole {
+        let mut packet = match is_whole {
             true => self.datagram(arrival),
-            false => arrival.packet(&key.endpoints(sender), &bodies.sketch(arrival)),
+            false => bodies.sketch(arrival, &key.endpoints(sender)),
         };
         let scratch = Some(&mut *self.scratch).filter(|_| !is_whole);
-        let payload = || scratch.map_or(sketch.payload, |scratch| bodies.payload(arrival, scratch));
-        let output =
-            &mut Output { config, key, moment: Moment::of_packet(sketch.stamp), emit: self.emit };
+        let complete = |packet: &mut _| {
+            if let Some(scratch) = scratch {
+                bodies.complete(arrival, packet, scratch);
+            }
+        };
+        let output = &mut Output {
+            config,
+            key,
+            moment: Moment::of_packet(arrival.stamp()),
+            emit: self.emit,
+        };
         match ends.proto {
-            proto::TCP if !config.readers().may_read_segment(sketch.flags, sketch.len) => {}
+            proto::TCP if !config.readers().may_read_segment(packet.flags, packet.len) => {}
             proto::TCP => {
                 return self.sessions.segment(
                     flow,
-                    (&sketch, payload),
+                    (&mut packet, complete),
                     sender,
                     self.counts,
                     output,
                 );
             }
-            proto::UDP => self.sessions.datagram(
-                flow,
-                &Packet { payload: payload(), ..sketch },
-                sender,
-                output,
-            ),
+            proto::UDP => {
+                complete(&mut packet);
+                self.sessions.datagram(flow, &packet, sender, output);
+            }
             _ => {
-                let notice = config.readers().notice(&Packet { payload: payload(), ..sketch });
+                complete(&mut packet);
+                let notice = config.readers().notice(&packet);
                 notice.into_iter().for_each(|data| output.event(flow, !sender, data));
             }
         }

@@ -72,19 +72,18 @@ pub struct Body<'a> {
 
 /// The bodies of a burst's arrivals.
 pub trait Bodies {
-    /// With a stand-in for its payload, which is no longer than the real one.
-    fn sketch(&self, arrival: &Arrival) -> Body<'_>;
+    /// An arrival's packet, with a stand-in for its payload that is no longer than the real one. The client of
+    /// `ends` is its sender.
+    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_>;
 
-    /// It is asked for only if it may matter.
-    fn payload<'a>(&'a self, arrival: &Arrival, _scratch: &'a mut Vec<u8>) -> &'a [u8] {
-        self.sketch(arrival).payload
-    }
+    /// Puts the real payload in the place of the stand-in. It is asked for only if it may matter.
+    fn complete<'a>(&'a self, _: &Arrival, _sketch: &mut Packet<'a>, _scratch: &'a mut Vec<u8>) {}
 }
 
 /// That of a burst of one.
 impl Bodies for Body<'_> {
-    fn sketch(&self, _: &Arrival) -> Body<'_> {
-        *self
+    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
+        arrival.packet(ends, self)
     }
 }
 

@@ -75,10 +75,16 @@ impl Attached {
 }
 
 impl Conversation {
-    /// Starts loading its first reader.
+    /// Starts loading its list of readers or, once that has arrived, the first one's state.
     #[inline]
-    pub fn prefetch(&self) {
-        self.readers.first().into_iter().for_each(seine_model::prefetch_whole);
+    pub fn prefetch(&self, has_list: bool) {
+        match self.readers.first() {
+            Some(first) if has_list => {
+                let state = std::ptr::from_ref(first.reader.get()).cast::<u8>();
+                (0..3).for_each(|line| seine_model::prefetch(state.wrapping_add(64 * line)));
+            }
+            first => first.into_iter().for_each(seine_model::prefetch_whole),
+        }
     }
 
     pub(crate) fn new(server_port: u16, on_port: Sides, has_patterns: bool) -> Self {

@@ -33,7 +33,10 @@ pub(super) fn run_shards(
         Ok(())
     };
     let Some(executor) = executor else {
-        return slots.iter_mut().take_while(|_| has_time()).try_for_each(|slot| run(slot));
+        return (0..slots.len()).take_while(|_| has_time()).try_for_each(|at| {
+            slots.get(at + 1).inspect(|next| seine_model::prefetch_whole::<Slot>(next));
+            run(slots[at])
+        });
     };
     let job = &|slot: &mut Slot| if has_time() { run(slot) } else { Ok(()) };
     let jobs = slots.iter_mut().map(|slot| Box::new(move || job(slot)) as Job);

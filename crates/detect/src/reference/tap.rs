@@ -2,7 +2,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer_bursts};
-use seine_model::{Arrival, Bodies, Body, Burst, SECOND, Time};
+use seine_model::{Arrival, Bodies, Burst, Endpoints, Packet, SECOND, Time};
 
 use super::ahead::Ahead;
 use super::{Options, Progress, SourceSummary};
@@ -37,9 +37,12 @@ pub(super) struct Tap {
 pub(super) struct Taps<'a>(pub &'a [Tap]);
 
 impl Bodies for Taps<'_> {
-    fn sketch(&self, arrival: &Arrival) -> Body<'_> {
+    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
         let Tap { frames, ahead, .. } = &self.0[usize::from(arrival.source)];
-        ahead.body(arrival, frames.as_ref().map_or(&[], |frames| frames.buffer()))
+        arrival.packet(
+            ends,
+            &ahead.body(arrival, frames.as_ref().map_or(&[], |frames| frames.buffer())),
+        )
     }
 }
 

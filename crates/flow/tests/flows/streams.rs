@@ -2,7 +2,9 @@
 
 use seine_flow::{Config, Flows};
 use seine_model::EventKind::*;
-use seine_model::{Arrival, Bodies, Body, Burst, Direction, Event, Needs, Pattern};
+use seine_model::{
+    Arrival, Bodies, Body, Burst, Direction, Endpoints, Event, Needs, Packet, Pattern,
+};
 
 use crate::harness::*;
 
@@ -174,11 +176,11 @@ fn a_new_pattern_searches_an_http_body_that_was_passed_over() {
 struct Lazy<'a>(Body<'a>, std::cell::Cell<Option<&'a [u8]>>);
 
 impl Bodies for Lazy<'_> {
-    fn sketch(&self, _: &Arrival) -> Body<'_> {
-        self.0
+    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
+        arrival.packet(ends, &self.0)
     }
 
-    fn payload<'a>(&'a self, _: &Arrival, _: &'a mut Vec<u8>) -> &'a [u8] {
-        self.1.take().unwrap()
+    fn complete<'a>(&'a self, _: &Arrival, sketch: &mut Packet<'a>, _: &'a mut Vec<u8>) {
+        sketch.payload = self.1.take().unwrap();
     }
 }
