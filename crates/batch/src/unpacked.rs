@@ -153,16 +153,12 @@ impl Unpacked {
             if self.ids.len() <= self.count + MOST_RECORDS {
                 self.ids.resize(2 * (self.count + MOST_RECORDS), Id::default());
             }
-            if cursor.version > 1 {
-                self.read_bare(cursor, (source, until), base);
-                if cursor.place.clock.time >= until
-                    || self.walker.has_ended_stretch(base, cursor.place.at)
-                {
-                    continue;
-                }
-            }
             let kind = *cursor.slice.get(cursor.place.at).ok_or(SliceError::Malformed)?;
-            if cursor.version > 1 && self.walker.form(kind).marks != 0 {
+            let is_common = cursor.version > 1 && self.walker.form(kind).marks != 0;
+            if is_common && kind & kind::BODY == 0 && self.read_bare(cursor, (source, until), base)
+            {
+                continue;
+            } else if is_common {
                 self.read_common(cursor, kind, source, base).ok_or(SliceError::Malformed)?;
             } else {
                 self.read_rare(cursor, kind, source, base, sum)?;
@@ -171,8 +167,9 @@ impl Unpacked {
         Ok(())
     }
 
-    #[inline(always)]
-    fn read_bare(&mut self, cursor: &mut Cursor, (source, until): (u16, Time), base: u64) {
+    /// Says whether it has read any.
+    #[inline(never)]
+    fn read_bare(&mut self, cursor: &mut Cursor, (source, until): (u16, Time), base: u64) -> bool {
         let (next, arrivals) =
             ((self.burst.series.len() + self.count) as u32, &mut self.burst.arrivals);
         arrivals.reserve(MOST_RECORDS);
@@ -180,7 +177,7 @@ impl Unpacked {
             arrivals.spare_capacity_mut().first_chunk_mut(),
             self.ids[self.count..].first_chunk_mut(),
         );
-        let (Some(room), Some(ids)) = room else { return };
+        let (Some(room), Some(ids)) = room else { return false };
         let (written, count) = self.walker.walk(
             (&cursor.slice, base, &mut cursor.place),
             (source, until, next),
@@ -190,6 +187,7 @@ impl Unpacked {
         // SAFETY: the walk has written so many.
         unsafe { arrivals.set_len(arrivals.len() + written) };
         self.count += count;
+        written > 0
     }
 
     /// A record with a common class, which most often has a body.

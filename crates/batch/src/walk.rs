@@ -250,12 +250,6 @@ impl Walker {
         (place.clock.time, place.clock.tie) = (time, tie);
         (written, count)
     }
-
-    /// Whether a walk from this place would only begin a new stretch.
-    #[inline(always)]
-    pub fn has_ended_stretch(&self, base: u64, at: usize) -> bool {
-        self.known.1 == STRETCH && base + at as u64 >= self.known.0 + STRETCH as u64
-    }
 }
 
 /// For each of the first bytes, the width of a bare record that began there, with the next stamp, or 0.

@@ -31,7 +31,7 @@ fn keep_huge_pages_whole() {
 /// Huge pages speed up large tables, but a small heap is sparse, and pays more to zero them than
 /// it gains. The heap grows upwards, so only a large one reaches them.
 fn start_on_small_pages() {
-    const SMALL_BYTES: usize = 32 << 20;
+    const SMALL_BYTES: usize = 64 << 20;
     let first_block = Box::new(0_u8);
     let start = (&raw const *first_block).map_addr(|at| at - at % rustix::param::page_size());
     // SAFETY: this advice leaves contents alone, and a kernel that refuses it changes nothing.
