@@ -46,6 +46,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Why alerts were late](late-alerts.md)
 
 ## Flows and workers
+- [Flows in bursts, on flat tables](flows-in-bursts.md)
 - [The flow table](flow-table.md)
 - [Forgetting flows exactly, without a timer for each](flow-expiry.md)
 - [A flow's identity](flow-identity.md)

@@ -1,3 +1,5 @@
+Replaced by [flows in bursts](flows-in-bursts.md).
+
 # The flow table
 
 ## The problem

@@ -1,3 +1,5 @@
+Its repeats were replaced by [flows in bursts](flows-in-bursts.md).
+
 # What a packet costs a worker
 
 ## The problem
