@@ -55,4 +55,10 @@ A turn spent half of its time on two copies of its packet. Each read wide what h
 | Tables that are never swept | Not built. A sweep streams three lines for each flow that it frees, which is 3 to 5 ns a packet. Without it, ended flows would keep their sessions. |
 
 ## Where the rest goes
-RESULT
+| Live, 70 s old, one run | 5a64161 | Now |
+|---|---|---|
+| Carrier | 209 | 180 |
+| Real flows | 196 | 166 |
+| Default | 79 | 85 |
+
+`seine detect` takes a 2.6th of Suricata's time on all three mixes, as it did before. The files were cached in small pages, and the kernel's copy alone took a tenth to a seventh of Suricata's time.

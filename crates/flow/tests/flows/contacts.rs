@@ -47,6 +47,16 @@ fn a_handshake_is_a_contact_in_whichever_order_taps_show_it() {
 }
 
 #[test]
+fn a_service_is_remembered_while_the_epoch_of_deadlines_moves_on() {
+    for start in [0, (1 << 33) - 20_000, (5 << 33) - 40_000] {
+        let found = tcp(|talk| {
+            [0, 30_000, 59_999, 60_000].iter().fold(talk, |talk, ms| connect(talk, start + ms))
+        });
+        assert_eq!(found, [1000, 61_000].map(|ms| format!("made answered@{}", start + ms)));
+    }
+}
+
+#[test]
 fn half_a_handshake_is_a_miss() {
     assert_eq!(tcp(|t| t.flags(UP, SYN)), ["missed@1000"]);
     assert_eq!(tcp(|t| t.flags(UP, SYN).at(5).flags(DOWN, RST | ACK)), ["missed refused@1000"]);
