@@ -98,3 +98,18 @@ That reader needed 0.8 of a core, and a machine with half again as much work as 
 the run itself left no record to prove it. The two other suspects are too small. The 4% and the 36% came with traffic that began 0.3 s after the start, on the first ring, and fit the same line.
 The slowest of 900 `RTM_GETLINK` calls took 45 ms, while tests made and deleted namespaces. `nice` did not help, since it counts only within a session's or a service's group.
 So the systemd unit has a `CPUWeight`, and a frame now costs the reader much less.
+
+## The top rate of one interface
+Senders wrote trains of 60-byte datagrams, which the kernel cut up before the veth pair, at about 1,000 ns a frame. Each run asked for 10 Mpps, and got what the shared machine could offer.
+
+| Reader | Offered | For | Lost | Note |
+|---|---|---|---|---|
+| The capture alone | 10.0 Mpps | 5 s | 0 | 19 ns a frame |
+| | 4.7 | 60 s | 0 | 20 ns a frame |
+| | 14.0, asked for 30 | 4 s | 13% | A ring of 256 MiB, and 20 senders |
+| Ingress and a cluster | 4.2 | 60 s | 0 | Two threads beside the reader, 246 ns a frame in all |
+| | 4.6; 5.2; 8.0 | 20; 15; 6 s | 0 | |
+| | 10.0 | 10; 12 s | 17% | One thread, busy all the time, at 102 and 125 ns a frame |
+| | 7.9; 9.2; 4.2 | 60; 12; 10 s | 33%; 43%; 10% | The reader was busy for 20 to 40% of the time. In the last run we saw why: its threads waited for cores. |
+
+So 10 Mpps for a minute without loss has not been shown. The merge would end near 50 Mpps, and the limit is now the encoding after it, on cores that nothing else wants.
