@@ -17,6 +17,8 @@ in one row were taken side by side. Every design writes the bytes that frames gi
 The thinner's [own table](thinning-at-speed.md) changed between the first row and the second.
 
 ## Wrong guesses
+- **That those rows are the gain over 5a64161.** "Before" in the first row is the new code given one frame at a time. The old fused loop kept a packet in registers, and on the default mix from a warm
+  buffer, where its branches are foreseen, it takes about 70 ns, which is what the columns take. They gain where headers vary and frames are cold.
 - **That branches were the cost.** These cores run about 5 of the product's instructions a ns, so 550 of them take 110 ns with no stall at all. Sorting frames by
   kind added instructions for each branch that it removed.
 - **That the compiler takes any loop without branches.** It gave up on loops that write columns of several widths in one struct, since it then needs a
