@@ -8,6 +8,7 @@ mod error;
 mod frames;
 mod live;
 mod read;
+mod sorted;
 mod source;
 mod wait;
 
@@ -18,4 +19,5 @@ pub use frames::{Borrower, Frames, Next, Offered, lend, offer, offer_bursts};
 pub use live::{Counters, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, open_live};
 pub use read::{allow_mapping, open};
 pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};
+pub use sorted::sorted;
 pub use source::Source;

@@ -135,7 +135,7 @@ impl Headers {
                 self.copy_shims(frames);
                 self.find_ip(frames.len(), zones);
                 self.copy_headers(frames);
-                self.parse(frames.len());
+                self.parse(frames.len(), zones);
             },
         );
     }
@@ -247,7 +247,7 @@ impl Headers {
     }
 
     #[inline(always)]
-    fn parse(&mut self, frames: usize) {
+    fn parse(&mut self, frames: usize, zones: Zones) {
         self.plain = Places::that(
             frames,
             #[inline(always)]
@@ -284,7 +284,7 @@ impl Headers {
                     transport_at,
                     payload_at: transport_at + header_len as u8,
                 });
-                is_ip & is_sound & !tunnel::is_on_ports((start >> 48) as u16, (start >> 32) as u16)
+                is_ip & is_sound & !tunnel::is_on_ports((start >> 48) as u16, (start >> 32) as u16, zones)
             },
         );
     }

@@ -11,6 +11,7 @@ pub mod ether {
     pub const TRILL: u16 = 0x22f3;
     pub const ETHERNET: u16 = 0x6558;
     pub const VLAN: u16 = 0x8100;
+    pub const EARLY_QINQ: u16 = 0x8200;
     pub const IPV6: u16 = 0x86dd;
     pub const PPP: u16 = 0x880b;
     pub const MPLS: u16 = 0x8847;
@@ -28,11 +29,12 @@ pub mod ether {
     pub const CISCO_TIMESTAMP: u16 = 0x8988;
     pub const LEGACY_QINQ: u16 = 0x9100;
     pub const OTHER_LEGACY_QINQ: u16 = 0x9200;
+    pub const ARISTA: u16 = 0xd28b;
     /// Smaller values are the length of an 802.3 frame.
     pub const FIRST: u16 = 0x0600;
 
     /// Those that an Ethernet header is likely to name.
-    pub(crate) const KNOWN: [u16; 18] = [
+    pub(crate) const KNOWN: [u16; 20] = [
         IPV4,
         ARP,
         TRILL,
@@ -51,6 +53,8 @@ pub mod ether {
         NSH,
         CISCO_TIMESTAMP,
         LEGACY_QINQ,
+        EARLY_QINQ,
+        ARISTA,
     ];
 }
 
@@ -111,7 +115,7 @@ pub fn skip_links(mut kind: u16, rest: &mut Rest, zones: Zones) -> Result<u16, U
 pub fn skip_tag(kind: u16, rest: &mut Rest, zones: Zones) -> Result<Option<u16>, Undecoded> {
     Ok(Some(match kind {
         ether::ETHERNET => ethernet(rest)?,
-        ether::VLAN | ether::SERVICE_VLAN | ether::LEGACY_QINQ | ether::OTHER_LEGACY_QINQ => {
+        ether::VLAN | ether::SERVICE_VLAN | ether::EARLY_QINQ | ether::LEGACY_QINQ | ether::OTHER_LEGACY_QINQ => {
             vlan(rest, zones)?
         }
         ether::PPPOE => rest.skip(6).map(|()| ether::PPP)?,
@@ -129,6 +133,12 @@ pub fn skip_tag(kind: u16, rest: &mut Rest, zones: Zones) -> Result<Option<u16>,
             rest.skip(usize::from(option_words.max(1)) * 4)?;
             be16(rest.take::<2>()?, 0)
         }
+        // A timestamp of 64 or 48 bits.
+        ether::ARISTA => match *rest.take()? {
+            [0, 1, _, 0x10] => be16(rest.take::<10>()?, 8),
+            [0, 1, _, 0x20] => be16(rest.take::<8>()?, 6),
+            _ => return Err(NotIp),
+        },
         ether::MACSEC => macsec(rest)?,
         ether::NSH => nsh(rest)?,
         ..ether::FIRST => llc(rest, zones)?,

@@ -59,7 +59,7 @@ fn frames_out_of_time_are_refused_and_named() {
     let dir = Dir::new().with("a.pcap", capture.0);
     let run = dir.seine("detect -r a.pcap --summary s.json").exits(3);
     let run =
-        run.says("future, first frame 25").says("out_of_order, first frame 27").says("reordercap");
+        run.says("future, first frame 25").says("out_of_order, first frame 27").says("--sort");
     assert_eq!(run.alerts(), NONE);
     let summary = dir.json("s.json");
     assert_eq!(["frames", "ip_frames", "refused"].map(|name| &summary[name]), [27, 27, 2]);

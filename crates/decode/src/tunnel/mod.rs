@@ -39,7 +39,9 @@ const VXLAN_GPE_PORT: u16 = 4790;
 const GENEVE_PORT: u16 = 6081;
 const NSH_PORT: u16 = 6633;
 const MPLS_PORT: u16 = 6635;
+const ERM_PORT: u16 = 7932;
 const LINUX_VXLAN_PORT: u16 = 8472;
+const JMIRROR_PORT: u16 = 30030;
 const TZSP_PORT: u16 = 37008;
 
 /// Whether a fragment's datagram could turn out to be a tunnel.
@@ -61,8 +63,8 @@ pub fn is_possible(fragment: &Packet) -> bool {
 }
 
 #[inline(always)]
-pub fn is_on_ports(src_port: u16, dst_port: u16) -> bool {
-    const DESTINATIONS: [u16; 10] = [
+pub fn is_on_ports(src_port: u16, dst_port: u16, zones: Zones) -> bool {
+    const DESTINATIONS: [u16; 12] = [
         L2TP_PORT,
         GTP_U_PORT,
         GRE_PORT,
@@ -73,8 +75,10 @@ pub fn is_on_ports(src_port: u16, dst_port: u16) -> bool {
         MPLS_PORT,
         LINUX_VXLAN_PORT,
         TZSP_PORT,
+        ERM_PORT,
+        JMIRROR_PORT,
     ];
-    crate::is_among(src_port, [GTP_U_PORT, L2TP_PORT]) | crate::is_among(dst_port, DESTINATIONS)
+    crate::is_among(src_port, [GTP_U_PORT, L2TP_PORT]) | crate::is_among(dst_port, DESTINATIONS) | (dst_port == zones.mirror_port)
 }
 
 /// Opens tunnels, counting them in `depth`, down to a fragment or a packet that is no tunnel.
@@ -151,9 +155,11 @@ fn skip_header(outer: &Packet, rest: &mut Rest, zones: Zones) -> Result<u16, Und
         (L2TP, ..) => l2tp::session(rest),
         (MPLS_IN_IP, ..) => Ok(ether::MPLS),
         (NSH_IN_IP, ..) => Ok(ether::NSH),
+        (proto::UDP, _, port @ 1..) if port == zones.mirror_port => udp::mirror(rest),
         // These have few fixed bits to check, and an answer from a well-known port is none of them.
         (proto::UDP, 1024.., GRE_PORT) => gre::header(rest, zones),
         (proto::UDP, 1024.., MPLS_PORT) => Ok(ether::MPLS),
+        (proto::UDP, 1024.., ERM_PORT | JMIRROR_PORT) => udp::mirror(rest),
         (proto::UDP, 1024.., NSH_PORT) => udp::nsh(rest, zones),
         (proto::UDP, _, VXLAN_PORT | VXLAN_GPE_PORT | LINUX_VXLAN_PORT) => {
             udp::vxlan(rest, zones, outer.dst_port == VXLAN_GPE_PORT)

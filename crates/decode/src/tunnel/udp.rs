@@ -1,4 +1,4 @@
-//! The headers of VXLAN, Geneve, GTP-U and TZSP.
+//! The headers of VXLAN, Geneve, GTP-U and remote mirrors.
 
 use crate::Undecoded::{self, NotIp};
 use crate::link_layer::{self, ether};
@@ -88,4 +88,16 @@ pub fn tzsp(rest: &mut Rest) -> Result<u16, Undecoded> {
         7 => link_layer::ip_version(rest),
         _ => Err(NotIp),
     }
+}
+
+/// Juniper's Jmirror and HP's ERM. Neither header has fixed bits, so what follows tells them apart.
+pub fn mirror(rest: &mut Rest) -> Result<u16, Undecoded> {
+    const JMIRROR_BYTES: usize = 8;
+    const MORE_IN_ERM: usize = 4;
+
+    rest.skip(JMIRROR_BYTES)?;
+    if !guess::is_exactly_ip(*rest) && guess::is_at(ether::ETHERNET, *rest, MORE_IN_ERM) {
+        return rest.skip(MORE_IN_ERM).map(|()| ether::ETHERNET);
+    }
+    if rest.peek()? == &[0xff, 0x03] { Ok(ether::PPP) } else { link_layer::ip_version(rest) }
 }

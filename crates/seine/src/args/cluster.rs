@@ -76,6 +76,10 @@ pub struct ShapeArgs {
     #[arg(long)]
     pub zones: Option<Zones>,
 
+    /// A UDP port to which switches send Jmirror or HP ERM, beside 30030 and 7932
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    pub mirror_port: Option<u16>,
+
     /// Let the log drop all but this many of the newest alerts [default: keep every alert]
     #[arg(long, value_name = "ALERTS")]
     pub retain_alerts: Option<u64>,
@@ -109,7 +113,7 @@ impl ShapeArgs {
             partitions: self.partitions.unwrap_or(one_or(Self::spread_partitions(keepers))),
             vaults: one_or(keepers),
             replicas,
-            zones: self.zones.unwrap_or_default(),
+            zones: Zones::default().with(self.zones, self.mirror_port),
             retain_alerts: self.retain_alerts,
             tuning: self.tuning()?,
         };
@@ -121,11 +125,12 @@ impl ShapeArgs {
     }
 
     pub fn given(&self) -> bool {
-        let Self { replicas, shards, journals, partitions, zones, retain_alerts, tune } = self;
+        let Self { replicas, shards, journals, partitions, zones, mirror_port, retain_alerts, tune } = self;
         let counts = shards.or(*journals).or(*partitions);
         replicas.is_some()
             || counts.is_some()
             || zones.is_some()
+|| mirror_port.is_some()
             || retain_alerts.is_some()
             || !tune.is_empty()
     }

@@ -3,6 +3,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use seine_capture::{Frames, RING_BYTES, default_ring_bytes};
 use seine_trace::Spec;
@@ -24,6 +25,10 @@ pub struct InputArgs {
     /// A source: live capture from a network interface
     #[arg(short = 'i', long = "interface", value_name = "[NAME=]IFACE")]
     pub interfaces: Vec<String>,
+
+    /// Read each capture to its end first, and take its frames in order of time
+    #[arg(long, requires = "read")]
+    pub sort: bool,
 }
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -48,6 +53,7 @@ pub struct Input {
     pub name: String,
     pub live: bool,
     origin: Origin,
+    is_sorted_first: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -72,6 +78,7 @@ impl InputArgs {
         for argument in &self.read {
             inputs.extend(Input::read(argument)?);
         }
+        inputs.iter_mut().for_each(|input| input.is_sorted_first = self.sort);
         inputs.sort_by(|a, b| a.name.cmp(&b.name));
 
         let mut names = BTreeSet::new();
@@ -101,7 +108,7 @@ impl Input {
             Some((name, path)) => (Some(name.to_owned()), path),
             None => (None, argument),
         };
-        let input = |name, origin| Self { name, live: false, origin };
+        let input = |name, origin| Self { name, live: false, origin, is_sorted_first: false };
         let Some(text) = generator(path) else {
             let name = name.unwrap_or_else(|| base_name(path));
             return Ok(vec![input(name, Origin::Path(path.into()))]);
@@ -121,14 +128,19 @@ impl Input {
             return Err(usage(format!("`-i {argument}` lacks a name; give IFACE or NAME=IFACE")));
         }
         let origin = Origin::Interface { name: interface.into(), ring_bytes };
-        Ok(Self { name: name.into(), live: true, origin })
+        Ok(Self { name: name.into(), live: true, origin, is_sorted_first: false })
     }
 
     pub fn open(&self) -> anyhow::Result<Box<dyn Frames>> {
         Ok(match &self.origin {
             Origin::Path(path) => {
                 crate::mapping::allow();
-                seine_capture::open(path)?
+                match seine_capture::open(path)? {
+                    frames if self.is_sorted_first => seine_capture::sorted(frames).with_context(|| {
+                        format!("cannot sort {} in {}", self.name, std::env::temp_dir().display())
+                    })?,
+                    frames => frames,
+                }
             }
             Origin::Interface { name, ring_bytes } => {
                 seine_capture::open_live(name, *ring_bytes, |what| eprintln!("warning: {what}"))?

@@ -42,7 +42,7 @@ pub fn run(Args { seconds }: Args) -> anyhow::Result<ExitCode> {
     let spec: Spec =
         format!("seed={},rate=100k,seconds={seconds},taps=2", random() >> 32).parse()?;
     let inputs =
-        InputArgs { read: vec![format!("gen:{spec}").into()], interfaces: Vec::new() }.inputs()?;
+        InputArgs { read: vec![format!("gen:{spec}").into()], ..InputArgs::default() }.inputs()?;
     let workers = Some(PoolSize { min: FIRST_WORKERS, max: FIRST_WORKERS });
     let pool = up::Pool { workers, worker_nodes: Some(2), ..up::Pool::default() };
     let detector = pool.rules.compile()?.1;

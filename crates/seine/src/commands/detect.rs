@@ -48,6 +48,10 @@ pub struct Args {
     /// Keep flows apart by these ids, where addresses are reused: none, vlan, tunnel or both
     #[arg(long)]
     zones: Option<Zones>,
+
+    /// A UDP port to which switches send Jmirror or HP ERM, beside 30030 and 7932
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    mirror_port: Option<u16>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -90,7 +94,7 @@ const MAX_RECEIPT_BYTES: u64 = 256 << 20;
 fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     let mut options = Options::new(args.rules.compile()?.1);
     options.live = inputs.iter().filter(|i| i.live).map(|input| input.name.clone()).collect();
-    options.zones = args.zones.unwrap_or_default();
+    options.zones = Zones::default().with(args.zones, args.mirror_port);
     let Some(path) = &args.receipt else { return Ok(options) };
 
     let text = seine_files::read(path, MAX_RECEIPT_BYTES)
@@ -118,7 +122,7 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
             _ => options.schedule.push((scheduled.from_ns, args::compile(&scheduled.rules)?)),
         }
     }
-    options.zones = args.zones.unwrap_or(receipt.zones);
+    options.zones = receipt.zones.with(args.zones, args.mirror_port);
     options.receipt = Some(receipt);
     Ok(options)
 }
@@ -174,7 +178,7 @@ pub fn explain_refusal(reason: Refusal, frames: u64, first_frame: u64) -> String
     let why = match reason {
         Refusal::OutOfOrder => {
             "it is stamped over 1 s before an earlier frame. \
-             Sort the file with `reordercap IN OUT`, or give each tap its own -r"
+             Add --sort, or give each tap its own -r"
         }
         Refusal::Future => {
             "it is stamped over 60 s after the frames around it, or after the present time of a \

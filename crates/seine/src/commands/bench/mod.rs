@@ -76,7 +76,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         args.pool.workers = Some(PoolSize { min: 20, max: 20 });
         args.pool.worker_nodes.get_or_insert(4);
     }
-    let inputs = InputArgs { read: args.read.clone(), interfaces: Vec::new() }.inputs()?;
+    let inputs = InputArgs { read: args.read.clone(), ..InputArgs::default() }.inputs()?;
     if !inputs.iter().all(Input::can_reopen) {
         return Err(usage("the reference must read the sources again, so none can be a pipe"));
     }

@@ -1,0 +1,79 @@
+//! A capture's frames in order of time.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+
+use memmap2::Mmap;
+use seine_model::Time;
+
+use crate::{Borrower, Frame, Frames, Next, ReadError, lend};
+
+/// A frame's captured length, its length on the wire, and its link type.
+const HEADER_BYTES: usize = 10;
+
+/// Reads `frames` to their end, into a file without a name. Frames of one time keep their order.
+pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
+    let (mut copy, mut places, mut end) = (BufWriter::new(tempfile::tempfile()?), Vec::new(), 0);
+    let error = loop {
+        match frames.next() {
+            Ok(Next::Frame(Frame { time, link, data, wire_len, .. })) => {
+                let lengths = [data.len() as u32, wire_len].map(u32::to_le_bytes);
+                for part in [lengths.as_flattened(), &link.to_le_bytes(), data] {
+                    copy.write_all(part)?;
+                }
+                places.push((time, end));
+                end += HEADER_BYTES + data.len();
+            }
+            Ok(Next::Idle) => {}
+            Ok(Next::End) => break None,
+            Err(error) => break Some(error),
+        }
+    };
+    places.sort_unstable();
+    let copy: File = copy.into_inner()?;
+    // SAFETY: the file has no name, and this was its only writer.
+    let copy = unsafe { Mmap::map(&copy) }?;
+    Ok(Box::new(Sorted { copy, places, given: 0, error }))
+}
+
+struct Sorted {
+    copy: Mmap,
+    places: Vec<(Time, usize)>,
+    given: usize,
+    /// What ended the reading. It comes after the last frame.
+    error: Option<ReadError>,
+}
+
+impl Sorted {
+    fn frame(&self, nth: usize) -> Option<Frame<'_>> {
+        let &(time, at) = self.places.get(nth)?;
+        let (&[a, b, c, d, e, f, g, h, i, j], rest) = self.copy[at..].split_first_chunk::<HEADER_BYTES>()?;
+        Some(Frame {
+            time,
+            link: u16::from_le_bytes([i, j]),
+            data: &rest[..u32::from_le_bytes([a, b, c, d]) as usize],
+            wire_len: u32::from_le_bytes([e, f, g, h]),
+            next_time: self.places.get(nth + 1).map(|next| next.0),
+        })
+    }
+}
+
+impl Frames for Sorted {
+    fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        if self.given == self.places.len() {
+            return self.error.take().map_or(Ok(Next::End), Err);
+        }
+        self.given += 1;
+        Ok(self.frame(self.given - 1).map_or(Next::End, Next::Frame))
+    }
+
+    fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        let read = lend((self.given..).take(most).map_while(|nth| self.frame(nth)), borrower);
+        self.given += read;
+        read
+    }
+
+    fn buffer(&self) -> &[u8] {
+        &self.copy
+    }
+}
