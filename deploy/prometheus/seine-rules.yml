@@ -160,6 +160,20 @@ groups:
         annotations:
           summary: Most servers' replies pass no tap, so their logins go unread.
 
+      - alert: SeineMirrorSampled
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="mirror_sampled"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The mirror passes only some frames, so honest hosts can be named for scans.
+
+      - alert: SeineFramesUndecoded
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="frames_undecoded"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Most frames of {{ $labels.subject }} are not decoded, so their traffic goes unwatched.
+
       - alert: SeineInterfaceDown
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="interface_down"}) == 1
         labels: { severity: critical }

@@ -17,10 +17,20 @@ impl Counts {
         self.undecoded[reason as usize] += 1;
     }
 
+    pub fn undecoded_frames(&self) -> u64 {
+        self.undecoded.iter().sum()
+    }
+
     /// What could not be decoded, by the name of each reason that occurred.
     pub fn undecoded(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
         let others = [("incomplete_tunnel_datagram", self.incomplete_tunnel_datagrams)];
         let frames = Undecoded::ALL.map(Undecoded::name).into_iter().zip(self.undecoded);
         frames.chain(others).filter(|&(_, count)| count > 0)
     }
+}
+
+/// The percentage of these frames that were not decoded, if that is most, and more than a quiet link's ARP.
+pub fn mostly_undecoded(undecoded: u64, frames: u64) -> Option<u8> {
+    const LEAST_FRAMES: u64 = 200;
+    (undecoded >= LEAST_FRAMES && undecoded > frames / 2).then(|| (100 * undecoded / frames.max(undecoded)) as u8)
 }

@@ -13,7 +13,7 @@ mod source;
 mod wait;
 
 pub use clock::{Clock, Refusal};
-pub use counts::Counts;
+pub use counts::{Counts, mostly_undecoded};
 pub use error::{Fault, ReadError, ResumeError};
 pub use frames::{Borrower, Frames, Next, Offered, lend, offer, offer_bursts};
 pub use live::{Counters, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, open_live};

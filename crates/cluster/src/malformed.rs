@@ -161,7 +161,7 @@ fn a_reader_learns_no_secret_and_no_nonce() {
         let map = wire::unpack::<News>(&news).unwrap().0.map.unwrap();
         Some((map.shape.secret, map.shape.password_key, map.sources[&0].writer))
     };
-    let ingress = || Watcher::Ingress(Session { source: 0, number: 0 }, None);
+    let ingress = || Watcher::Ingress(Session { source: 0, number: 0 }, None, None);
     assert_eq!(watch(Role::Ingress, ingress()), Some((7, Some([5, 6]), 9)));
     assert_eq!(watch(Role::Reader, Watcher::Reader), Some((0, None, 0)));
     assert_eq!(watch(Role::Reader, ingress()), None);

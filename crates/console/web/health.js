@@ -25,6 +25,7 @@ const TAP_PROBLEMS = {
   interface_down: "link down",
   source_late: "late",
   frames_missed: "was blind",
+  frames_undecoded: "not decoded",
   frames_dropped: "dropping",
   frames_refused: "refusing",
   tap_silent: "silent",

@@ -11,6 +11,7 @@ mod shard;
 mod slices;
 mod tournament;
 
+pub use seine_flow::Handshakes;
 pub use blindness::{
     BlindSpot, Conversations, GROUPS, Group, Grouper, Groups, Loss, Ranking, Reach,
 };

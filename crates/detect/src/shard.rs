@@ -168,6 +168,11 @@ impl Shard {
         std::mem::take(&mut self.blind.conversations)
     }
 
+    /// Those since the last call.
+    pub fn take_handshakes(&mut self) -> seine_flow::Handshakes {
+        self.flows.take_handshakes()
+    }
+
     /// Ignored events, by rule.
     pub fn ignored(&self) -> &Ignored {
         self.rules.ignored()

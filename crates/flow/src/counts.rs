@@ -44,3 +44,28 @@ impl Counts {
         self.bad_datagrams += other.bad_datagrams;
     }
 }
+
+/// The TCP flows that showed half a handshake, and then the other side. They are not saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handshakes {
+    pub whole: u64,
+    /// The other side went on as if its own half had passed.
+    pub halved: u64,
+}
+
+impl Handshakes {
+    /// The percentage that lack a half, if that is most. A mirror that samples shows so, and one that carries
+    /// a single direction does not.
+    pub fn mostly_halved(self) -> Option<u64> {
+        const LEAST: u64 = 10;
+        let all = self.whole.saturating_add(self.halved);
+        (self.halved >= LEAST && self.halved > self.whole).then(|| self.halved.saturating_mul(100) / all)
+    }
+}
+
+impl std::ops::AddAssign for Handshakes {
+    fn add_assign(&mut self, other: Self) {
+        self.whole = self.whole.saturating_add(other.whole);
+        self.halved = self.halved.saturating_add(other.halved);
+    }
+}

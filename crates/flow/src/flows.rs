@@ -11,7 +11,7 @@ use crate::plan::Plan;
 use crate::sessions::Sessions;
 use crate::timers::Timers;
 use crate::turns::Turns;
-use crate::{Config, Counts, fragments};
+use crate::{Config, Counts, Handshakes, fragments};
 
 /// How often, in packet time, a share of each table is swept. Each visit to a small table waits for
 /// memory as long as it sweeps, and a large one must not pause for long.
@@ -46,6 +46,7 @@ pub struct Flows {
     pub(crate) sessions: Sessions,
     pub(crate) fragments: Defragmenter,
     pub(crate) counts: Counts,
+    pub(crate) handshakes: Handshakes,
     /// Every timer due before this time has fired.
     pub(crate) now: Time,
     pub(crate) swept_at: Time,
@@ -78,6 +79,7 @@ impl Flows {
             sessions,
             fragments,
             counts,
+            handshakes: Handshakes::default(),
             now,
             swept_at,
             latest_deadlines,
@@ -172,7 +174,7 @@ impl Flows {
         }
         plan.find(self, config, burst);
         plan.pick(self, config, burst, span);
-        let Self { timers, history, sessions, counts, .. } = self;
+        let Self { timers, history, sessions, counts, handshakes, .. } = self;
         let emit = &mut |event: &mut Event| history.pass(config, event, emit);
         let datagrams = &datagrams;
         Turns {
@@ -183,6 +185,7 @@ impl Flows {
             sessions,
             timers,
             counts,
+            handshakes,
             scratch: payload,
             emit,
         }
@@ -235,6 +238,11 @@ impl Flows {
 
     pub fn counts(&self) -> &Counts {
         &self.counts
+    }
+
+    /// Those since the last call.
+    pub fn take_handshakes(&mut self) -> Handshakes {
+        std::mem::take(&mut self.handshakes)
     }
 
     /// The memory that it holds beyond its own size.

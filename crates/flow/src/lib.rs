@@ -38,7 +38,7 @@ mod timers;
 mod turns;
 
 pub use config::Config;
-pub use counts::Counts;
+pub use counts::{Counts, Handshakes};
 pub use flows::Flows;
 pub use saved::LoadError;
 pub use seine_protocols::Error;

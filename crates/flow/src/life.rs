@@ -54,9 +54,12 @@ pub mod effect {
     pub const SPEAKS: u16 = 1 << 9;
     /// It ends a flow that has a session.
     pub const ENDS_SESSION: u16 = 1 << 10;
+    /// A reply to half a handshake, which is the other half or goes on without it.
+    pub const COMPLETES: u16 = 1 << 11;
+    pub const SKIPS_HALF: u16 = 1 << 12;
 
     /// Without these and a body, a packet only changes a state and a deadline.
-    pub const RARE: u16 = STARTS | WAITS | RELEASES | SPEAKS | ENDS_SESSION;
+    pub const RARE: u16 = STARTS | WAITS | RELEASES | SPEAKS | ENDS_SESSION | SKIPS_HALF;
 }
 
 /// One step in the life of a flow.
@@ -227,6 +230,13 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
     fn reply(&mut self, sender: Side, segment: Option<Segment>) {
         self.flow.state |= of(sender, bit::SENT);
         self.effects |= effect::REPLIES;
+        if self.flow.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK) {
+            self.effects |= match segment {
+                Some(Segment::Syn | Segment::SynAck) => effect::COMPLETES,
+                Some(Segment::Ack) => effect::SKIPS_HALF,
+                _ => 0,
+            };
+        }
         if matches!(segment, Some(Segment::Syn | Segment::SynAck)) {
             sessions::await_start(&mut self.flow);
         }

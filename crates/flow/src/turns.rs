@@ -17,7 +17,7 @@ use crate::session::Wait;
 use crate::sessions::Sessions;
 use crate::steps::Case;
 use crate::timers::{Purpose, Timer, Timers};
-use crate::{Config, Counts};
+use crate::{Config, Counts, Handshakes};
 
 pub struct Turns<'a> {
     pub config: &'a Config,
@@ -27,6 +27,7 @@ pub struct Turns<'a> {
     pub sessions: &'a mut Sessions,
     pub timers: &'a mut Timers,
     pub counts: &'a mut Counts,
+    pub handshakes: &'a mut Handshakes,
     pub scratch: &'a mut Vec<u8>,
     pub emit: &'a mut dyn FnMut(&mut Event),
 }
@@ -77,6 +78,7 @@ impl<'a> Turns<'a> {
             let deadline =
                 select_unpredictable((life != 0) & turn.is_stirred, deadline, flow.deadline);
             replies += u64::from(effects & effect::REPLIES != 0);
+            self.handshakes.whole += u64::from(effects & effect::COMPLETES != 0);
             if turn.has_body | (effects & effect::RARE != 0) {
                 let arrival = &burst.arrivals[turn.arrival as usize];
                 self.take(flow, arrival, Step { case, state, effects, deadline });
@@ -99,6 +101,7 @@ impl<'a> Turns<'a> {
             self.counts.flows_started += 1;
             self.counts.one_way_flows += 1;
         }
+        self.handshakes.halved += u64::from(step.has(effect::SKIPS_HALF));
         (flow.state, flow.deadline) = (step.state, step.deadline);
         if step.has(effect::SPEAKS) {
             self.speak(ends, arrival, step.case, [old.serial, flow.serial]);

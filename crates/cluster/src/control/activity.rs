@@ -36,11 +36,19 @@ pub(super) struct Activity {
     pub shed: Counter,
     pub dropped: Counter,
     pub pauses: Pauses,
+    /// When its ingress last said that most frames give no packet, and what share.
+    pub undecoded: Option<(Duration, u8)>,
 }
 
 impl Activities {
     pub fn of(&self, source: SourceId) -> Option<&Activity> {
         self.sources.get(&source)
+    }
+
+    pub fn hear_undecoded(&mut self, source: SourceId, percent: Option<u8>, now: Duration) {
+        if let (Some(activity), Some(percent)) = (self.sources.get_mut(&source), percent) {
+            activity.undecoded = Some((now, percent));
+        }
     }
 
     pub fn read(&mut self, control: &Control, sources: &SourceTracker, now: Duration) {

@@ -173,14 +173,18 @@ impl StateMachine for Control {
                     }
                     Watcher::Worker(beat) => {
                         if let Some(load) = &beat.load {
-                            leader.replies.hear(load.conversations, now);
+                            leader.replies.hear(load.conversations, load.handshakes, now);
                         }
                         leader.scheduler.hear(beat, caller.connection, now)
                     }
-                    Watcher::Ingress(session, schedule) => {
+                    Watcher::Ingress(session, schedule, undecoded_percent) => {
+ leader.activity.hear_undecoded(session.source, undecoded_percent, now);
                         leader.sources.hear_writer(self, session, schedule, now)
                     }
                     Watcher::Tap(report) => {
+                        for (&source, _) in self.map.sources.iter().filter(|(_, info)| info.name == report.source) {
+                            leader.activity.hear_undecoded(source, report.undecoded_percent, now);
+                        }
                         leader.sources.taps.hear(report, caller.connection, now)
                     }
                     Watcher::Reader => {}

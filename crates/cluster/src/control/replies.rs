@@ -1,10 +1,10 @@
-//! Whether the servers' replies pass a tap. Only workers can tell, since one tap may carry what
+//! Whether the servers' replies, and whole handshakes, pass a tap. Only workers can tell, since one tap may carry what
 //! another lacks.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use seine_detect::Conversations;
+use seine_detect::{Conversations, Handshakes};
 
 use super::activity::SHOWS_FOR;
 use super::total;
@@ -14,19 +14,26 @@ const LEAST_UNSEEN: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Replies {
-    recent: VecDeque<(Duration, Conversations)>,
+    recent: VecDeque<(Duration, Conversations, Handshakes)>,
 }
 
 impl Replies {
-    pub fn hear(&mut self, conversations: Conversations, now: Duration) {
-        while self.recent.pop_front_if(|(at, _)| now - *at >= SHOWS_FOR).is_some() {}
-        self.recent.push_back((now, conversations));
+    pub fn hear(&mut self, conversations: Conversations, handshakes: Handshakes, now: Duration) {
+        while self.recent.pop_front_if(|(at, ..)| now - *at >= SHOWS_FOR).is_some() {}
+        self.recent.push_back((now, conversations, handshakes));
+    }
+
+    /// The percentage of recent handshakes that lacked a half, if most did.
+    pub fn mostly_halved(&self, now: Duration) -> Option<u64> {
+        let mut sum = Handshakes::default();
+        self.recent.iter().filter(|(at, ..)| now - *at < SHOWS_FOR).for_each(|it| sum += it.2);
+        sum.mostly_halved()
     }
 
     /// The percentage of recent conversations that showed no reply, if most clients' did not.
     pub fn mostly_unseen(&self, now: Duration) -> Option<u64> {
         let mut sum = Conversations::default();
-        self.recent.iter().filter(|(at, _)| now - *at < SHOWS_FOR).for_each(|it| sum += it.1);
+        self.recent.iter().filter(|(at, ..)| now - *at < SHOWS_FOR).for_each(|it| sum += it.1);
         let [unseen, seen] = [0, 1].map(|side| total(sum.0.map(|group| group[side].into())));
         let votes: i32 = sum.0.iter().map(|[unseen, seen]| unseen.cmp(seen) as i32).sum();
         (unseen >= LEAST_UNSEEN && votes > 0).then(|| 100 * unseen / (unseen + seen))
@@ -39,7 +46,7 @@ fn only_a_recent_majority_of_some_size_counts_and_one_client_is_none() {
     let mut after = |second, groups: [[u32; 2]; 3]| {
         let mut conversations = Conversations::default();
         conversations.0[..3].copy_from_slice(&groups);
-        replies.hear(conversations, Duration::from_secs(second));
+        replies.hear(conversations, Handshakes::default(), Duration::from_secs(second));
         replies.mostly_unseen(Duration::from_secs(second))
     };
     assert_eq!(after(0, [[3, 0]; 3]), None);

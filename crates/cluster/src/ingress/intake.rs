@@ -11,6 +11,7 @@ use seine_rules::Program;
 
 use super::lanes::{Lanes, Route};
 use super::{IngressError, other};
+use super::undecoded::Undecoded;
 use crate::message::ledger::{Batch, Ledger, RefusedRun};
 use crate::message::map::{Map, Shape, in_force};
 
@@ -35,14 +36,17 @@ pub(super) struct Intake {
     passed: Time,
     refusals: VecDeque<RefusedRun>,
     blind_spots: Vec<BlindSpot>,
+    undecoded: Undecoded,
 }
 
 impl Intake {
     pub fn new(shape: &Shape, ledger: &Ledger) -> Result<Self, IngressError> {
         let sharder = Sharder::new(shape.secret, shape.shards);
         let group_key = Grouper::key_of(shape.secret);
+        let source = Source::resume(shape.zones, &ledger.carry).map_err(other)?;
         Ok(Self {
-            source: Source::resume(shape.zones, &ledger.carry).map_err(other)?,
+            undecoded: Undecoded::after(source.counts().undecoded_frames()),
+            source,
             group_key,
             lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones)?,
             rules: Vec::new(),
@@ -186,6 +190,11 @@ impl Intake {
         self.passed.max(self.source.latest().unwrap_or(0))
     }
 
+    /// The share of its recent frames that gave no packet, if that is most.
+    pub fn undecoded_percent(&self) -> Option<u8> {
+        self.undecoded.percent_if_most()
+    }
+
     pub fn promised(&self) -> Time {
         self.promised
     }
@@ -206,6 +215,8 @@ impl Intake {
         let accepted = self.lanes.frames();
         let encoded = self.lanes.finish();
         self.promised = self.promised.max(promise);
+        let undecoded = self.source.counts().undecoded_frames() + self.lanes.undecoded_frames();
+        self.undecoded.add(self.promised, accepted, undecoded);
         self.rules_reported = self.rules.last().copied().unwrap_or(0);
         #[cfg(feature = "planted-bugs")]
         self.blind_spots.retain(|_| !crate::planted::Bug::HideBlindSpots.is_planted());

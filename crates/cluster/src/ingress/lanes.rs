@@ -98,6 +98,11 @@ impl Lanes {
         self.lanes.iter().map(|lane| lane.encoder.frames()).sum()
     }
 
+    /// Beside those that the source itself has counted.
+    pub fn undecoded_frames(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.source.counts().undecoded_frames()).sum()
+    }
+
     pub fn route(&self, frame: &Frame) -> Route {
         self.router.route_any(frame)
     }

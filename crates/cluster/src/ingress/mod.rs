@@ -14,6 +14,7 @@ mod session;
 mod shedding;
 mod staffing;
 mod symmetry;
+mod undecoded;
 
 use std::time::Duration;
 
@@ -304,7 +305,8 @@ impl Ingress {
         }
         if !self.calls.any(|tag| *tag == IngressTag::Watch) {
             let schedule = self.pace.and_then(|pace| pace.schedule(now));
-            let who = Watcher::Ingress(self.session, schedule.filter(|_| !self.reading.is_dry));
+            let undecoded = self.writing.as_ref().and_then(|(intake, _)| intake.undecoded_percent());
+            let who = Watcher::Ingress(self.session, schedule.filter(|_| !self.reading.is_dry), undecoded);
             self.control.watch(who, &mut self.calls, IngressTag::Watch);
         }
         self.control.view.clone().map_or(Ok(Duration::MAX), |view| self.work(now, &view))

@@ -53,6 +53,7 @@ kinds! {
     SkippedMalformed = "skipped_malformed", Failing;
     EventsWithheld = "events_withheld", Failing;
     RepliesUnseen = "replies_unseen", Failing;
+    MirrorSampled = "mirror_sampled", Failing;
     TotalsUnknown = "totals_unknown", Failing;
 
     SourceLost = "source_lost", Failing;
@@ -61,6 +62,7 @@ kinds! {
     FramesRefused = "frames_refused", AtRisk;
     FramesDropped = "frames_dropped", Failing;
     FramesMissed = "frames_missed", Failing;
+    FramesUndecoded = "frames_undecoded", Failing;
     InterfaceDown = "interface_down", Failing;
     TapSilent = "tap_silent", Failing;
     NoLiveTap = "no_live_tap", Failing;

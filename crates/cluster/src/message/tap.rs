@@ -157,6 +157,8 @@ pub(crate) struct TapReport {
     /// The other spans of time whose frames it holds.
     pub spans: Vec<Range<Time>>,
     pub knows_time: bool,
+    /// The share of its recent frames that gave no packet, if that is most.
+    pub undecoded_percent: Option<u8>,
     pub health: TapHealth,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use seine_detect::Conversations;
+use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +38,8 @@ pub(crate) enum Watcher {
         time: Time,
     },
     Worker(Heartbeat),
-    /// Of a file or a pipe.
-    Ingress(Session, Option<Schedule>),
+    /// Of a file or a pipe. The last is as [`TapReport::undecoded_percent`].
+    Ingress(Session, Option<Schedule>, Option<u8>),
     Tap(TapReport),
     Reader,
 }
@@ -84,6 +84,7 @@ pub(crate) struct Load {
     pub packets_per_s: Vec<(ShardId, u32)>,
     /// Since the last load.
     pub conversations: Conversations,
+    pub handshakes: Handshakes,
 }
 
 /// A worker node's part.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seine_detect::Conversations;
+use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 
 use super::{Slots, Watchdog};
@@ -137,16 +137,18 @@ impl Meter {
         let elapsed = Some(now - since).filter(|elapsed| *elapsed >= MEASURE_EVERY)?;
         self.measured = (now, (self.clocks.cpu)(), self.total_busy);
         self.slow_shard = self.watchdog.take_slow_shard(elapsed).or(self.loading.take());
-        let mut conversations = Conversations::default();
+        let (mut conversations, mut handshakes) = (Conversations::default(), Handshakes::default());
         let rates = slots.iter_mut().map(|(id, slot)| {
             let packets = slot.take_recent_packets();
             conversations += slot.shard.take_conversations();
+            handshakes += slot.shard.take_handshakes();
             self.total_packets += packets;
             (*id, (packets as f64 / elapsed.as_secs_f64()) as u32)
         });
         Some(Load {
             packets_per_s: rates.collect(),
             conversations,
+            handshakes,
             busy: (self.total_busy - busy_then).div_duration_f32(elapsed),
             cores: (self.measured.1 - cpu_then).div_duration_f32(elapsed),
         })

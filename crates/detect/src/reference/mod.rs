@@ -105,9 +105,10 @@ impl<F: FnMut(Alert)> Reference<F> {
         reference.advance(taps.iter().map(Tap::promised).fold(end, Time::max));
         reference.flush();
         let sources = taps.into_iter().map(Tap::summary).collect();
-        let Self { flows, blind, rules, alerts, .. } = reference;
+        let Self { mut flows, blind, rules, alerts, .. } = reference;
         Summary {
             withheld: blind.withheld(),
+            handshakes: flows.take_handshakes(),
             ..Summary::new(sources, flows.counts(), alerts, rules.ignored())
         }
     }

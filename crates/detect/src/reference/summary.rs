@@ -17,6 +17,7 @@ pub struct Summary {
     pub alerts: u64,
     /// Flows of which only one direction was seen.
     pub one_way_flows: u64,
+    pub handshakes: seine_flow::Handshakes,
     pub kernel_drops: u64,
     /// What gave no packet, by reason.
     pub undecoded: BTreeMap<&'static str, u64>,
@@ -77,6 +78,7 @@ impl Summary {
             unread: flows.unread().into_iter().filter(|&(_, count)| count > 0).collect(),
             ignored: ignored.clone(),
             withheld: 0,
+            handshakes: Default::default(),
             sources,
         }
     }

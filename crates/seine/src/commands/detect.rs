@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use indicatif::HumanCount;
-use seine_capture::{Refusal, Zones};
+use seine_capture::{Refusal, Zones, mostly_undecoded};
 use seine_detect::{Options, Receipt, Reference, Refused, Summary, eve_json};
 
 use crate::args::{self, Input, InputArgs, RingArgs, RuleArgs};
@@ -142,10 +142,20 @@ fn report(summary: &Summary, seconds: f64) -> io::Result<()> {
             let drops = count(source.kernel_drops, "frame");
             writeln!(out, "warning: {name}: the kernel dropped {drops} before they were read")?;
         }
+        if let Some(percent) = mostly_undecoded(source.undecoded.values().sum(), source.frames) {
+            writeln!(out, "warning: {name}: {percent}% of its frames were not decoded, so most of its traffic went unwatched")?;
+        }
         if let Some(error) = &source.error {
             let level = if error.is_cut() { "warning" } else { "error" };
             writeln!(out, "{level}: {error}; read {} before it", count(source.frames, "frame"))?;
         }
+    }
+    if let Some(percent) = summary.handshakes.mostly_halved() {
+        writeln!(
+            out,
+            "warning: {percent}% of TCP handshakes lack a half, so the mirror is sampled or loses most \
+             frames. Alerts on scans can name honest hosts"
+        )?;
     }
     let Summary { frames, flows, alerts, one_way_flows, .. } = *summary;
     writeln!(

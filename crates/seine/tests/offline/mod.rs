@@ -42,6 +42,34 @@ impl Capture {
         (1..=hosts).fold(Self::new(), |capture, host| capture.syn(u64::from(host) * 1000, host))
     }
 
+    /// Connections of 30 clients, each of which shows these segments: whether it is the client's, and its flags.
+    pub fn connections(segments: &[(bool, u8)]) -> Self {
+        let all = (1..=30).flat_map(|host| segments.iter().map(move |&segment| (host, segment)));
+        all.fold(Self::new(), |capture, (host, (is_up, flags))| {
+            let ends = [([10, 0, 0, host], 40_000), ([10, 0, 1, 1], 443)];
+            capture.segment(host.into(), ends[usize::from(!is_up)], ends[usize::from(is_up)], flags)
+        })
+    }
+
+    /// Frames of a kind that no decoder knows.
+    pub fn undecodable(frames: u64) -> Self {
+        (0..frames).fold(Self::ethernet(), |capture, nth| capture.frame(nth, &[0x77; 60]))
+    }
+
+    /// The same frames, as a Juniper router mirrors them to this port.
+    pub fn mirrored(&self, port: u16) -> Self {
+        let (mut rest, mut mirrored) = (&self.0[24..], Self::new());
+        for nth in 0.. {
+            let Some(header) = rest.split_off(..16) else { break };
+            let inner = rest.split_off(..usize::from(header[8])).unwrap();
+            let [ip_len, udp_len] = [36, 16].map(|more| (more + inner.len() as u16).to_be_bytes());
+            let ip = [&[0x45, 0][..], &ip_len, &[0, 0, 0, 0, 64, 17, 0, 0, 10, 9, 9, 1, 10, 9, 9, 2]].concat();
+            let udp = [port.to_be_bytes(), port.to_be_bytes(), udp_len, [0; 2]].concat();
+            mirrored = mirrored.frame(nth * 1000, &[&ip, &udp, &[0; 8][..], inner].concat());
+        }
+        mirrored
+    }
+
     pub fn syn(self, after_us: u64, host: u8) -> Self {
         self.segment(after_us, (SCANNER, 40_000), (server(host), 22), SYN)
     }

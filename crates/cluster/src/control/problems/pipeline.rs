@@ -38,6 +38,12 @@ pub(super) fn find(
              logins go unread: mirror both directions"
         )));
     }
+    if let Some(percent) = leader.replies.mostly_halved(now).filter(|_| is_fed) {
+        problems.push(Kind::MirrorSampled.of_cluster(format!(
+            "{percent}% of TCP handshakes lack a half, so a mirror is sampled or loses most frames, and \
+             alerts on scans can name honest hosts: mirror every frame"
+        )));
+    }
     let withheld = leader.activity.withheld.as_ref();
     if let Some(events) = withheld.and_then(|count| count.if_grown_within(WITHHELD_SHOWS_FOR, now))
     {

@@ -125,6 +125,12 @@ fn losses(source: &Source, activity: &Activity, now: Duration) -> Vec<(Kind, Str
             format!("was blind for {seconds:.1} s with no ingress, and missed {frames} frames");
         found.push((Kind::FramesMissed, what));
     }
+    if let Some((_, percent)) = activity.undecoded.filter(|(at, _)| now - *at < SHOWS_FOR && !source.standing.is_sealed()) {
+        let what = format!(
+            "has {percent}% of its frames in a form that is not decoded: `seine detect` on a capture of it says why"
+        );
+        found.push((Kind::FramesUndecoded, what));
+    }
     let is_captured = source.live && source.attended && source.standing == Standing::Open;
     if is_captured && source.link_down {
         found.push((Kind::InterfaceDown, "sees nothing, because its interface is down".into()));

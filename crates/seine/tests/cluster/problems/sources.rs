@@ -62,3 +62,22 @@ fn replies_that_pass_no_tap_are_named() {
     lab.seine("ingest -r up --more --wait").exits(0);
     assert_eq!(shows(&lab, "replies_unseen", "")["keeping_up"], false);
 }
+
+#[test]
+fn a_sampled_mirror_and_frames_that_are_not_decoded_are_named() {
+    let sampled = Capture::connections(&[(false, 0x12), (true, 0x10)]).syn(5 * SECOND_US, 1);
+    let odd = Capture::undecodable(300).frame(5 * SECOND_US, &[0x77; 60]);
+    let lab = Lab::up(Dir::new().with("sampled", sampled.0).with("odd", odd.0), "--workers 1");
+    lab.seine("ingest -r sampled -r odd --more --wait").exits(0);
+    shows(&lab, "mirror_sampled", "");
+    shows(&lab, "frames_undecoded", "odd");
+}
+
+#[test]
+fn a_cluster_and_its_receipt_open_mirrors_on_the_port_that_it_was_given() {
+    let dir = Dir::new().with("a", Capture::scan(25).mirrored(7000).0);
+    let lab = Lab::up(dir, "--workers 1 --mirror-port 7000");
+    lab.seine("ingest -r a --sort --wait --receipt r.json").exits(0);
+    assert_eq!(lab.seine("alerts").exits(0).alerts().len(), 1);
+    assert_eq!(lab.dir.seine("detect -r a --receipt r.json").exits(0).alerts().len(), 1);
+}
