@@ -1,4 +1,4 @@
-# Signalling, management, DNS floods and more encrypted logins
+# Signalling, management, DNS floods, more encrypted logins and more mirrors
 
 ## The problem
 Fifteen captures of everyday attacks raised nothing. Each stands for a kind, so each got one idea, and the aim was to add as few
@@ -31,3 +31,16 @@ TLS 1.3, against their own clients, hydra, svwar and Python's imaplib. Sixteen o
 - A definition could not share its name with any event's field. So the new field `tries` stopped the released built-in rules from compiling, and
   any new field could have done that to a user's. Definitions now hide the fields that came later.
 - LDAP first read 2 KiB of a client. A Kerberos ticket outran that, the reader forgot the bind, and its refusal counted as a guess. It now reads 16 KiB.
+
+## Mirrors
+| What | How | Options that were not taken |
+|---|---|---|
+| Jmirror and HP ERM | Neither header has fixed bits, so one function tells them apart by what follows. They are opened on their usual ports and on `--mirror-port`, which is kept with the zones, so that a cluster, its spools and its receipts agree. | Opening them on any port would let any datagram pass for a tunnel, and so hide a UDP scan. Stripping the header in the reader would miss the fragments of a full frame. |
+| A sampled mirror | Flows count the handshakes whose other side goes on without its half. A one-way tap never shows the other side, and a tap's skew only changes the order. | The share of flows that are met in mid-stream is high after every start. One tap cannot judge, since another may carry the missing half. |
+| Frames that are not decoded | Each ingress counts its last 30 s, and tells control with its heartbeat. | The first version lost the news of a short file, which ended before its open poll did. |
+| `--sort` | The frames go to a file without a name, and their times and places are sorted in memory. | |
+
+Real flows had 11,092 whole handshakes and 7 halved ones. With one frame in 2, 10 and 100 they had 2,788 and 5,288, 122 and 1,557, and 0 and 61.
+At one in 1,000, the 1,200 frames that were left showed none. Four taps with every flow split over two had no halved one.
+
+A sampled mirror is only named. Its alerts are not withheld, since anybody can forge half a handshake.

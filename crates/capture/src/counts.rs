@@ -32,5 +32,6 @@ impl Counts {
 /// The percentage of these frames that were not decoded, if that is most, and more than a quiet link's ARP.
 pub fn mostly_undecoded(undecoded: u64, frames: u64) -> Option<u8> {
     const LEAST_FRAMES: u64 = 200;
-    (undecoded >= LEAST_FRAMES && undecoded > frames / 2).then(|| (100 * undecoded / frames.max(undecoded)) as u8)
+    (undecoded >= LEAST_FRAMES && undecoded > frames / 2)
+        .then(|| (100 * undecoded / frames.max(undecoded)) as u8)
 }

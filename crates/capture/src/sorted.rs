@@ -47,7 +47,8 @@ struct Sorted {
 impl Sorted {
     fn frame(&self, nth: usize) -> Option<Frame<'_>> {
         let &(time, at) = self.places.get(nth)?;
-        let (&[a, b, c, d, e, f, g, h, i, j], rest) = self.copy[at..].split_first_chunk::<HEADER_BYTES>()?;
+        let (&[a, b, c, d, e, f, g, h, i, j], rest) =
+            self.copy[at..].split_first_chunk::<HEADER_BYTES>()?;
         Some(Frame {
             time,
             link: u16::from_le_bytes([i, j]),

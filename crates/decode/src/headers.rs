@@ -284,7 +284,9 @@ impl Headers {
                     transport_at,
                     payload_at: transport_at + header_len as u8,
                 });
-                is_ip & is_sound & !tunnel::is_on_ports((start >> 48) as u16, (start >> 32) as u16, zones)
+                is_ip
+                    & is_sound
+                    & !tunnel::is_on_ports((start >> 48) as u16, (start >> 32) as u16, zones)
             },
         );
     }

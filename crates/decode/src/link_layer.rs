@@ -115,9 +115,11 @@ pub fn skip_links(mut kind: u16, rest: &mut Rest, zones: Zones) -> Result<u16, U
 pub fn skip_tag(kind: u16, rest: &mut Rest, zones: Zones) -> Result<Option<u16>, Undecoded> {
     Ok(Some(match kind {
         ether::ETHERNET => ethernet(rest)?,
-        ether::VLAN | ether::SERVICE_VLAN | ether::EARLY_QINQ | ether::LEGACY_QINQ | ether::OTHER_LEGACY_QINQ => {
-            vlan(rest, zones)?
-        }
+        ether::VLAN
+        | ether::SERVICE_VLAN
+        | ether::EARLY_QINQ
+        | ether::LEGACY_QINQ
+        | ether::OTHER_LEGACY_QINQ => vlan(rest, zones)?,
         ether::PPPOE => rest.skip(6).map(|()| ether::PPP)?,
         ether::PPP => ppp(rest)?,
         ether::BACKBONE => rest.skip(4).map(|()| ether::ETHERNET)?,

@@ -11,7 +11,6 @@ mod shard;
 mod slices;
 mod tournament;
 
-pub use seine_flow::Handshakes;
 pub use blindness::{
     BlindSpot, Conversations, GROUPS, Group, Grouper, Groups, Loss, Ranking, Reach,
 };
@@ -22,6 +21,7 @@ pub use receipt::{
     SourceReceipt,
 };
 pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
+pub use seine_flow::Handshakes;
 pub use shard::{Layered, Shard, ShardError, Tally};
 pub use slices::Slices;
 pub use tournament::Tournament;

@@ -59,7 +59,8 @@ impl Handshakes {
     pub fn mostly_halved(self) -> Option<u64> {
         const LEAST: u64 = 10;
         let all = self.whole.saturating_add(self.halved);
-        (self.halved >= LEAST && self.halved > self.whole).then(|| self.halved.saturating_mul(100) / all)
+        (self.halved >= LEAST && self.halved > self.whole)
+            .then(|| self.halved.saturating_mul(100) / all)
     }
 }
 

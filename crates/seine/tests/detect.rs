@@ -186,10 +186,17 @@ fn a_generated_trace_raises_its_attacks_and_no_decoy_from_files_or_directly() {
 #[test]
 fn a_capture_that_is_sorted_first_gives_the_alerts_of_the_sorted_file() {
     let of_hosts = |hosts: &[u8]| {
-        hosts.iter().fold(Capture::new(), |capture, &host| capture.syn(u64::from(host) * SECOND_US, host)).0
+        hosts
+            .iter()
+            .fold(Capture::new(), |capture, &host| capture.syn(u64::from(host) * SECOND_US, host))
+            .0
     };
-    let (sorted, mixed) = (Vec::from_iter(1..=30), Vec::from_iter((1..=30).map(|nth| nth * 7 % 31)));
-    let dir = Dir::new().with("sorted", of_hosts(&sorted)).with("mixed", of_hosts(&mixed)).with("empty", of_hosts(&[]));
+    let (sorted, mixed) =
+        (Vec::from_iter(1..=30), Vec::from_iter((1..=30).map(|nth| nth * 7 % 31)));
+    let dir = Dir::new()
+        .with("sorted", of_hosts(&sorted))
+        .with("mixed", of_hosts(&mixed))
+        .with("empty", of_hosts(&[]));
     let expected = dir.seine("detect -r sorted").exits(0).alerts();
     assert_eq!(expected.len(), 1);
     assert_eq!(dir.seine("detect -r mixed").exits(3).says("--sort").alerts(), NONE);
@@ -200,7 +207,8 @@ fn a_capture_that_is_sorted_first_gives_the_alerts_of_the_sorted_file() {
 fn a_mirror_is_opened_on_its_usual_port_and_on_one_that_is_given() {
     let dir = Dir::new().with("usual", Capture::scan(25).mirrored(30_030).0);
     let dir = dir.with("other", Capture::scan(25).mirrored(7000).0);
-    let alerts = |arguments: &str| dir.seine(&format!("detect -r {arguments}")).exits(0).alerts().len();
+    let alerts =
+        |arguments: &str| dir.seine(&format!("detect -r {arguments}")).exits(0).alerts().len();
     assert_eq!(["usual", "other", "other --mirror-port 7000"].map(alerts), [1, 0, 1]);
 }
 

@@ -46,8 +46,8 @@ impl Activities {
     }
 
     pub fn hear_undecoded(&mut self, source: SourceId, percent: Option<u8>, now: Duration) {
-        if let (Some(activity), Some(percent)) = (self.sources.get_mut(&source), percent) {
-            activity.undecoded = Some((now, percent));
+        if let Some(percent) = percent {
+            self.sources.entry(source).or_default().undecoded = Some((now, percent));
         }
     }
 

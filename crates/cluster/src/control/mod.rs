@@ -178,11 +178,13 @@ impl StateMachine for Control {
                         leader.scheduler.hear(beat, caller.connection, now)
                     }
                     Watcher::Ingress(session, schedule, undecoded_percent) => {
- leader.activity.hear_undecoded(session.source, undecoded_percent, now);
+                        leader.activity.hear_undecoded(session.source, undecoded_percent, now);
                         leader.sources.hear_writer(self, session, schedule, now)
                     }
                     Watcher::Tap(report) => {
-                        for (&source, _) in self.map.sources.iter().filter(|(_, info)| info.name == report.source) {
+                        for (&source, _) in
+                            self.map.sources.iter().filter(|(_, info)| info.name == report.source)
+                        {
                             leader.activity.hear_undecoded(source, report.undecoded_percent, now);
                         }
                         leader.sources.taps.hear(report, caller.connection, now)

@@ -10,8 +10,8 @@ use seine_model::{Needs, SECOND, Time};
 use seine_rules::Program;
 
 use super::lanes::{Lanes, Route};
-use super::{IngressError, other};
 use super::undecoded::Undecoded;
+use super::{IngressError, other};
 use crate::message::ledger::{Batch, Ledger, RefusedRun};
 use crate::message::map::{Map, Shape, in_force};
 

@@ -96,6 +96,7 @@ pub struct Ingress {
     admission: Admission,
     /// `None` until the journal has opened the session.
     writing: Option<(Intake, Outgoing)>,
+    has_told_undecoded: bool,
     /// Whether the journal knows this file, so that batches go on with it.
     file_begun: bool,
     /// The batch that tells the journal of this file. Any before it only move time on.
@@ -128,6 +129,7 @@ impl Ingress {
             reading,
             admission: Admission::default(),
             writing: None,
+            has_told_undecoded: false,
             file_begun: false,
             first_batch: None,
             fed: (0, Duration::MAX),
@@ -303,10 +305,18 @@ impl Ingress {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             self.take_answer(now, tag, answer)?;
         }
+        let undecoded = self.writing.as_ref().and_then(|(intake, _)| intake.undecoded_percent());
+        // A short file can end before the open watch does.
+        if undecoded.is_some() && !std::mem::replace(&mut self.has_told_undecoded, true) {
+            self.calls.cancel(|tag| *tag == IngressTag::Watch);
+        }
         if !self.calls.any(|tag| *tag == IngressTag::Watch) {
             let schedule = self.pace.and_then(|pace| pace.schedule(now));
-            let undecoded = self.writing.as_ref().and_then(|(intake, _)| intake.undecoded_percent());
-            let who = Watcher::Ingress(self.session, schedule.filter(|_| !self.reading.is_dry), undecoded);
+            let who = Watcher::Ingress(
+                self.session,
+                schedule.filter(|_| !self.reading.is_dry),
+                undecoded,
+            );
             self.control.watch(who, &mut self.calls, IngressTag::Watch);
         }
         self.control.view.clone().map_or(Ok(Duration::MAX), |view| self.work(now, &view))

@@ -21,7 +21,9 @@ impl Undecoded {
 
     /// Takes a batch of so many frames, after which the source's count is `total`.
     pub fn add(&mut self, until: Time, frames: u64, total: u64) {
-        while self.seconds.pop_front_if(|(from, _)| until.saturating_sub(*from) > RECENT).is_some() {}
+        while self.seconds.pop_front_if(|(from, _)| until.saturating_sub(*from) > RECENT).is_some()
+        {
+        }
         if self.seconds.back().is_none_or(|(from, _)| until.saturating_sub(*from) >= SECOND) {
             self.seconds.push_back((until, [0; 2]));
         }

@@ -78,7 +78,9 @@ pub fn is_on_ports(src_port: u16, dst_port: u16, zones: Zones) -> bool {
         ERM_PORT,
         JMIRROR_PORT,
     ];
-    crate::is_among(src_port, [GTP_U_PORT, L2TP_PORT]) | crate::is_among(dst_port, DESTINATIONS) | (dst_port == zones.mirror_port)
+    crate::is_among(src_port, [GTP_U_PORT, L2TP_PORT])
+        | crate::is_among(dst_port, DESTINATIONS)
+        | (dst_port == zones.mirror_port)
 }
 
 /// Opens tunnels, counting them in `depth`, down to a fragment or a packet that is no tunnel.

@@ -125,12 +125,21 @@ impl ShapeArgs {
     }
 
     pub fn given(&self) -> bool {
-        let Self { replicas, shards, journals, partitions, zones, mirror_port, retain_alerts, tune } = self;
+        let Self {
+            replicas,
+            shards,
+            journals,
+            partitions,
+            zones,
+            mirror_port,
+            retain_alerts,
+            tune,
+        } = self;
         let counts = shards.or(*journals).or(*partitions);
         replicas.is_some()
             || counts.is_some()
             || zones.is_some()
-|| mirror_port.is_some()
+            || mirror_port.is_some()
             || retain_alerts.is_some()
             || !tune.is_empty()
     }

@@ -136,9 +136,15 @@ impl Input {
             Origin::Path(path) => {
                 crate::mapping::allow();
                 match seine_capture::open(path)? {
-                    frames if self.is_sorted_first => seine_capture::sorted(frames).with_context(|| {
-                        format!("cannot sort {} in {}", self.name, std::env::temp_dir().display())
-                    })?,
+                    frames if self.is_sorted_first => {
+                        seine_capture::sorted(frames).with_context(|| {
+                            format!(
+                                "cannot sort {} in {}",
+                                self.name,
+                                std::env::temp_dir().display()
+                            )
+                        })?
+                    }
                     frames => frames,
                 }
             }

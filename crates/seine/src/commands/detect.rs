@@ -143,7 +143,10 @@ fn report(summary: &Summary, seconds: f64) -> io::Result<()> {
             writeln!(out, "warning: {name}: the kernel dropped {drops} before they were read")?;
         }
         if let Some(percent) = mostly_undecoded(source.undecoded.values().sum(), source.frames) {
-            writeln!(out, "warning: {name}: {percent}% of its frames were not decoded, so most of its traffic went unwatched")?;
+            writeln!(
+                out,
+                "warning: {name}: {percent}% of its frames were not decoded, so most of its traffic went unwatched"
+            )?;
         }
         if let Some(error) = &source.error {
             let level = if error.is_cut() { "warning" } else { "error" };

@@ -63,7 +63,9 @@ impl Capture {
             let Some(header) = rest.split_off(..16) else { break };
             let inner = rest.split_off(..usize::from(header[8])).unwrap();
             let [ip_len, udp_len] = [36, 16].map(|more| (more + inner.len() as u16).to_be_bytes());
-            let ip = [&[0x45, 0][..], &ip_len, &[0, 0, 0, 0, 64, 17, 0, 0, 10, 9, 9, 1, 10, 9, 9, 2]].concat();
+            let ip =
+                [&[0x45, 0][..], &ip_len, &[0, 0, 0, 0, 64, 17, 0, 0, 10, 9, 9, 1, 10, 9, 9, 2]]
+                    .concat();
             let udp = [port.to_be_bytes(), port.to_be_bytes(), udp_len, [0; 2]].concat();
             mirrored = mirrored.frame(nth * 1000, &[&ip, &udp, &[0; 8][..], inner].concat());
         }

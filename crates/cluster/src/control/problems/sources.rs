@@ -125,7 +125,9 @@ fn losses(source: &Source, activity: &Activity, now: Duration) -> Vec<(Kind, Str
             format!("was blind for {seconds:.1} s with no ingress, and missed {frames} frames");
         found.push((Kind::FramesMissed, what));
     }
-    if let Some((_, percent)) = activity.undecoded.filter(|(at, _)| now - *at < SHOWS_FOR && !source.standing.is_sealed()) {
+    if let Some((_, percent)) =
+        activity.undecoded.filter(|(at, _)| now - *at < SHOWS_FOR && !source.standing.is_sealed())
+    {
         let what = format!(
             "has {percent}% of its frames in a form that is not decoded: `seine detect` on a capture of it says why"
         );
