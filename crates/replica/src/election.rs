@@ -41,7 +41,8 @@ impl ElectionTimer {
     /// Should it go silent, members stand in the order of their `rank`. Groups that had one leader
     /// then get one again, sooner than random timeouts would give it.
     pub fn heard_leader(&mut self, now: Duration, rank: usize) {
-        (self.lease_until, self.expedite_until) = (now + self.election, now);
+        // A first attempt fails if another member has heard the leader a little later.
+        (self.lease_until, self.expedite_until) = (now + self.election, now + self.election * 2);
         let turn = self.election / 5;
         let after_others = turn * rank.min(4) as u32;
         self.due = self.lease_until + after_others + self.random.random_range(turn / 4..=turn / 2);

@@ -39,6 +39,13 @@ struct Call<T> {
     due: Duration,
 }
 
+impl<T> Call<T> {
+    fn start_again(&mut self) {
+        (self.attempt, self.probes) = (self.attempt + 1, 0);
+        (self.sent_to, self.due) = (None, Duration::ZERO);
+    }
+}
+
 /// What a leader answered, or why it would not.
 pub(crate) struct Answer(Result<Bytes, String>);
 
@@ -172,10 +179,20 @@ impl<T> Calls<T> {
             Response::Denied(why) => Err(why),
             _ if id.attempt != call.attempt => return,
             Response::Resend { to, relay } => {
-                self.leaders.insert(call.group, to);
-                self.relayed_until.insert(call.group, now.uptime + RELAY_FOR * u32::from(relay));
-                call.probes = 0;
-                (call.attempt, call.sent_to, call.due) = (call.attempt + 1, None, Duration::ZERO);
+                let (group, former) = (call.group, call.sent_to.clone().filter(|at| *at != to));
+                self.leaders.insert(group, to);
+                self.relayed_until.insert(group, now.uptime + RELAY_FOR * u32::from(relay));
+                call.start_again();
+                // A group's calls then arrive in order. Other groups may have left that keeper too.
+                for other in
+                    self.open.values_mut().filter(|it| former.is_some() && it.sent_to == former)
+                {
+                    if other.group == group {
+                        other.start_again()
+                    } else {
+                        other.due = Duration::ZERO
+                    }
+                }
                 return;
             }
             Response::NotLeader { hint } => {

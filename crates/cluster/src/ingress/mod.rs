@@ -43,6 +43,10 @@ use crate::message::wire::{Port, pack};
 /// A file may be this far ahead of the time of a cluster with live taps. Packet time never goes
 /// back, so a later frame would take the taps' time with it.
 const AHEAD_OF_TAPS: Time = 60 * SECOND;
+/// A paced file with batches this large is read as its frames fall due, like a tap. To read a
+/// whole batch at its end would delay its alerts.
+const BUSY_FROM_FRAMES: u64 = 100_000;
+const BUSY_READS_PER_BATCH: u32 = 8;
 /// A pipe that has been empty for this long is idle. tcpdump holds frames back for a second.
 const PIPE_IDLE_AFTER: Duration = ms(1_500);
 
@@ -109,6 +113,7 @@ pub struct Ingress {
     pace: Option<Pace>,
     stopping: bool,
     cut_at: Duration,
+    is_busy: bool,
     /// Since when it has had no credit to read with.
     blocked_at: Option<Duration>,
     failure: Option<IngressError>,
@@ -136,6 +141,7 @@ impl Ingress {
             pace: None,
             stopping: false,
             cut_at: Duration::ZERO,
+            is_busy: false,
             blocked_at: None,
             failure: None,
         }
@@ -234,7 +240,11 @@ impl Ingress {
         if let Some(Schedule { due: time, .. }) = pace.schedule(now) {
             gate = on_grid(time);
             schedule = Some(gate);
-            due += step - Duration::from_nanos(time - gate);
+            let mut wait = step - Duration::from_nanos(time - gate);
+            if self.is_busy && gate <= intake.promised() {
+                (gate, wait) = (time, wait.min(step / BUSY_READS_PER_BATCH));
+            }
+            due += wait;
         }
         let applicant = Applicant {
             manner: match self.options.shed {
@@ -294,6 +304,7 @@ impl Ingress {
         let close = (ended && !self.stopping).then_some(close);
         let starts_file = !self.file_begun && self.first_batch.is_none();
         let (batch, slices) = intake.cut(promise);
+        self.is_busy = batch.accepted >= BUSY_FROM_FRAMES;
         let ended_files = std::mem::take(&mut self.reading.ended_files);
         let batch = Batch { file: self.reading.mark, starts_file, ended_files, close, ..batch };
         let number = outgoing.push(now, batch, slices, ended);

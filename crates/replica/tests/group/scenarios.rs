@@ -367,3 +367,17 @@ fn a_group_that_compacts_stays_small_on_disk() {
     group.run(ms(500));
     assert_eq!(group.status(1).disk_bytes, group.member(1).disk.used_bytes());
 }
+
+#[test]
+fn the_only_member_that_can_win_tries_again_soon_if_it_stood_too_early() {
+    let mut group = running(3);
+    group.network.cut_both_ways(1, &[3]);
+    commit(&mut group, 20);
+    // Member 3 hears one more heartbeat than member 2, but never gets the entry.
+    group.network.cut_both_ways(1, &[2]);
+    group.network.cut.remove(&(1, 3));
+    group.run(ms(210));
+    group.network.cut_both_ways(1, &[3]);
+    assert!(group.run_until(ms(1_200), |group| group.replica(2).leading().is_some()));
+    assert_recovers(group);
+}
