@@ -29,6 +29,8 @@ pub(crate) struct CheckpointStore {
     stored: BTreeMap<ShardId, Vec<StoredPiece>>,
     /// Unfinished checkpoints by shard, time and digest, until one as new is stored.
     arriving: BTreeMap<(ShardId, Time, u32), Vec<StoredPiece>>,
+    /// What control is told, until `stored` changes.
+    note: Option<Note>,
 }
 
 impl CheckpointStore {
@@ -41,6 +43,7 @@ impl CheckpointStore {
             answer_bytes: shape.tuning.checkpoint_message_bytes(),
             stored,
             arriving,
+            note: None,
         }
     }
 
@@ -68,6 +71,7 @@ impl CheckpointStore {
         let pieces = self.arriving.entry(key).or_default();
         pieces.push(stored);
         if piece.after == 0 {
+            self.note = None;
             self.stored.insert(shard, std::mem::take(pieces));
             self.arriving.retain(|&(other, other_time, _), _| other != shard || other_time > time);
         }
@@ -140,10 +144,12 @@ impl StateMachine for CheckpointStore {
     }
 
     fn lead(&mut self, notifier: &mut Notifier, context: &mut Context) -> Duration {
-        let oldest = self.shards.iter().map(|&shard| self.time_of(shard)).min();
-        let bytes = self.stored.values().flatten().map(|stored| stored.piece.len as u64).sum();
-        let oldest = oldest.unwrap_or(Time::MAX);
-        notifier.tell(context, Note::Vault { number: self.number, oldest, bytes })
+        let note = self.note.take().unwrap_or_else(|| {
+            let oldest = self.shards.iter().map(|&shard| self.time_of(shard)).min();
+            let bytes = self.stored.values().flatten().map(|stored| stored.piece.len as u64).sum();
+            Note::Vault { number: self.number, oldest: oldest.unwrap_or(Time::MAX), bytes }
+        });
+        notifier.tell(context, self.note.insert(note).clone())
     }
 
     /// A snapshot is only used once all of its pieces have been superseded. It lists them so that the
@@ -153,6 +159,7 @@ impl StateMachine for CheckpointStore {
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
+        self.note = None;
         (self.stored, self.arriving) = match unpack(&snapshot) {
             // In formats 1 to 3 no checkpoint built on another.
             Err(WireError::Format(..FORMAT)) => Default::default(),

@@ -1,4 +1,4 @@
-//! An endpoint's threads, which all wait on its sockets and on one timer.
+//! An endpoint's threads. One watches its sockets and its alarm, and the others stand by.
 //!
 //! Waking a thread costs far more than most tasks do. So the thread that wakes reads the frames
 //! and then runs the tasks that they are for, and another is woken only if that takes long.
@@ -20,7 +20,7 @@ use rustix::time::{
     timerfd_settime,
 };
 
-/// How long a task waits behind a busy thread. It is longer than the kernel's usual tick, so
+/// How long a task or a frame waits behind a busy thread. It is longer than the kernel's usual tick, so
 /// setting the timer does not reprogram the hardware.
 const HELP_AFTER: Duration = Duration::from_millis(5);
 pub const NEVER: Duration = Duration::from_secs(3_600);
@@ -54,7 +54,10 @@ struct Slot {
 struct State {
     slots: BTreeMap<TaskId, Slot>,
     events: Vec<Event>,
+    is_watched: bool,
     alarm: Option<Instant>,
+    /// Whether the timer runs that wakes a thread which stands by.
+    help_is_called: bool,
     threads: usize,
     has_stopped: bool,
 }
@@ -77,6 +80,11 @@ impl State {
         ready.min_by_key(|(_, slot)| (slot.due <= now, slot.due)).map(|(id, _)| id)
     }
 
+    fn needs_thread_at(&self, now: Instant) -> Option<Instant> {
+        let at = |slot: &Slot| if slot.due <= now { slot.due + HELP_AFTER } else { slot.due };
+        self.waiting().map(|(_, slot)| at(slot)).min()
+    }
+
     fn make_due(&mut self, id: TaskId, now: Instant) {
         self.slots.entry(id).and_modify(|slot| slot.due = slot.due.min(now));
     }
@@ -85,15 +93,23 @@ impl State {
 pub struct Pool {
     pub registry: Registry,
     timer: OwnedFd,
+    help_timer: OwnedFd,
     state: Mutex<State>,
     turn_ended: Condvar,
 }
 
 impl Pool {
     pub fn new(registry: Registry) -> io::Result<Self> {
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let new_timer = || timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC);
+        let (timer, help_timer) = (new_timer()?, new_timer()?);
         registry.register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
-        Ok(Self { registry, timer, state: Mutex::default(), turn_ended: Condvar::new() })
+        Ok(Self {
+            registry,
+            timer,
+            help_timer,
+            state: Mutex::default(),
+            turn_ended: Condvar::new(),
+        })
     }
 
     /// Its first turn is due at once.
@@ -135,10 +151,7 @@ impl Pool {
     pub fn wake(&self, id: TaskId) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.make_due(id, now);
-        // The reactor's thread is about to look for work.
-        if state.slots.get(&REACTOR).is_some_and(|reactor| reactor.turn.is_some()) {
-            self.set_alarm(&mut state, now);
-        }
+        self.set_alarm(&mut state, now);
     }
 
     /// The sockets' events since the last call. A reactor that has more to read never lets its
@@ -173,17 +186,28 @@ impl Pool {
             let now = Instant::now();
             if let Some(id) = state.next(now) {
                 self.run(&mut state, id, now);
-                continue;
-            }
-            self.set_alarm(&mut state, now);
-            MutexGuard::unlocked(&mut state, || self.wait(&mut events, None));
-            if !events.is_empty() {
-                state.events.append(&mut events);
-                state.make_due(REACTOR, Instant::now());
+            } else if state.is_watched {
+                self.set_alarm(&mut state, now);
+                let stand_by = || rustix::io::read(&self.help_timer, &mut [0; 8]);
+                if MutexGuard::unlocked(&mut state, stand_by).is_ok() {
+                    state.help_is_called = false;
+                }
+            } else {
+                if mem::take(&mut state.help_is_called) {
+                    ring_after(&self.help_timer, NEVER);
+                }
+                state.is_watched = true;
+                self.set_alarm(&mut state, now);
+                MutexGuard::unlocked(&mut state, || self.wait(&mut events, None));
+                state.is_watched = false;
+                if !events.is_empty() {
+                    state.events.append(&mut events);
+                    state.make_due(REACTOR, Instant::now());
+                }
             }
         }
         // Each thread wakes the next.
-        self.ring_after(Duration::ZERO);
+        [&self.timer, &self.help_timer].into_iter().for_each(|it| ring_after(it, Duration::ZERO));
     }
 
     fn run(&self, state: &mut MutexGuard<State>, id: TaskId, now: Instant) {
@@ -191,6 +215,7 @@ impl Pool {
         (slot.due, slot.ran_at) = (now + NEVER, now);
         let mut turn = slot.turn.take().expect("it was waiting");
         self.set_alarm(state, now);
+        self.call_for_help(state, now);
         let next = MutexGuard::unlocked(state, move || turn().map(|due| (due, turn)));
         if let (Some((due, turn)), Some(slot)) = (next, state.slots.get_mut(&id)) {
             // One that is always due takes its place behind the others.
@@ -202,21 +227,30 @@ impl Pool {
         self.turn_ended.notify_all();
     }
 
+    /// While nobody watches, the thread that next does will set it.
     fn set_alarm(&self, state: &mut State, now: Instant) {
-        let needs_thread_at =
-            |(_, slot): (_, &Slot)| if slot.due <= now { slot.due + HELP_AFTER } else { slot.due };
-        // With nothing that waits, the timer is set again before anything does.
-        let Some(at) = state.waiting().map(needs_thread_at).min() else { return };
-        if (state.alarm.replace(at) != Some(at) || at <= now) && !state.has_stopped {
-            self.ring_after(at.saturating_duration_since(now));
+        if state.is_watched
+            && !state.has_stopped
+            && let Some(at) = state.needs_thread_at(now)
+            && (state.alarm.replace(at) != Some(at) || at <= now)
+        {
+            ring_after(&self.timer, at.saturating_duration_since(now));
         }
     }
 
-    fn ring_after(&self, wait: Duration) {
-        // Zero would stop the timer.
-        let it_value = wait.clamp(Duration::from_nanos(1), NEVER).try_into().unwrap_or_default();
-        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
-            .expect("the descriptor and the time are valid");
+    fn call_for_help(&self, state: &mut State, now: Instant) {
+        if !state.is_watched && !state.help_is_called && state.threads > 1 {
+            let at = state.needs_thread_at(now).into_iter().fold(now + HELP_AFTER, Instant::min);
+            state.help_is_called = true;
+            ring_after(&self.help_timer, at.saturating_duration_since(now));
+        }
     }
+}
+
+fn ring_after(timer: &OwnedFd, wait: Duration) {
+    // Zero would stop the timer.
+    let it_value = wait.clamp(Duration::from_nanos(1), NEVER).try_into().unwrap_or_default();
+    let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+    timerfd_settime(timer, TimerfdTimerFlags::empty(), &setting)
+        .expect("the descriptor and the time are valid");
 }

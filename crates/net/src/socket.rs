@@ -18,6 +18,10 @@ pub fn configure(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     // An older kernel refuses; a lossy path then takes longer to recover.
     let _ = set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
+    if socket.peer_addr().is_ok_and(|peer| peer.ip().to_canonical().is_loopback()) {
+        // There is no congestion here, and other algorithms may pace by costly timers.
+        let _ = SockRef::from(socket).set_tcp_congestion(b"reno");
+    }
     let keepalive = TcpKeepalive::new()
         .with_time(PROBE_INTERVAL)
         .with_interval(PROBE_INTERVAL)
