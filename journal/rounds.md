@@ -1,0 +1,52 @@
+# What a round costs the keepers
+
+## The problem
+With one rule that keeps no state, three keepers took 85 ms of CPU a second for the carrier mix at 1 Mpps, after [sealing once](sealing-once.md). Copies and ciphers
+were about a quarter of that. Deleting [previews](alert-keys.md) had also brought a round from two commits back to four, and five when it has an alert.
+
+Figures are ms of CPU a second, from builds without LTO on a busy virtual machine. Only clusters that ran side by side compare.
+
+A trace of one round had 72 turns of actors, 12 syncs, 34 writes to sockets and about 100 sleeps. The profile is flat, since each turn starts with cold caches.
+A small sync takes 260 µs and four sleeps, and waking a thread takes both ends 50 to 100 µs. In a live, aged cluster with all rules:
+
+| Part of 275 | |
+|---|---|
+| The store | 87 |
+| Sockets, with the wake-ups that they cause | 46 |
+| Raft, the pool, control and other logic | 57 |
+| The kernel's copies; GMAC | 18; 13 |
+| Writes and syncs | 17 |
+| Waiting, timers and other system calls | 17 |
+| TLS and the files' cipher; page faults | 13; 6 |
+
+## Kept
+| Change | Gain |
+|---|---|
+| **One thread watches the sockets.** While it runs tasks, nobody is woken for 5 ms. Before, each arriving piece of a frame, and each answer during a sync, woke another thread. With it came Reno for loopback peers, in place of BBR's timers. | 117 to 104 and 108 to 98; sleeps 572 to 493 and 576 to 459. On the default mix at 0.3 Mpps, 68 to 65. |
+| Reno alone, set for the whole system | 88 to 82, one run each |
+| A reader wakes once for a large frame, and chores ride only with a task that is due. | 98 to 96, which is within the noise; sleeps 641 to 612 |
+| **A batch that is cut early starts no round.** Control waits for the grid, unless a file runs at full speed. | One round in each 200 ms, where a busy tap made two or more. Not timed alone. |
+| News that does not move the horizon waits from when it came. It waited from the last step, for less than a round, so the first of several journals cost a commit of its own. | Not timed alone |
+| Checkpoints are sealed as batches are. | TLS in the keepers went from 23 to 11, in two profiles on different machines. |
+| A busy paced file is read as its frames fall due. | The delay went from 355 to 290 ms at 1 Mpps. |
+
+Setting the low-water mark after each read was a mistake once it could be 8 MiB, because it then changed every time. It is now set only before a wait.
+
+## Failing over
+- **An election that comes too early is soon repeated.** If the member with the longer log stood while the other still trusted the leader, both failed, and the next attempt came after 0.8 to 1.6 s.
+  A test shows that. It may be why a frozen keeper held its journals for 2.7 s at 62 Mpps, but that is not proved.
+- **A caller that learns of a new leader sends all of that group's calls again at once, in order.** Each batch used to find out by itself, and one that came early made the whole window go twice.
+
+## Tried, and not kept
+| Idea | Result |
+|---|---|
+| Writing logs over zeros | 260 to 185 µs a sync. But small entries already rewrite their last block, and large logs reuse their files. The file's time still costs an inode write, on ext4 with no journal. |
+| `O_DSYNC` for a write and a sync | The same time and sleeps, on a disk without FUA |
+| Larger socket buffers; no slow start after idling | 83 and 83 against 82 |
+| Setting the pool's alarm less often | All its calls were 0.9. |
+
+## Not built
+- **A leader or third replica that syncs once a second** would save about 6, and leave two copies on disks for that long.
+- **Silent idle groups** would save about 4, and need a way to learn of a lost keeper apart from Raft.
+- **Several sealed entries in one message.** With four taps, a follower often syncs once for the first batch and again for the rest.
+- **Suspecting a worker after 1 s.** A starved node's rounds may take 1.3 s, and a wrong suspicion costs a replay.
