@@ -134,7 +134,9 @@ fn vigilance(evidence: &Evidence, expected: &Expected, unexcused: &[Seen]) -> Fi
 /// Whatever was lost, and whatever the reference makes of that, each monitor was answered.
 fn innocence(evidence: &Evidence) -> Finding {
     let in_traffic = evidence.alerts.iter().filter(|alert| alert.time_s <= evidence.sent.ended_s);
-    let subjects = in_traffic.map(|alert| alert.subject.clone());
+    // One of the generator's scanners can have a monitor's address, but it has other targets.
+    let of_rounds = in_traffic.filter(|alert| alert.fields.contains("\"127.255."));
+    let subjects = of_rounds.map(|alert| alert.subject.clone());
     let accused: Vec<_> = subjects.filter(|subject| is_monitor(subject)).collect();
     Finding::new(
         "innocent",

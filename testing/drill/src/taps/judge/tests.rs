@@ -80,6 +80,7 @@ fn an_unfair_test_does_not_pass() {
 fn no_loss_excuses_an_alert_on_a_monitor() {
     let accuse = |e: &mut Evidence| {
         let accused = alert(r#""address_scan" "127.0.3.10 22""#, 22.0, 0.3);
+        let accused = Seen { fields: r#"{"dest_ip":"127.255.3.124"}"#.into(), ..accused };
         [&mut e.reference, &mut e.alerts].into_iter().for_each(|all| all.push(accused.clone()));
     };
     let interrupted = &Expected::Interrupted { link_down: Some(20.0..25.0) };
