@@ -40,6 +40,8 @@ def verdict(args: argparse.Namespace) -> None:
     for fault in map(json.loads, args.faults.read_text().splitlines()):
         span = {"start": fault["from"], "end": fault["until"]}
         record["faults"].append({"outage": False, "loses": [], "shows": False, **fault, **span})
+    # Ingress corrects the stamps of a machine whose clock is off, and tcpdump does not.
+    record["shifted"] |= any(source["clock_offset_ns"] for source in record["status"].get("sources", []))
     bad, summary = judge.judge(record)
     print("BROKEN" if bad else "held", summary, *bad, sep="\n")
     sys.exit(bool(bad))
