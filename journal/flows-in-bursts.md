@@ -40,7 +40,11 @@ Events were equal to the old code's, byte for byte, on 683 public captures, on r
 **The first row of the cluster was the surprise**: the new tables gained nothing there. A worker's heap had 60 of 330 MB on huge pages. The first 256 MiB were small
 on purpose, and with that gone it still had only 150. Whenever a table grew, mimalloc gave its old memory back in pieces of 64 KiB, and each piece split a huge page for good.
 Finding a group fell from 16 ns to 6 once that stopped. Our first try of the option changed nothing, since it reads a bare `2048` as bytes.
-At 32 MiB a tiny `seine detect` held 6 MiB more, so the small pages now end at 64.
+
+**That was not the end of it.** After 300 s only 128 of 489 MB were still on huge pages: where a part of a free range has been taken again, mimalloc gives back the rest piece by piece.
+And short runs had become far dearer. A cluster that read 4M packets at full speed took 690 ns for each against 369, nearly all of it in first touches, since a fresh huge page
+costs a virtual machine 2 to 4 ms a MiB against 0.5. So the first 256 MiB start on small pages again. Once a minute, a thread moves the stretches that are mostly in use to huge pages,
+and freed memory is kept for a minute. A table that fills up before its first sweep grows by three quarters.
 
 A turn spent half of its time on two copies of its packet. Each read wide what had just been written narrow, and so waited for all earlier writes, among them those that missed the cache.
 

@@ -19,7 +19,6 @@ mod fragments;
 mod group;
 mod held;
 mod history;
-mod huge_pages;
 mod key;
 mod life;
 mod memories;

@@ -6,12 +6,13 @@ use std::hint::select_unpredictable;
 use seine_model::{SECOND, Time, prefetch, prefetch_whole};
 
 use crate::group::{Group, NO_TAG, SLOTS, bits};
-use crate::huge_pages;
 
 /// Loads, in percent. Outside `SPARSE..=CROWDED` a table is built anew at `FRESH`, so it grows by a
 /// quarter. At `SPARSE` a record of 32 bytes costs 76.
 const SPARSE: usize = 45;
 const FRESH: usize = 70;
+/// One that fills up before a sweep has gone round it grows faster, which spares copies and fresh memory.
+const HURRIED: usize = 50;
 const CROWDED: usize = 88;
 /// So is one with this many full groups in a row, as ahead of a sweep that has freed much.
 const LONGEST_PROBE: usize = 16;
@@ -198,7 +199,8 @@ impl<R: Copy + Default> Table<R> {
         let total = self.len() + more;
         let parts = if total >= SPLIT_RECORDS { PARTS } else { total.min(1) };
         if parts > self.parts.len() {
-            let new = (0..parts).map(|_| Part::new(total / parts, P::LONGEST_LAP / 2));
+            let new =
+                (0..parts).map(|_| Part::new(groups_for(total / parts, FRESH), P::LONGEST_LAP / 2));
             for old in std::mem::replace(&mut self.parts, new.collect()) {
                 old.records().for_each(|record| _ = self.add(reaper.hash(record), *record, reaper));
             }
@@ -252,8 +254,8 @@ fn home_among(groups: usize, hash: u64) -> usize {
     (((hash >> 32) * groups as u64) >> 32) as usize
 }
 
-fn groups_for(records: usize) -> usize {
-    (records * 100).div_ceil(FRESH * SLOTS).max(1)
+fn groups_for(records: usize, load: usize) -> usize {
+    (records * 100).div_ceil(load * SLOTS).max(1)
 }
 
 /// The slots in use whose records pass a test, found without a branch for each.
@@ -271,14 +273,15 @@ struct Part<R> {
     hand: usize,
     reaped: usize,
     lap: Time,
+    /// Whether a lap has ended since it was built.
+    is_swept: bool,
 }
 
 impl<R: Copy + Default> Part<R> {
-    fn new(records: usize, lap: Time) -> Self {
-        let groups = groups_for(records);
+    fn new(groups: usize, lap: Time) -> Self {
         let (records, groups) =
-            (huge_pages::table_of(groups * SLOTS), huge_pages::table_of(groups));
-        Self { groups, records, len: 0, hand: 0, reaped: 0, lap }
+            (vec![R::default(); groups * SLOTS], vec![Group::default(); groups]);
+        Self { groups, records, len: 0, hand: 0, reaped: 0, lap, is_swept: false }
     }
 
     #[inline(always)]
@@ -362,8 +365,10 @@ impl<R: Copy + Default> Part<R> {
             let reaped = RECORDS_PER_REAPED * self.reaped as u64 + 1;
             let lap = self.lap.saturating_mul(self.len as u64) / reaped;
             (self.lap, self.hand, self.reaped) = (lap.clamp(SHORTEST_LAP, P::LONGEST_LAP), 0, 0);
+            self.is_swept = true;
         }
-        if self.len * 100 < self.records.len() * SPARSE && groups_for(self.len) < self.groups.len()
+        if self.len * 100 < self.records.len() * SPARSE
+            && groups_for(self.len, FRESH) < self.groups.len()
         {
             self.rebuild(0, reaper);
         }
@@ -389,7 +394,9 @@ impl<R: Copy + Default> Part<R> {
     #[cold]
     fn rebuild(&mut self, more: usize, reaper: &mut impl Reaper<R>) {
         self.reap(0..self.groups.len(), reaper);
-        let old = std::mem::replace(self, Self::new(self.len + more, self.lap));
+        let is_hurried = !self.is_swept && (self.len + more) * 100 > self.records.len() * FRESH;
+        let groups = groups_for(self.len + more, if is_hurried { HURRIED } else { FRESH });
+        let old = std::mem::replace(self, Self::new(groups, self.lap));
         old.records().for_each(|record| _ = self.add(reaper.hash(record), *record, usize::MAX));
     }
 }

@@ -1,5 +1,10 @@
 //! The allocator. Fresh pages are dear, above all on a virtual machine, so it takes few of them.
 
+use std::ptr::with_exposed_provenance_mut;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -8,6 +13,11 @@ const OPTIONS: [libmimalloc_sys::mi_option_t; 2] =
 const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = OPTIONS[0];
 const LEAST_PURGE_KIB: libmimalloc_sys::mi_option_t = OPTIONS[1];
 
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// So much of the heap, from `START` on, begins on small pages.
+const SMALL_BYTES: usize = 256 << 20;
+static START: AtomicUsize = AtomicUsize::new(0);
+
 /// Call it before any other thread starts.
 pub fn tune() {
     keep_freed_memory();
@@ -15,27 +25,58 @@ pub fn tune() {
     start_on_small_pages();
 }
 
-/// Nodes free and take the same buffers many times a second. So freed memory is kept for 10 s
-/// instead of 1.
+/// Nodes free and take the same buffers many times a second. So freed memory is kept for a minute
+/// instead of a second.
 fn keep_freed_memory() {
     // SAFETY: the call takes no pointer, and no other thread exists yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 10_000) };
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 60_000) };
 }
 
-/// Giving back a part of a huge page splits it for good, and an aged heap would have few left.
+/// Giving back a part of a huge page splits it. This makes that rare, though mimalloc still does it.
 fn keep_huge_pages_whole() {
     // SAFETY: as above.
     unsafe { libmimalloc_sys::mi_option_set(LEAST_PURGE_KIB, 2048) };
 }
 
-/// Huge pages speed up large tables, but a small heap is sparse, and pays more to zero them than
-/// it gains. The heap grows upwards, so only a large one reaches them.
+/// Huge pages speed up large tables. But a small heap is sparse, and on a virtual machine a fresh huge page
+/// costs several times as much as its small ones. The heap grows upwards, so only a large one reaches them.
 fn start_on_small_pages() {
-    const SMALL_BYTES: usize = 64 << 20;
     let first_block = Box::new(0_u8);
-    let start = (&raw const *first_block).map_addr(|at| at - at % rustix::param::page_size());
-    // SAFETY: this advice leaves contents alone, and a kernel that refuses it changes nothing.
-    unsafe { libc::madvise(start.cast_mut().cast(), SMALL_BYTES, libc::MADV_NOHUGEPAGE) };
+    let start = (&raw const *first_block).expose_provenance();
+    START.store(start, Relaxed);
+    advise(start - start % rustix::param::page_size(), SMALL_BYTES, libc::MADV_NOHUGEPAGE);
+}
+
+/// From now on, the parts of the heap that have filled up move to huge pages, or back to them. That pays within a minute or so.
+pub fn settle_on_huge_pages() {
+    const EVERY: Duration = Duration::from_secs(60);
+    /// Nearly all that mimalloc reserves at first.
+    const FIRST_ARENA_BYTES: usize = 1000 << 20;
+    const MADV_COLLAPSE: libc::c_int = 25;
+    let start = START.load(Relaxed).next_multiple_of(HUGE_PAGE_BYTES);
+    let _ = std::thread::Builder::new().name("huge pages".into()).spawn(move || {
+        loop {
+            std::thread::sleep(EVERY);
+            let stretches = (start..start + FIRST_ARENA_BYTES).step_by(HUGE_PAGE_BYTES);
+            for at in stretches.filter(|&at| is_mostly_used(at)) {
+                advise(at, HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
+                advise(at, HUGE_PAGE_BYTES, MADV_COLLAPSE);
+            }
+        }
+    });
+}
+
+/// Of the stretch of a huge page's size that starts here.
+fn is_mostly_used(at: usize) -> bool {
+    let mut pages = vec![0_u8; HUGE_PAGE_BYTES / rustix::param::page_size()];
+    // SAFETY: it only writes one byte for each page.
+    unsafe { libc::mincore(with_exposed_provenance_mut(at), HUGE_PAGE_BYTES, pages.as_mut_ptr()) };
+    2 * pages.iter().filter(|&&page| page & 1 != 0).count() > pages.len()
+}
+
+fn advise(at: usize, bytes: usize, size_of_pages: libc::c_int) {
+    // SAFETY: such advice leaves contents alone, and a kernel that refuses it changes nothing.
+    unsafe { libc::madvise(with_exposed_provenance_mut(at), bytes, size_of_pages) };
 }
 
 /// Each of many threads has a small heap, which is as sparse. With huge pages, an ingest of 500

@@ -55,6 +55,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    crate::heap::settle_on_huge_pages();
     let started = Instant::now();
     let inputs = args.inputs.inputs_with(&args.ring)?;
     let mut options = options(&args, &inputs)?;

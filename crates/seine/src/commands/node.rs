@@ -64,6 +64,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    crate::heap::settle_on_huge_pages();
     crate::logs::start()?;
     let stop = exit::stop_on_signal()?;
     let mut access = args.cluster.access()?;
