@@ -16,7 +16,7 @@ took 35 to 55 ms to apply, and a MB of snapshot about 3 ms to make. Loading was 
 | Followers only log, at any size: "Try followers that only log at any size" | Lost. A frozen leader cost 1.7-1.9 s up to 250 MB of state, but 5.5 s at 550 MB and 11.8 s at 1,070 MB. |
 | Only log while loading and replaying would be quick, and otherwise all apply | Not enough alone: a carrier's mix at 0.3 Mpps outgrows it in 40 s. |
 | One follower applies, at any size | Not built. The leader may fail while that one makes a snapshot for seconds. After any failure the third needs tens of seconds to stand in, and a second fault in that time would break the recovery limit. |
-| **None, one or all apply, by the state's size** | Kept. [Replication](../docs/replication.md#who-applies-the-log) has the sizes. |
+| **None, one or all apply, by the state's size** | Kept. [Replication](../crates/replica/README.md#who-applies-the-log) has the sizes. |
 | No follower applies up to 32 MiB of snapshot | Not built. To make, send and write one for each 8 MiB of log would cost about what a standby does, and the leader would stand still for 100 ms. |
 
 Three things keep a failover short.

@@ -14,7 +14,7 @@ of a busy virtual machine, and only clusters that ran side by side compare.
 | Kernel TLS | It saves copies but no cipher, and the disks would still encrypt. |
 | Keepers check only a CRC | Anybody on the network could get junk committed, and accepted packets would be lost. |
 | One tag for a batch | A worker pulls only its shards' slices, and could not check them. |
-| **A random key for each batch, a tag for each slice, and one over all** | Chosen. The key goes wherever the plaintext went, so there is no key to hand out. [The argument](../docs/security.md#sealed-batches) is short. |
+| **A random key for each batch, a tag for each slice, and one over all** | Chosen. The key goes wherever the plaintext went, so there is no key to hand out. [The argument](../crates/encryption/README.md) is short. |
 
 - A tag adds 16 bytes to a slice, which is 0.5% at this rate. Under 256 bytes a slice it is not worth that. The unsealed path has to exist anyway, for earlier formats.
 - `ring` authenticates associated data one block at a time, so GMAC there is slower than decrypting. `graviola` does it in AVX-512. A test holds the two equal.

@@ -13,7 +13,7 @@ Four captures were judged wrongly by the scan rules of 5a64161, and two scripts 
 ## Two ideas
 **A service that was reached is remembered for ten minutes after its last try,** whether that try worked or not. This deleted the
 special case of a service that was reached twice. An entry is renewed at most once a minute, when it is reported, so it lives eleven
-minutes from then and needs one time instead of two. [Flat flows](flat-flows.md) make it small.
+minutes from then and needs one time instead of two. [Flat flows](flows-in-bursts.md) make it small.
 
 **What a host says of its own port goes into the pair's history,** where the miss finds it a second later. An announcement
 (227, 229, PORT, EPRT) makes that miss none. ICMP's "unreachable" makes it `refused`. No rule needs a table for either.

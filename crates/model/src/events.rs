@@ -1,5 +1,5 @@
 //! Every event that rules can handle, with its fields. The rule checker, the evaluator's registers
-//! and the table in `docs/rule-language.md` all follow from this list.
+//! and the table in `docs/rules.md` all follow from this list.
 //!
 //! Stored updates carry an event's fields in the order given here, so a new field goes last.
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Replica`] has no sockets, threads or clocks. Its owner hands it messages and the time, calls
 //! [`Replica::drive`], and takes what is committed. It never trusts the disk that it starts from:
-//! `docs/replication.md` gives the rule by which it returns to its group.
+//! The crate's README gives the rule by which it returns to its group.
 
 mod config;
 mod consensus;

@@ -12,7 +12,7 @@ fn page(name: &str) -> String {
 
 #[test]
 fn every_example_compiles() {
-    for name in ["rules.md", "rule-language.md", "built-in-rules.md"] {
+    for name in ["rules.md", "built-in-rules.md"] {
         let page = page(name);
         let blocks: Vec<_> =
             page.split("```seine\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();
@@ -32,7 +32,7 @@ fn the_table_of_events_is_as_they_are_declared() {
         format!("| `{}` | {} | {} |\n", kind.name(), kind.when(), Vec::from_iter(fields).join(", "))
     };
     let table = format!("|---|\n{}| `alert`", String::from_iter(EventKind::ALL.iter().map(row)));
-    assert!(page("rule-language.md").contains(&table), "the table must read:\n{table}");
+    assert!(page("rules.md").contains(&table), "the table must read:\n{table}");
 }
 
 #[test]

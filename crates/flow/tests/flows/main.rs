@@ -1,4 +1,4 @@
-//! Holds flows to the rules in `docs/flows.md`.
+//! Holds flows to the rules in `docs/flows.md` and this crate's README.
 
 mod attempts;
 mod contacts;
