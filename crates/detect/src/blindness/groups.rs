@@ -30,7 +30,8 @@ impl Grouper {
     /// Frames with no addresses are in the last group.
     #[inline(always)]
     pub fn group(&self, pair: Option<(Addr, Addr)>) -> Group {
-        pair.map_or(Group::MAX, |(a, b)| self.0.shard(a, b) as Group)
+        let Some((a, b)) = pair else { return Group::MAX };
+        self.0.shard(a, b) as Group
     }
 }
 
