@@ -27,11 +27,7 @@ pub struct Run {
 impl Run {
     pub fn of_seed(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let draw = if seed % 100 == 25 && seed >> 40 == 1 {
-            Scenario::draw_overloaded
-        } else {
-            Scenario::draw
-        };
+        let draw = if seed % 100 == 25 { Scenario::draw_overloaded } else { Scenario::draw };
         Self::new(Site::new(draw(&mut rng), rng))
     }
 

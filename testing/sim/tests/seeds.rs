@@ -135,6 +135,11 @@ fn a_refused_answer_that_is_taken_for_silence_is_caught() {
 }
 
 #[test]
+fn an_overload_in_which_nothing_is_shed_is_caught() {
+    assert_caught(Bug::NeverShed, &[Promise::OnTime, Promise::Converges]);
+}
+
+#[test]
 fn a_frame_that_two_captures_both_send_is_caught() {
     assert_caught(Bug::SpliceWithoutOverlap, &[Promise::AppliedOnce]);
 }
