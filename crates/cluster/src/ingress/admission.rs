@@ -248,5 +248,6 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
         lag: outgoing.waited(now).max(spooled.waited).saturating_add(pressure.lag),
         batch: ms(view.map.shape.tuning.batch_ms),
         hot_shards: &pressure.hot_shards,
+        is_saturated: pressure.saturated,
     }
 }

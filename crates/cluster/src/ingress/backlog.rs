@@ -14,7 +14,7 @@ const ON_TIME: Duration = ms(500);
 const MEASURED_OVER: Duration = ms(2_000);
 /// No fault that the cluster mends by itself takes longer. Measuring starts afresh after one.
 const OUTAGE_FROM: Duration = ms(14_000);
-/// Less packet time than this for each second is losing ground.
+/// Saving a smaller share of what is offered is losing ground.
 const KEEPING_PACE: f64 = 0.95;
 
 /// A source's counts at one moment.
@@ -70,7 +70,7 @@ pub(super) struct Rates {
 
 impl Rates {
     pub fn loses_ground(&self) -> bool {
-        self.pace < KEEPING_PACE
+        self.saved < KEEPING_PACE * self.offered
     }
 }
 
@@ -122,9 +122,10 @@ impl Backlog {
         true
     }
 
-    /// Work can be slow at first after a stall, so it gets about as long again to show its speed.
+    /// Work can be slow at first after a fault, so it gets about as long again to show its speed.
     fn grace(&self) -> Duration {
-        self.longest_stall.clamp(MEASURED_OVER / 2, 2 * OUTAGE_FROM)
+        let fault = Some(self.longest_stall).filter(|stall| *stall >= MEASURED_OVER);
+        fault.map_or(ON_TIME, |stall| stall.min(2 * OUTAGE_FROM))
     }
 
     /// The fewest of the newest steps that take this long without their longest, and their sum.
@@ -139,10 +140,11 @@ impl Backlog {
     }
 
     /// `None` until there has been enough work to tell. A rise is believed sooner than a fall.
-    pub fn rates(&self, with_grace: bool) -> Option<Rates> {
+    pub fn rates(&self, with_grace: bool, now: Duration) -> Option<Rates> {
         let longer = self.rates_over(MEASURED_OVER).filter(|_| !with_grace);
         let lasting = longer.or_else(|| self.rates_over(self.grace()))?;
-        Some(self.rates_over(ON_TIME).filter(|it| it.saved >= it.offered).unwrap_or(lasting))
+        let newest = self.rates_over(MEASURED_OVER / 2).filter(|_| self.stalled_for(now) < ON_TIME);
+        Some(newest.filter(|it| it.saved >= it.offered).unwrap_or(lasting))
     }
 
     fn rates_over(&self, span: Duration) -> Option<Rates> {

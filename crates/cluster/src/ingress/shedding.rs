@@ -4,6 +4,9 @@
 //! until the cluster loses ground and that wait is [`TOO_LATE`]. From then on the source takes
 //! `save rate × AIM / wait` frames a second. That is more than is saved whenever the wait is under
 //! the [`AIM`], so the law probes upward, and no rate that it has itself reduced can hold it down.
+//!
+//! No frame can be refused once it is queued. So in a lasting backlog the wait is reckoned at the
+//! slowest recent rate, and an uneven cluster gets a shorter queue.
 
 use std::time::Duration;
 
@@ -16,9 +19,11 @@ use crate::message::tuning::ms;
 
 /// Late is better than missing, up to the 15 s that are promised for a recovery.
 const TOO_LATE: Duration = ms(10_000);
-const AIM: Duration = ms(7_000);
+const AIM: Duration = ms(5_500);
 /// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
 const QUEUED_FROM: Duration = ms(4_000);
+/// The slowest recent rate is at least half of the present one, and doubles in this time.
+const FORGOTTEN_IN: Duration = ms(15_000);
 /// Taken on top, so that a quiet source loses nothing to a loud one.
 const FREE_FRAMES_PER_S: f64 = 20.0;
 
@@ -32,6 +37,8 @@ pub(super) struct Position<'a> {
     /// The packet time that a batch spans.
     pub batch: Duration,
     pub hot_shards: &'a [ShardId],
+    /// Whether some worker node says that it has no time to spare.
+    pub is_saturated: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +57,21 @@ pub(super) struct Shedder {
     /// A shard cools as it is refused, and must not come off the list for that.
     hot_shards: Vec<ShardId>,
     budget: Option<Budget>,
+    slowest: Option<Slowest>,
+}
+
+/// The slowest recent save rate of one backlog.
+struct Slowest {
+    rate: f64,
+    first_at: Duration,
+    at: Duration,
+}
+
+impl Slowest {
+    fn note(&mut self, rate: f64, at: Duration) {
+        let ages = (at - self.at).min(FORGOTTEN_IN).div_duration_f64(FORGOTTEN_IN);
+        (self.rate, self.at) = ((self.rate * ages.exp2()).max(rate / 2.0).min(rate), at);
+    }
 }
 
 impl Shedder {
@@ -63,28 +85,35 @@ impl Shedder {
         self.budget.is_none() && self.backlog.follows_fault(now)
     }
 
-    /// `None` unless there is overload. It changes only when alerts are saved.
+    /// `None` unless there is overload.
     pub fn budget(&mut self, position: &Position) -> Option<&Budget> {
-        if self.backlog.add(position.sample, position.lag) {
-            self.budget = self.plan(position);
-        } else if self.backlog.is_in_outage(position.sample.at) {
+        let has_saved = self.backlog.add(position.sample, position.lag);
+        if self.backlog.is_in_outage(position.sample.at) {
             (self.sheds, self.budget) = (Sheds::Nothing, None);
+        } else if has_saved || self.sheds != Sheds::Nothing {
+            self.budget = self.plan(position);
         }
         self.budget.as_ref()
     }
 
     fn plan(&mut self, position: &Position) -> Option<Budget> {
-        let rates = self.backlog.rates(self.sheds == Sheds::Nothing);
-        let is_queued = |rates: &Rates| position.lag >= QUEUED_FROM.mul_f64(rates.pace.min(1.0));
-        let Some(rates) = rates.filter(is_queued) else {
-            (self.sheds, self.hot_shards) = (Sheds::Nothing, Vec::new());
+        let at = position.sample.at;
+        let Some(rates) = self.backlog.rates(self.sheds == Sheds::Nothing, at) else {
+            (self.sheds, self.hot_shards, self.slowest) = Default::default();
             return None;
         };
+        if !position.is_saturated && position.lag < QUEUED_FROM.mul_f64(rates.pace.min(1.0)) {
+            return None;
+        }
         if !position.hot_shards.is_empty() {
             self.hot_shards = position.hot_shards.to_vec();
         }
         let Rates { saved, offered, .. } = rates;
-        let wait = position.unsaved_frames.max(1) as f64 / saved;
+        let slowest = self.slowest.get_or_insert(Slowest { rate: saved, first_at: at, at });
+        slowest.note(saved, at);
+        let is_lasting = self.sheds != Sheds::Nothing || at - slowest.first_at >= AIM;
+        let rate = if is_lasting { slowest.rate } else { saved };
+        let wait = position.unsaved_frames.max(1) as f64 / rate;
         if rates.loses_ground() && wait >= TOO_LATE.as_secs_f64() {
             self.sheds = Sheds::Anything;
         } else if rates.loses_ground() && wait >= AIM.as_secs_f64() && !self.hot_shards.is_empty() {
