@@ -83,9 +83,8 @@ impl TapIngress {
                 gives_up || is_level && now.uptime - at >= patience
             }
         };
-        if ends {
-            self.ends_at.get_or_insert(time_now);
-        }
+        // A successor may yet show itself before the last frames have been read.
+        self.ends_at = ends.then(|| self.ends_at.unwrap_or(now.uptime));
         if self.recorder.is_some() {
             return;
         }

@@ -140,8 +140,8 @@ pub struct TapIngress {
     /// The journal's account, as of the last session.
     ledger: Option<Ledger>,
     leaving: Option<Leaving>,
-    /// The time at which the capture is to end.
-    ends_at: Option<Time>,
+    /// The uptime at which the capture is to end.
+    ends_at: Option<Duration>,
     cut: Option<Cut>,
     outcome: Option<Result<(), IngressError>>,
     observer: Option<Box<dyn FnMut(Shipment) + Send>>,

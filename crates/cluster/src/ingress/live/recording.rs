@@ -56,8 +56,8 @@ impl TapIngress {
         };
         recorder.read(&mut self.clock, now.uptime, permit, if in_touch { 0 } else { QUIET_CHUNK });
         self.cut = recorder.failure.take();
-        let has_ended =
-            self.cut.is_some() || self.ends_at.is_some_and(|end| recorder.passed() >= end);
+        let is_read = |end| recorder.passed() >= self.clock.time_at(end);
+        let has_ended = self.cut.is_some() || self.ends_at.is_some_and(is_read);
         let mut chunks = recorder.take_chunks(time_now);
         if let Some(recorder) = self.recorder.take_if(|_| has_ended) {
             chunks.extend(recorder.finish(&self.clock, now.uptime));
