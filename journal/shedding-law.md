@@ -8,7 +8,7 @@ the exits compared against the fallen rate. With syncs of 90 ms, two slow second
 
 ## The law
 It is FAST TCP's window: take `saved × aim / wait`, where `wait = unsaved / saved` by Little's law. Overload begins at a wait of
-10 s while the cluster loses ground, aims at 7 s, and ends when the lag is under 4 s or the law allows all that is offered. Eight
+10 s while the cluster loses ground, aims at 5.5 s (at first 7 s), and ends when the lag is under 4 s or the law allows all that is offered. Nine
 constants are left. The long queue is what ends the latch: latency is a small part of it, so a cluster with spare capacity shows
 at once as a short wait, and the rate is multiplied by `7 s / latency` each time.
 
@@ -47,6 +47,30 @@ The cap on the stride broke the test of a node whose every round takes seconds: 
 seeds late, since a shorter round that reached unshed traffic was as slow as the one before, and passed for overhead. Now a round counts as overhead only if it
 also had fewer packets, and only then is the cap lifted. That test passes, and 10 of 100 overload seeds are late, by up to 18.4 s. Four rules that looked only at
 packet time had 2 to 11 late of 64, and all failed that test.
+
+## Uneven workers
+Those seeds were traced. The saved time is that of the slower node, so while the other has run ahead the cluster seems to save up to
+1,400 frames a second where it can do 890, and then 445 once the load drifts onto one node. Two exits then let whole seconds in: a lag under 4 s,
+which a thinned stretch gives at once, and half a second at the offered rate. Each row is a run of 60 to 150 seeds, and most have several knobs.
+
+| Change | Over 14 s | Slowest |
+|---|---|---|
+| Losing ground judged by frames and not by packet time, which runs fast over a thinned stretch | over 12 of 60 | 18.1 s |
+| Aim at 5 s | 8 of 60 | 18.5 s |
+| Aim at 4 s, end at 2 s, and begin once the aim has been passed for 4 s | 1 of 80 | 15.3 s, but five tests of the model fail: bursts are refused, and refusals last 13 s too long at 3 s of latency |
+| Aim at 5.5 s, and stay armed until the cluster is on time (from here on with a worker's false overhead mended) | 4 of 100 | 18.4 s |
+| Reckon the wait at the slowest recent rate | 6 of 100 | 18.3 s |
+| End on a short wait, and not on a short lag | 1 of 100 | 15.8 s, but refusals outlast 3 s of latency |
+| End on a short wait, or a short lag while no worker is saturated | 2 of 150 | 15.8 s, and 18.1 s at an aim of 5.2 s |
+| The same without the slowest rate | 2 of 150 | 20.2 s |
+| End only on a short lag while no worker is saturated | 1 of 110 | 15.8 s; the next 13.0 s |
+| And believe a rise after 1 s, not 0.5 (kept) | 0 of 150 fresh ones | 11.3 s |
+
+The trigger that waited 4 s past the aim changed nothing once the slowest rate was in, so it went. The slowest rate counts only after 5.5 s of
+backlog, so that a burst still has its 10 s. The price is about 9% fewer frames accepted in these 45 s, partly because the queue that is left at the end is shorter.
+
+Seed 2025 stays at 15.8 s. Its cluster saves almost nothing for 3.6 s, which is a fault by any evidence, and then has a fifth of the speed that it needs.
+Refusing at the head of the spool would bound every delay. But the thinner has by then dropped bytes on the strength of frames that would be refused.
 
 ## On real processes
 | Case | Result |

@@ -93,3 +93,13 @@ reached the late mirror, so it now waits for as long as a landmark may come.
 Three things stay open. A frame that one capture counted as dropped and the next one delivers is in both counts, though it is analysed
 once. Where most keepers' clocks go back by half an hour during a blackout, a tap can stay 10 s ahead of the cluster's time and close
 that only slowly. And a worker that runs once in 0.6 s and pulls 300 bytes at a time is not found to be a straggler.
+
+## A tail that lay a few frames off
+A drill doubled one frame at an upgrade on one interface. The likely cause, which a test reproduces: the place by time or count was 10 to 13 frames
+off, the search reached 9 past it, and the rule that spares a mirror's omissions passed the 1 to 4 frames that it had not found. On one interface with no loss,
+each frame of the tail is now sought within 50 ms, and the place is taken from their median.
+
+One case is left. A processor that stalls between the two captures' programs gives a frame to one of them late. If that stall spans the mark, and
+began before the tail did, the frame is doubled or lost.
+
+A stopped ingress also kept its end as a time of the cluster's. When its clock was then found to be an hour ahead, it captured for another hour. The end is now an uptime.
