@@ -13,7 +13,7 @@ use crate::actor::{Executor, Job};
 use crate::message::map::ShardId;
 
 /// Fewer frames take less time than waking the threads.
-const SHARED_FROM_FRAMES: usize = 2_048;
+const SHARED_FROM_FRAMES: usize = 4_096;
 /// A survey goes in pieces that stay in a core's first cache.
 const PIECE_FRAMES: usize = 2 * BURST;
 
@@ -66,9 +66,9 @@ impl Lanes {
         self.lanes.len()
     }
 
-    /// How many frames it takes best at once: what stays in a core's cache, or what pays for waking the threads.
-    pub fn run_frames(&self) -> usize {
-        if self.count() == 1 { 8 * BURST } else { 16 * SHARED_FROM_FRAMES }
+    /// How many frames to give it at once. A short run stays in one core's cache and wakes no thread.
+    pub fn run_frames(&self, is_behind: bool) -> usize {
+        if is_behind && self.count() > 1 { 8 * SHARED_FROM_FRAMES } else { 8 * BURST }
     }
 
     /// Halves each lane's range. The batch must be empty.

@@ -72,7 +72,7 @@ fn lanes_that_double_in_mid_stream_ship_what_one_lane_does() {
         for batch in frames.chunks(frames.len().div_ceil(4)) {
             one.accept(&mut one_source, batch, &[]);
             let mut left = batch;
-            while let Some(run) = left.split_off(..rng.usize(1..5_000).min(left.len()))
+            while let Some(run) = left.split_off(..rng.usize(1..9_000).min(left.len()))
                 && !run.is_empty()
             {
                 let routes = many.survey(run, &mut vec![0; run.len()], |_, _| ());
