@@ -122,10 +122,9 @@ impl Backlog {
         true
     }
 
-    /// Work can be slow at first after a fault, so it gets about as long again to show its speed.
+    /// Work can be slow at first after a stall, so it gets about as long again to show its speed.
     fn grace(&self) -> Duration {
-        let fault = Some(self.longest_stall).filter(|stall| *stall >= MEASURED_OVER);
-        fault.map_or(ON_TIME, |stall| stall.min(2 * OUTAGE_FROM))
+        self.longest_stall.clamp(MEASURED_OVER / 2, 2 * OUTAGE_FROM)
     }
 
     /// The fewest of the newest steps that take this long without their longest, and their sum.
