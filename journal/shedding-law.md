@@ -64,7 +64,8 @@ which a thinned stretch gives at once, and half a second at the offered rate. Ea
 | End on a short wait, or a short lag while no worker is saturated | 2 of 150 | 15.8 s, and 18.1 s at an aim of 5.2 s |
 | The same without the slowest rate | 2 of 150 | 20.2 s |
 | End only on a short lag while no worker is saturated | 1 of 110 | 15.8 s; the next 13.0 s |
-| And believe a rise after 1 s, not 0.5 (kept) | 0 of 150 fresh ones | 11.3 s |
+| And believe a rise after 1 s, not 0.5, and decide after 0.5 s of work | 0 of 150 fresh ones | 11.3 s, but one starved keeper cost 32 frames |
+| The same, deciding after 1 s as before (kept) | 0 of 72 fresh ones | 12.5 s |
 
 The trigger that waited 4 s past the aim changed nothing once the slowest rate was in, so it went. The slowest rate counts only after 5.5 s of
 backlog, so that a burst still has its 10 s. The price is about 9% fewer frames accepted in these 45 s, partly because the queue that is left at the end is shorter.
@@ -75,7 +76,7 @@ Refusing at the head of the spool would bound every delay. But the thinner has b
 ## On real processes
 | Case | Result |
 |---|---|
-| `refusal_latches.py`, LONG: a worker at 3% for 20 s, syncs of 90 ms | Nothing refused from 5.5 s after, and 405 of 435 later alerts. But 90% was refused in the first seconds of the recovery, on the evidence of two long stalls. So half a second at the offered rate now ends overload. |
+| `refusal_latches.py`, LONG: a worker at 3% for 20 s, syncs of 90 ms | Nothing refused from 5.5 s after, and 405 of 435 later alerts. But 90% was refused in the first seconds of the recovery, on the evidence of two long stalls. So a spell at the offered rate now ends overload. With the law for uneven workers: nothing refused from 1.5 s after, and 406 of 438. |
 | `crowd_overload`: the only worker runs 2 ms in 300 | The slowest alert took 14.2 s, against 20-29 s. |
 | `starved_worker`, the same fault | 31 s, and not because of shedding. One turn took over 1.5 s, so control dropped the worker. Its next poll got an empty assignment, just before control let it in again, and it threw away all shards and replayed at a hundredth of the speed. A node now keeps its shards until control has decided. |
 | Seed 6018595, 16 s late, **still open** | A balance gave a shard to a starved node, and control then waited 8 s for that node's checkpoints in order to take shards away. Taking them from a late straggler with no last checkpoint gained 0.6 s here, and cost 32 s of replay in a real overload, so that was dropped. |

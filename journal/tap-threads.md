@@ -27,7 +27,11 @@ but a reader that has just caught up runs them all by itself.
 The simulator starts its taps with one, two or four lanes.
 
 ## Measured
-TODO
+On an 8-core virtual machine, five cores could offer 5.36 Mpps of small datagrams over a veth pair. In 60 s all 321 million were accepted, by four threads.
+The tap's own thread took 37 ns a frame, which bounds a tap near 27 Mpps, and the others 173 ns in all. About 45 of those went to switching and
+yielding, since senders, cluster and threads shared the cores.
+
+On a machine with a load of 37 on 32 cores, 7% of 3.6 Mpps were dropped. The senders came in surges there, and each step waits for its slowest thread.
 
 ## What did not make one thread cheaper
 Live, on the carrier mix at 1 Mpps, on an 8-core virtual machine whose speed drifted by 20% between runs. So the second table's variants took turns
