@@ -101,9 +101,13 @@ pub fn all() -> Vec<Origin> {
         ("sip", 5060),
         ("postgres", 5432),
         ("redis", 6379),
+        ("ldap", 389),
+        ("postgres", 5433),
+        ("vnc", 5900),
     ];
     let others = [
         recorded("sip", "udp", 5060),
+        recorded("snmp", "udp", 161),
         Origin { name: "ftps", port: 990, ..recorded("imaps", "tcp", 993) },
         written("http", proto::TCP, 80, &http),
         written(
