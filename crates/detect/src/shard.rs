@@ -157,7 +157,7 @@ impl Shard {
             packets: self.applied.frames,
             checksum: self.applied.checksum,
             flows: self.flows.open_flows(),
-            memory_bytes: (self.flows.memory_bytes() + self.rules.memory_bytes()) as u64,
+            memory_bytes: (self.flows.memory_bytes() + self.rules.recent_memory_bytes()) as u64,
             ignored: self.ignored().values().sum(),
             withheld: self.blind.withheld(),
         }

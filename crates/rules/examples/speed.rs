@@ -78,13 +78,18 @@ fn measure(name: &str, program: &Arc<Program>, traffic: Traffic) {
         let mut events: Vec<Event> = times.map(|time| failed_attempt(time, traffic, rng)).collect();
         let (now, mut queue) = ((batch + 1) * BATCH * GAP_NS, Queue::default());
         timed(0, &mut || {
-            events.iter().for_each(|event| whole.event(event, &mut Vec::new()));
+            events.iter().for_each(|event| whole.queue(event, &mut Vec::new()));
+            whole.flush(&mut Vec::new());
             whole.expire(now);
         });
         let shard_of = |event: &Event| event.endpoints.server.0 as usize % SHARDS;
         events.sort_by_key(shard_of);
         timed(1, &mut || {
-            events.iter().for_each(|event| shards[shard_of(event)].event(event, &mut queue));
+            for events in events.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
+                let shard = &mut shards[shard_of(&events[0])];
+                events.iter().for_each(|event| shard.queue(event, &mut queue));
+                shard.flush(&mut queue);
+            }
             shards.iter_mut().for_each(|shard| shard.expire(now));
         });
         queue.updates.sort_by_key(|update| update.0);

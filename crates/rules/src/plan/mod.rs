@@ -25,12 +25,22 @@ pub fn write(program: &Program, index: usize, tier: Option<Tier>, facts: &Facts,
         writer.effect(effect, &program.tables, plan);
         writer.ran.push((effect, guard));
     }
-    for guard in sends {
-        writer.enter(&guard);
+    for guard in &sends {
+        writer.enter(guard);
         let part = Box::new(writer.part());
         writer.code.push(Op::Send { skip: 0, part });
     }
-    plan.code.extend(writer.finish());
+    let code = Vec::from_iter(writer.finish());
+    if let [Op::Send { part, .. }] = &code[..]
+        && let Some(Op::Send { part: earlier, .. }) = plan.sure_send.map(|at| &mut plan.code[at])
+        && earlier.absorb(part)
+    {
+        return;
+    }
+    plan.code.extend(code);
+    if let [first, ..] = &sends[..] {
+        plan.sure_send = first.is_empty().then(|| plan.code.len() - 1);
+    }
 }
 
 struct Writer<'a> {

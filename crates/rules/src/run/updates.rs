@@ -120,6 +120,6 @@ impl Parts {
             facts.given.extend(values.iter().map(|(slot, word)| (slot.register, *word)));
             plan::write(program, handler, plans.tier, &facts, &mut plan);
         }
-        Some(plans.add_form(form, plan))
+        Some(plans.add_form(form, plan, self.handlers.len()))
     }
 }

@@ -8,8 +8,8 @@ use seine_model::prefetch;
 use super::log::Place;
 
 const LANES: usize = 12;
-/// Records for each bucket: when an index is made, when it is full, and when it is too large.
-const MADE_WITH: usize = 5;
+/// Records for each bucket: at most when an index is made, when it is full, and when it is too large.
+const MADE_WITH: usize = 6;
 const FULL_WITH: usize = 9;
 const SPARSE_WITH: usize = 2;
 
@@ -51,8 +51,10 @@ impl Bucket {
 pub struct Index(Box<[Bucket]>);
 
 impl Index {
-    pub fn for_records(records: usize) -> Self {
-        Self(vec![Bucket::default(); records / MADE_WITH + 1].into())
+    /// `luck` adds up to half, so that tables which grow alike do not all pause at once.
+    pub fn for_records(records: usize, luck: u8) -> Self {
+        let buckets = records / MADE_WITH;
+        Self(vec![Bucket::default(); buckets + buckets * usize::from(luck) / 512 + 1].into())
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -141,19 +141,24 @@ impl Present<'_> {
     }
 
     /// Turns a brief record into a full one, with room for another item.
+    #[inline(always)]
     pub fn unfolded(mut self) -> Self {
         if self.head.is_brief() {
-            let (item, time) = (Amount::of_brief(self.head), self.brief_time());
-            let item = match self.spec.kind.holds_amounts() {
-                true => Amount::new(item.item().number()),
-                false => item,
-            };
-            self.head = self.head.emptied();
-            let head = self.head.holding(item.item().len, 1).expect("one short item fits");
-            let (head, bytes) = self.resize(head, 2 * head.item_bytes());
-            head.write_item(bytes, 0, item.item(), time);
+            self.unfold();
         }
         self
+    }
+
+    fn unfold(&mut self) {
+        let (item, time) = (Amount::of_brief(self.head), self.brief_time());
+        let item = match self.spec.kind.holds_amounts() {
+            true => Amount::new(item.item().number()),
+            false => item,
+        };
+        self.head = self.head.emptied();
+        let head = self.head.holding(item.item().len, 1).expect("one short item fits");
+        let (head, bytes) = self.resize(head, 2 * head.item_bytes());
+        head.write_item(bytes, 0, item.item(), time);
     }
 
     #[inline(always)]

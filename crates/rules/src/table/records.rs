@@ -12,6 +12,7 @@ use crate::wire::{Padded, load_first, store};
 
 /// The most chunks that one sweep drops, which bounds its pause.
 const SWEEP_CHUNKS: usize = 512;
+const USUAL_RECORD_BYTES: usize = 40;
 
 pub struct Table {
     index: Index,
@@ -22,7 +23,12 @@ pub struct Table {
 
 impl Table {
     pub fn new(hasher: KeyHasher) -> Self {
-        Self { index: Index::for_records(0), log: Log::default(), longs: Longs::default(), hasher }
+        Self {
+            index: Index::for_records(0, 0),
+            log: Log::default(),
+            longs: Longs::default(),
+            hasher,
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -46,7 +52,7 @@ impl Table {
             let Found { chunk, offset } = self.log.locate(place);
             let record = self.log.chunks.get(chunk)?.bytes.as_ptr().wrapping_add(offset);
             prefetch(record);
-            prefetch(record.wrapping_add(63));
+            prefetch(record.wrapping_add(USUAL_RECORD_BYTES));
             Some(())
         });
     }
@@ -150,8 +156,10 @@ impl Table {
     pub(super) fn index_anew(&mut self) {
         self.log.renumber();
         // The old one goes first, so that both never take memory at once.
-        self.index = Index::for_records(0);
-        self.index = Index::for_records(self.log.records);
+        self.index = Index::for_records(0, 0);
+        let newest = self.log.chunks.back().and_then(|chunk| chunk.records().last());
+        let luck = newest.map_or(0, |(_, record)| self.hasher.key(record.key()).hash as u8);
+        self.index = Index::for_records(self.log.records, luck);
         let mut hashed: Vec<(u64, Place)> = Vec::new();
         for (nth, chunk) in self.log.chunks.iter().enumerate() {
             for (offset, record) in chunk.records() {
