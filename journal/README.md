@@ -75,6 +75,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 ## Rules and the store
 - [Where rule state lives, and how handlers are sliced](rule-placement.md)
 - [How rule tables are stored](rule-tables.md)
+- [Flat rule state, and one plan for an event](flat-rule-state.md)
+- [What a flood of forged sources, and a sum of bytes, may keep](floods-and-sums.md)
 - [The evaluator, and reading files](evaluator-and-files.md)
 - [Scores, shared definitions, and the DNS rules](scores-in-the-language.md)
 - [The zone in every key](zones-in-keys.md)

@@ -1,3 +1,5 @@
+The evaluator and tables described here were replaced by [flat rule state](flat-rule-state.md).
+
 # The evaluator, and reading files
 
 ## The problem

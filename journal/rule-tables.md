@@ -1,3 +1,5 @@
+Replaced by [flat rule state](flat-rule-state.md).
+
 # How rule tables are stored
 
 ## The problem

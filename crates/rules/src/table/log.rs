@@ -11,9 +11,7 @@ use super::record::{Record, UNIT};
 /// A chunk's serial number, and then the offset in it, in units. Serial numbers start at 1.
 pub type Place = u32;
 const OFFSET_BITS: u32 = 12;
-/// A chunk is this share of its log, within these limits. In a window of a minute it then fills within
-/// the 4 s that a brief record can count.
-const CHUNKS: usize = 32;
+/// A chunk is about an eighth of its log, within these limits.
 const MIN_CHUNK_BYTES: usize = 256;
 pub const MAX_CHUNK_BYTES: usize = UNIT << OFFSET_BITS;
 /// Room after the last record, for wide loads and copies.
@@ -119,7 +117,7 @@ impl Log {
 
     #[cold]
     pub fn add_chunk(&mut self, record_bytes: usize, now: Time) {
-        let bytes = (self.bytes / CHUNKS).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) - PADDING;
+        let bytes = (self.bytes / 8).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) - PADDING;
         self.push(Chunk::new(bytes.max(record_bytes), now));
     }
 
