@@ -175,3 +175,25 @@ fn an_unanswered_query_with_a_long_name_costs_little() {
     let bytes = (store + run.shards.iter().map(Local::memory_bytes).sum::<usize>()) / QUERIES;
     assert!((250..1500).contains(&bytes), "{bytes}");
 }
+
+#[test]
+fn a_handler_of_alerts_uses_its_own_keys_though_its_code_equals_an_events() {
+    let rules = "rule a { on attempt_failed { alert client } }
+    rule b {
+        table seen[addr]: counter within window
+        on login_failed { seen[client].add() }
+        on alert a { seen[client].add() }
+        on contact_missed { if seen[client].count > 0 { alert client } }
+    }";
+    let mut run = Run::new(rules, &[]);
+    let logins = [(EventKind::LoginFailed, 2); 100].into_iter();
+    for (kind, client) in
+        logins.chain([(EventKind::AttemptFailed, 1), (EventKind::ContactMissed, 1)])
+    {
+        let mut event = event(kind, host(client), host(3), 22);
+        // In zone 0 an event's code differs, since its keys leave the zone out.
+        event.endpoints.zone = 1;
+        run.send(event);
+    }
+    assert_eq!(run.raised(), ["a 10.0.0.1", "b 10.0.0.1"]);
+}
