@@ -142,7 +142,7 @@ hot key with the rest of the trace, and include the generator. Delays are from t
 | `tiny,read=0` | 16.9-18.9 | 0.24-0.25 s |
 | `read=90%` | 6.5-9.6 | 0.27-0.28 s |
 | `encap=gtpu` | 14.4-17.6 | |
-| `flood=1M`, the worst case | 2.1-2.2 | Over 4 s, or frames are refused: it needs [more partitions](../docs/operations.md#the-shape) |
+| `flood=1M`, the worst case | 2.1-2.2 | Over 4 s, or frames are refused: it needs [more partitions](../docs/deploying.md#the-shape) |
 | 1,000 more rules on ports, names and prefixes | 15.4-18.7 | |
 | The same, a fifth of them stream patterns on port 80 | 7.7-10.2 | |
 
@@ -249,7 +249,7 @@ Through the day's tenfold swing the pool averaged 121 workers and peaked at 194,
 peak. A sudden doubling (`rate=1.5M,seconds=40,load=step`) had its 147 workers after 1 s. The slowest alerts took 0.6 and 1.1 s in two days,
 and 0.3, 0.4, 2.1 and 3.3 s in four doublings; the last two came 10 s or more from the doubling, on a crowded machine. The plot shows the best runs.
 
-The next cases are of 0.1.0 too. This release [chooses differently](../docs/scaling.md#overload) what it refuses under overload.
+The next cases are of 0.1.0 too. This release [chooses differently](../docs/operations.md#overload) what it refuses under overload.
 
 | Case | Result |
 |---|---|
