@@ -31,7 +31,14 @@ On an 8-core virtual machine, five cores could offer 5.36 Mpps of small datagram
 The tap's own thread took 37 ns a frame, which bounds a tap near 27 Mpps, and the others 173 ns in all. About 45 of those went to switching and
 yielding, since senders, cluster and threads shared the cores.
 
+No machine at hand could offer 10 Mpps. So a stopped ingress's ring was filled with 11 to 12 million frames, which four threads then drained at 9.1, 9.1 and 9.6 Mpps.
+They used only 2.1 cores, because the steps take turns and each wakes the threads anew. To merge the next run while this one is encoded should gain most.
+
 On a machine with a load of 37 on 32 cores, 7% of 3.6 Mpps were dropped. The senders came in surges there, and each step waits for its slowest thread.
+A later build there took 4.5 Mpps for 60 s with no loss, at a load of 83 and with a raised priority.
+
+At 1 Mpps of the young carrier mix, in turns on one machine, the process took 231, 207 and 220 ns a frame, and 0.3.0's took 308, 344 and 337.
+That is 1.5x, where the floor was 2x.
 
 ## What did not make one thread cheaper
 Live, on the carrier mix at 1 Mpps, on an 8-core virtual machine whose speed drifted by 20% between runs. So the second table's variants took turns
@@ -55,7 +62,8 @@ each second within one process, four times each. Figures are ns a frame for the 
 | A rest of 5 ms; of 2 ms | 286; 301 | 271-297; 283-317 |
 
 My guess was that cold tables cost 20 to 40 ns. Only the rest matters beyond the noise: a wake-up costs about 0.3 ms in all, or 15 ns a frame.
-Hashing long and short frames apart, to spare a branch, changed nothing (22.7 against 23.7 ns).
+Hashing long and short frames apart, to spare a branch, changed nothing (22.7 against 23.7 ns). Both tables were measured with that loop,
+and the plain one, which prefetches 16 frames ahead, was kept.
 
 Of 193 ns, the encoder's vector stages and writing take 63, the thinner about 45, the hash 23, the merge 19, the kernel 15, and dating, copies and
 sealing the rest. The hash costs 21 to 25 ns even on warm lines. It is a chain of 19 rotations and additions that cannot change, since stored marks hold it.
