@@ -25,3 +25,7 @@ About 0.5 ms a second for each tap in keepers, and 0.7 in ingress. Half of ingre
 record with a random nonce, a parse and a place in the index.
 
 Sources as tasks of one thread would save the last wake-up. A live tap's thread also reads its ring, so that was not tried.
+
+## Result
+Three runs each in turn, with LTO. 500 taps took 975, 831 and 763 against 358, 335 and 321, which is 2.4 to 2.7 times as much. The longest recent delay was 0.36-0.39 s against 0.27-0.28 s.
+500 live interfaces were not tried. They share connections too, but wake for each answer.

@@ -37,6 +37,16 @@ Setting the low-water mark after each read was a mistake once it could be 8 MiB,
   A test shows that. It may be why a frozen keeper held its journals for 2.7 s at 62 Mpps, but that is not proved.
 - **A caller that learns of a new leader sends all of that group's calls again at once, in order.** Each batch used to find out by itself, and one that came early made the whole window go twice.
 
+The slowest alert in `seine drill`, on the carrier mix with three worker nodes, one run each. Between the two, checkpoints also came to be spread evenly.
+
+| Frozen | Before, at 0.7 Mpps, with a generator that barely kept up | After, at 0.5 Mpps |
+|---|---|---|
+| A follower | | 0.6 s |
+| The leading keeper | 1.6 and 2.1 s | 1.1 and 2.1 s |
+| A worker node | 3.9 and 3.5 s | 2.4 and 3.1 s |
+
+So a frozen worker can still pass the floor of 3 s. Half of its time is the wait before it is suspected, and most of the rest is the replay.
+
 ## Tried, and not kept
 | Idea | Result |
 |---|---|

@@ -28,3 +28,15 @@ of a busy virtual machine, and only clusters that ran side by side compare.
 | 5a64161 | 115 | 48 | 667 |
 | Sealed once | 85 | 56 | 623 |
 | 5a64161 at 0.01 Mpps | 26 | 15 | 231 |
+
+With [the later changes](rounds.md) and LTO, three runs side by side, on a machine with a load of 70. A byte's cost is the slope between the two rates, in keepers only.
+The new build's runs hold checkpoints, which it spreads evenly, and the old one's hold none.
+
+| | At 1 Mpps | At 0.1 Mpps | ns for a journal byte |
+|---|---|---|---|
+| 5a64161 | 134, 164, 124 | 42, 39, 37 | 6.7, 9.2, 6.4 |
+| Now | 106, 129, 96 | 54, 47, 47 | 3.9, 6.1, 3.6 |
+
+**That is 1.5 to 1.8 times as cheap, and the floor was 2.** Sealing and opening take about 0.3 ns more at each end, where TLS did before.
+What is left is three sends and three receives in the kernel with their wake-ups, three passes of GMAC over cold memory, and three writes.
+A round's fixed cost is higher than in 5a64161, which had previews. On the default mix at 0.3 Mpps with all rules, young keepers took 95 against 71, in one run.
