@@ -52,6 +52,11 @@ With 450,000 and 1,500,000 open connections, ingress peaked at 79 and 114 MB, an
 A segment came to the thinner if its key *might* be watched. During a time of doubt it was then remembered, so a false hit in the
 counts changed what was shipped, and bursts disagreed with single frames. Such a segment now leaves at once.
 
+## A fault that is left
+The random comparison with the reference runs 3,000 cases in the tests. Of 60,000, five differ, and the same five did before this work
+(seeds 10798, 17127, 22903, 53765 and 55993). The four that were looked at have junk segments, and a direction that is sprayed over two taps or whose source
+forgets it. They differ in an `overlap_conflict`, or in whether and when a hello is read.
+
 ## Where the rest goes
 | | Carrier mix | Real flows |
 |---|---|---|
@@ -63,3 +68,18 @@ counts changed what was shipped, and bursts disagreed with single frames. Such a
 - A body's header takes 13 to 15 bytes. Packing it would save under 3% of the journal, and was not worth a new format.
 - Not built: following `Content-Length` at ingress would spare reading bodies at all. But a reply to HEAD has a length and no body, a
   source may not see the request, and a worker needs the checksum of any segment that waits behind a hole.
+
+A live tap is dearer than that loop, since each frame was last written by another core. On real flows at 0.5 Mpps, on the busy machine,
+the ingress process took 354 ns a packet. The parts that touch payloads were:
+
+| ns a packet | |
+|---|---|
+| 23 | The table, much of it the first load of a slot |
+| 22 | The three scans of HTTP |
+| 20 | Prefetch instructions, nearly all waiting for room. Those for HTTP's segments are the most. |
+| 19 | Checksums |
+| 10 | The search for line ends |
+| 8 | The probes |
+
+No one part is a tenth, so the floor of 1.5 times on real flows was not reached from this side. Following `Content-Length` would remove most of the
+scans, prefetches and checksums together, and is the next thing to build.

@@ -27,6 +27,13 @@ TLS 1.3, against their own clients, hydra, svwar and Python's imaplib. Sixteen o
 - MySQL's login in the same turn as Finished was already read rightly, by the earlier work on pipelined tries.
 - The machine's kernel has no SCTP, so only nmap's side of that was real.
 
+## What it costs
+The `stages` example ran ingress and the shards over 1.5 million packets, with the earlier rules and with these, under callgrind. The carrier
+mix took 20 more instructions a packet, and the default mix 4. That should be about 1% of a cluster's CPU, but it was not measured on an aged one.
+Real flows took the same journal bytes and updates, and their times differed by less than the machine's noise.
+
+In the search for cost, the dearest of the new readers is LDAP, at 164 branches a byte against a limit of 400.
+
 ## Mistakes
 - A definition could not share its name with any event's field. So the new field `tries` stopped the released built-in rules from compiling, and
   any new field could have done that to a user's. Definitions now hide the fields that came later.
