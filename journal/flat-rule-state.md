@@ -67,6 +67,9 @@ The last row is worse. I think that its 1,000 plans, each scattered over a dozen
 The old evaluator and the new gave equal alerts for 15,000 sets of random rules, also when the old one's state was loaded and split halfway. With busy
 sums joined, 2 of 3,000 differed, and none with that turned off. The tests now hold the evaluator to `run/plain.rs`, which reads the graphs directly.
 
+Two bugs came from sharing code between handlers. Joining parts that are always sent let a chained rule's part overtake another, which the random
+rules found. And a handler of alerts could get an event's equal plan, with keys that were never encoded for it, which I found by reading.
+
 ## The remaining cycles
 The limit is about 80 ns an update, so this is not near it. Of the 3,800 instructions at step 5, about 600 choose the plan and queue it, 590 encode
 and hash keys, 620 dispatch ops and test buckets, 500 read and write records, 450 serve the one update in seven that has a text or no form, and

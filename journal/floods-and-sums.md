@@ -19,7 +19,9 @@ would otherwise bring back whatever had not yet been freed.
 The two slow-scan rules forget a lone miss after a minute. That hides one miss a minute for each score, and only while the score is down to one miss,
 against a threshold of 200 in 15 minutes. The carrier mix raised as many alerts as before, and its store held 214 MB after 300 s in place of 274.
 
-A flood now takes 107 bytes for each source of the last minute. By that figure 5,000 a second fit in 56 MB, and 20,000 do not.
+A flood now takes 107 bytes for each source of the last minute. A cluster with `--memory 256MiB` read `gen:rate=1k,seconds=1200,attacks=light` with
+`flood=5k` and `flood=8k`, once each. Its store peaked at 35 and 52 of 56 MB, nothing was refused, and all 1,476 alerts equalled the reference's.
+So 20,000 a second do not fit. A flood of lone ACKs still stays ten minutes, in `address_scan`'s `signs`.
 
 ## Sums
 Scores already join the amounts of one tick. A counter now does so too, but only if it may keep over 1,024, and only for a key that holds 128 amounts.
