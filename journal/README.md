@@ -11,6 +11,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Runs on real machines](real-machines.md)
 - [Making a trace cheaply, one tap at a time](trace-generator.md)
 - [What to share, and which hash](sharing.md)
+- [Measuring against the limits](roofline-command.md)
 
 ## Capture
 - [Reading a live interface](live-capture.md)
@@ -20,6 +21,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Reading captures: copy or map](reading-captures.md)
 - [Skimming a file out of order](skimming.md)
 - [Headers that do not say what they carry](encapsulations.md)
+- [Which interfaces get the hook](mirror-ports.md)
 
 ## Ingress
 - [The journal's encoding, and reading it back](batch-encoding.md)
@@ -32,6 +34,11 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Files and pipes beside live taps](idle-sources.md)
 - [Telling overload from a fault](overload.md)
 - [Blind spots: no verdict rests on a frame that was lost](blind-spots.md)
+- [Bursts and columns at ingress](bursts.md)
+- [The payload half of ingress: a table that never stalls, and fewer bytes read and shipped](thinning-at-speed.md)
+- [A busy tap: bursts, and threads that divide it by shard](tap-threads.md)
+- [500 taps](many-taps.md)
+- [One law for shedding](shedding-law.md)
 
 ## Journal, replication and transport
 - [How much of the Raft library to use](raft-library.md)
@@ -44,6 +51,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Who says how far the merge has come](horizon.md)
 - [Keeping passwords off the disks](encryption-at-rest.md)
 - [Why alerts were late](late-alerts.md)
+- [Sealing a batch once](sealing-once.md)
+- [What a round costs the keepers](rounds.md)
 
 ## Flows and workers
 - [Flows in bursts, on flat tables](flows-in-bursts.md)
@@ -71,6 +80,9 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Scans as running scores](scan-scores.md)
 - [Login rules as running scores, and verdicts that the packets support](login-scores.md)
 - [Honest hosts in the generator, and what they found in the rules](honest-hosts.md)
+- [What a break-in is, what excuses a refusal, and which replies count](what-a-break-in-is.md)
+- [Outages, invitations and closed ports](what-the-target-said.md)
+- [Signalling, management, DNS floods, more encrypted logins and more mirrors](wider-attacks.md)
 
 ## Rules and the store
 - [Where rule state lives, and how handlers are sliced](rule-placement.md)
@@ -93,6 +105,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [A status that tells the truth](named-problems.md)
 - [The config file is the flags](config-file.md)
 - [Upgrades that cannot corrupt](upgrades.md)
+- [The alert log takes each key once](alert-keys.md)
 
 ## Checking
 - [The simulator](simulator.md)

@@ -1,6 +1,6 @@
-# What a cluster costs before the first packet
-
 Previews have since been deleted: see [the alert log's keys](alert-keys.md). Later work is in [rounds](rounds.md).
+
+# What a cluster costs before the first packet
 
 ## The problem
 Under 2 Mpps, fixed costs decided the cost of a packet. With 3 keepers and 4 worker nodes, an idle cluster took 32 ms of CPU a second, and

@@ -1,3 +1,5 @@
+The table, sweep and saved form described here were replaced by [flows in bursts](flows-in-bursts.md). Deadlines without timers remain.
+
 # Forgetting flows exactly, without a timer for each
 
 ## The problem

@@ -1,3 +1,5 @@
+Skimming was removed: see [why](#why-it-was-removed).
+
 # Skimming a file out of order
 
 ## The problem

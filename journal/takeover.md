@@ -1,3 +1,5 @@
+Its catching up after a seam was deleted: a late mirror's delay is now taken out of the stamps for as long as that mirror writes.
+
 # Takeovers: prove the place, or list a gap
 
 ## The problem
