@@ -70,6 +70,9 @@ which a thinned stretch gives at once, and half a second at the offered rate. Ea
 The trigger that waited 4 s past the aim changed nothing once the slowest rate was in, so it went. The slowest rate counts only after 5.5 s of
 backlog, so that a burst still has its 10 s. The price is about 9% fewer frames accepted in these 45 s, partly because the queue that is left at the end is shorter.
 
+A starved keeper could still begin an overload at a lag of 2.7 s, with no frame saved and so no rate. That now waits for a lag of 4 s, and the slowest of
+60 more seeds took 13.6 s.
+
 Seed 2025 stays at 15.8 s. Its cluster saves almost nothing for 3.6 s, which is a fault by any evidence, and then has a fifth of the speed that it needs.
 Refusing at the head of the spool would bound every delay. But the thinner has by then dropped bytes on the strength of frames that would be refused.
 

@@ -114,9 +114,11 @@ impl Shedder {
         let is_lasting = self.sheds != Sheds::Nothing || at - slowest.first_at >= AIM;
         let rate = if is_lasting { slowest.rate } else { saved };
         let wait = position.unsaved_frames.max(1) as f64 / rate;
-        if rates.loses_ground() && wait >= TOO_LATE.as_secs_f64() {
+        // While no frame is saved, a short lag may still be one fault's stall.
+        let loses_ground = rates.loses_ground() && (saved > 0.0 || position.lag >= QUEUED_FROM);
+        if loses_ground && wait >= TOO_LATE.as_secs_f64() {
             self.sheds = Sheds::Anything;
-        } else if rates.loses_ground() && wait >= AIM.as_secs_f64() && !self.hot_shards.is_empty() {
+        } else if loses_ground && wait >= AIM.as_secs_f64() && !self.hot_shards.is_empty() {
             self.sheds = self.sheds.max(Sheds::Elephants);
         }
         // A cluster that nearly keeps up loses little, however long the queue that a fault has left.
