@@ -58,11 +58,37 @@ A turn spent half of its time on two copies of its packet. Each read wide what h
 | A bit for each changed flow, to save only those | Built and removed: a third of all flows change between two checkpoints, and spreading checkpoints out needed no such bit. |
 | Tables that are never swept | Not built. A sweep streams three lines for each flow that it frees, which is 3 to 5 ns a packet. Without it, ended flows would keep their sessions. |
 
-## Where the rest goes
-| Live, 70 s old, one run | 5a64161 | Now |
-|---|---|---|
-| Carrier | 209 | 180 |
-| Real flows | 196 | 166 |
-| Default | 79 | 85 |
+## The result
+Each row is one live run, with both programs at the same time, and includes the new evaluator of rules. Only the last has today's heap. These runs timed the workers, and did not judge the alerts.
 
-`seine detect` takes a 2.6th of Suricata's time on all three mixes, as it did before. The files were cached in small pages, and the kernel's copy alone took a tenth to a seventh of Suricata's time.
+| Workers | Age | 5a64161 | New | Aim | Resident MB of a node, old and new |
+|---|---|---|---|---|---|
+| Default | 70 s | 79 | 85 | 53 | 124, 166 |
+| | 300 s | 66 | 75 | 44 | 118, 200 |
+| Real flows | 60 s | 196 | 166 | 131 | 240, 225 |
+| | 300 s | 218 | 174 | 145 | 347, 420 |
+| Carrier | 70 s | 209 | 180 | 105 | 326, 312 |
+| | 300 s | 220 | 188 | 110 | 448, 501 |
+| | 200 s | 239 | 198 | 120 | 339, 436 |
+
+One more run of the carrier's mix took 252 at 300 s, beside two other clusters and with no old program to compare with.
+**The default mix got a tenth worse**, and a node holds more memory although its state is smaller: a flow of the carrier's mix counts 112 bytes with its history and rules, against 150.
+With today's heap, a cluster took 1,075 ns a packet for a file of 2M packets at full speed, against 1,383 for 5a64161 and 1,674 with huge pages from 64 MiB on.
+
+`seine detect` takes a 2.6th of Suricata's time on all three mixes, as it did before, and the aim was a fifth. The files were cached in small pages, and the kernel alone took a tenth to a seventh of Suricata's time.
+
+## Where the rest goes
+| ns a packet at 300 s, under `perf` | Carrier | Real flows | Default |
+|---|---|---|---|
+| Flows, timers and history | 71 | 63 | 19 |
+| Rules | 48 | 34 | 21 |
+| Reading slices | 17 | 20 | 9 |
+| Readers | 11 | 23 | 5 |
+| The kernel, mostly fresh pages and wake-ups | 18 | 19 | 14 |
+| The allocator, copies, ciphers, rounds and libraries | 32 | 42 | 17 |
+
+No line has more than 4%. A packet of the carrier's mix takes about 700 instructions beside the rules' 200, where the prototype took 123. That one was handed its slices decoded,
+and had no readers, checksums or growth. Beside a busy sender, even the loop that only decodes runs at about 8 instructions a ns, so instructions count as much as misses.
+
+The one large step that we see is another format. The walk, the checksum and the choice of turns cost every packet 130 instructions, and on the default mix 43 packets share a series.
+A slice that listed each series with its marks and last time would let a worker skip the packets of quiet ones. Ingress would pay for that list, and the checksum would no longer cover each packet as it is applied.

@@ -7,8 +7,8 @@ use seine_flow::{Config, Counts, Flows};
 use seine_model::EventKind::{self, *};
 pub use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{
-    Addr, Checksum, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp, TcpHeader, Time,
-    Value, proto,
+    Addr, Body, Burst, Checksum, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp,
+    TcpHeader, Time, Value, mark, proto,
 };
 use seine_protocols::{FILLER, Shipment, Thinner};
 
@@ -129,7 +129,12 @@ pub fn sharded(config: &Config, trace: &[Sent], end: Time, rarity: u32) -> (Vec<
         if rng.u32(..rarity) == 0 {
             shards[index] = reloaded(&shards[index]);
         }
-        shards[index].packet(config, &packet, &mut emit);
+        // As the reference does, it marks only the bodies that are telling.
+        let (mut burst, time) = (Burst::default(), packet.stamp.time);
+        let is_dull = packet.fragment.is_none() && !config.is_telling(&packet);
+        let body = (!packet.is_header_only || packet.fragment.is_some()).then_some(0);
+        burst.push(&packet, body, u16::from(is_dull) * mark::TELLING);
+        shards[index].burst(config, (&mut burst, &Body::of(&packet)), time..time + 1, &mut emit);
     }
     let mut counts = Counts::default();
     for mut flows in shards.iter().map(reloaded) {
