@@ -32,10 +32,6 @@ impl Pending {
         self.updates.len() - self.done
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes.len()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (u8, Order, &[u8])> {
         let bytes = |it: &Waiting| &self.bytes[it.start..][..it.len as usize];
         self.updates[self.done..].iter().map(move |it| (it.cell, it.order, bytes(it)))
@@ -113,6 +109,6 @@ fn updates_come_out_once_and_in_order_and_no_stop_splits_an_instant() {
                 applied.extend(updates.iter().map(|(_, update)| update[0]));
             });
         }
-        assert_eq!((applied, pending.bytes()), (Vec::from_iter(0..90), 0));
+        assert_eq!((applied, pending.bytes.len()), (Vec::from_iter(0..90), 0));
     }
 }
