@@ -1,3 +1,5 @@
+This design was replaced by [cells and their images](store-cells.md).
+
 # Followers that only log
 
 ## The problem
