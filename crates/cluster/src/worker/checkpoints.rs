@@ -33,22 +33,29 @@ const LONGEST_SENDING: f64 = 1.0 / 32.0;
 /// A vault's part of a batch. One message is on its way at a time, so pieces arrive in order.
 #[derive(Default)]
 struct Upload {
-    unsent: VecDeque<(Piece, Bytes)>,
+    /// The layers, and the rest. They share no message, since a load reads whole messages, and wants
+    /// only the layers of older ones.
+    unsent: [VecDeque<(Piece, Bytes)>; 2],
     sending: Vec<Piece>,
     /// How many pieces it began with.
     pieces: usize,
 }
 
 impl Upload {
+    fn left(&self) -> usize {
+        self.unsent.iter().map(VecDeque::len).sum()
+    }
+
     fn is_due(&self, share: f64) -> bool {
-        let sent = self.pieces - self.unsent.len();
+        let sent = self.pieces - self.left();
         self.sending.is_empty() && sent as f64 <= share * self.pieces as f64
     }
 
     fn next_message(&mut self, most: usize) -> (Vec<Bytes>, Option<Seal>) {
         let (mut body, mut bytes) = (Vec::new(), 0);
+        let unsent = &mut self.unsent[usize::from(self.unsent[0].is_empty())];
         while let Some((piece, bulk)) =
-            self.unsent.pop_front_if(|(piece, _)| piece.fits(bytes, most))
+            unsent.pop_front_if(|(piece, _)| piece.fits(bytes, most))
         {
             bytes += piece.len;
             self.sending.push(piece);
@@ -137,9 +144,13 @@ impl Checkpointer {
                     slot.layers.forget();
                 }
                 let at = (slot.id, slot.time);
-                let pieces = meter.time_shard(at.0, || slot.layers.add(&mut slot.shard, at, most));
-                bytes += pieces.iter().map(|(piece, _)| piece.len).sum::<usize>();
-                self.batch.entry(shape.vault_of(slot.id)).or_default().unsent.extend(pieces);
+                let parts = meter.time_shard(at.0, || slot.layers.add(&mut slot.shard, at, most));
+                let upload = self.batch.entry(shape.vault_of(slot.id)).or_default();
+                for (unsent, pieces) in upload.unsent.iter_mut().zip(parts) {
+                    bytes += pieces.iter().map(|(piece, _)| piece.len).sum::<usize>();
+                    upload.pieces += pieces.len();
+                    unsent.extend(pieces);
+                }
                 is_cut = !has_time();
                 if is_cut {
                     break;
@@ -147,7 +158,6 @@ impl Checkpointer {
             }
         }
         if bytes > 0 {
-            self.batch.values_mut().for_each(|upload| upload.pieces = upload.unsent.len());
             let (start, laps) = (self.stagger.laps, LONGEST_SENDING.min(SENT_OVER * taken / own));
             self.sent_over = (!is_late).then_some(start..start + laps);
             let pause = if is_cut || bytes >= BATCH_BYTES { FULL_BATCH_EVERY } else { BATCH_EVERY };
@@ -167,7 +177,7 @@ impl Checkpointer {
                 slot.checkpointed = slot.checkpointed.max(time);
             }
         }
-        self.batch.retain(|_, upload| !(upload.unsent.is_empty() && upload.sending.is_empty()));
+        self.batch.retain(|_, upload| upload.left() + upload.sending.len() > 0);
     }
 
     pub fn due(&self, now: Now) -> Duration {
