@@ -54,9 +54,7 @@ impl Upload {
     fn next_message(&mut self, most: usize) -> (Vec<Bytes>, Option<Seal>) {
         let (mut body, mut bytes) = (Vec::new(), 0);
         let unsent = &mut self.unsent[usize::from(self.unsent[0].is_empty())];
-        while let Some((piece, bulk)) =
-            unsent.pop_front_if(|(piece, _)| piece.fits(bytes, most))
-        {
+        while let Some((piece, bulk)) = unsent.pop_front_if(|(piece, _)| piece.fits(bytes, most)) {
             bytes += piece.len;
             self.sending.push(piece);
             body.push(bulk);
