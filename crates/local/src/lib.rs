@@ -48,7 +48,10 @@ pub fn free_address() -> String {
         let name = UnixAddress::from_abstract_name(format!("seine {address}"));
         name.and_then(|name| UnixListener::bind_addr(&name)).map(std::mem::forget).is_ok()
     };
-    let candidates = std::iter::repeat_with(|| format!("127.0.0.1:{}", 10_000 + random() % 22_000));
+    let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let first = outgoing.ok().and_then(|range| range.split_whitespace().next()?.parse().ok());
+    let count = first.filter(|first| (11_000..32_000).contains(first)).unwrap_or(32_000) - 10_000;
+    let candidates = std::iter::repeat_with(|| format!("127.0.0.1:{}", 10_000 + random() % count));
     candidates
         .take(10_000)
         .find(|address| reserve(address) && TcpListener::bind(address).is_ok())
