@@ -70,6 +70,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Moving shards while a pool is behind](moving-under-load.md)
 - [Sizing the pool, and moving its shards](following-the-traffic.md)
 - [Keeping a memory limit without evicting](memory-limits.md)
+- [Checkpoints that are even, and in layers](even-checkpoints.md)
 
 ## Protocols and verdicts
 - [One registration for a protocol, and one declaration for an event](protocol-registry.md)
@@ -97,6 +98,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What a store update costs](store-cpu.md)
 - [Hot keys, and the other hard cases](hot-keys.md)
 - [Followers that only log](followers-that-only-log.md)
+- [The store in cells, on its leader alone](store-cells.md)
 
 ## Alerts and operations
 - [One search, in the alert log](alert-search.md)
