@@ -35,17 +35,26 @@ impl Dating {
         for (boot, chunk) in chunks.filter_map(|chunk| Some((chunk.boot?, chunk))) {
             by_boot.entry(boot.id).or_default().push((boot.at, chunk));
         }
-        let began = |chunks: &[(i64, &Outline)]| {
+        by_boot.remove(&clock.boot.id);
+        let life = |chunks: &[(i64, &Outline)]| {
             let known = chunks.iter().rev().find(|(_, chunk)| chunk.is_calibrated);
             // Else its own clock must do, if nothing speaks against that.
-            let (claimed, _) = *chunks.first()?;
-            let is_borne_out = |(at, chunk): &(i64, &Outline)| {
-                at.abs_diff(claimed) < JUMP as u64 && chunk.until as i64 <= clock.boot.at
-            };
-            let is_trusted = clock.shift.saturating_abs() < JUMP && chunks.iter().all(is_borne_out);
-            known.map(|(at, _)| *at).or(is_trusted.then_some(claimed))
+            let (began, _) = *known.or(chunks.first())?;
+            let lasted = chunks.iter().map(|(at, it)| (it.until as i64).saturating_sub(*at)).max()?;
+            let is_borne_out = clock.shift.saturating_abs() < JUMP
+                && chunks.iter().all(|(at, _)| at.abs_diff(began) < JUMP as u64);
+            (known.is_some() || is_borne_out)
+                .then_some((began..began.saturating_add(lasted), known.is_some()))
         };
-        let boots = by_boot.iter().filter_map(|(id, chunks)| Some((*id, began(chunks)?))).collect();
+        let lives = Vec::from_iter(by_boot.iter().filter_map(|(id, it)| Some((*id, life(it)?))));
+        // A machine is in one boot at a time.
+        let trusted = lives.iter().filter(|(id, (its, is_known))| {
+            let mut others = lives.iter().filter(|(other, _)| other != id);
+            *is_known
+                || its.end <= clock.boot.at
+                    && others.all(|(_, (it, _))| it.end <= its.start || its.end <= it.start)
+        });
+        let boots = trusted.map(|(id, (life, _))| (*id, life.start)).collect();
         Self { clock, boots }
     }
 
@@ -113,5 +122,12 @@ mod tests {
         assert_eq!(shifts(0, &[chunk(1, -HOUR, false), chunk(1, 0, false)]), [None, None]);
         assert_eq!(shifts(HOUR, &[chunk(1, 0, false)]), [None]);
         assert_eq!(shifts(0, &[chunk(1, HOUR, false)]), [None]);
+    }
+
+    #[test]
+    fn a_clock_that_puts_its_boot_within_another_is_not_believed() {
+        assert_eq!(shifts(0, &[chunk(1, 0, true), chunk(2, 5 * S, false)]), [Some(0), None]);
+        assert_eq!(shifts(0, &[chunk(1, 0, false), chunk(2, -5 * S, false)]), [None, None]);
+        assert_eq!(shifts(0, &[chunk(1, 0, false), chunk(2, -101 * S, false)]), [Some(0); 2]);
     }
 }
