@@ -36,6 +36,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Blind spots: no verdict rests on a frame that was lost](blind-spots.md)
 - [Bursts and columns at ingress](bursts.md)
 - [The payload half of ingress: a table that never stalls, and fewer bytes read and shipped](thinning-at-speed.md)
+- [Readers across a change of rules](readers-across-rule-changes.md)
 - [A busy tap: bursts, and threads that divide it by shard](tap-threads.md)
 - [500 taps](many-taps.md)
 - [One law for shedding](shedding-law.md)

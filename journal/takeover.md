@@ -55,7 +55,8 @@ The time that journals hear leaves out what taps have reached, and a lead starts
   frames. Two frames that both recur once, or one on an earlier mirror, can still deceive a capture that has only just begun.
 - Counting on from a landmark across equal frames trusts that neither mirror left one out.
 - In a loop of over 4,096 different frames only a share of the unique ones is followed, so a takeover may list a needless gap.
-- A boot that began and ended within one outage is misdated if its clock was wrong throughout and is right after it.
+- A boot that began and ended within one outage is misdated if its clock was wrong throughout and is right after it, unless that clock
+  puts it within another boot that the spool holds. Seed 7500444 had a boot 5 s early, and sent 262 frames before older ones. Such a boot's frames now count as missed.
 
 ## The jump in time at a seam
 A whole takeover by a mirror that is 1.3 s late stamped the frames after the seam 1.3 s later. A handshake that straddled the seam then

@@ -102,6 +102,7 @@ impl Shard {
     /// Applies from the next span on.
     pub fn set_detector(&mut self, detector: Arc<Detector>) {
         self.rules.set_program(detector.program().clone());
+        self.flows.change_config(&detector.config);
         self.detector = detector;
     }
 

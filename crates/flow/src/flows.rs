@@ -4,9 +4,9 @@ use seine_decode::Defragmenter;
 use seine_model::{Bodies, Body, Burst, Event, Narrow, Packet, SECOND, Time, Wide};
 use seine_protocols::PasswordKey;
 
-use crate::family::{Family, FlowReaper};
+use crate::family::{Family, FlowReaper, Record};
 use crate::history::History;
-use crate::key::Seed;
+use crate::key::{Ends, Key, Seed};
 use crate::plan::Plan;
 use crate::sessions::Sessions;
 use crate::timers::Timers;
@@ -89,6 +89,20 @@ impl Flows {
     /// Replaces the key of passwords' digests, which otherwise comes from the secret. It is not saved.
     pub fn set_password_key(&mut self, key: [u64; 2]) {
         self.sessions.key = PasswordKey(key);
+    }
+
+    /// Call it when another config takes over. Readers that this has no use for go at once: ingress
+    /// stops shipping their bytes, so if rules came to need them again, they would have read filler.
+    pub fn change_config(&mut self, config: &Config) {
+        fn change<K: Key>(family: &mut Family<K>, sessions: &mut Sessions, config: &Config) {
+            family.change_each(|Record { flow, key }| {
+                sessions.change_readers(flow, Ends(&key.ends()), config.readers());
+            });
+        }
+        if !self.sessions.is_empty() {
+            change(&mut self.narrow, &mut self.sessions, config);
+            change(&mut self.wide, &mut self.sessions, config);
+        }
     }
 
     /// Starts loading what leads to the tables and the timers.

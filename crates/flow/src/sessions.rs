@@ -8,7 +8,7 @@ use seine_protocols::{Context, Finding, PasswordKey, Readers, START_WAIT};
 use crate::Counts;
 use crate::duplex::{Duplex, Reading, is_copy};
 use crate::flow::{Flow, bit, of, serial};
-use crate::key::Side;
+use crate::key::{Ends, Side};
 use crate::output::{Output, has_only_replies};
 use crate::session::{Session, Wait};
 
@@ -271,6 +271,15 @@ impl Sessions {
     pub fn end(&mut self, flow: &mut Flow, sender: Side, counts: &mut Counts, output: &mut Output) {
         if flow.has(bit::HAS_SESSION) {
             self.read(flow, sender, counts, output, Session::end);
+        }
+    }
+
+    /// See [`Flows::change_config`](crate::Flows::change_config).
+    pub fn change_readers(&mut self, flow: &mut Flow, ends: Ends, readers: &Readers) {
+        let session = flow.session().and_then(|index| self.slots[index as usize].as_mut());
+        if session.is_some_and(|session| session.duplex.conversation.drop_unwanted(readers)) {
+            let has_port = readers.has_port(ends.endpoints(flow.client()).server_port);
+            self.change(flow, has_port, |_, _| {});
         }
     }
 

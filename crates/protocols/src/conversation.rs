@@ -254,6 +254,19 @@ impl Conversation {
         self.readers.iter().any(|each| each.reader.service().is_dialogue())
     }
 
+    /// Drops what new [`Readers`] have no use for, and says whether there was any.
+    pub fn drop_unwanted(&mut self, readers: &Readers) -> bool {
+        let had = self.readers.len();
+        self.readers.retain(|each| readers.has_service(each.reader.service()));
+        let searches = self.searches.take_if(|_| !readers.has_patterns(self.server_port));
+        let has_dropped = searches.is_some() || self.readers.len() < had;
+        // With nothing left, its streams go too, and so do the segments that wait in them.
+        if has_dropped && self.is_done() {
+            self.missed_start = [true; 2];
+        }
+        has_dropped
+    }
+
     pub fn drop_dialogues(&mut self) {
         self.readers.retain(|each| !each.reader.service().is_dialogue());
     }

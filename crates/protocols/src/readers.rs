@@ -153,6 +153,10 @@ impl Readers {
         self.patterns.datagram(server_port, from_client, packet.payload, emit);
     }
 
+    pub(crate) fn has_service(&self, service: Service) -> bool {
+        self.services.has(service)
+    }
+
     /// Whether TCP flows to this server port are read whatever they start with.
     #[inline(always)]
     pub fn has_port(&self, port: u16) -> bool {

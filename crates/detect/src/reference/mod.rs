@@ -179,6 +179,7 @@ impl<F: FnMut(Alert)> Reference<F> {
             self.fire_timers(from);
             self.flush();
             self.rules.set_program(detector.program().clone());
+            self.flows.change_config(&detector.config);
             self.detector = detector;
         }
         self.fire_timers(until);

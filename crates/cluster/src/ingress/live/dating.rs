@@ -40,7 +40,8 @@ impl Dating {
             let known = chunks.iter().rev().find(|(_, chunk)| chunk.is_calibrated);
             // Else its own clock must do, if nothing speaks against that.
             let (began, _) = *known.or(chunks.first())?;
-            let lasted = chunks.iter().map(|(at, it)| (it.until as i64).saturating_sub(*at)).max()?;
+            let lasted =
+                chunks.iter().map(|(at, it)| (it.until as i64).saturating_sub(*at)).max()?;
             let is_borne_out = clock.shift.saturating_abs() < JUMP
                 && chunks.iter().all(|(at, _)| at.abs_diff(began) < JUMP as u64);
             (known.is_some() || is_borne_out)
