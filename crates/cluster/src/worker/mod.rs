@@ -26,7 +26,7 @@ use seine_model::Time;
 use self::checkpoints::Checkpointer;
 use self::fault::Fault;
 use self::feed::Feed;
-use self::loader::Loader;
+use self::loader::{Checkpoint, Loader};
 pub use self::meter::Clocks;
 use self::meter::Meter;
 use self::reports::Reports;
@@ -145,7 +145,7 @@ impl WorkerNode {
                     self.take_assignment(assignment);
                 }
             }
-            WorkerTag::Load { .. } => self.load(answer.read().map_err(Rejection)?)?,
+            WorkerTag::Load { .. } => self.take_pieces(answer.read().map_err(Rejection)?)?,
             WorkerTag::Pull { journal } => match answer.read().map_err(Rejection)? {
                 (Pulled::Sources(sources), slices) => {
                     self.feed.take(journal, sources, slices, &mut self.slots)?
@@ -183,29 +183,43 @@ impl WorkerNode {
         self.slots.retain(|shard, slot| !goes(*shard, slot));
     }
 
-    fn load(&mut self, (Pieces(pieces), mut bulk): (Pieces, Bytes)) -> Result<(), Rejection> {
-        let Some(view) = self.control.view.clone() else { return Ok(()) };
-        for checkpoint in pieces {
-            let (shard, bytes) = (checkpoint.shard, wire::take(&mut bulk, checkpoint.len)?);
-            let Some(blob) = self.loader.join(checkpoint, bytes) else {
-                self.meter.loading = Some(shard);
-                continue;
-            };
-            // A checkpoint can be ahead of this node's view, whose rules may then be out of date.
-            let usable = (view.clock.trim..=view.clock.horizon).contains(&checkpoint.time);
-            if usable && self.lacks(shard) {
-                let (_, rules) = in_force(&view.map.rules, checkpoint.time.saturating_sub(1))
-                    .ok_or(WireError::Malformed)?;
-                let (arrival, detector) = (self.feed.admit(), self.detector(&view, rules)?);
-                let slot = self.meter.time_shard(shard, || {
-                    Slot::load(checkpoint, &blob, arrival, rules.number, detector, &view.map.shape)
-                });
-                let slot = slot.map_err(|error| {
-                    Rejection(format!("cannot read the checkpoint of shard {shard}: {error}"))
-                })?;
-                self.slots.insert(shard, slot);
+    fn take_pieces(&mut self, (Pieces(pieces), mut bulk): (Pieces, Bytes)) -> Result<(), Rejection> {
+        for piece in pieces {
+            if !self.loader.join(piece, wire::take(&mut bulk, piece.len)?) {
+                self.meter.loading = Some(piece.shard);
             }
         }
+        Ok(())
+    }
+
+    /// Loads the checkpoints that have come, on all threads, while the next ones travel.
+    fn load(&mut self, now: Now, view: &View, out: &mut dyn Outbox) -> Result<(), Rejection> {
+        let mut whole = self.loader.take_whole();
+        // A checkpoint can be ahead of this node's view, whose rules may then be out of date.
+        let usable = view.clock.trim..=view.clock.horizon;
+        whole.retain(|&shard, it| self.lacks(shard) && usable.contains(&it.last.time));
+        let given = if self.is_loaded() { &[][..] } else { &self.assignment.shards };
+        let is_missing = |shard: &ShardId| !self.has_loaded(*shard) && !whole.contains_key(shard);
+        let missing = Vec::from_iter(given.iter().copied().filter(is_missing));
+        self.loader.fetch(&missing, &view.map.shape, &mut self.calls);
+        if whole.is_empty() {
+            return Ok(());
+        }
+        self.calls.drive(now, out);
+        let bytes = whole.values().flat_map(|it| &it.parts).map(Bytes::len).sum();
+        let mut loads = Vec::new();
+        for Checkpoint { last, parts } in whole.into_values() {
+            let (_, rules) = in_force(&view.map.rules, last.time.saturating_sub(1))
+                .ok_or(WireError::Malformed)?;
+            let (arrival, detector) = (self.feed.admit(), self.detector(view, rules)?);
+            loads.push((last.shard, move || {
+                Slot::load(last, &parts.concat(), arrival, rules.number, detector, &view.map.shape)
+            }));
+        }
+        let workers = self.assignment.workers;
+        let threads = self.executor.as_mut().filter(|_| executor::is_worth_loading(workers, bytes));
+        let slots = executor::load_shards(threads, workers, loads, &self.meter).map_err(Rejection)?;
+        self.slots.extend(slots.map(|slot| (slot.id, slot)));
         Ok(())
     }
 
@@ -215,13 +229,6 @@ impl WorkerNode {
 
     fn is_loaded(&self) -> bool {
         self.slots.len() == self.assignment.shards.len()
-    }
-
-    fn fetch_missing(&mut self, view: &View) {
-        let given = if self.is_loaded() { &[][..] } else { &self.assignment.shards };
-        let missing =
-            Vec::from_iter(given.iter().copied().filter(|&shard| !self.has_loaded(shard)));
-        self.loader.fetch(&missing, &view.map.shape, &mut self.calls);
     }
 
     fn detector(&mut self, view: &View, rules: &RulesVersion) -> Result<Arc<Detector>, Rejection> {
@@ -282,7 +289,7 @@ impl WorkerNode {
     /// Returns whether it ran a round.
     fn work(&mut self, now: Now, out: &mut dyn Outbox) -> Result<bool, Rejection> {
         let Some(view) = self.control.view.clone() else { return Ok(false) };
-        self.fetch_missing(&view);
+        self.load(now, &view, out)?;
         let mut ran = false;
         // An acknowledgement may have come that makes room for a round.
         self.reports.send(&mut self.calls);
