@@ -76,6 +76,18 @@ A starved keeper could still begin an overload at a lag of 2.7 s, with no frame 
 Seed 2025 stays at 15.8 s. Its cluster saves almost nothing for 3.6 s, which is a fault by any evidence, and then has a fifth of the speed that it needs.
 Refusing at the head of the spool would bound every delay. But the thinner has by then dropped bytes on the strength of frames that would be refused.
 
+## One starved node among several
+In seeds 9500267 and 24043506402099 a tap began to shed at a lag of about 2 s, by the rate of one starved worker node. In the first, control had moved that node's shards
+2 s later, and the lag never passed 3 s.
+
+| No overload begins under a lag of 4 s while | Overload seeds over 14 s | Slowest |
+|---|---|---|
+| No frame is saved, as before | 0 of 100 | 12.6 s |
+| Control suspects a straggler, or shards move | 2 of 100 | 18.2 s, since the other node had no room either |
+| One node is saturated and all others are under 20% busy (kept) | 0 of 150 | 13.6 s |
+
+Both seeds pass. A starved keeper can still make a tap shed (24043506422835), since nothing relieves it.
+
 ## On real processes
 | Case | Result |
 |---|---|

@@ -87,6 +87,15 @@ fn no_frame_is_refused_for_one_starved_keeper() {
 }
 
 #[test]
+fn no_frame_is_refused_for_one_starved_worker_node_of_several() {
+    for mut run in runs().filter(|run| run.site.scenario.worker_nodes.len() > 1) {
+        let id = run.site.the(Job::Worker(0));
+        run.site.world.processes[id].starved = (Duration::from_millis(600), Duration::MAX);
+        assert_eq!(outcome(run).0, None);
+    }
+}
+
+#[test]
 fn taps_are_whole_through_an_outage_of_any_length() {
     let outages: [fn(Job) -> bool; 3] = [
         |job| matches!(job, Job::Feeder(_)),

@@ -18,6 +18,8 @@ use crate::message::tuning::ms;
 const READ_EVERY: Duration = ms(50);
 /// The share of the time on packets from which a worker node is the bottleneck.
 pub(super) const SATURATED: f32 = 0.7;
+/// Under this share, a node surely has room for a straggler's shards.
+const NEARLY_IDLE: f32 = 0.2;
 /// Once full, memory must fall to this share, so that frames are accepted in long runs.
 const RESUME_AT: f64 = 0.9;
 /// A hot shard has this many times the packets of the median one.
@@ -80,6 +82,7 @@ impl PressureGauge {
         self.pressure = Pressure {
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
+            has_straggler: has_straggler(control, scheduler),
             hot_shards: hot_shards(control, scheduler),
             has_open_tap: (control.map.sources.values().zip(latest()))
                 .any(|(info, progress)| info.live && !progress.standing.is_sealed()),
@@ -110,6 +113,14 @@ impl PressureGauge {
         });
         fills.collect()
     }
+}
+
+fn has_straggler(control: &Control, scheduler: &Scheduler) -> bool {
+    let working =
+        scheduler.heard.iter().filter(|(id, _)| control.pool.owners.contains(&Some(**id)));
+    let mut busy = Vec::from_iter(working.map(|(_, heard)| heard.beat.busy));
+    busy.sort_by(f32::total_cmp);
+    matches!(busy[..], [.., next, most] if most >= SATURATED && next < NEARLY_IDLE)
 }
 
 /// Each node's memory, with the share of all new state that it gets.

@@ -249,5 +249,6 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
         batch: ms(view.map.shape.tuning.batch_ms),
         hot_shards: &pressure.hot_shards,
         is_saturated: pressure.saturated,
+        has_straggler: pressure.has_straggler,
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Position<'a> {
     pub hot_shards: &'a [ShardId],
     /// Whether some worker node says that it has no time to spare.
     pub is_saturated: bool,
+    /// Whether the other nodes could take over from that one.
+    pub has_straggler: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,7 +118,9 @@ impl Shedder {
         let wait = position.unsaved_frames.max(1) as f64 / rate;
         // While no frame is saved, a short lag may still be one fault's stall.
         let loses_ground = rates.loses_ground() && (saved > 0.0 || position.lag >= QUEUED_FROM);
-        if loses_ground && wait >= TOO_LATE.as_secs_f64() {
+        // Control moves a straggler's shards in that time, and its rate then says nothing.
+        let awaits_relief = position.has_straggler && position.lag < QUEUED_FROM;
+        if loses_ground && wait >= TOO_LATE.as_secs_f64() && !awaits_relief {
             self.sheds = Sheds::Anything;
         } else if loses_ground && wait >= AIM.as_secs_f64() && !self.hot_shards.is_empty() {
             self.sheds = self.sheds.max(Sheds::Elephants);

@@ -56,6 +56,7 @@ fn run(seconds: u64, weather: impl Fn(u64) -> Weather) -> Vec<Fate> {
             lag: ms(fates.get(saved).map_or(0, |oldest| now_ms - oldest.cut_ms)),
             batch: ms(BATCH_MS),
             hot_shards: &[],
+            has_straggler: false,
             is_saturated: fates.len() - serving > (BATCH_MS / PART_MS) as usize,
         });
         if now_ms % BATCH_MS == 0 {
@@ -251,6 +252,7 @@ fn budget_with(
             lag: ms(queued_s * 500),
             batch: ms(BATCH_MS),
             hot_shards: hot,
+            has_straggler: false,
             is_saturated: true,
         };
         budget = shedder.budget(&position).cloned();
