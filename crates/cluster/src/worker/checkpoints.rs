@@ -22,6 +22,8 @@ use crate::message::tuning::ms;
 const BATCH_BYTES: usize = 16 << 20;
 /// Each batch costs a vault a sync.
 const BATCH_EVERY: Duration = ms(500);
+/// So small checkpoints wait until they fill a piece together, but at most so many laps.
+const LONGEST_GATHERING: f64 = 1.0 / 16.0;
 /// A node with many large shards must be through them before the journals fill the disks.
 const FULL_BATCH_EVERY: Duration = ms(50);
 /// Checkpoints that are so many laps late no longer make way for the journal.
@@ -33,8 +35,8 @@ const LONGEST_SENDING: f64 = 1.0 / 32.0;
 /// A vault's part of a batch. One message is on its way at a time, so pieces arrive in order.
 #[derive(Default)]
 struct Upload {
-    /// The layers, and the rest. They share no message, since a load reads whole messages, and wants
-    /// only the layers of older ones.
+    /// The layers, and the rest. They share a message only if it holds all, since a load reads whole
+    /// messages, and wants only the layers of older ones.
     unsent: [VecDeque<(Piece, Bytes)>; 2],
     sending: Vec<Piece>,
     /// How many pieces it began with.
@@ -44,6 +46,13 @@ struct Upload {
 impl Upload {
     fn left(&self) -> usize {
         self.unsent.iter().map(VecDeque::len).sum()
+    }
+
+    fn join_if_within(&mut self, most: usize) {
+        if self.unsent.iter().flatten().map(|(piece, _)| piece.len).sum::<usize>() <= most {
+            let [layers, rest] = &mut self.unsent;
+            layers.append(rest);
+        }
     }
 
     fn is_due(&self, share: f64) -> bool {
@@ -73,6 +82,8 @@ pub(super) struct Checkpointer {
     /// The laps over which it is sent, unless it is late.
     sent_over: Option<Range<f64>>,
     next_at: Duration,
+    /// The laps before which no turn is taken.
+    gathers_until: f64,
 }
 
 impl Checkpointer {
@@ -122,12 +133,13 @@ impl Checkpointer {
             (shape.tuning.transfer_piece_bytes as usize, shape.tuning.checkpoint_period());
         let (mut timer, mut is_cut) = (None, false);
         let (own, mut taken, mut is_late) = (slots.len() as f64, 0.0, false);
-        let mut due = Vec::new();
+        let (mut due, has_gathered) = (Vec::new(), self.stagger.laps >= self.gathers_until);
         for slot in slots.values_mut() {
             let first = || self.stagger.first(slot.id, slot.checkpointed, period, clock);
             let turn = *slot.turn.get_or_insert_with(first);
             let is_called = (slot.checkpointed + 1..=slot.time).contains(&clock.checkpoint_from);
-            let overdue = self.stagger.overdue(turn, slot.time).or(is_called.then_some(1.0));
+            let overdue = self.stagger.overdue(turn, slot.time).filter(|_| has_gathered);
+            let overdue = overdue.or(is_called.then_some(1.0));
             if slot.must_hand_over() || self.next_at <= now.uptime && overdue.is_some() {
                 due.push((overdue.unwrap_or(0.0), slot));
             }
@@ -158,6 +170,10 @@ impl Checkpointer {
         if bytes > 0 {
             let (start, laps) = (self.stagger.laps, LONGEST_SENDING.min(SENT_OVER * taken / own));
             self.sent_over = (!is_late).then_some(start..start + laps);
+            self.batch.values_mut().for_each(|upload| upload.join_if_within(most));
+            // A little less than a piece, so that the next batch is likely to fit in one.
+            let piece_laps = 0.75 * taken / own * most as f64 / bytes as f64;
+            self.gathers_until = if is_cut { start } else { start + piece_laps.min(LONGEST_GATHERING) };
             let pause = if is_cut || bytes >= BATCH_BYTES { FULL_BATCH_EVERY } else { BATCH_EVERY };
             self.next_at = now.uptime + pause;
         }
