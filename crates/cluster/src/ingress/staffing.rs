@@ -7,8 +7,13 @@ use seine_model::Time;
 use super::lanes::Lanes;
 use crate::actor::Executor;
 
-/// One slow turn may only have been preempted.
-const SLOW_TURNS: u32 = 4;
+/// A few slow turns may only have been preempted, or have met fresh pages.
+const SLOW_TURNS: u32 = 24;
+/// But where a full turn spans less than this, the ring fills fast, and so few must do.
+const DENSE_TURN: Time = 12_000_000;
+const DENSE_SLOW_TURNS: u32 = 4;
+/// A reader that keeps up has no full turns, so a pause in them also ends a row of slow ones.
+const ROW_ENDS_AFTER: Duration = Duration::from_secs(1);
 
 /// The threads that a tap may use. By default it has only its own.
 #[derive(Default)]
@@ -19,19 +24,22 @@ pub struct Threads {
     pub most_doublings: u32,
 }
 
+#[derive(Default)]
 pub(super) struct Staffing {
     doublings: u32,
     most_doublings: u32,
     /// When the last turn began and how much packet time it read, if it never waited for frames.
     full_turn: Option<(Duration, Time)>,
+    /// How many came in a row, and when the last ended.
     slow_turns: u32,
+    slow_at: Duration,
 }
 
 impl Threads {
     pub(super) fn staff(self, lanes: &mut Lanes) -> Staffing {
         let Self { executor, first_doublings: doublings, most_doublings } = self;
         lanes.executor = executor;
-        Staffing { doublings, most_doublings, full_turn: None, slow_turns: 0 }
+        Staffing { doublings, most_doublings, ..Staffing::default() }
     }
 }
 
@@ -44,11 +52,13 @@ impl Staffing {
     pub fn wanted(&mut self, now: Duration) -> usize {
         if let Some((began, read)) = self.full_turn.take() {
             let is_slow = 2 * (now - began) > Duration::from_nanos(read);
-            self.slow_turns = if is_slow { self.slow_turns + 1 } else { 0 };
-        }
-        if self.slow_turns >= SLOW_TURNS && self.doublings < self.most_doublings {
-            (self.doublings, self.slow_turns) = (self.doublings + 1, 0);
-            tracing::info!(threads = 1 << self.doublings, "a busy tap gets more threads");
+            let earlier = if began < self.slow_at + ROW_ENDS_AFTER { self.slow_turns } else { 0 };
+            (self.slow_turns, self.slow_at) = (if is_slow { earlier + 1 } else { 0 }, now);
+            let enough = if read < DENSE_TURN { DENSE_SLOW_TURNS } else { SLOW_TURNS };
+            if self.slow_turns >= enough && self.doublings < self.most_doublings {
+                (self.doublings, self.slow_turns) = (self.doublings + 1, 0);
+                tracing::info!(threads = 1 << self.doublings, "a busy tap gets more threads");
+            }
         }
         1 << self.doublings
     }
@@ -60,11 +70,15 @@ mod tests {
 
     /// The lanes after full turns that each read 10 ms of frames, and took so many.
     fn lanes_after(took_ms: impl IntoIterator<Item = u64>) -> usize {
-        let mut staffing =
-            Staffing { doublings: 0, most_doublings: 2, full_turn: None, slow_turns: 0 };
+        lanes_with(10, 0, took_ms)
+    }
+
+    fn lanes_with(read_ms: u64, pause_ms: u64, took_ms: impl IntoIterator<Item = u64>) -> usize {
+        let mut staffing = Staffing { most_doublings: 2, ..Staffing::default() };
         let mut now = Duration::ZERO;
         for took in took_ms {
-            staffing.note_full_turn(now, 10_000_000);
+            now += Duration::from_millis(pause_ms);
+            staffing.note_full_turn(now, read_ms * 1_000_000);
             now += Duration::from_millis(took);
             staffing.wanted(now);
         }
@@ -77,5 +91,12 @@ mod tests {
         assert_eq!(lanes_after([1, 500, 1, 90, 90, 90, 1]), 1);
         assert_eq!(lanes_after([6, 6, 6, 6, 4, 4, 4, 4]), 2);
         assert_eq!(lanes_after([20; 100]), 4);
+    }
+
+    #[test]
+    fn neither_rare_stalls_nor_a_quiet_taps_cold_start_cost_threads_for_good() {
+        assert_eq!(lanes_with(10, 60_000, [20; 100]), 1);
+        assert_eq!(lanes_with(33, 0, [40; 12]), 1);
+        assert_eq!(lanes_with(33, 0, [40; 30]), 2);
     }
 }
