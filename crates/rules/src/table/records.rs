@@ -6,13 +6,14 @@ use super::index::Index;
 use super::key::{Key, KeyHasher};
 use super::log::{Chunk, Found, Log, Place};
 use super::long::Longs;
-use super::record::{Amount, BRIEF_ITEM_BYTES, HEAD_BYTES, Head, Record};
+use super::record::{Amount, BRIEF_ITEM_BYTES, HEAD_BYTES, Head, MAX_ITEM_BYTES, Record};
 use super::{Spec, Window};
 use crate::wire::{Padded, load_first, store};
 
 /// The most chunks that one sweep drops, which bounds its pause.
 const SWEEP_CHUNKS: usize = 512;
 const USUAL_RECORD_BYTES: usize = 40;
+const LINE_BYTES: usize = 64;
 
 pub struct Table {
     index: Index,
@@ -50,9 +51,15 @@ impl Table {
     pub fn prefetch_record(&self, hash: u64) {
         self.index.find(hash, self.log.floor(), |place| {
             let Found { chunk, offset } = self.log.locate(place);
-            let record = self.log.chunks.get(chunk)?.bytes.as_ptr().wrapping_add(offset);
+            let Chunk { bytes, top, records, .. } = self.log.chunks.get(chunk)?;
+            let record = bytes.as_ptr().wrapping_add(offset);
             prefetch(record);
             prefetch(record.wrapping_add(USUAL_RECORD_BYTES));
+            // Its size is still in memory, but its neighbours' mean tells a large one.
+            let further = (USUAL_RECORD_BYTES + LINE_BYTES..MAX_ITEM_BYTES).step_by(LINE_BYTES);
+            for at in further.take_while(|at| at * records < *top) {
+                prefetch(record.wrapping_add(at));
+            }
             Some(())
         });
     }
