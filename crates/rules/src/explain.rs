@@ -27,7 +27,7 @@ pub enum Placement {
 }
 
 /// Where code runs and state lives. Values only ever flow to a later tier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Tier {
     /// On the worker that owns the address pair.

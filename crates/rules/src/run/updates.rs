@@ -112,14 +112,16 @@ impl Parts {
         if has_text || self.has_later_endpoints || !plans.is_worth_a_plan(&form) {
             return None;
         }
-        let mut facts =
-            program.cases(first.event?)?.facts(plans.tier, form.case, registers.fields());
-        let mut plan = Plan::default();
-        for (handler, values) in self.iter() {
-            facts.given.retain(|&value: &Value, _| value < field::COUNT);
-            facts.given.extend(values.iter().map(|(slot, word)| (slot.register, *word)));
-            plan::write(program, handler, plans.tier, &facts, &mut plan);
-        }
-        Some(plans.add_form(form, plan, self.handlers.len()))
+        let (cases, tier) = (program.cases(first.event?)?, plans.tier);
+        Some(plans.add_form(program, (form, self.handlers.len()), || {
+            let mut facts = cases.facts(tier, form.case, registers.fields());
+            let mut plan = Plan::default();
+            for (handler, values) in self.iter() {
+                facts.given.retain(|&value: &Value, _| value < field::COUNT);
+                facts.given.extend(values.iter().map(|(slot, word)| (slot.register, *word)));
+                plan::write(program, handler, tier, &facts, &mut plan);
+            }
+            plan
+        }))
     }
 }
