@@ -66,12 +66,12 @@ pub fn settle_on_huge_pages() {
     });
 }
 
-/// Of the stretch of a huge page's size that starts here.
+/// Of the stretch of a huge page's size that starts here. Its unused pages would become resident too.
 fn is_mostly_used(at: usize) -> bool {
     let mut pages = vec![0_u8; HUGE_PAGE_BYTES / rustix::param::page_size()];
     // SAFETY: it only writes one byte for each page.
     unsafe { libc::mincore(with_exposed_provenance_mut(at), HUGE_PAGE_BYTES, pages.as_mut_ptr()) };
-    2 * pages.iter().filter(|&&page| page & 1 != 0).count() > pages.len()
+    8 * pages.iter().filter(|&&page| page & 1 != 0).count() > 7 * pages.len()
 }
 
 fn advise(at: usize, bytes: usize, size_of_pages: libc::c_int) {
