@@ -54,6 +54,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Why alerts were late](late-alerts.md)
 - [Sealing a batch once](sealing-once.md)
 - [What a round costs the keepers](rounds.md)
+- [What the rewrites had cost small loads](small-loads.md)
 
 ## Flows and workers
 - [Flows in bursts, on flat tables](flows-in-bursts.md)

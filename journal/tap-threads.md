@@ -22,7 +22,7 @@ There is still one row of chunks, so counts, marks, takeovers and shedding neede
 | A fixed number of lanes, from the link's speed or the queues | Step 2 decodes each frame a second time, which every quiet tap would pay. A veth pair also claims 10 Gbps. |
 | A new lane starts with an empty thinner | It then ships more for five minutes, just when the tap is busiest. So it copies the table, and the other half's entries expire. |
 
-Lanes double after four full turns in a row that each took over half of the time they read. They never merge again, since two tables cannot,
+Lanes double after four full turns in a row ([more at low rates](small-loads.md)) that each took over half of the time they read. They never merge again, since two tables cannot,
 but a reader that has just caught up runs them all by itself.
 The simulator starts its taps with one, two or four lanes.
 

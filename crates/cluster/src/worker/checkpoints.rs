@@ -173,7 +173,8 @@ impl Checkpointer {
             self.batch.values_mut().for_each(|upload| upload.join_if_within(most));
             // A little less than a piece, so that the next batch is likely to fit in one.
             let piece_laps = 0.75 * taken / own * most as f64 / bytes as f64;
-            self.gathers_until = if is_cut { start } else { start + piece_laps.min(LONGEST_GATHERING) };
+            self.gathers_until =
+                if is_cut { start } else { start + piece_laps.min(LONGEST_GATHERING) };
             let pause = if is_cut || bytes >= BATCH_BYTES { FULL_BATCH_EVERY } else { BATCH_EVERY };
             self.next_at = now.uptime + pause;
         }
