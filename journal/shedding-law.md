@@ -93,6 +93,7 @@ Both seeds pass. A starved keeper can still make a tap shed (24043506422835), si
 |---|---|
 | `refusal_latches.py`, LONG: a worker at 3% for 20 s, syncs of 90 ms | Nothing refused from 5.5 s after, and 405 of 435 later alerts. But 90% was refused in the first seconds of the recovery, on the evidence of two long stalls. So a spell at the offered rate now ends overload. With the law for uneven workers: nothing refused from 1.5 s after, and 406 of 438. |
 | `crowd_overload`: the only worker runs 2 ms in 300 | The slowest alert took 14.2 s, against 20-29 s. |
+| `crowd_overload` on e54bf78, **still open** | 31.5 s. The worker applied about a tenth of what was offered, and nothing was refused until the lag was about 7 s, so the queue was already too long. The likely cause is the grace, which is as long as the longest stall and so waits for several of this worker's rare saves. |
 | `starved_worker`, the same fault | 31 s, and not because of shedding. One turn took over 1.5 s, so control dropped the worker. Its next poll got an empty assignment, just before control let it in again, and it threw away all shards and replayed at a hundredth of the speed. A node now keeps its shards until control has decided. |
 | Seed 6018595, 16 s late, **still open** | A balance gave a shard to a starved node, and control then waited 8 s for that node's checkpoints in order to take shards away. Taking them from a late straggler with no last checkpoint gained 0.6 s here, and cost 32 s of replay in a real overload, so that was dropped. |
 | Seeds 7006015, 9003501, 9004112 | The verdict for a surge fired on a starved worker. It is gone. |
