@@ -26,3 +26,25 @@ an update went from 1,743 and 1,893 ns to 1,386 and 1,612.
 | **Seven eighths** | 58.7 | 136; 123 |
 | The same, and freed memory goes back after 10 s in pieces of 64 KiB | 66.3 | 126; 121 |
 
+## The result
+All of it is on the default mix. What gathering gains by itself was seen once: 85 to 73 ms a second for the keepers at 0.3 Mpps.
+
+| | | 5a64161 | Before | Now |
+|---|---|---|---|---|
+| 0.3 Mpps, 40 s old, in ms a second | Keepers | 90, 74, 72 | 107, 87, 84 | 99, 75, 74 |
+| | Workers | 53, 44, 42 | 56, 47, 47 | 51, 46, 45 |
+| A file of 4M packets at full speed, in ns, the mean of three | Keepers | 106 | 115 | 100 |
+| | Workers | 91 | 97 | 89 |
+| 1 Mpps, 130 s old, in ns, one run | Ingress | 172 | | 169 |
+| | Keepers | 116 | | 79 |
+| | Workers | 80 | | 71 |
+| | MB of a worker node | 115, 123 | | 138, 149 |
+
+The file's "before" lacks only shared plans and the new share for huge pages.
+
+## What is left
+- **A worker node still holds a fifth more memory.** Giving freed memory back sooner ends half of that, and took 13% more CPU in the table above.
+- **A round still has five commits**, which are 75 of the keepers' syncs a second. The 32 cells were suspected too, but the engine's own function takes 0.4 ms a second.
+- **1,000 rules by port are still about 1.6 times as dear in the store**, and one hot scanner's 18% was not touched. A fifth of that benchmark goes to choosing and queueing plans, which are cold.
+- **Lanes never merge**, so a tap that was once busy keeps paying for them.
+- A keeper zeroes about 18 MB of huge pages for its first large frames, which is a third of its time for that file. They are used again, so it pays once.
