@@ -218,7 +218,9 @@ impl WorkerNode {
                 .ok_or(WireError::Malformed)?;
             let (arrival, detector) = (self.feed.admit(), self.detector(view, rules)?);
             loads.push((last.shard, move || {
-                Slot::load(last, &parts.concat(), arrival, rules.number, detector, &view.map.shape)
+                let blob = parts.concat();
+                drop(parts);
+                Slot::load(last, &blob, arrival, rules.number, detector, &view.map.shape)
             }));
         }
         let workers = self.assignment.workers;
