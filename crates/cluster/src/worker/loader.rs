@@ -20,9 +20,6 @@ pub(super) struct Checkpoint {
 pub(super) struct Loader {
     arriving: BTreeMap<ShardId, Checkpoint>,
     whole: BTreeMap<ShardId, Checkpoint>,
-    /// Some shards have come and others will follow. A pull reads whole batches however few shards
-    /// it is for, so they wait to be replayed together.
-    pub is_gathering: bool,
 }
 
 impl Loader {

@@ -183,10 +183,7 @@ impl WorkerNode {
         self.slots.retain(|shard, slot| !goes(*shard, slot));
     }
 
-    fn take_pieces(
-        &mut self,
-        (Pieces(pieces), mut bulk): (Pieces, Bytes),
-    ) -> Result<(), Rejection> {
+    fn take_pieces(&mut self, (Pieces(pieces), mut bulk): (Pieces, Bytes)) -> Result<(), Rejection> {
         for piece in pieces {
             if !self.loader.join(piece, wire::take(&mut bulk, piece.len)?) {
                 self.meter.loading = Some(piece.shard);
@@ -205,8 +202,6 @@ impl WorkerNode {
         let is_missing = |shard: &ShardId| !self.has_loaded(*shard) && !whole.contains_key(shard);
         let missing = Vec::from_iter(given.iter().copied().filter(is_missing));
         self.loader.fetch(&missing, &view.map.shape, &mut self.calls);
-        self.loader.is_gathering |= !whole.is_empty();
-        self.loader.is_gathering &= !missing.is_empty();
         if whole.is_empty() {
             return Ok(());
         }
@@ -225,8 +220,7 @@ impl WorkerNode {
         }
         let workers = self.assignment.workers;
         let threads = self.executor.as_mut().filter(|_| executor::is_worth_loading(workers, bytes));
-        let slots =
-            executor::load_shards(threads, workers, loads, &self.meter).map_err(Rejection)?;
+        let slots = executor::load_shards(threads, workers, loads, &self.meter).map_err(Rejection)?;
         self.slots.extend(slots.map(|slot| (slot.id, slot)));
         Ok(())
     }
@@ -301,7 +295,7 @@ impl WorkerNode {
         let mut ran = false;
         // An acknowledgement may have come that makes room for a round.
         self.reports.send(&mut self.calls);
-        if let Some(from) = self.time().filter(|_| !self.loader.is_gathering) {
+        if let Some(from) = self.time() {
             self.feed.pull(
                 now.uptime,
                 &view,
