@@ -73,6 +73,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Sizing the pool, and moving its shards](following-the-traffic.md)
 - [Keeping a memory limit without evicting](memory-limits.md)
 - [Checkpoints that are even, and in layers](even-checkpoints.md)
+- [Loading checkpoints on all threads](loading-on-all-threads.md)
 
 ## Protocols and verdicts
 - [One registration for a protocol, and one declaration for an event](protocol-registry.md)

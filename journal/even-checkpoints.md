@@ -58,7 +58,7 @@ apart, but that gained nothing measurable.
 replay brings a busier pool near the limit of 15 s, and that was not tested.
 
 A frozen node is found out after 1.5 s. In a profile the survivor then took 2.5 s to load, on one thread and one answer after another, and 1.5 s to replay. Over a third of the
-time of that thread and of the keeper went to zeroing fresh pages. So loading binds, not the period: it should run on all threads, with the next answer on its way.
+time of that thread and of the keeper went to zeroing fresh pages. So loading binds, not the period: it [now runs on all threads](loading-on-all-threads.md), with the next answer on its way.
 
 ## Searches
 256 searches made new alerts up to 2 s late, because the alert log gave each a step before it took the next offer. A turn now serves the oldest reader, and then the

@@ -183,7 +183,10 @@ impl WorkerNode {
         self.slots.retain(|shard, slot| !goes(*shard, slot));
     }
 
-    fn take_pieces(&mut self, (Pieces(pieces), mut bulk): (Pieces, Bytes)) -> Result<(), Rejection> {
+    fn take_pieces(
+        &mut self,
+        (Pieces(pieces), mut bulk): (Pieces, Bytes),
+    ) -> Result<(), Rejection> {
         for piece in pieces {
             if !self.loader.join(piece, wire::take(&mut bulk, piece.len)?) {
                 self.meter.loading = Some(piece.shard);
@@ -220,7 +223,8 @@ impl WorkerNode {
         }
         let workers = self.assignment.workers;
         let threads = self.executor.as_mut().filter(|_| executor::is_worth_loading(workers, bytes));
-        let slots = executor::load_shards(threads, workers, loads, &self.meter).map_err(Rejection)?;
+        let slots =
+            executor::load_shards(threads, workers, loads, &self.meter).map_err(Rejection)?;
         self.slots.extend(slots.map(|slot| (slot.id, slot)));
         Ok(())
     }
