@@ -167,3 +167,14 @@ such a thread is the generator. Ingress used 21 cores, keepers 4 and workers 6, 
 | A keeper loses power; it returns. | | 3.6 s; 2.6 s |
 
 The strangers' `rotating_slow_scan` was the generator's fault: each /64 had targets of its own, and at this rate a /48 fills with 32 of them. A site's strangers now share 64 targets.
+
+## Nine minutes at the peak (e54bf78, less two small commits)
+The same 66 machines and 32 taps with `--shed`. It was meant to last 20 minutes, and was stopped after 9, since the load's source had become its limit.
+
+- **The opening** put alerts up to 7.7 s behind, and 10.1M frames were refused, where 985ac02 refused 179M. That and the events withheld around it cost 62 attacks.
+- **One reading thread was full for most of the run,** as before. Each makes its tap's 1.9M frames a second as well as encoding them, on machines whose speed varies twofold. Its source
+  held time back by up to 9 s, so the median delay of a half minute was 0.8 to 6 s. From 390 s on that brought more refusals: 24M of 33,300M in all, or 0.07%.
+- In all 11,429 attacks were named exactly, 193 were missed and 2 had another time. No decoy or unplanned subject was named, and nothing was doubled.
+- Flows levelled off at 101M after 300 s, with 12.6 GB on workers at the end. The store had 4.8 GB and had nearly stopped growing; 5a64161 had 11.1 GiB after 900 s. The journal took 7.5 bytes a packet.
+
+A run that can show the floor of 0.7 s needs the generator on threads of its own, or twice the taps.

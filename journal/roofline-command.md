@@ -27,3 +27,11 @@ ns a packet for capture, ingress, keepers and workers, at 1 Mpps on virtual mach
 | Carrier, 120 s | 534, 270, 543, 264 | 254, 244, 285, 266 |
 | Default, 120 s | 476, 205, 189, 96 | 193, 238, 136, 109 |
 | Real, 120 s | 326, 336, 212, 216 | 289, 306, 184, 220 |
+
+Files of 2.5 to 4M packets, written 4 KiB at a time, at full speed on one such machine. The three runs of each program took turns. Figures are ns a packet.
+
+| Mix | Cluster: 5a64161 | e54bf78 | `detect`: 5a64161 | e54bf78 | Suricata, six runs |
+|---|---|---|---|---|---|
+| Default | 687, 721, 545 | 844, 756, 704 | 420, 410, 390 | 554, 346, 447 | 930 to 1,256 |
+| Carrier | 1,420, 1,346, 1,359 | 1,582, 1,295, 940 | 716, 592, 691 | 729, 643, 493 | 1,823 to 2,903 |
+| Real | 921, 925, 941 | 1,011, 846, 882 | 457, 370, 378 | 543, 394, 413 | 1,440 to 1,853 |
