@@ -120,5 +120,6 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [A list of right answers that does not come from the detector](planted-attacks.md)
 - [Checking detection against a second reading](independent-detection-check.md)
 - [Reading the code against what it relies on](spec-review.md)
-- [The final check, from outside](final-check.md)
-- [What the checks of 0.3.0 still find](open-faults.md)
+- [The final check of 8c2d6f8](first-final-check.md), which the next replaces
+- [The final check of 0.4.0](final-check.md)
+- [What the checks of 0.4.0 still find](open-faults.md)

@@ -1,142 +1,78 @@
-# The final check, from outside
-
-**Commit 8c2d6f8, release build. Promises 1, 2, 3 and 5 held in all 38 runs on one machine. Promise 4, the delay, failed in 6
-of the 13 runs with 2M flows at 70% of the top rate on two cores. No simulator seed failed, of 80,000 fresh ones.**
-
-Real machines ran on 3366b81, not on this commit, and kept all five promises. The encoder and the wait for a lost keeper have
-changed since.
+# The final check of 0.4.0
+@SUMMARY@
 
 ## How
-A Python harness, written apart from the product and not kept here, used only the commands, `nodes.json` and signals, and
-neither `seine drill` nor `seine check`. It recorded receipts, exit codes, a forwarder's file, and two `alerts --follow`
-readers with its own clock. Every 0.7 s it took a status and started a fresh reader. The judge caught all 20 faults planted
-in a good record, among them a lost, doubled, early, late and rewritten alert, a packet applied twice and a silent drop.
+Somebody who wrote none of the fast paths ran every check on virtual machines of 8 cores, whose speeds differ by up to a factor of two. Each
+run had fresh seeds and a release build. No failed run was repeated on the same commit.
 
-Traffic came from `seine gen`, and from a separate pcap generator that works out its own scan alerts to the microsecond.
-Its file has payloads that imitate records, stamps that tie or go back, and a torn end. Some runs added a rule that counts
-every packet and byte of each flow.
-
-The limit on delay is 14 s from a fault's start until 14 s after its end, outages included, and otherwise 1 s. A rescale counts
-as a fault, and a rule change does not. Runs at full speed, and two with stalls of 27 to 28 s, were not timed.
-
-## Promises, on 8c2d6f8
-| Promise | How it was checked | Result |
+| Check | Faults | Traffic |
 |---|---|---|
-| 1. No alert is missing | The log against `detect`, field for field, and against the separate generator's list | held |
-| 2. Saved by a majority, and once | Keys, offsets, and every reader equal to the final log; no new alert in an outage | held |
-| 3. Each packet counts once | No extra or different alert; applied count and checksum equal the receipts' | held |
-| 4. 1 s healthy, 14 s in recovery | Each sighting against the replay's schedule | **1 s failed**; 14 s held |
-| 5. Refusals are explicit and counted | Twice the top rate, no quorum, no workers, full memory: ranges, status, true lengths, exit 3 | held |
-| Kills, pauses, cuts and restarts cost no answer | All runs | held |
-| An old or empty disk catches up first | Wipes and roll-backs, also with the only up-to-date peer paused; no read was stale | held |
-| What was confirmed is never lost | Everything killed; power loss of all keepers on real machines, on 3366b81 | held |
-| Ingest resumes a file | A lone pcap at full speed on 14 cores, and four paced ones; up to 14 kills a run | held |
-| An older version's data comes back | Made by e7c5cf0, then a crash, `down` or `restart` in mid-file | held |
-| `--follow` and `forward` have no gap or repeat | Both killed, and the file rotated | held |
-| Damaged files are repaired | A keeper's logs and snapshots overwritten in part, cut or deleted | held |
-| Five replicas survive two faults; keepers can be replaced | Two killed, paused or wiped; `keepers add` and `remove` | held |
-| A standby takes over, and the old writer is fenced | The writer paused and woken, or killed | held |
-| `restart`, SIGTERM and `scale` refuse nothing | 10 to 200 workers, with faults in mid-move and under a backlog | held |
-| Rules change at one time; bad ones are refused | `rules apply` under load and between kills, then `detect --receipt` | held |
-| `presume-lost` ends the wait for a lost keeper | One run on real processes, and the simulator | held |
+| [The simulator](../testing/sim/README.md) | All kinds, with built-in and random rules | Files and live taps, with overloads in one seed of 100 |
+| [The tap drill](../testing/drill/README.md), full form | Outages, takeovers, upgrades, wrong clocks, full disks | 1 pps to 2 Mpps, against tcpdump |
+| [The outside check](../testing/outside/README.md) | The same, and upgrades from all three releases, killed and with a spool | Up to 25 kpps and real clients, against tcpdump |
+| Its case `aged`, twice | Random faults on five keepers, for 21 minutes | The same |
+| `seine drill` | Each fault once, then 25 at random with five replicas, then four at 70% of the top rate of three cores | Paced files |
+| Seven machines | See below | Live taps at 4 kpps and 1.5 kpps, and paced files at 2 Mpps with 1M flows |
 
-Not checked from outside: live capture, `--more`, pcapng and compressed files, full or slow disks, lossy links, clock jumps,
-roles, credential renewal, retention, the console, packages, and the published speeds. Paced files of full-sized packets ran
-at only 0.2 Mpps, for lack of disk. Files of small whole packets ran at 70% of their top rate.
+The seven machines were three keepers, two worker nodes and two feeders. They ran three clusters for 7 minutes: one with live taps, one with files, and one
+with live taps that began as 0.3.0 and was upgraded. A keeper, a worker node and then all keepers lost power, with their unsynced writes. A keeper and a worker
+node were paused and cut off, and a keeper was cut off one way. One disk was wiped and another rolled back. The pool was halved and doubled,
+the feeders were cut off, and the files' writer was killed beside its standby.
 
-## One machine, on 8c2d6f8
-The 38 runs, with seed 71, had 10.5 billion frames and 55,969 alerts. None was repeated. They ran six at a time, but for those of a
-lone file. A cluster had two cores, ingress and its generator included, and its data in memory files, unless the table says
-otherwise. Each set-up's top rate was measured first, on 55 s of trace: 7.3 to 8.5 Mpps on two cores. Most runs had `flows=2M`
-and lasted 100 s.
+These machines take 13 µs for the first touch of a page. An ingress that allocates its ring stalls its neighbours for seconds, which made 10 of 47 drill cases
+late at their start. So each case of the full drill had a machine to itself.
 
-| Run | Mpps | Healthy | In recovery |
-|---|---|---|---|
-| no fault; rule changes | 5.6 | 0.96 s | |
-| single faults, 3 s apart | 5.6 | 0.67 s | 3.6 s |
-| wiped, old and damaged disks | 5.6 | 0.99 s | 1.7 s |
-| random faults, 1 to 2 s apart | 5.6 | 0.95 s | 3.5 s |
-| five outages | 5.9 | **1.09 s** | 6.6 s |
-| ingress restarted, and a standby | 5.9 | **1.23 s** | 2.9 s |
-| everything killed, twice | 5.9 | **3.29 s** | 12.4 s |
-| rescales under a backlog | 5.9 | 0.98 s | 6.8 s |
-| five replicas: two faults at once; random faults | 5.1 | **1.03 s; 1.43 s** | 2.5 s; 3.2 s |
-| 200 workers, faults and rescales | 5.5 | **1.01 s** | 3.5 s |
-| partitions between network namespaces; one link cut for 18 s | 6.0 | 0.71 s; 0.79 s | 5.3 s; 1.9 s |
-| a pool of `4..32` through a doubling | 2.7 to 5.4 | 0.50 s | |
-| four cores and a disk: keepers replaced; single faults | 12.7 | 0.997 s; 0.69 s | 3.6 s; 4.0 s |
-| pcap files of small packets | 12.9 | 0.57 s | 1.8 s |
-| other paced pcap files, upgrades included | 0.2 | 0.24 s | 6.0 s |
-| twice the top rate, with `--shed` and the cluster on one core | 3.4 | | 10.7 s |
+## The promises
+@PROMISES@
 
-- **All six runs had late alerts in the first 0.83 s**, while 2M flows open: 2 to 33 alerts a run, at 1.01 to 1.43 s. Five more runs
-  passed by about 0.05 s or less. On e736aae, that second of trace ran at only 4.5 to 5.0 Mpps at full speed. So the opening is
-  offered over its own top rate.
-- **One of the six also had a backlog.** All nodes were killed 55 s in, and `up` returned at 64 s. 118 alerts due 14 to 20 s after
-  that were late, by up to 3.29 s. The cores had no idle time until 85 s.
-- **Overload was slower than before**, though within its limit. The three earlier passes had 1.7 to 2.8 s. The cause was not found.
+Not checked: Suricata's rules, real network cards, packages, renewal of credentials, and the published speeds. Reshaping does not exist.
 
-The top rate of the same two cores moved between 6.7 and 9.0 Mpps in one morning, so "70%" is rough. Other work shared the machine
-for the first three minutes of the pass.
+## What the earlier passes found
+| Commit | Failure | Change |
+|---|---|---|
+| bb724f5 | A handover on one interface accepted a frame twice. | Each frame of the mark's tail is sought. |
+| bb724f5 | At 2 Mpps, frames in flight were counted as drops, and the blind spots hid 25 scanners. | ae8360e |
+| bb724f5 | The sweep drew no overload, so a shedder that never fires passed 2,000 seeds. With overloads, 11 of 32 failed. | [The law](shedding-law.md) and the worker's stride |
+| bb724f5 | A worker whose every round takes seconds fell 46 s behind. | f77e29d |
+| 47820e1 | When the hook's ring overflowed, a lane with room went on, and honest hosts were named. | 6464a46 |
+| 3d0502f | One login was lost when the rules dropped a protocol and took it up again. | be2e833 |
+| 6f7edd7 | `seine up` chose a port that an outgoing connection had, where `ip_local_port_range` starts at 16384. | 7731c4d |
 
-## The simulator
-| Commit | Fresh seeds | Failed | Slowest alert: calm, one fault |
-|---|---|---|---|
-| 8c2d6f8 | 80,000 from 664000000 | none | 0.81 s, 9.1 s |
-| e736aae | 80,000 from 773000000 | **773002071** | 0.88 s, 8.9 s |
-| 3366b81 | 100,000 from 992000000 | **992002757, 992003716** | 0.89 s, 8.9 s |
-| c8304aa | 60,000 from 881000000 | none | 0.78 s, 9.1 s |
+| Commit | Fresh seeds | Failed |
+|---|---|---|
+| bb724f5 | 25,000 | 15, all through faults of the checkers |
+| 47820e1 | 25,000 | 7 |
+| 3d0502f | 25,000 | 6 |
+| 681fc73, the first with overloads | 17,500 | 7 |
+@SWEEPS@
 
-All three failed seeds pass on 8c2d6f8. They had broken `Converges` after a keeper was destroyed and presumed lost. In the two that
-were examined, both followers of control restarted. They took their floor from a leader whose last entries were on no other disk.
-That leader was then destroyed, so neither could be elected. It had answered, so nobody waited for it, and `presume-lost` was ignored.
-
-## Review of the last two changes
-- **The [fix for `presume-lost`](without-a-quorum.md) adds no way to lose committed data while the remaining disks are intact.** It only
-  widens whom a replica reports as awaited. The rules for floors and votes are the same, and an operator must still give the command.
-  Its new test fails without it.
-- **The encoder's round-trip test is as strict as at fce4041.** On e736aae it was weaker: it passed with the flush removed from
-  `finish`, which loses packets. It now catches that and four other planted bugs. The size is checked exactly after a flush. Before
-  one it is a guess, and is checked to within 992 bytes.
-
-## 23 machines, on 3366b81
-These runs were not repeated on 8c2d6f8.
-
-4 keepers, 4 ingresses and a client of 2 cores, and 14 worker nodes of 1 core; 13 in the last run. The top rate was 19.2 Mpps
-over 93 s. Three runs of `rate=13440k,taps=8,flows=5M` lasted 150, 170 and 90 s, with seeds 5702 to 5704. They had 5.5 billion
-frames, none refused, and 8,693 alerts. Such machines differ in speed by up to 2x.
-
-| Fault | Slowest alert, with any outage included |
+## Whether the checks can fail
+| Planted fault | Caught by |
 |---|---|
-| none | 0.88 s |
-| power loss of an ingress; a keeper; a worker node; all keepers | 2.6 s; 1.4 s; 2.9 s; 6.1 s |
-| a keeper and two worker nodes cut off for 6 s; a keeper cut off one way, and the other | 3.6 s; 1.7 s, 2.0 s |
-| a keeper paused for 6 s; a worker node for 5 s | 6.3 s; 3.9 s |
-| a keeper wiped; rolled back; destroyed and replaced; destroyed and removed | 1.4 s; 1.4 s; 2.3 s; 2.0 s |
-| 28 to 10 workers and back; a worker node destroyed in a rescale | 0.7 s; 4.6 s |
+| The shedder never fires. | Six tests of the law, the test of 500 seeds, and 21 of 2,000 seeds (6f7edd7) |
+| `is_complete` is always true. | `frames_that_were_thinned_for_older_rules_never_give_a_wrong_answer` (bb724f5) |
+| `begin_at`, which replaced `forget_losses_before`, forgets nothing. | Two tests of drops at a takeover (bb724f5) |
 
-The paused keeper cost about as long as its pause. The cause was not examined.
+## Checks that changed since 0.3.0
+These are looser than they were. Each was reviewed by somebody other than its author.
 
-## The same check on earlier commits
-No pass had a wrong, missing or repeated alert.
-
-| Commit | Failure | Change | On 8c2d6f8 |
-|---|---|---|---|
-| c8304aa | 1.10 s when healthy, at 15 Mpps with 613 MB in the store | A store's leader hands over before a large snapshot | Not seen, but at 12.7 Mpps |
-| c8304aa | 6.9 s with 200 workers, and 2.3 s after random faults, at 6.3 Mpps: backlogs with no idle time | None for this | Not seen, but at 5.5 to 5.6 Mpps |
-| c8304aa, 3366b81, e736aae | While flows opened: up to 1.38 s in one run, 1.59 s in eight, and 1.19 s in five | Before e736aae, ingress became 18% cheaper for sources read in order | **Up to 1.43 s in six** |
-| e736aae | 3.06 s, 14 to 17 s after everything was killed and started | None | **3.29 s** |
-| all three | `presume-lost` was ignored in a rare stall | A keeper that answers with a longer log and then goes quiet is awaited | Fixed |
-
-## The check before, on 022f41d
-Another harness found promises 1, 2, 3 and 5 kept, and no failure in 20,000 seeds. Promise 4 failed in 7 of 20 runs. On two cores
-at 5.6 Mpps, alerts took up to 17 s in recovery and 8 s between faults. On 21 machines at 3.1 Mpps they took 1.11 s while flows
-opened. [Why alerts were late](late-alerts.md) has the causes and the changes. On the way to that commit it found these:
-
-| Failure | Cause | Change |
+| Check | Now allows | Why |
 |---|---|---|
-| Alerts 22 s late in a run of keeper faults | Each new leader of control began the wait for checkpoints afresh | It goes by their age |
-| 29 s late at a higher rate | The same for the count of bytes. Blaming the disk was a wrong guess. | It counts what the journals hold |
-| 15.6 s late after five outages | A paced file stopped reading in an outage, and then competed with the recovery | It reads on |
-| `restart` left a keeper down | The port was still in use | The port is waited for |
-| The status showed 0 alerts, or `accepted` stepped back | A new leader answered before the store or the journals had reported | It waits for them |
+| `Innocent` | A false miss on a mirror that is over 0.1 s late, if another tap lost frames at the try's true time | Nobody knows a first writer's delay. The manual states it. |
+| `Vigilant` | Withheld events beside a leap in time, in storms and where clocks were set | A leap is now a blind spot. |
+| `Whole` | Refusals for 5 s after an overload, not 1 s | The law keeps a longer queue. |
+| The model of shedding | Delays of 9 to 10 s in overload, not 1 s. A surge of 8 s is absorbed, not 10 s, and a source of 20 pps loses nothing, not one of 150. | Late is better than missing. |
+| `elsewhere.py` | Equal subjects instead of equal fields, if ingress corrected its machine's clock | tcpdump's stamps are not corrected. |
+| The price of a first login | Four updates, not three | A break-in is judged by account. |
+
+These were wrong or outdated, and are as strict as before:
+- `Vigilant` knows that a seal ends a tap, and dates a takeover from the last batch.
+- `Innocent` spares a try that ingress moves past an answer of the same nanosecond. Beside a file from the future it spares only that file's tries, which is stricter.
+- `Whole` lets a refused twin stand for a frame that was stamped out of order.
+- The spool of 0.3.0 gives exactly 65 more alerts, for logins of which its tap carried only the replies.
+- `spool_and_standby` times an alert from when the late mirror brings its packet.
+- The cases of overflow send longer frames or have a smaller ring, since the ring holds more. `scan_beside_drops` now drops about 1,600 frames a burst, not 2,000.
+- The drill tells its monitors from generated scanners by their targets, and `wrong_clock.c` changes the eBPF program instead of copying its ring.
+- The store's tests of standbys and of handing over for a snapshot went with those mechanisms. `bench live` judges by the order in which frames really left.
+
+Four excuses are gone, absences are judged by the run's own record, the tests of a corrupt reply are back, and lossy links now change sealed bytes.

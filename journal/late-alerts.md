@@ -1,7 +1,7 @@
 # Why alerts were late
 
 ## The problem
-The [final check](final-check.md) and the [runs on real machines](real-machines.md) broke promise 4 in four ways: in rounds
+The [final check](first-final-check.md) and the [runs on real machines](real-machines.md) broke promise 4 in four ways: in rounds
 of checkpoints on 1,000 machines, in recoveries on two cores, about 62 s into a trace, and while flows opened. We had a
 guess for each and evidence for none. So we built a binary that logged every actor's turn over 60 ms with its processor
 time, every call over 130 ms, and every snapshot, and laid those beside each second's slowest alert. It is not kept.
