@@ -1,26 +1,33 @@
-# What the checks of 0.3.0 still find
-No run lost or doubled a saved alert, or applied a packet twice. These faults are open.
+# What the checks of 0.4.0 still find
+No run of [the final check](final-check.md) lost or doubled a saved alert, or applied a packet twice. These faults are open. A seed replays only on its own commit.
 
-## Simulator
-Six of 25,000 seeds from 7000000 failed on 600a80e, and three more are known from other sweeps. None has been traced. The checkers have since
-been tightened (b610e2c), so a new sweep may find more.
+## Wrong answers and counts
+| Fault | Evidence |
+|---|---|
+| A one-way tap that is silent for 0.5 s withholds the other taps' followed-up misses, even when all taps pause together. A scanner that forges its ACKs can go unnamed with no frame lost. | The drill's `bursts` failed on four earlier commits, and passed on 19105d8 with nothing mended. |
+| A tap that is sealed twice beside a standby counts about 200 frames twice, as late. | Seed 2628143215182 on 19105d8 |
+| Frames go uncounted when a spool loses its key before the first session. | Seed 10918206706838 on 681fc73: two frames |
+| An event is withheld far from any loss. | Seed 2628143202288 on 19105d8, and about one in 25,000 before. None was traced. |
+| A SYN that is stamped over 1 s early is dated apart from its follow-up, and counts as a miss. | Seeds 24043506414661, 24043506417225 and 24043506423225 on e54bf78 |
+| A false miss beside a loss or a seal | Seed 7498160115301 on 47820e1, and 6398366324682 on 3d0502f. Neither was traced. |
+| A processor's stall across a takeover's mark, and a boot whose clock was wrong throughout an outage | [Takeovers](takeover.md) |
+| A worker differs from the reference in 5 of 60,000 hostile streams. | [Thinning](thinning-at-speed.md) |
 
-| Seed | Check | What happens |
-|---|---|---|
-| 7020994 | `RefusalsCounted` | Six frames go uncounted after a seal and a restart on a repeating wire. |
-| 7017508 | `RefusalsCounted` | About 570 frames count as both dropped and late, behind a mirror that is 2 s late. |
-| 7009013, 5349 | `Innocent` | One false `unconfirmed` alert |
-| 7004780, 7009243 | `Vigilant` | A blind spot reaches past its loss. |
-| 7006015 | `Whole` | Fifteen frames are shed with one starved worker. |
-| 6018595 | `OnTime` | Alerts are 16 s late with a starved worker. |
-| 6004904 | `Converges` | It takes over 40 s after two of three keepers' clocks go back by 35 minutes. |
+## Late alerts, and needless refusals
+| Fault | Evidence |
+|---|---|
+| In a sudden overload, refusals begin too late. | `crowd_overload` took 15.6 to 31.5 s on the last three commits, and `starved_worker` 10.0 to 22.6 s. On 19105d8, 3 of 250 overload seeds fail: 2628143204125 (14.0 s), 2628143223625 (17.2 s) and 2628143208225 (35.7 s). Seed 8830325 had 14.3 s before. |
+| A starved keeper goes on leading. Alerts take up to 18 s, or a tap sheds. | Seed 2628143218437 on 19105d8, and 9500056 and 24043506422835 on e54bf78 |
+| A successor that starts just before a stopped writer ends waits for nothing. | 1.7 s: seed 10918206715405 on 681fc73 |
+| At 2 Mpps on seven machines, one keeper's power loss held alerts for 12 s, and later backlogs outlasted the time for recovery. | One run on 19105d8. The same fault cost 0.5 s on two earlier commits. It was not traced. |
 
-## From outside
-- `crowd_overload` and `starved_worker`: with the only worker running 2 ms in 300 on one core, alerts come 20 to 29 s late, often with nothing
-  refused. The status says `alerts_late`. The likely cause is that its saves are so rare that the backlog takes each wait for an outage.
-- `standby_drops` fails its own precondition. Drops across a seam are now listed with no count, so the case needs another proof that the ring overflowed.
-- Since streams are read once (1f22538), a corrupt copy of a server's reply hides that login. The test of this was removed with that change.
+## Hostile traffic, and the checks themselves
+- With wrong checksums, HTTP uploads take five times the workers' memory. The journal no longer grows.
+- `seine detect` peaks at 22 MiB on 20,000 forged segments, where 0.3.0 took 20. It takes the same on 2 million.
+- The search for cost does not repeat exactly. One run on 19105d8 found 117 branches a byte of rework on port 443, where the limit is 80, so CI can fail by chance.
+  A search of twice the length on bb724f5 passed the limits on rework and memory by up to a third.
+- Live ingress was meant to shrink. It has 3,830 lines in `cluster` and 3,159 in `capture`, against 3,656 and 2,636 in 0.3.0.
 
 ## A benchmark that measured its own damage
-`seine bench live` moved addresses without adjusting TCP checksums, so every segment of real flows was in doubt. The cluster then took 2,080 ns
-a frame instead of 1,150, and 0.56x of Suricata's rate. A mirror with broken checksums would cost the same.
+`seine bench live` of 0.3.0 moved addresses without adjusting TCP checksums, so every segment of real flows was in doubt. The cluster then took 2,080 ns
+a frame instead of 1,150, and 0.56x of Suricata's rate.
