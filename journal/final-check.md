@@ -50,9 +50,9 @@ All rows are of 19105d8 unless they name another commit.
 | The workspace's tests, with those that need root | 1,047 of 1,047 |
 | The console's tests in a browser | 18 of 18 |
 | The tap drill | 48 of 48, without the three outages of 10 minutes |
-| The short tap drill on two cores | 40 of 43 on one virtual machine, as on e54bf78: three cases were 1.1 to 1.3 s late at one moment. @SHORT@ |
+| The short tap drill on two cores | 40 of 43 on one virtual machine, as on e54bf78: three cases were 1.1 to 1.3 s late at one moment. 43 of 43 on a larger machine. |
 | The outside check | 71 of 72 |
-| `aged` | @AGED@ On e54bf78, 5,068 and 5,053 alerts were equal, within 1.4 s and 7.0 s. |
+| `aged` | 2,937 and 2,936 alerts were equal, within 1.3 s and 8.7 s. On e54bf78, 5,068 and 5,053 alerts were equal, within 1.4 s and 7.0 s. |
 | `seine drill` | All three runs held. At 3.9 Mpps the slowest alert took 2.6 s. |
 | Reproducers of earlier faults | 44 of 44 runs, and 139 of 139 labelled verdicts |
 | Hostile traffic | 22 of 27 runs |
