@@ -29,7 +29,9 @@ TLS 1.3, against their own clients, hydra, svwar and Python's imaplib. Sixteen o
 
 ## What it costs
 The `stages` example ran ingress and the shards over 1.5 million packets, with the earlier rules and with these, under callgrind. The carrier
-mix took 20 more instructions a packet, and the default mix 4. That should be about 1% of a cluster's CPU, but it was not measured on an aged one.
+mix took 20 more instructions a packet, and the default mix 4. That should be about 1% of a cluster's CPU, and a cluster bore that out. On 300 s of the carrier's mix
+at 0.3 Mpps, run at full speed with the four new rules on and off side by side, keepers and workers together took 641, 631 and 620 ns against 615, 645 and 620. The whole took 1,345, 1,336 and 1,368
+against 1,308, 1,385 and 1,354, which is equal on average. Updates were the same, and the journal differed by under 1%.
 Real flows took the same journal bytes and updates, and their times differed by less than the machine's noise.
 
 In the search for cost, the dearest of the new readers is LDAP, at 164 branches a byte against a limit of 400.
