@@ -17,6 +17,7 @@ No run of [the final check](final-check.md) lost or doubled a saved alert, or ap
 | Fault | Evidence |
 |---|---|
 | In a sudden overload, refusals begin too late. | `crowd_overload` took 15.6 to 31.5 s on the last three commits, and `starved_worker` 10.0 to 22.6 s. On 19105d8, 3 of 250 overload seeds fail: 2628143204125 (14.0 s), 2628143223625 (17.2 s) and 2628143208225 (35.7 s). Seed 8830325 had 14.3 s before. |
+| With everything killed after 257 s of a generated source, alerts took 21 s, and 58 alerts that the drill counts as healthy took over 1 s. | One full `seine drill` at 1 Mpps on 0a0eb72. Ingress reads its input again from the start; the healthy ones were not traced. |
 | A starved keeper goes on leading. Alerts take up to 18 s, or a tap sheds. | Seed 2628143218437 on 19105d8, and 9500056 and 24043506422835 on e54bf78 |
 | A successor that starts just before a stopped writer ends waits for nothing. | 1.7 s: seed 10918206715405 on 681fc73 |
 | At 2 Mpps on seven machines, one keeper's power loss held alerts for 12 s, and later backlogs outlasted the time for recovery. | One run on 19105d8. The same fault cost 0.5 s on two earlier commits. It was not traced. |
@@ -24,7 +25,8 @@ No run of [the final check](final-check.md) lost or doubled a saved alert, or ap
 ## Hostile traffic, and the checks themselves
 - With wrong checksums, HTTP uploads take five times the workers' memory. The journal no longer grows.
 - `seine detect` peaks at 22 MiB on 20,000 forged segments, where 0.3.0 took 20. It takes the same on 2 million.
-- The search for cost does not repeat exactly. One run on 19105d8 found 117 branches a byte of rework on port 443, where the limit is 80, so CI can fail by chance.
+- The search for cost repeats exactly only on as many cores, since each process searches several protocols in turn and their counts depend on what it ran before. On 19105d8 it passes
+  with 32 cores. With 8 it finds 117 branches a byte of rework on port 443, where the limit is 80: 16 fragmented records from the server, and then a long false hello. That is not mended.
   A search of twice the length on bb724f5 passed the limits on rework and memory by up to a third.
 - Live ingress was meant to shrink. It has 3,830 lines in `cluster` and 3,159 in `capture`, against 3,656 and 2,636 in 0.3.0.
 
