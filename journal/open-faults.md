@@ -11,6 +11,7 @@ No run of [the final check](final-check.md) lost or doubled a saved alert, or ap
 | A SYN that is stamped over 1 s early is dated apart from its follow-up, and counts as a miss. | Seeds 24043506414661, 24043506417225 and 24043506423225 on e54bf78 |
 | A false miss beside a loss or a seal | Seed 7498160115301 on 47820e1, and 6398366324682 on 3d0502f. Neither was traced. |
 | A processor's stall across a takeover's mark, and a boot whose clock was wrong throughout an outage | [Takeovers](takeover.md) |
+| Guessing over SMTPS goes unnamed where the sessions pass for long ones. | 60 refused `AUTH LOGIN` sessions of Python's smtplib at aiosmtpd, which writes each line of a reply as its own record, gave `long_session` and no alert. Not traced. |
 | A worker differs from the reference in 5 of 60,000 hostile streams. | [Thinning](thinning-at-speed.md) |
 
 ## Late alerts, and needless refusals

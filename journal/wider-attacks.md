@@ -53,3 +53,7 @@ Real flows had 11,092 whole handshakes and 7 halved ones. With one frame in 2, 1
 At one in 1,000, the 1,200 frames that were left showed none. Four taps with every flow split over two had no halved one.
 
 A sampled mirror is only named. Its alerts are not withheld, since anybody can forge half a handshake.
+
+## Two later trials
+55 refused logins of `xfreerdp` at FreeRDP's shadow server, on a live tap, raised `encrypted_guessing`. They took under a minute, so they do not try the slow rule.
+60 refused SMTPS sessions at aiosmtpd raised nothing, which is [an open fault](open-faults.md).
