@@ -43,6 +43,12 @@ const V3: Release = Release {
            -r south=captures/south-2.pcap",
     frames: (37_323, 1),
 };
+const V4: Release = Release {
+    format: 4,
+    rest: "-r east=captures/east-3.pcap -r west=captures/west-2.pcap -r north=captures/north-2.pcap \
+           -r centre=captures/centre-2.pcap",
+    frames: (29_938, 1),
+};
 
 struct Sample {
     release: &'static Release,
@@ -122,7 +128,7 @@ impl Sample {
         };
         assert_eq!((total("accepted"), total("refused")), frames);
         let is_outdated = status["named_problems"].to_string().contains("rules_outdated");
-        assert!(is_outdated || self.release.format == 3, "{status}");
+        assert!(is_outdated || self.release.format >= 3, "{status}");
     }
 
     fn assert_no_node_logged_an_error(&self) {
@@ -225,6 +231,11 @@ fn a_killed_cluster_of_0_3_0_finishes_the_attack() {
 }
 
 #[test]
+fn a_killed_cluster_of_0_4_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V4, "--set guess_succeeded.threshold=2", 1);
+}
+
+#[test]
 fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V1);
 }
@@ -232,6 +243,11 @@ fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
 #[test]
 fn a_stopped_cluster_of_0_2_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V2);
+}
+
+#[test]
+fn a_grown_cluster_of_0_4_0_finishes_the_attack_and_keeps_its_rules() {
+    finish_the_attack_after_a_stop_and_keep_the_rules(&V4);
 }
 
 fn send_the_spool(release: &'static Release, frames: u64, from_replies: usize) {
@@ -255,4 +271,10 @@ fn the_spool_of_0_2_0_is_sent_whole() {
 #[ignore = "needs root"]
 fn the_spool_of_0_3_0_is_sent_whole() {
     in_own_network(|| send_the_spool(&V3, 6_739, 65));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_spool_of_0_4_0_is_sent_whole() {
+    in_own_network(|| send_the_spool(&V4, 22_133, 0));
 }
