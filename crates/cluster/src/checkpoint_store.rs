@@ -12,7 +12,8 @@ use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMac
 use crate::message::checkpoint::{Deposit, Piece, Pieces, Refused, Wanted};
 use crate::message::control::Note;
 use crate::message::map::{Shape, ShardId};
-use crate::message::wire::{FORMAT, WireError, pack, unpack};
+use crate::message::stored::{self, v4};
+use crate::message::wire::{FORMAT, WireError, pack};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct StoredPiece {
@@ -160,7 +161,7 @@ impl StateMachine for CheckpointStore {
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         self.note = None;
-        (self.stored, self.arriving) = match unpack(&snapshot) {
+        (self.stored, self.arriving) = match stored::load_since_v4::<v4::Vault, _>(&snapshot) {
             // In formats 1 to 3 no checkpoint built on another.
             Err(WireError::Format(..FORMAT)) => Default::default(),
             present => present?.0,
@@ -177,8 +178,16 @@ impl StateMachine for CheckpointStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::wire::unpack;
 
     type Log = Vec<(Piece, Bytes)>;
+
+    #[test]
+    fn every_snapshot_of_format_4_converts() {
+        type Held<Key> = BTreeMap<Key, Vec<StoredPiece>>;
+        stored::assert_converts_since_v4::<v4::Vault, (Held<ShardId>, Held<(ShardId, Time, u32)>)>(
+        );
+    }
 
     /// The stored checkpoint and the oldest needed entry, after the log from this index on.
     fn replay(log: &Log, from: usize) -> (Vec<u8>, Option<u64>) {

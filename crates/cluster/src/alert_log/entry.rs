@@ -7,7 +7,7 @@ use seine_model::Time;
 
 use super::index::Slot;
 use crate::message::alert_log::{Append, SavedAlert};
-use crate::message::stored;
+use crate::message::stored::{self, Stored};
 use crate::message::wire::{self, WireError, pack};
 
 pub(super) struct Entry {
@@ -20,9 +20,12 @@ pub(super) struct Entry {
 impl Entry {
     pub fn open(bytes: &Bytes) -> Result<Self, WireError> {
         // The index counts bytes in the present format.
-        let converted = |_| wire::unpack(&pack(&stored::load::<Append>(bytes)?.0));
-        let ((first, saved_at, _count), alerts): ((_, _, usize), _) =
-            wire::unpack(bytes).or_else(converted)?;
+        let ((first, saved_at, _count), alerts): ((_, _, usize), _) = match bytes.first() {
+            Some(&format @ Append::UNCHANGED_SINCE..=wire::FORMAT) => {
+                wire::unpack_format(format, bytes)
+            }
+            _ => wire::unpack(&pack(&stored::load::<Append>(bytes)?.0)),
+        }?;
         Ok(Self { first, saved_at, alerts })
     }
 

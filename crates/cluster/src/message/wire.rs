@@ -10,7 +10,7 @@ use crate::message::map::{Address, GroupId, KeeperId};
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
-pub(crate) const FORMAT: u8 = 4;
+pub(crate) const FORMAT: u8 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WireError {
@@ -35,7 +35,7 @@ pub(crate) fn unpack<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, Bytes), W
     unpack_format(FORMAT, bytes)
 }
 
-pub(super) fn unpack_format<T: DeserializeOwned>(
+pub(crate) fn unpack_format<T: DeserializeOwned>(
     expected: u8,
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {

@@ -12,11 +12,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
-use crate::message::stored::{self, v2, v3};
+use crate::message::stored::{self, v2, v3, v4};
 use crate::message::tap::CaptureId;
 
 /// The first byte of each record.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 
@@ -40,20 +40,23 @@ pub trait SpoolDisk: Send {
     fn try_lock(&mut self, name: &str) -> io::Result<bool>;
 }
 
-/// A record, with its shapes in formats 1 and 2. It is converted as [`stored`] says.
+/// A record, with its shapes in formats 1 to 3. It is converted as [`stored`] says.
 pub(super) trait Spooled: DeserializeOwned {
     type V1: Serialize + DeserializeOwned;
     type V2: Serialize + DeserializeOwned;
+    type V3: Serialize + DeserializeOwned;
 }
 
 impl Spooled for Outline {
     type V1 = v2::Outline;
     type V2 = v3::Outline;
+    type V3 = v3::Outline;
 }
 
 impl Spooled for Chunk {
     type V1 = v2::Chunk;
     type V2 = v3::Chunk;
+    type V3 = v4::Chunk;
 }
 
 pub(super) struct Segment {
@@ -157,6 +160,7 @@ impl Segment {
             [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
             [1, packed @ ..] => convert::<T::V1, T>(packed),
             [2, packed @ ..] => convert::<T::V2, T>(packed),
+            [3, packed @ ..] => convert::<T::V3, T>(packed),
             _ => {
                 Err(io::Error::other("it is in a format that this version of Seine does not read"))
             }

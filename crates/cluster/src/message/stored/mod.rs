@@ -25,6 +25,7 @@ macro_rules! shapes {
 pub(crate) mod v1;
 pub(crate) mod v2;
 pub(crate) mod v3;
+pub(crate) mod v4;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -35,18 +36,34 @@ use crate::message::{alert_log, checkpoint, control, journal, ledger, map, store
 
 /// A value that outlives the build that wrote it.
 pub(crate) trait Stored: DeserializeOwned {
-    /// Its shapes in formats 1 to 3.
+    /// Its shapes in formats 1 to 4.
     type V1: Serialize + DeserializeOwned;
     type V2: Serialize + DeserializeOwned;
     type V3: Serialize + DeserializeOwned;
+    type V4: Serialize + DeserializeOwned;
+    /// From this format on, its bytes are those of the present one, and need no conversion.
+    const UNCHANGED_SINCE: u8 = wire::FORMAT;
 }
 
 /// Returns the value and the bytes that follow it.
 pub(crate) fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
+        Some(&format) if (T::UNCHANGED_SINCE..wire::FORMAT).contains(&format) => {
+            wire::unpack_format(format, bytes)
+        }
         Some(&v1::FORMAT) => convert::<T::V1, T>(v1::FORMAT, bytes),
         Some(&v2::FORMAT) => convert::<T::V2, T>(v2::FORMAT, bytes),
         Some(&v3::FORMAT) => convert::<T::V3, T>(v3::FORMAT, bytes),
+        _ => load_since_v4::<T::V4, T>(bytes),
+    }
+}
+
+/// For a value that no format before 4 has. Those give [`WireError::Format`].
+pub(crate) fn load_since_v4<V4: Serialize + DeserializeOwned, T: DeserializeOwned>(
+    bytes: &Bytes,
+) -> Result<(T, Bytes), WireError> {
+    match bytes.first() {
+        Some(&v4::FORMAT) => convert::<V4, T>(v4::FORMAT, bytes),
         _ => wire::unpack(bytes),
     }
 }
@@ -80,6 +97,7 @@ macro_rules! stored {
             type V1 = $crate::message::stored::v1::$shape;
             type V2 = $crate::message::stored::v2::$shape;
             type V3 = $crate::message::stored::v3::$shape;
+            type V4 = $crate::message::stored::v4::$shape;
         }
     )*};
 }
@@ -87,7 +105,6 @@ pub(crate) use stored;
 
 stored! {
     seine_model::Alert => Alert,
-    alert_log::Append => Append,
     control::Command => ControlCommand,
     journal::Command => JournalCommand,
     std::collections::BTreeMap<map::SourceId, ledger::Ledger> => Ledgers,
@@ -95,45 +112,63 @@ stored! {
     store::Command => StoreCommand,
 }
 
+/// No snapshot replaces saved alerts, so converting them would slow every start and search.
+impl Stored for alert_log::Append {
+    type V1 = v1::Append;
+    type V2 = v2::Append;
+    type V3 = v3::Append;
+    type V4 = v4::Append;
+    const UNCHANGED_SINCE: u8 = v4::FORMAT;
+}
+
 /// It was its first field alone.
 impl Stored for checkpoint::Deposit {
     type V1 = (v1::Checkpoints,);
     type V2 = (v2::Checkpoints,);
     type V3 = (v3::Checkpoints,);
+    type V4 = v4::Deposit;
 }
 
 impl Stored for u64 {
     type V1 = u64;
     type V2 = u64;
     type V3 = u64;
+    type V4 = u64;
 }
 
 impl<T: Stored> Stored for Vec<T> {
     type V1 = Vec<T::V1>;
     type V2 = Vec<T::V2>;
     type V3 = Vec<T::V3>;
+    type V4 = Vec<T::V4>;
 }
 
 impl<A: Stored, B: Stored> Stored for (A, B) {
     type V1 = (A::V1, B::V1);
     type V2 = (A::V2, B::V2);
     type V3 = (A::V3, B::V3);
+    type V4 = (A::V4, B::V4);
 }
 
 /// Panics unless whatever can be read in a frozen shape can also be read as the present type.
 #[cfg(test)]
 pub(crate) fn assert_converts<T: Stored>() {
-    [v1::FORMAT, v2::FORMAT, v3::FORMAT].into_iter().for_each(assert_converts_from::<T>);
+    (v1::FORMAT..wire::FORMAT).for_each(|format| assert_loads(format, load::<T>));
 }
 
 #[cfg(test)]
-fn assert_converts_from<T: Stored>(format: u8) {
+pub(crate) fn assert_converts_since_v4<V4: Serialize + DeserializeOwned, T: DeserializeOwned>() {
+    assert_loads(v4::FORMAT, load_since_v4::<V4, T>);
+}
+
+#[cfg(test)]
+fn assert_loads<T>(format: u8, load: impl Fn(&Bytes) -> Result<(T, Bytes), WireError>) {
     let (rng, mut converted) = (&mut fastrand::Rng::with_seed(1), 0);
     for _ in 0..20_000 {
         // Small bytes are valid as most tags and lengths, and so reach every field and variant.
         let byte = |_| if rng.u8(..16) == 0 { rng.u8(..8) } else { rng.u8(..2) };
         let bytes: Bytes = std::iter::once(format).chain((0..400).map(byte)).collect();
-        match load::<T>(&bytes) {
+        match load(&bytes) {
             Ok(_) => converted += 1,
             Err(WireError::Conversion(why)) => panic!("{why}; see the top of {}", file!()),
             Err(_) => {}
@@ -159,6 +194,19 @@ mod tests {
         assert_converts::<BTreeMap<map::SourceId, ledger::Ledger>>();
         assert_converts::<map::Map>();
         assert_converts::<store::Command>();
+    }
+
+    #[test]
+    fn saved_alerts_of_format_4_are_packed_as_the_present_ones() {
+        assert_loads(v4::FORMAT, |bytes| {
+            let (converted, rest) = convert::<v4::Append, alert_log::Append>(v4::FORMAT, bytes)?;
+            let unconverted = load::<alert_log::Append>(bytes).unwrap();
+            assert_eq!(
+                (wire::pack(&converted), &rest),
+                (wire::pack(&unconverted.0), &unconverted.1)
+            );
+            Ok(unconverted)
+        });
     }
 
     #[test]
@@ -191,6 +239,6 @@ mod tests {
     #[test]
     fn a_message_of_format_1_and_data_of_a_later_format_are_refused() {
         assert!(matches!(wire::unpack::<u64>(&vec![1, 7].into()), Err(WireError::Format(1))));
-        assert!(matches!(load::<u64>(&vec![5, 7].into()), Err(WireError::Format(5))));
+        assert!(matches!(load::<u64>(&vec![6, 7].into()), Err(WireError::Format(6))));
     }
 }
