@@ -1,10 +1,13 @@
 //! The folder that `--dir` names: a cluster's addresses, one credential for it, and the holder's
 //! storage keys.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use seine_cluster::{Address, Charter};
 use seine_encryption::Key;
 use seine_net::{Authority, Credential, Role};
@@ -27,6 +30,8 @@ pub struct Access {
     pub dir: PathBuf,
     /// Any one keeper that is up leads to the rest.
     pub seeds: Vec<Address>,
+    /// The keepers that its clients have been told of, which all its clones share.
+    pub learnt: Arc<Mutex<BTreeSet<Address>>>,
 }
 
 /// Makes a cluster's identity in `dir`, with an operator's access to it.
@@ -39,7 +44,7 @@ pub fn found(dir: &Path, charter: &Charter) -> Result<Access, Error> {
     Authority::create()?.save(dir)?;
     files::write_versioned(&dir.join(CHARTER), charter)?;
     let seeds = charter.founders.iter().map(|keeper| keeper.address.clone()).collect();
-    Access { dir: dir.into(), seeds }.grant(Role::Operator, "operator", dir)
+    Access::new(dir, seeds).grant(Role::Operator, "operator", dir)
 }
 
 pub(crate) fn make_private(dir: &Path) -> Result<(), Error> {
@@ -57,6 +62,10 @@ pub(crate) fn make_private_unsynced(dir: &Path) -> Result<Vec<&Path>, Error> {
 impl Access {
     pub const LOCAL_SETTINGS: &str = "local.json";
 
+    pub(crate) fn new(dir: &Path, seeds: Vec<Address>) -> Self {
+        Self { dir: dir.into(), seeds, learnt: Arc::default() }
+    }
+
     pub fn exists(dir: &Path) -> bool {
         dir.join(ADDRESSES).exists()
     }
@@ -67,7 +76,21 @@ impl Access {
             return Err(Error::NoCluster(dir.into()));
         }
         let Addresses { seeds } = files::read_versioned(&dir.join(ADDRESSES))?;
-        Ok(Self { dir: dir.into(), seeds })
+        Ok(Self::new(dir, seeds))
+    }
+
+    /// The seeds, and after them the keepers that were learnt or have been put in the folder
+    /// since, because a process can outlive all that it was first told of.
+    pub(crate) fn keepers(&self) -> Vec<Address> {
+        let mut later = self.learnt.lock().clone();
+        // A file that is being edited is read again later.
+        later.extend(Self::open(&self.dir).into_iter().flat_map(|saved| saved.seeds));
+        later.retain(|keeper| !self.seeds.contains(keeper));
+        self.seeds.iter().cloned().chain(later).collect()
+    }
+
+    pub(crate) fn learn(&self, keepers: impl IntoIterator<Item = Address>) {
+        self.learnt.lock().extend(keepers);
     }
 
     /// Whether it is the folder of a cluster that `seine up` runs on this machine.
@@ -117,7 +140,7 @@ impl Access {
             let holder = format!("{} {name}", role.as_str());
             Key::derive(authority.secret(), &holder).save(dir).at(dir)?;
         }
-        let granted = Self { dir: dir.into(), seeds: self.seeds.clone() };
+        let granted = Self::new(dir, self.seeds.clone());
         credential.save(&granted.credential_path())?;
         if role == Role::Keeper {
             files::write_versioned(&dir.join(CHARTER), &self.charter()?)?;

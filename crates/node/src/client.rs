@@ -65,7 +65,7 @@ pub struct Client {
 
 impl Client {
     pub fn connect(access: &Access, patience: Patience) -> Result<Self, Error> {
-        let operator = Operator::new(access.seeds.clone(), random());
+        let operator = Operator::new(access.keepers(), random());
         Ok(Self { driver: Driver::dialing(Box::new(operator), access)?, patience })
     }
 
@@ -157,7 +157,9 @@ impl Client {
     fn status_unless(&mut self, check: &dyn Fn() -> Result<(), Error>) -> Result<Status, Error> {
         match self.ask_unless(Operator::ask_status, check)? {
             Reply::Status(status) => {
-                self.operator().learn(status.keepers.iter().map(|keeper| keeper.address.clone()));
+                let keepers = status.keepers.iter().map(|keeper| keeper.address.clone());
+                self.driver.wire.access.learn(keepers.clone());
+                self.operator().learn(keepers);
                 Ok(*status)
             }
             _ => Err(unexpected()),
@@ -246,7 +248,7 @@ impl Alerts {
         follow: bool,
         patience: Patience,
     ) -> Result<Self, Error> {
-        let reader = AlertReader::new(access.seeds.clone(), random(), search, follow);
+        let reader = AlertReader::new(access.keepers(), random(), search, follow);
         Ok(Self { driver: Driver::dialing(Box::new(reader), access)?, patience })
     }
 
@@ -262,6 +264,7 @@ impl Alerts {
         self.driver.wake();
         while !self.driver.actor.is_done() {
             if let Some(page) = self.driver.actor.poll() {
+                self.driver.wire.access.learn(self.driver.actor.keepers());
                 return page.map(Some).map_err(Error::Denied);
             }
             self.driver.turn(TURN);

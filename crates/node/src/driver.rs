@@ -71,6 +71,7 @@ pub(crate) fn now() -> Now {
 /// A process's connections, which its actors share.
 #[derive(Clone)]
 pub(crate) struct Wire {
+    pub access: Access,
     endpoint: Endpoint,
     dialed: Arc<RwLock<HashMap<Address, ConnectionId>>>,
     deliver: Arc<dyn Fn(Input) + Send + Sync>,
@@ -108,7 +109,8 @@ impl Wire {
                     }
                 }
             })?;
-        Ok(Self { endpoint, dialed, deliver: own, own_address: None, holds_frames: false })
+        let access = access.clone();
+        Ok(Self { access, endpoint, dialed, deliver: own, own_address: None, holds_frames: false })
     }
 
     pub fn task(&self) -> Task {
@@ -189,6 +191,7 @@ pub struct Driver<A: ?Sized> {
     /// Whether a keeper of this build has ever answered.
     pub(crate) was_admitted: bool,
     warned_at: Duration,
+    seeded_at: Duration,
     publisher: Publisher,
 }
 
@@ -202,6 +205,7 @@ impl<A: Actor + ?Sized> Driver<A> {
             heard_at: uptime(),
             was_admitted: false,
             warned_at: Duration::ZERO,
+            seeded_at: Duration::ZERO,
             publisher: Publisher::default(),
         }
     }
@@ -311,11 +315,22 @@ impl<A: Actor + ?Sized> Driver<A> {
             }
             self.actor.handle_queued(now, since, input, &mut self.wire);
         }
+        self.reseed_if_alone(now);
         self.due = self.actor.drive(now, &mut self.wire);
         if self.publisher.is_due(now.uptime) {
             self.publisher.publish(now.uptime, self.actor.vitals(), self.inputs.len());
         }
         true
+    }
+
+    /// The keepers that the actor knows may all have been replaced. A keeper needs no help: the
+    /// others come to it.
+    fn reseed_if_alone(&mut self, now: Now) {
+        let waited = now.uptime.saturating_sub(self.heard_at.max(self.seeded_at));
+        if waited > ALONE_AFTER && self.wire.own_address.is_none() {
+            self.seeded_at = now.uptime;
+            self.actor.handle(now, Input::Seeds(self.wire.access.keepers()), &mut self.wire);
+        }
     }
 }
 

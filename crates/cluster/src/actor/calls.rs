@@ -97,8 +97,16 @@ impl<T> Calls<T> {
         self.map = Some(map);
     }
 
-    pub fn set_seeds(&mut self, seeds: Vec<Address>) {
-        self.seeds = seeds;
+    pub fn seeds(&self) -> &[Address] {
+        &self.seeds
+    }
+
+    pub fn add_seeds(&mut self, seeds: impl IntoIterator<Item = Address>) {
+        for seed in seeds {
+            if !self.seeds.contains(&seed) {
+                self.seeds.push(seed);
+            }
+        }
     }
 
     pub fn command(&mut self, group: GroupId, body: Vec<Bytes>, tag: T) {
@@ -157,6 +165,7 @@ impl<T> Calls<T> {
                 message: Message { kind: Kind::Response(id, response), body, .. },
                 ..
             } => self.respond(now, id, response, body),
+            Input::Seeds(seeds) => self.add_seeds(seeds),
             Input::Lost(Peer::Keeper(address)) => {
                 self.leaders.retain(|_, leader| *leader != address);
                 for call in self.open.values_mut() {

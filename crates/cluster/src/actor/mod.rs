@@ -50,6 +50,8 @@ pub enum Input {
     Lost(Peer),
     /// A keeper passes on to its groups what it hears from control.
     View(View),
+    /// Where else keepers may be, for an actor that hears from none.
+    Seeds(Vec<Address>),
     /// Finish in good order, as on SIGTERM.
     Stop,
 }

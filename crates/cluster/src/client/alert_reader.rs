@@ -55,6 +55,11 @@ impl AlertReader {
         self.pages.is_empty() && self.has_asked_all()
     }
 
+    /// As control last listed them.
+    pub fn keepers(&self) -> Vec<Address> {
+        self.control.keepers()
+    }
+
     fn has_asked_all(&self) -> bool {
         self.answered && self.search.offsets.is_empty()
     }

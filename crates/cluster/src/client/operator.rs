@@ -12,7 +12,6 @@ use crate::message::wire::{Port, pack};
 /// Asks control one thing at a time.
 pub struct Operator {
     calls: Calls<()>,
-    seeds: Vec<Address>,
     /// Counts down from a number that no call has.
     next_survey: u64,
     surveyor: Option<Box<Surveyor>>,
@@ -20,28 +19,23 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(seeds: Vec<Address>, nonce: u64) -> Self {
-        let calls = Calls::new(Port::Node, seeds.clone(), nonce);
-        Self { calls, seeds, next_survey: u64::MAX, surveyor: None }
+        let calls = Calls::new(Port::Node, seeds, nonce);
+        Self { calls, next_survey: u64::MAX, surveyor: None }
     }
 
     pub fn seeds(&self) -> &[Address] {
-        &self.seeds
+        self.calls.seeds()
     }
 
     /// A client that runs for long can outlive all the keepers that it was first told of.
     pub fn learn(&mut self, keepers: impl IntoIterator<Item = Address>) {
-        for keeper in keepers {
-            if !self.seeds.contains(&keeper) {
-                self.seeds.push(keeper);
-                self.calls.set_seeds(self.seeds.clone());
-            }
-        }
+        self.calls.add_seeds(keepers);
     }
 
     /// Keeps asking every keeper about itself, and tells each to stop waiting for those in `lost`.
     pub fn start_survey(&mut self, lost: &[String]) {
         self.next_survey -= 1;
-        self.surveyor = Some(Surveyor::new(self.seeds.clone(), self.next_survey, lost).into());
+        self.surveyor = Some(Surveyor::new(self.seeds().to_vec(), self.next_survey, lost).into());
     }
 
     pub fn stop_survey(&mut self) {

@@ -105,7 +105,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let [first, second] = ["a/ingress", "b/ingress"].map(|name| {
             fs::create_dir_all(dir.path().join(name)).unwrap();
-            Access { dir: dir.path().join(name), seeds: Vec::new() }
+            Access::new(&dir.path().join(name), Vec::new())
         });
         let roots = [&first, &second].map(|access| default_root(access).unwrap());
         assert!(roots[0] != roots[1] && !roots[0].starts_with(dir.path()), "{roots:?}");

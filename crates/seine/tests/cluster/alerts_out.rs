@@ -5,9 +5,10 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use seine_drill::Signal;
+use seine_local::free_address;
 use serde_json::Value;
 
-use crate::fixture::{Lab, finish};
+use crate::fixture::{Lab, finish, until};
 use crate::http::{get, url};
 use crate::offline::{Dir, metadata};
 
@@ -139,4 +140,40 @@ fn the_forwarded_files_hold_each_alert_once_through_kills_and_rotations() {
     let (first, _) = saved.split_once(r#""saved_at":["2"#).unwrap();
     fs::write(lab.path("other.json"), format!("{first}\"saved_at\":[\"1\"]}}}}}}\n")).unwrap();
     lab.seine("forward --to other.json --once").exits(1).says("another cluster");
+}
+
+#[test]
+fn readers_outlive_the_keepers_that_they_were_first_told_of() {
+    let lab = Lab::up(Dir::new(), RULES);
+    lab.seine("grant reader never-told --out never-told").exits(0);
+    lab.seine("grant reader told --out told").exits(0);
+    lab.seine("ingest -r gen:rate=100,seconds=2,flood=100 --wait").exits(0);
+    let holds_the_log = |files: &[&str]| {
+        let read = |name: &&str| fs::read_to_string(lab.path(name)).unwrap_or_default();
+        files.iter().map(read).collect::<String>() == lab.seine("alerts").exits(0).stdout
+    };
+    let address = free_address();
+    let api = || get(&format!("http://{address}/api/alerts"), &[]).code;
+    let _console = lab.spawn(&format!("console --dir told --http {address}"));
+    let _learning = lab.spawn("forward --dir never-told --to eve.json");
+    let mut asleep = lab.spawn("forward --dir told --to asleep.json");
+    until("the readers", || {
+        api() == 200 && holds_the_log(&["eve.json"]) && holds_the_log(&["asleep.json"])
+    });
+
+    asleep.signal(Signal::STOP).unwrap();
+    for old in lab.nodes("keeper") {
+        lab.seine("keepers add").exits(0);
+        lab.seine(&format!("keepers remove {}", old.name)).exits(0);
+    }
+    asleep.signal(Signal::CONT).unwrap();
+    fs::rename(lab.path("eve.json"), lab.path("eve.json.1")).unwrap();
+    until("the rotation", || lab.path("eve.json").exists());
+    lab.seine("grant reader told --out told").exits(0);
+    lab.seine(&format!("ingest {FLOOD} --wait")).exits(0);
+
+    until("the forwarder that learnt them", || holds_the_log(&["eve.json.1", "eve.json"]));
+    until("the forwarder that was told", || holds_the_log(&["asleep.json"]));
+    until("the console", || api() == 200);
+    assert!(asleep.is_running() && fs::metadata(lab.path("eve.json")).unwrap().len() > 0);
 }
