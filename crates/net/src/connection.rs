@@ -51,6 +51,7 @@ impl Connection {
         let length = frame.bytes();
         let peer = self.peer().unwrap_or(Role::Keeper);
         if length > crate::max_frame_bytes(Role::Keeper) {
+            tracing::error!(length, "dropped a frame that no peer would take");
             self.last_error = Some(format!("dropped a frame of {length} bytes: it is too large"));
             return false;
         }

@@ -5,8 +5,9 @@ use crate::Role;
 /// The largest frame accepted from this role. A larger one closes the connection.
 pub const fn max_frame_bytes(role: Role) -> usize {
     match role {
-        Role::Keeper | Role::Worker => 256 << 20,
-        Role::Ingress | Role::Operator => 64 << 20,
+        // Whatever entry a log holds, which is up to 1 GiB, must reach the other replicas.
+        Role::Keeper => (1 << 30) + (1 << 20),
+        Role::Worker | Role::Ingress | Role::Operator => 256 << 20,
         Role::Reader => 64 << 10,
     }
 }
@@ -14,7 +15,7 @@ pub const fn max_frame_bytes(role: Role) -> usize {
 /// Once this much is waiting to go to a peer of this role, further frames are dropped.
 pub const fn max_queue_bytes(role: Role) -> usize {
     match role {
-        // The largest frame must not crowd out the small ones behind it.
+        // A worker's largest frame must not crowd out the small ones behind it.
         Role::Keeper | Role::Worker => 320 << 20,
         Role::Ingress | Role::Operator => 64 << 20,
         Role::Reader => 8 << 20,

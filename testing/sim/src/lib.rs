@@ -3,6 +3,8 @@
 //! A seed decides everything: the cluster's shape, the traffic, the faults and every delay. So
 //! [`simulate`] gives the same [`Outcome`] for it every time. `testing/sim/README.md` has the rest.
 
+#[cfg(test)]
+mod bursts;
 mod check;
 #[cfg(test)]
 mod elections;

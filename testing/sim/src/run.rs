@@ -110,6 +110,8 @@ impl Run {
             self.site.world.run_until(until.min(self.site.world.now + SUPERVISE_EVERY));
             if let Some(violation) = self.site.record.lock().violations.pop() {
                 return Err(violation);
+            } else if let Some(frame) = self.site.world.oversized.take() {
+                return Err(Promise::Bounded.broken(frame));
             } else if self.spins() {
                 return Err(Promise::Converges.broken("some actor spins".into()));
             } else if done(self).is_some() {

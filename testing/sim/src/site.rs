@@ -14,7 +14,7 @@ use crate::users::{
     Administrator, AlertPrinter, ClientEnv, Feeder, Ingested, Record, Startup, TapFeeder,
     TapMachine,
 };
-use crate::world::{Hardware, Links, ProcessId, Program, SpoolState, World};
+use crate::world::{Hardware, Limits, Links, ProcessId, Program, SpoolState, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Job {
@@ -60,8 +60,9 @@ impl Site {
             ..Record::default()
         };
         let scenario = Arc::new(scenario);
+        let limits = Limits::new(&scenario.charter.shape.tuning);
         let mut site = Self {
-            world: World::new(rng, scenario.epoch(), Links::new(scenario.latency)),
+            world: World::new(rng, scenario.epoch(), Links::new(scenario.latency), limits),
             scenario: scenario.clone(),
             record: Arc::new(Mutex::new(record)),
             jobs: Vec::new(),

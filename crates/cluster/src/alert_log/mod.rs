@@ -23,6 +23,7 @@ use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
 use crate::message::map::Shape;
 use crate::message::search::{Search, Want};
+use crate::message::size::packed_bytes;
 use crate::message::stored;
 use crate::message::watch::POLL_FOR;
 use crate::message::wire::pack;
@@ -43,6 +44,7 @@ struct Run {
 
 pub(crate) struct AlertLog {
     retain: Option<u64>,
+    page_bytes: usize,
     len: u64,
     runs: VecDeque<Run>,
     index: Index,
@@ -62,7 +64,8 @@ type Reader = (Caller, Search, Duration);
 impl AlertLog {
     pub fn new(shape: &Shape) -> Self {
         let (retain, keys) = (shape.retain_alerts, Keys::new(shape.secret));
-        Self { retain, len: 0, runs: VecDeque::new(), index: Index::default(), keys }
+        let page_bytes = shape.tuning.message_bytes();
+        Self { retain, page_bytes, len: 0, runs: VecDeque::new(), index: Index::default(), keys }
     }
 
     fn kept(&self) -> Range<u64> {
@@ -147,7 +150,7 @@ impl AlertLog {
     ) -> Result<(Page, usize), Rejection> {
         let (Search { filter, want, .. }, mut page, mut work) =
             (search, self.blank_page(search), 0);
-        let forwards = *want == Want::OldestFirst;
+        let (forwards, mut bytes) = (*want == Want::OldestFirst, 0);
         while !page.rest.is_empty() && work < STEP_WORK {
             let next = if forwards { page.rest.start } else { page.rest.end - 1 };
             let block = self.index.block_of(next).expect("each kept alert is in a block");
@@ -166,45 +169,58 @@ impl AlertLog {
                 counts.for_each(count);
                 continue;
             }
-            let slots = self.index.candidates(block, filter, &mut work);
-            let read = self.read(&slots, &span, entry, &mut work)?;
-            let found = read.into_iter().filter(|saved| filter.passes(&saved.alert));
-            match want {
-                Want::OldestFirst => page.alerts.extend(found),
-                Want::NewestFirst => page.alerts.extend(found.rev()),
-                Want::Counts => found.for_each(|saved| count((&saved.alert.rule, 1))),
+            let (mut slots, mut open) = (self.index.candidates(block, filter, &mut work), None);
+            if !forwards {
+                slots.reverse();
+            }
+            for slot in &slots {
+                let mut found = self.read(slot, &span, &mut open, entry, &mut work)?;
+                found.retain(|saved| filter.passes(&saved.alert));
+                if !forwards {
+                    found.reverse();
+                }
+                for saved in found {
+                    if *want == Want::Counts {
+                        count((&saved.alert.rule, 1));
+                    } else if bytes < self.page_bytes {
+                        bytes += packed_bytes(&saved);
+                        page.alerts.push(saved);
+                    } else {
+                        let (Range { start, end }, next) = (page.rest, saved.offset);
+                        page.rest = if forwards { next..end } else { start..next + 1 };
+                        return Ok((page, work));
+                    }
+                }
             }
         }
         Ok((page, work))
     }
 
-    /// The alerts of these slots that are `within` those offsets.
+    /// The alerts of a slot that are `within` those offsets. `open` is the entry that was read last.
     fn read(
         &self,
-        slots: &[Slot],
+        slot: &Slot,
         within: &Range<u64>,
+        open: &mut Option<(u64, Entry)>,
         fetch: &mut dyn FnMut(u64) -> Result<Bytes, Rejection>,
         work: &mut usize,
     ) -> Result<Vec<SavedAlert>, Rejection> {
-        let (mut read, mut open) = (Vec::new(), None);
-        for slot in slots {
-            let mut wanted = overlap(&slot.offsets, within);
-            while !wanted.is_empty() {
-                let nth = self.runs.partition_point(|run| run.offset <= wanted.start) - 1;
-                let (run, next) = (&self.runs[nth], self.runs.get(nth + 1));
-                let entry = match &mut open {
-                    Some((index, entry)) if *index == run.index => entry,
-                    _ => {
-                        let bytes = fetch(run.index)?;
-                        *work += bytes.len() / BYTES_PER_WORK;
-                        &mut open.insert((run.index, Entry::open(&bytes)?)).1
-                    }
-                };
-                let end = wanted.end.min(next.map_or(self.len, |next| next.offset));
-                let begins_here = run.offset <= slot.offsets.start;
-                entry.read(wanted.start..end, begins_here.then_some(slot), &mut read)?;
-                wanted.start = end;
-            }
+        let (mut read, mut wanted) = (Vec::new(), overlap(&slot.offsets, within));
+        while !wanted.is_empty() {
+            let nth = self.runs.partition_point(|run| run.offset <= wanted.start) - 1;
+            let (run, next) = (&self.runs[nth], self.runs.get(nth + 1));
+            let entry = match open {
+                Some((index, entry)) if *index == run.index => entry,
+                _ => {
+                    let bytes = fetch(run.index)?;
+                    *work += bytes.len() / BYTES_PER_WORK;
+                    &mut open.insert((run.index, Entry::open(&bytes)?)).1
+                }
+            };
+            let end = wanted.end.min(next.map_or(self.len, |next| next.offset));
+            let begins_here = run.offset <= slot.offsets.start;
+            entry.read(wanted.start..end, begins_here.then_some(slot), &mut read)?;
+            wanted.start = end;
         }
         *work += read.len();
         Ok(read)

@@ -198,6 +198,24 @@ fn a_search_reads_only_the_entries_that_hold_what_it_wants() {
 }
 
 #[test]
+fn pages_of_large_alerts_end_at_their_size_and_leave_none_out() {
+    let mut log = Log::new(None);
+    log.machine.page_bytes = 10_000;
+    let large = alert("scan", "10.0.0.1", "a", &[("seen", &"x".repeat(1_000))]);
+    (0..3).for_each(|_| log.append(0, vec![large.clone(); 50]));
+    for want in [Want::OldestFirst, Want::NewestFirst] {
+        let search = Search { want, ..Search::all_from(0) };
+        let entry = &mut |index| Ok(log.entries[index as usize].clone());
+        assert_eq!(log.machine.step(&search, entry).unwrap().0.alerts.len(), 10);
+        let mut offsets = log.search(search).0;
+        if want == Want::NewestFirst {
+            offsets.reverse();
+        }
+        assert_eq!(offsets, Vec::from_iter(0..150));
+    }
+}
+
+#[test]
 fn a_key_is_its_rule_subject_zone_and_window_and_nothing_else() {
     let (mut log, saved) = (Log::new(None), alert("scan", "10.0.0.1", "a", &[]));
     log.append(0, [saved.clone()]);

@@ -98,6 +98,7 @@ impl<M: StateMachine> Group<M> {
         config.heartbeat = HEARTBEAT_EVERY;
         config.segment_bytes = tuning.log_file_bytes;
         config.chunk_bytes = tuning.transfer_piece_bytes as usize;
+        config.window_bytes = config.window_bytes.max(config.chunk_bytes);
         config.quick_bytes = QUICK_PIECES * tuning.transfer_piece_bytes;
         #[cfg(feature = "planted-bugs")]
         {

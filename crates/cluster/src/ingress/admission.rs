@@ -154,7 +154,7 @@ impl Admission {
     pub fn permit(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Permit<'_>> {
         let (tuning, pressure) = (&view.map.shape.tuning, &view.clock.pressure);
         let Applicant { manner, outgoing, .. } = *source;
-        let mut permit = Permit::none(tuning.batch_bytes as usize, Refusal::Overload);
+        let mut permit = Permit::none(tuning.full_batch_bytes(), Refusal::Overload);
         let sheds = matches!(manner, Manner::Sheds { .. } | Manner::Live);
         if pressure.memory_is_full {
             permit.taken = Taken::Nothing(Refusal::NoMemory);

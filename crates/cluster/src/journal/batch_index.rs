@@ -12,6 +12,7 @@ use crate::group::state_machine::{Context, Rejection};
 use crate::message::journal::{Pull, Pulled, PulledBatch, PulledSource};
 use crate::message::ledger::Ledger;
 use crate::message::map::{ShardId, SourceId};
+use crate::message::size::packed_bytes;
 
 /// How much log one pull may walk for each source, so that appends do not wait behind a replay.
 const WALK_BYTES: usize = 64 << 20;
@@ -85,6 +86,17 @@ impl BatchIndex {
         self.batches.front().map(|oldest| oldest.index)
     }
 
+    /// The number of the first wanted batch that tells of `base` or later.
+    fn first_due(&self, wanted: &Range<u64>, base: Time) -> u64 {
+        let passed = self.batches.partition_point(|batch| batch.last < base) as u64;
+        wanted.start.max(self.first + passed)
+    }
+
+    /// What the source had promised before that batch, as far as is still known.
+    fn promised_before(&self, number: u64) -> Option<Time> {
+        Some(self.batches.get(number.checked_sub(self.first + 1)? as usize)?.promised)
+    }
+
     fn count_pulled(&mut self, number: u64, bytes: usize) {
         let batch = &mut self.batches[(number - self.first) as usize];
         batch.pulled_bytes += bytes;
@@ -104,13 +116,21 @@ pub(super) fn serve(
     context: &mut Context,
 ) -> Result<(Pulled, Vec<Bytes>), Rejection> {
     let (mut sources, mut parts) = (Vec::new(), Vec::new());
-    for (source, wanted) in &pull.sources {
+    let mut room = context.view.map.shape.tuning.pulled_bytes();
+    // A node waits for the source that is furthest behind, so that one gets the room first.
+    let mut in_turn = Vec::from_iter(&pull.sources);
+    in_turn.sort_by_cached_key(|(source, wanted)| {
+        batch_indexes.get(source).and_then(|it| it.promised_before(it.first_due(wanted, pull.base)))
+    });
+    for (source, wanted) in in_turn {
+        if room == 0 {
+            break;
+        }
         let Some(batch_index) = batch_indexes.get_mut(source) else { continue };
         if wanted.start < batch_index.first && batch_index.trimmed >= Some(pull.base) {
             return Ok((Pulled::Trimmed, Vec::new()));
         }
-        let passed = batch_index.batches.partition_point(|batch| batch.last < pull.base) as u64;
-        let next_batch = wanted.start.max(batch_index.first + passed);
+        let next_batch = batch_index.first_due(wanted, pull.base);
         let (batches, blind_spots) = Default::default();
         let mut pulled =
             PulledSource { source: *source, next_batch, promised: 0, batches, blind_spots };
@@ -120,6 +140,7 @@ pub(super) fn serve(
         while pulled.next_batch < wanted.end
             && pulled.promised < pull.until
             && (sent < pull.bytes as usize || Some(pulled.promised) < least)
+            && sent < room
             && walked < WALK_BYTES
             && context.replica.reread_bytes() <= read_until
             && let Some(batch) =
@@ -132,7 +153,9 @@ pub(super) fn serve(
             let mut slices = Vec::new();
             let runs = select(batch, pull, &mut slices);
             if !runs.is_empty() {
-                pulled.batches.push(PulledBatch { key: batch.key, slices });
+                let listed = PulledBatch { key: batch.key, slices };
+                sent += packed_bytes(&listed);
+                pulled.batches.push(listed);
                 let data = context.read_tail(batch.index, batch.bytes)?;
                 let bytes = runs.iter().map(Range::len).sum::<usize>();
                 parts.extend(runs.into_iter().map(|run| data.slice(run)));
@@ -141,6 +164,7 @@ pub(super) fn serve(
             }
             pulled.next_batch += 1;
         }
+        room = room.saturating_sub(sent);
         sources.push(pulled);
     }
     Ok((Pulled::Sources(sources), parts))

@@ -35,7 +35,7 @@ pub(crate) struct Pull {
     /// Ascending, each with the time that it has reached less `base`.
     pub shards: Vec<(ShardId, Time)>,
     pub base: Time,
-    /// Which stored batches of each source may be sent.
+    /// Which stored batches of each source may be sent. A full answer leaves some sources out.
     pub sources: Vec<(SourceId, Range<u64>)>,
     /// A source's batches stop after the first that promises this time, or passes `bytes`.
     pub until: Time,

@@ -13,6 +13,7 @@ pub(crate) mod memory;
 mod nh;
 pub(crate) mod problem;
 pub(crate) mod search;
+pub(crate) mod size;
 pub mod status;
 pub(crate) mod store;
 pub(crate) mod stored;

@@ -11,7 +11,7 @@ pub(crate) const CELLS: usize = 32;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Followed by its updates. Answered with the time that its inputs have now reached.
+    /// Followed by its updates. Answered with the [`Order`] that its last input has now reached.
     Report(Report),
     /// Only logs of formats 1 to 3 have it, and it no longer does anything.
     Forwarded(u64),
@@ -51,7 +51,7 @@ pub(crate) struct ImagePiece {
     pub is_last: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub from: Time,
     pub to: Time,
@@ -62,6 +62,31 @@ pub(crate) struct Span {
     /// Rules that start in this span. They travel with input 0, so they arrive exactly once and
     /// in order.
     pub rules: Vec<(Time, Arc<RuleSet>)>,
+    /// A place within the instant `to`, if the span also has the updates before that place. Its
+    /// sender's next span leaves those out, so no instant is too much for a message.
+    #[serde(default)]
+    pub cut: Option<Order>,
+}
+
+impl Span {
+    /// It brings its inputs up to this place.
+    pub fn end(&self) -> Order {
+        self.cut.unwrap_or(start_of(self.to))
+    }
+
+    /// All its updates come before this time.
+    pub fn until(&self) -> Time {
+        self.to.saturating_add(self.cut.is_some().into())
+    }
+
+    pub fn cut_at(self, cut: Order) -> Self {
+        Self { to: cut.moment.time, cut: Some(cut), ..self }
+    }
+}
+
+/// No update of this time comes before it.
+pub(crate) fn start_of(time: Time) -> Order {
+    Order { moment: Moment { time, cause: Stamp::default() }, step: 0 }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +181,24 @@ pub(crate) fn read_update<'a>(unread: &mut &'a [u8], from: Time) -> Option<Updat
     Some((flags % CELLS as u8, order, unread.split_off(..len)?))
 }
 
+/// Where to cut one input's updates into pieces of about `most` bytes: each later piece's start, and
+/// a place that parts it from all updates before it.
+pub(crate) fn cuts(updates: &[u8], from: Time, most: usize) -> Vec<(usize, Order)> {
+    let (mut cuts, mut unread, mut latest) = (Vec::new(), updates, None);
+    while updates.len() > most
+        && let start = updates.len() - unread.len()
+        && let Some((_, order, _)) = read_update(&mut unread, from)
+    {
+        // Only a malformed batch makes them go back.
+        while cuts.pop_if(|(_, cut)| *cut > order).is_some() {}
+        if Some(order) > latest && start - cuts.last().map_or(0, |(start, _)| *start) >= most {
+            cuts.push((start, order));
+        }
+        latest = latest.max(Some(order));
+    }
+    cuts
+}
+
 #[inline(always)]
 pub(crate) fn number<T: TryFrom<u64>>(unread: &mut &[u8]) -> Option<T> {
     take_varint(unread)?.try_into().ok()
@@ -176,4 +219,18 @@ fn an_update_is_read_as_it_was_written_and_not_if_it_is_cut() {
         assert_eq!(read_update(&mut &bytes[..], 0), Some(update));
         assert_eq!(read_update(&mut &bytes[..rng.usize(..bytes.len())], 0), None);
     }
+}
+
+#[test]
+fn a_cut_may_fall_within_a_moment_but_never_before_an_earlier_place() {
+    let cut = |steps: &[u32]| {
+        let mut updates = Vec::new();
+        for &step in steps {
+            write_update(&mut updates, 5, (0, Order { step, ..start_of(5) }, &[0; 3]));
+        }
+        Vec::from_iter(cuts(&updates, 5, 20).iter().map(|(start, cut)| (*start, cut.step)))
+    };
+    assert_eq!(cut(&[1, 2, 3, 4, 5]), [(20, 3), (40, 5)]);
+    assert_eq!(cut(&[1, 2, 2, 4, 5]), [(30, 4)]);
+    assert_eq!(cut(&[1, 2, 4, 3, 5]), [(40, 5)]);
 }

@@ -1,9 +1,15 @@
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
+const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
+/// A live tap's batch can be several times this, and must fit in a frame.
+const MOST_BATCH_BYTES: u64 = 32 * MIB;
+/// A message ends with whatever passes its size, and must then fit in a frame.
+const MOST_MESSAGE_BYTES: u64 = 64 * MIB;
 
 /// Sizes and intervals. None of them changes an answer; the simulator shrinks them so that
 /// short runs reach every path.
@@ -68,13 +74,33 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// What a user may give this setting: the values with which a real cluster works.
+    pub fn allowed(name: &str) -> RangeInclusive<u64> {
+        const ANY: u64 = (1 << 40) - 1;
+        match name {
+            // Alerts wait for their batch.
+            "batch_ms" => 1..=1_000,
+            "batch_bytes" => 4 * KIB..=MOST_BATCH_BYTES,
+            // A log is trimmed only after a snapshot, and file by file.
+            "snapshot_after_bytes" => KIB..=1024 * MIB,
+            "log_file_bytes" => 4 * KIB..=1024 * MIB,
+            "transfer_piece_bytes" => 4 * KIB..=MOST_MESSAGE_BYTES,
+            // A sound node is silent for as long as an election takes.
+            "suspect_worker_after_ms" | "replace_keeper_after_ms" | "leave_source_after_ms" => {
+                1_000..=ANY
+            }
+            _ => 1..=ANY,
+        }
+    }
+
+    /// What the code takes for granted. An earlier release may have stored more than is allowed.
     pub fn check(&self) -> Result<(), &'static str> {
         if !(1..1 << 40).contains(&self.batch_ms) {
             Err("batch_ms is out of range")
         } else if self.log_file_bytes > 1024 * MIB {
             // Places in a log file have 32 bits.
             Err("log_file_bytes is at most 1 GiB")
-        } else if !(1..=64 * MIB).contains(&self.transfer_piece_bytes) {
+        } else if !(1..=MOST_MESSAGE_BYTES).contains(&self.transfer_piece_bytes) {
             // A piece must fit in a frame.
             Err("transfer_piece_bytes is at most 64 MiB")
         } else {
@@ -86,9 +112,18 @@ impl Tuning {
         ms(self.checkpoint_after_ms.max(1))
     }
 
-    /// The most bytes of checkpoints in one message. Each message costs a vault a sync.
-    pub(crate) fn checkpoint_message_bytes(&self) -> usize {
-        (8 * self.transfer_piece_bytes).min(64 * MIB) as usize
+    pub(crate) fn full_batch_bytes(&self) -> usize {
+        self.batch_bytes.min(MOST_BATCH_BYTES) as usize
+    }
+
+    /// The size at which a message of checkpoints, updates, alerts or rules ends. Most cost a sync.
+    pub fn message_bytes(&self) -> usize {
+        (8 * self.transfer_piece_bytes).min(MOST_MESSAGE_BYTES) as usize
+    }
+
+    /// The same for the answer to a pull, which has to gain on the traffic of all its sources.
+    pub fn pulled_bytes(&self) -> usize {
+        (8 * self.message_bytes()).min(MOST_MESSAGE_BYTES as usize)
     }
 
     /// Batches of all sources end on one grid of packet time, so the horizon moves in few steps.

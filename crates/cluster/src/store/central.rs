@@ -14,6 +14,7 @@ use crate::group::state_machine::{Context, LeaderTag, Notifier};
 use crate::message::alert_log::{Offer, Query, Taken};
 use crate::message::control::{Note, Saved};
 use crate::message::map::{GroupId, Shape};
+use crate::message::size::first_bytes;
 use crate::message::wire::pack;
 
 const OFFER_ALERTS: usize = 2_048;
@@ -82,7 +83,8 @@ impl Stage for ToAlertLog {
         let unsaved = &engine.held[saved..];
         // A new leader makes an offer even with no alerts, to learn the log's length.
         if (answer.is_none() || !unsaved.is_empty()) && !context.is_running(LeaderTag::Forward) {
-            let alerts = Vec::from_iter(unsaved.iter().take(OFFER_ALERTS).cloned());
+            let most = context.view.map.shape.tuning.message_bytes();
+            let alerts = Vec::from_iter(first_bytes(unsaved, most).take(OFFER_ALERTS).cloned());
             let offer = Offer { mark: progress.dropped + (saved + alerts.len()) as u64, alerts };
             context.calls.query(GroupId::AlertLog, pack(&Query::Offer(offer)), LeaderTag::Forward);
         }

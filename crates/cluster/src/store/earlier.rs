@@ -69,7 +69,7 @@ impl Earlier {
             earlier.contents::<T>()?.0;
         let cells_from = frontiers.iter().copied().max().unwrap_or(0);
         earlier.applied = applied;
-        let inputs = Inputs { frontiers, tallies, schedule, skipped, cells_from };
+        let inputs = Inputs { frontiers, tallies, schedule, skipped, cells_from, cut_until: 0 };
         Ok((inputs, (cells_from > 0).then_some(earlier)))
     }
 

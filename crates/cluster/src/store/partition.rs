@@ -17,9 +17,6 @@ use crate::message::map::{GroupId, Shape};
 use crate::message::store::{CELLS, Command, Report, Span, cell_of, write_update};
 use crate::message::wire::pack;
 
-/// A report to the central partition ends at the first new time past this size.
-const FORWARD_BYTES: usize = 8 << 20;
-
 struct Held<'a>(&'a mut Vec<(Order, Vec<u8>)>);
 
 impl Updates for Held<'_> {
@@ -66,27 +63,32 @@ impl Partition {
 }
 
 impl ToCentral {
-    pub(super) fn report(&self, catalog: &Catalog, engine: &mut Engine<Keyed>) -> Vec<Bytes> {
-        let (from, mut to) = (engine.held_from, engine.applied());
-        let (mut updates, mut last) = (Vec::new(), from);
+    /// Its output from `sent` on, up to about `most` bytes and with one rule set at most.
+    pub(super) fn report(
+        &self,
+        catalog: &Catalog,
+        engine: &mut Engine<Keyed>,
+        (sent, most): (Order, usize),
+    ) -> Vec<Bytes> {
+        let (from, applied) = (engine.held_from, engine.applied());
+        let mut rules = catalog.inputs.schedule.range(from..applied).filter(|_| self.number == 0);
+        let (first_rules, to) = (rules.next(), rules.next().map_or(applied, |(next, _)| *next));
+        let tallies = vec![(self.number, engine.tally(catalog))];
+        let mut span = Span { from, to, tallies, ..Span::default() };
+        let (mut updates, mut last) = (Vec::new(), sent);
         engine.held.sort_by_key(|(order, _)| *order);
-        for (order, update) in &engine.held {
-            let time = order.moment.time;
-            if time >= to || updates.len() > FORWARD_BYTES && time > last {
-                to = to.min(time);
+        let unsent = &engine.held[engine.held.partition_point(|(order, _)| *order < sent)..];
+        for (order, update) in unsent.iter().take_while(|(order, _)| order.moment.time < to) {
+            if updates.len() >= most && *order > last {
+                span = span.cut_at(*order);
                 break;
             }
-            last = time;
+            last = *order;
             write_update(&mut updates, from, (0, *order, update));
         }
-        let rules = catalog.inputs.schedule.range(from..to).filter(|_| self.number == 0);
-        let span = Span {
-            from,
-            to,
-            inputs: vec![(self.number, updates.len() as u32)],
-            tallies: vec![(self.number, engine.tally(catalog))],
-            rules: rules.map(|(from, rules)| (*from, rules.clone())).collect(),
-        };
+        span.inputs.push((self.number, updates.len() as u32));
+        let first_rules = first_rules.filter(|(from, _)| **from < span.until());
+        span.rules.extend(first_rules.map(|(from, rules)| (*from, rules.clone())));
         vec![pack(&Command::Report(Report::new(vec![span]))), updates.into()]
     }
 }
@@ -105,9 +107,11 @@ impl Stage for ToCentral {
         engine: &mut Engine<Keyed>,
         context: &mut Context,
     ) -> Duration {
-        engine.release(context.forwarded().unwrap_or(0));
+        let sent: Order = context.forwarded().unwrap_or_default();
+        engine.release(sent.moment.time);
         if engine.held_from < engine.applied() && !context.is_running(LeaderTag::Forward) {
-            context.forward(GroupId::Central, self.report(catalog, engine));
+            let most = context.view.map.shape.tuning.message_bytes();
+            context.forward(GroupId::Central, self.report(catalog, engine, (sent, most)));
         }
         Duration::MAX
     }

@@ -6,7 +6,9 @@ use seine_model::{Moment, Order, Stamp};
 use seine_rules::RuleSet;
 
 use super::*;
-use crate::message::store::{Report, Skipped, Span, Tally, write_update};
+use crate::message::store::{
+    ImageHead, ImagePiece, Report, Skipped, Span, Tally, start_of, write_update,
+};
 use crate::message::stored;
 
 type Log = BTreeMap<u64, Bytes>;
@@ -25,7 +27,7 @@ fn report((input, from, to): (u16, Time, Time), rules: Option<RuleSet>, times: &
         write_update(&mut bulk, from, (time as u8 % 32, Order { moment, step: 0 }, &[1]));
     }
     let (inputs, rules) = (vec![(input, bulk.len() as u32)], rules.map(|it| (from, Arc::new(it))));
-    let span = Span { from, to, inputs, tallies: Vec::new(), rules: rules.into_iter().collect() };
+    let span = Span { from, to, inputs, rules: rules.into_iter().collect(), ..Span::default() };
     [&pack(&Command::Report(Report::new(vec![span]))), &bulk[..]].concat().into()
 }
 
@@ -90,12 +92,54 @@ fn a_skip_outlasts_a_shard_that_forgets_it_and_a_snapshot() {
     let (mut store, skipped) = (new(), Skipped { slice_ns: Some(7), update_ns: None });
     for skipped in [skipped, Skipped::default()] {
         let tallies = vec![(0, Tally { skipped, ..Tally::default() })];
-        let span = Span { from: 0, to: 0, inputs: Vec::new(), tallies, rules: Vec::new() };
+        let span = Span { tallies, ..Span::default() };
         store.apply(1, Command::Report(Report::new(vec![span])), Bytes::new()).unwrap();
     }
     let mut restored = new();
     restored.restore(store.snapshot()).unwrap();
     assert_eq!(catch_up(&mut restored, &Log::new()).unwrap().unwrap().skipped, skipped);
+}
+
+/// These steps of input 0's one moment at time 5, in a span that is cut after them.
+fn steps(steps: std::ops::Range<u32>) -> Bytes {
+    let (at, mut bulk) = (|step| Order { step, ..start_of(5) }, Vec::new());
+    steps.clone().for_each(|step| write_update(&mut bulk, 5, (step as u8, at(step), &[1])));
+    let span = Span { from: 5, inputs: vec![(0, bulk.len() as u32)], ..Span::default() };
+    let report = Report::new(vec![span.cut_at(at(steps.end))]);
+    [&pack(&Command::Report(report)), &bulk[..]].concat().into()
+}
+
+#[test]
+fn an_instant_that_two_owners_cut_differently_is_applied_once_and_outlasts_images() {
+    let new = || Partition::new(0, &shape(99));
+    let (store, log) = (&mut new(), &mut Log::new());
+    append(store, log, report((0, 0, 5), Some(RuleSet::default()), &[]));
+    append(store, log, report((1, 0, 5), None, &[]));
+    append(store, log, steps(0..4));
+    let images = (0..32).map(|cell| {
+        let head = ImageHead { cell, time: 5, ..ImageHead::default() };
+        pack(&Command::Image(ImagePiece { head, before: 0, is_last: true }))
+    });
+    // These images do not make up for what a snapshot within the instant replaces.
+    let mut restored = new();
+    restored.restore(store.snapshot()).unwrap();
+    images.clone().for_each(|image| assert!(apply(&mut restored, 4, &image)));
+    assert!(!restored.catalog.is_complete());
+    let mut follower = new();
+    log.values()
+        .cloned()
+        .chain(images)
+        .zip(1..)
+        .for_each(|(it, at)| _ = apply(&mut follower, at, &it));
+    follower.catalog.forget(Time::MAX);
+    assert_eq!(follower.oldest_needed(), Some(3));
+
+    for entry in [steps(0..3), steps(3..6), steps(4..8), report((1, 5, 9), None, &[])] {
+        assert!(append(store, log, entry));
+        assert_eq!(catch_up(store, log).unwrap().unwrap().updates, 0);
+    }
+    append(store, log, report((0, 5, 9), None, &[6]));
+    assert_eq!(catch_up(store, log).unwrap().unwrap().updates, 8 + 1);
 }
 
 /// Each input has one update at each time. Spans overlap, and leaders come and go in mid-image.

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_detect::{Detector, Loss};
-use seine_model::Time;
+use seine_model::{Order, Time};
 
 use self::checkpoints::Checkpointer;
 use self::fault::Fault;
@@ -156,7 +156,7 @@ impl WorkerNode {
                 }
             },
             WorkerTag::Report { partition } => {
-                answer.value::<Time>().map_err(Rejection)?;
+                answer.value::<Order>().map_err(Rejection)?;
                 self.reports.acknowledge(partition);
             }
             WorkerTag::Checkpoint { vault } => {
@@ -288,7 +288,7 @@ impl WorkerNode {
         let packets = packets(&due) - before;
         due.retain(|slot| slot.time == to);
         self.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);
-        self.reports.add(&mut due, to, (rules_from, &rules.rules), map.shape.partitions);
+        self.reports.add(&mut due, to, (rules_from, &rules.rules), &map.shape);
         Ok(true)
     }
 
@@ -298,7 +298,7 @@ impl WorkerNode {
         self.load(now, &view, out)?;
         let mut ran = false;
         // An acknowledgement may have come that makes room for a round.
-        self.reports.send(&mut self.calls);
+        self.reports.send(&view.map.shape.tuning, &mut self.calls);
         if let Some(from) = self.time() {
             self.feed.pull(
                 now.uptime,
@@ -312,7 +312,7 @@ impl WorkerNode {
             self.calls.drive(now, out);
             ran = !self.reports.is_full(&view.map.shape.tuning) && self.run_round(&view, from)?;
         }
-        self.reports.send(&mut self.calls);
+        self.reports.send(&view.map.shape.tuning, &mut self.calls);
         self.checkpointer.tend(
             now,
             &view,

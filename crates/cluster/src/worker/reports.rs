@@ -1,6 +1,7 @@
 //! Keeps each round's updates until their partition has committed them.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,13 +11,12 @@ use seine_rules::RuleSet;
 use super::WorkerTag;
 use super::slot::Slot;
 use crate::actor::calls::Calls;
-use crate::message::map::GroupId;
-use crate::message::store::{Command, Report, Span};
+use crate::message::map::{GroupId, Shape};
+use crate::message::size::packed_bytes;
+use crate::message::store::{Command, Report, Span, cuts};
 use crate::message::tuning::Tuning;
 use crate::message::wire::pack;
 
-/// A report ends with the span that passes this size.
-const REPORT_BYTES: usize = 8 << 20;
 /// With this many transfer pieces of unsent updates, a node runs no more rounds. Its packets wait
 /// in the journals instead, which are on disk.
 const MAX_UNSENT_PIECES: u64 = 64;
@@ -30,11 +30,11 @@ struct Link {
 }
 
 impl Link {
-    /// Takes the oldest spans for a command, and returns it with the memory that they took.
-    fn next_report(&mut self) -> (Vec<Bytes>, usize) {
+    /// Takes the oldest spans for a command, up to the one that passes `most` bytes. Returns it with the
+    /// memory that they took.
+    fn next_report(&mut self, most: usize) -> (Vec<Bytes>, usize) {
         let (mut spans, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((round, span, updates)) = self.unsent.pop_front_if(|_| bytes < REPORT_BYTES)
-        {
+        while let Some((round, span, updates)) = self.unsent.pop_front_if(|_| bytes < most) {
             self.sending.get_or_insert(round);
             bytes += memory_bytes(&span, &updates);
             spans.push(span);
@@ -77,40 +77,34 @@ impl Reports {
         slots: &mut [&mut Slot],
         to: Time,
         rules: (Time, &Arc<RuleSet>),
-        partitions: u16,
+        shape: &Shape,
     ) {
+        let (partitions, most) = (shape.partitions, shape.tuning.message_bytes());
         self.links.resize_with(partitions.into(), Link::default);
         slots.sort_by_key(|slot| slot.output.from);
         for slots in slots.chunk_by_mut(|a, b| a.output.from == b.output.from) {
-            let from = slots[0].output.from;
-            let starts_rules = slots[0].id == 0 && from == rules.0;
             for (partition, link) in (0..).zip(&mut self.links) {
-                let rules = starts_rules.then(|| (from, rules.1.clone())).into_iter().collect();
-                let mut span = Span { from, to, inputs: Vec::new(), tallies: Vec::new(), rules };
-                let bytes =
-                    slots.iter().map(|slot| slot.output.partitions[usize::from(partition)].len());
-                let mut updates = Vec::with_capacity(bytes.sum());
-                for slot in &mut *slots {
-                    let output = &mut slot.output.partitions[usize::from(partition)];
-                    span.inputs.push((slot.id, output.len() as u32));
-                    updates.append(output);
-                    if slot.id % partitions == partition
-                        && slot.tally_reported.replace(slot.tally) != Some(slot.tally)
-                    {
-                        span.tallies.push((slot.id, slot.tally));
+                // A span can be cut only if it has one input.
+                let together = if output_bytes(slots, partition) > most { 1 } else { slots.len() };
+                for slots in slots.chunks_mut(together) {
+                    let (mut span, updates) = take_output(slots, to, (partition, partitions));
+                    if slots[0].id == 0 && span.from == rules.0 {
+                        span.rules.push((span.from, rules.1.clone()));
+                    }
+                    for (span, updates) in pieces(span, updates, most) {
+                        self.unsent_bytes += memory_bytes(&span, &updates);
+                        link.unsent.push_back((self.rounds, span, updates));
                     }
                 }
-                self.unsent_bytes += memory_bytes(&span, &updates);
-                link.unsent.push_back((self.rounds, span, updates.into()));
             }
         }
         self.rounds += 1;
     }
 
-    pub fn send(&mut self, calls: &mut Calls<WorkerTag>) {
+    pub fn send(&mut self, tuning: &Tuning, calls: &mut Calls<WorkerTag>) {
         for (partition, link) in (0..).zip(&mut self.links) {
             if link.sending.is_none() && !link.unsent.is_empty() {
-                let (report, bytes) = link.next_report();
+                let (report, bytes) = link.next_report(tuning.message_bytes());
                 self.unsent_bytes -= bytes;
                 calls.command(
                     GroupId::Partition(partition),
@@ -126,8 +120,47 @@ impl Reports {
     }
 }
 
+fn output_bytes(slots: &[&mut Slot], partition: u16) -> usize {
+    slots.iter().map(|slot| slot.output.partitions[usize::from(partition)].len()).sum()
+}
+
+/// What these shards' last round gave for a partition. They all began it at one time.
+fn take_output(
+    slots: &mut [&mut Slot],
+    to: Time,
+    (partition, partitions): (u16, u16),
+) -> (Span, Bytes) {
+    let mut span = Span { from: slots[0].output.from, to, ..Span::default() };
+    let mut updates = Vec::with_capacity(output_bytes(slots, partition));
+    for slot in slots {
+        let output = &mut slot.output.partitions[usize::from(partition)];
+        span.inputs.push((slot.id, output.len() as u32));
+        updates.append(output);
+        if slot.id % partitions == partition
+            && slot.tally_reported.replace(slot.tally) != Some(slot.tally)
+        {
+            span.tallies.push((slot.id, slot.tally));
+        }
+    }
+    (span, updates.into())
+}
+
+/// Cuts a span of over `most` bytes. Its rules go with the first piece, and its tally with the last.
+fn pieces(mut span: Span, updates: Bytes, most: usize) -> Vec<(Span, Bytes)> {
+    let (mut pieces, mut start, input) = (Vec::new(), 0, span.inputs[0].0);
+    for (end, cut) in cuts(&updates, span.from, most) {
+        let (inputs, rules) = (vec![(input, (end - start) as u32)], take(&mut span.rules));
+        let piece = Span { from: span.from, inputs, rules, ..Span::default() };
+        pieces.push((piece.cut_at(cut), updates.slice(start..end)));
+        (start, span.inputs[0].1) = (end, (updates.len() - end) as u32);
+    }
+    pieces.push((span, updates.slice(start..)));
+    pieces
+}
+
 fn memory_bytes(span: &Span, updates: &[u8]) -> usize {
-    size_of::<Span>() + size_of_val(&*span.inputs) + size_of_val(&*span.tallies) + updates.len()
+    let lists = size_of_val(&*span.inputs) + size_of_val(&*span.tallies);
+    size_of::<Span>() + lists + packed_bytes(&span.rules) + updates.len()
 }
 
 #[cfg(test)]
@@ -136,7 +169,6 @@ mod tests {
 
     use super::*;
     use crate::message::checkpoint::Piece;
-    use crate::message::map::Shape;
     use crate::message::wire::Port;
 
     #[test]
@@ -147,13 +179,13 @@ mod tests {
         let (mut reports, mut calls) = (Reports::default(), Calls::new(Port::Node, Vec::new(), 1));
         while !reports.is_full(&shape.tuning) {
             slot.output.partitions[0].resize(1 << 20, 0);
-            reports.add(&mut [&mut slot], 1, (0, &rules), 1);
-            reports.send(&mut calls);
+            reports.add(&mut [&mut slot], 1, (0, &rules), &shape);
+            reports.send(&shape.tuning, &mut calls);
             assert!(reports.rounds() <= 1 + MAX_UNSENT_PIECES, "one is on its way");
         }
         while reports.committed() < reports.rounds() {
             reports.acknowledge(0);
-            reports.send(&mut calls);
+            reports.send(&shape.tuning, &mut calls);
             assert!(!reports.is_full(&shape.tuning));
         }
         assert_eq!(reports.unsent_bytes, 0);

@@ -32,8 +32,9 @@ fn the_largest_frame_passes_and_a_larger_one_is_dropped() {
     let cluster = Cluster::new();
     let (keeper, worker) = (cluster.keeper(), cluster.client(Role::Worker));
     let dialed = worker.endpoint.dial(&keeper.address());
-    let largest = vec![pattern(1, 1 << 20); seine_net::max_frame_bytes(Role::Worker) >> 20];
-    worker.endpoint.send(dialed, [&largest[..], &[Bytes::from("!")]].concat());
+    let largest_of = |role| vec![pattern(1, 1 << 20); seine_net::max_frame_bytes(role) >> 20];
+    let largest = largest_of(Role::Worker);
+    worker.endpoint.send(dialed, [largest_of(Role::Keeper), vec![Bytes::from("!")]].concat());
     assert!(worker.endpoint.last_error(dialed).unwrap().contains("too large"));
     worker.endpoint.send(dialed, largest.clone());
     worker.send_to(&keeper, "behind it");

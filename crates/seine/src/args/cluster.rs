@@ -152,16 +152,17 @@ impl ShapeArgs {
                 .split_once('=')
                 .and_then(|(name, value)| Some((name, value.parse::<u64>().ok()?)));
             let wrong = || usage(format!("--tune {setting}: give NAME=NUMBER, from 1 up"));
-            let (name, value) =
-                parsed.filter(|(_, value)| (1..1 << 40).contains(value)).ok_or_else(wrong)?;
+            let (name, value) = parsed.ok_or_else(wrong)?;
             if !settings.contains_key(name) {
                 let advice = suggest(name, settings.keys().cloned());
                 return Err(usage(format!("--tune has no setting `{name}`; {advice}")));
             }
+            let (least, most) = Tuning::allowed(name).into_inner();
+            if !(least..=most).contains(&value) {
+                return Err(usage(format!("--tune {setting}: give from {least} to {most}")));
+            }
             settings.insert(name.into(), value.into());
         }
-        let tuning: Tuning = serde_json::from_value(settings.into())?;
-        tuning.check().map_err(|why| usage(format!("--tune: {why}")))?;
-        Ok(tuning)
+        Ok(serde_json::from_value(settings.into())?)
     }
 }

@@ -20,6 +20,9 @@ fn errors_say_what_to_do_next() {
     lab.seine("scale 3 --dir reader").exits(1).says("`seine grant`");
 
     lab.seine("up --dir other-cluster --workers 0").exits(2).says("from 1 up");
+    for tune in ["batch_bytes=104857600", "transfer_piece_bytes=1", "suspect_worker_after_ms=9"] {
+        lab.seine(&format!("up --dir other-cluster --tune {tune}")).exits(2).says("give from");
+    }
     lab.seine("init --dir stranger --keeper k=127.0.0.1:1").exits(0);
     fs::copy(lab.path("cluster/cluster.json"), lab.path("stranger/access/worker/cluster.json"))
         .unwrap();

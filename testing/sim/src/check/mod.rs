@@ -40,6 +40,8 @@ pub enum Promise {
     Vigilant,
     /// A reader can change nothing.
     Roles,
+    /// No frame is too large for the network.
+    Bounded,
     /// Once the faults end, all input is taken, all alerts are saved and all copies are repaired.
     Converges,
     NoPanic,

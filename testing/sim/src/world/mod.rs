@@ -1,6 +1,7 @@
 //! Processes that take turns on one thread, in virtual time.
 
 mod hardware;
+mod limits;
 mod links;
 mod network;
 mod spool;
@@ -18,6 +19,7 @@ use seine_cluster::{Actor, Address, Input, Port};
 use seine_model::{ConnectionId, Role, Time};
 
 pub use self::hardware::{Hardware, Storage};
+pub use self::limits::Limits;
 pub use self::links::{LinkFault, Links, Side, up_to};
 use self::network::{Connection, Delivery, Incarnation};
 pub use self::spool::{SpoolFolder, SpoolState};
@@ -74,6 +76,9 @@ pub struct World {
     pub strangers_until: Duration,
     pub garble: Garble,
     pub turns: u64,
+    /// A frame that was dropped for its size.
+    pub oversized: Option<String>,
+    limits: Limits,
     /// The true wall clock at the start.
     epoch: Time,
     connections: Vec<Connection>,
@@ -86,7 +91,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(rng: Rng, epoch: Time, links: Links) -> Self {
+    pub fn new(rng: Rng, epoch: Time, links: Links, limits: Limits) -> Self {
         Self {
             now: Duration::ZERO,
             rng,
@@ -95,6 +100,8 @@ impl World {
             strangers_until: Duration::ZERO,
             garble: |_, _, _| None,
             turns: 0,
+            oversized: None,
+            limits,
             epoch,
             connections: Vec::new(),
             queue: BinaryHeap::new(),

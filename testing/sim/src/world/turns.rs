@@ -128,7 +128,13 @@ impl World {
         let (slow_turn, starved_until) = process.starved;
         task.busy_until = done_at + if self.now < starved_until { slow_turn } else { TURN };
         for (at, to, parts, sealed_bytes) in sent.frames {
-            self.send(id, at, to, parts, sealed_bytes);
+            let sender = &self.processes[id];
+            match self.limits.excess((sender.role, port), &parts) {
+                Some(len) => {
+                    self.oversized = Some(format!("{} {port:?}: {len} bytes", sender.name))
+                }
+                None => self.send(id, at, to, parts, sealed_bytes),
+            }
         }
         for order in requests {
             match order {
