@@ -4,8 +4,11 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+use crate::record::{FileId, Record};
 
 /// Evidence is bounded, so this holds many lines.
 const EDGE_BYTES: u64 = 1 << 20;
@@ -29,59 +32,83 @@ impl Mark {
     }
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone)]
+pub(crate) struct Held {
+    pub first: u64,
+    pub last: Mark,
+}
+
+impl Held {
+    pub fn end(&self) -> u64 {
+        self.last.offset + 1
+    }
+}
+
 pub(crate) struct Edges {
-    /// The first offset and the last alert. `None` if it has no whole line.
-    pub alerts: Option<(u64, Mark)>,
-    /// What follows the last whole line.
-    pub torn_bytes: u64,
+    /// `None` if it has no whole line.
+    pub held: Option<Held>,
+    /// Its length without a torn end.
+    pub whole_bytes: u64,
 }
 
 impl Edges {
-    /// `None` if somebody else wrote it.
-    pub fn of_file(file: &File, len: u64) -> io::Result<Option<Self>> {
+    /// What a power cut would leave. `None` if somebody else wrote it.
+    pub fn on_disk(file: &File, record: &Record) -> io::Result<Option<Self>> {
+        file.sync_data()?;
+        // After a failed sync, Linux keeps the unwritten pages and calls them clean.
+        fadvise(file, 0, None, Advice::DontNeed)?;
+        let metadata = file.metadata()?;
+        let start = metadata.len().saturating_sub(UNSYNCED_BYTES);
+        let mut tail = vec![0; (metadata.len() - start) as usize];
+        file.read_exact_at(&mut tail, start)?;
+        // A write that did not reach the disk whole can leave zeros before its later blocks.
+        if let Some(hole) = tail.iter().position(|byte| *byte == 0)
+            && let Some(before) = Self::of_file(file, start + hole as u64)?
+        {
+            let is_recorded = record.file == Some(FileId::of(&metadata));
+            let keeps_all_confirmed = match &before.held {
+                Some(held) => held.end() >= record.next,
+                None => record.is_empty() && record.writing.is_some() && is_recorded,
+            };
+            if keeps_all_confirmed {
+                return Ok(Some(before));
+            }
+        }
+        Self::of_file(file, metadata.len())
+    }
+
+    fn of_file(file: &File, len: u64) -> io::Result<Option<Self>> {
         let mut head = vec![0; len.min(EDGE_BYTES) as usize];
         let mut tail = head.clone();
         file.read_exact_at(&mut head, 0)?;
         file.read_exact_at(&mut tail, len.saturating_sub(EDGE_BYTES))?;
-        Ok(Self::of(&head, &tail))
-    }
-
-    /// A power cut can keep the later blocks of a write and leave zeros before them. Returns the
-    /// length before such a hole, if that part has every alert before `synced`.
-    pub fn before_hole(file: &File, len: u64, synced: u64) -> io::Result<Option<u64>> {
-        let start = len.saturating_sub(UNSYNCED_BYTES);
-        let mut tail = vec![0; (len - start) as usize];
-        file.read_exact_at(&mut tail, start)?;
-        let Some(hole) = tail.iter().position(|byte| *byte == 0) else { return Ok(None) };
-        let len = start + hole as u64;
-        let alerts = Self::of_file(file, len)?.and_then(|edges| edges.alerts);
-        Ok(alerts.is_some_and(|(_, last)| last.offset + 1 >= synced).then_some(len))
+        Ok(Self::of(&head, &tail, len))
     }
 
     pub fn of_stream(mut stream: impl Read) -> io::Result<Option<Self>> {
         let mut head = Vec::new();
-        stream.by_ref().take(EDGE_BYTES).read_to_end(&mut head)?;
+        let mut len = stream.by_ref().take(EDGE_BYTES).read_to_end(&mut head)?;
         let mut tail = head.clone();
-        while stream.by_ref().take(EDGE_BYTES).read_to_end(&mut tail)? > 0 {
+        while let more @ 1.. = stream.by_ref().take(EDGE_BYTES).read_to_end(&mut tail)? {
             tail.drain(..tail.len() - EDGE_BYTES as usize);
+            len += more;
         }
-        Ok(Self::of(&head, &tail))
+        Ok(Self::of(&head, &tail, len as u64))
     }
 
-    fn of(head: &[u8], tail: &[u8]) -> Option<Self> {
+    fn of(head: &[u8], tail: &[u8], len: u64) -> Option<Self> {
         let mut backwards = tail.rsplit(|byte| *byte == b'\n');
         let torn = backwards.next()?;
         // Some file systems fill what a power cut lost with zeros.
         torn.iter().zip(LINE_START).all(|(byte, ours)| byte == ours || *byte == 0).then_some(())?;
-        let alerts = match backwards.next() {
+        let held = match backwards.next() {
             Some(last) => {
                 let first = Mark::of(head.split(|byte| *byte == b'\n').next()?)?;
-                Some((first.offset, Mark::of(last)?))
+                Some(Held { first: first.offset, last: Mark::of(last)? })
             }
             None if tail.len() < EDGE_BYTES as usize => None,
             None => return None,
         };
-        Some(Self { alerts, torn_bytes: torn.len() as u64 })
+        Some(Self { held, whole_bytes: len - torn.len() as u64 })
     }
 }

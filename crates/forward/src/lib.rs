@@ -2,6 +2,8 @@
 
 mod edges;
 mod eve_file;
+mod record;
+mod recovery;
 mod rotated;
 
 use std::path::Path;

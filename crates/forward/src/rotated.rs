@@ -1,80 +1,150 @@
-//! What log rotation has taken away. `copytruncate` drops whatever is written between its copy
-//! and its truncation, so only the copy can say where to go on.
+//! Looks for what log rotation has taken away. The record says what to look for, and any other
+//! file, readable or not, is none of the forwarder's business.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use flate2::read::MultiGzDecoder;
 
-use crate::edges::{Edges, Mark};
+use crate::edges::{Edges, Held};
+use crate::record::{FileId, Record};
 
 /// File times are coarser than the clock.
 const SLACK_S: i64 = 2;
+const COMPRESSED_WITHIN: Duration = Duration::from_secs(5);
 
-pub(crate) struct Rotated {
-    pub offsets: Range<u64>,
-    pub last: Option<Mark>,
+/// Hidden, so that a pattern such as `eve.json*` neither rotates nor ships it.
+pub(crate) fn state_folder(path: &Path) -> PathBuf {
+    path.with_file_name(format!(".{}.forwarder", path.file_name().unwrap_or_default().display()))
 }
 
-/// The last of the rotated files that hold, with no hole, what a file held from offset `first`.
-/// `begun_unix_s` is when that file was begun, if that is known. Files that start at `before` or
-/// later are copies of the present file.
-pub(crate) fn last(
-    path: &Path,
-    first: u64,
-    begun_unix_s: Option<i64>,
-    before: u64,
-) -> io::Result<Option<Rotated>> {
-    let mut files = Vec::new();
-    for sibling in siblings(path)? {
-        let metadata = fs::metadata(&sibling)?;
-        if !metadata.is_file() || Some(metadata.mtime() + SLACK_S) < begun_unix_s {
-            continue;
-        }
-        let edges = match sibling.extension().is_some_and(|extension| extension == "gz") {
-            // One that is still being written has its original beside it.
-            true => Edges::of_stream(MultiGzDecoder::new(File::open(&sibling)?)).unwrap_or(None),
-            false => Edges::of_file(&File::open(&sibling)?, metadata.len())?,
-        };
-        let Some(Edges { alerts, torn_bytes }) = edges else { continue };
-        let rotated = match alerts {
-            Some((start, last)) if start < before && first <= last.offset => {
-                Rotated { offsets: start..last.offset + 1, last: Some(last) }
-            }
-            None if begun_unix_s.is_some() => Rotated { offsets: first..first, last: None },
-            _ => continue,
-        };
-        if torn_bytes > 0 && sibling.extension().is_none_or(|extension| extension != "gz") {
-            let file = File::options().write(true).open(&sibling);
-            if let Err(error) = file.and_then(|file| file.set_len(metadata.len() - torn_bytes)) {
-                tracing::warn!(file = %sibling.display(), %error, "cannot remove a torn line");
-            }
-        }
-        files.push(rotated);
+pub(crate) struct Neighbour {
+    path: PathBuf,
+    pub metadata: Metadata,
+    /// What follows the forwarded file's name and a `.` or `-`, if it is named after that.
+    suffix: Option<Vec<u8>>,
+}
+
+impl Neighbour {
+    /// Such as `eve.json.1`, `eve.json.2.gz` and `eve.json-20270104`.
+    fn is_numbered(&self) -> bool {
+        self.suffix.as_ref().and_then(|suffix| suffix.first()).is_some_and(u8::is_ascii_digit)
     }
-    files.sort_by_key(|file| (file.offsets.start, file.offsets.end));
-    let joins = |held: &Rotated, next: &Rotated| {
-        next.offsets.start <= held.offsets.end && held.offsets.end < next.offsets.end
-    };
-    Ok(files.into_iter().reduce(|held, next| if joins(&held, &next) { next } else { held }))
+
+    fn is_compressed(&self) -> bool {
+        self.path.extension().is_some_and(|extension| extension == "gz")
+    }
+
+    /// Fails only if the file has moved or shrunk meanwhile.
+    pub fn edges(&self, record: &Record) -> io::Result<Option<Edges>> {
+        let edges = File::open(&self.path).and_then(|file| match self.is_compressed() {
+            // One that is still being written has its original beside it.
+            true => Ok(Edges::of_stream(MultiGzDecoder::new(file)).unwrap_or(None)),
+            false => Edges::on_disk(&file, record),
+        });
+        edges.or_else(|error| if has_raced(&error) { Err(error) } else { Ok(None) })
+    }
+
+    /// A write that comes after a compression has read the file's end is lost with the file.
+    pub fn await_compression(&self) {
+        let (mut packed, began) = (self.path.clone().into_os_string(), Instant::now());
+        packed.push(".gz");
+        while Path::new(&packed).exists()
+            && self.path.exists()
+            && began.elapsed() < COMPRESSED_WITHIN
+        {
+            std::thread::sleep(COMPRESSED_WITHIN / 500);
+        }
+    }
+
+    pub fn cut_torn_end(&self, edges: &Edges) {
+        if edges.whole_bytes < self.metadata.len() && !self.is_compressed() {
+            let file = File::options().write(true).open(&self.path);
+            let cut = file.and_then(|file| file.set_len(edges.whole_bytes).and(file.sync_data()));
+            if let Err(error) = cut {
+                tracing::warn!(file = %self.path.display(), %error, "cannot remove a torn line");
+            }
+        }
+    }
 }
 
-/// Such as `eve.json.1`, `eve.json.2.gz` and `eve.json-20270104`.
-fn siblings(path: &Path) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn has_raced(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+}
+
+/// The recorded file and those named after `path`: in its folder, in that folder's own folders,
+/// and where rotation was last seen to move it.
+pub(crate) fn neighbours(path: &Path, record: &Record) -> io::Result<Vec<Neighbour>> {
     let (Some(folder), Some(name)) = (path.parent(), path.file_name()) else {
         return Err(ErrorKind::InvalidFilename.into());
     };
-    let mut siblings = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let sibling = entry?.file_name();
-        if let Some([b'.' | b'-', ..]) =
-            sibling.as_encoded_bytes().strip_prefix(name.as_encoded_bytes())
-        {
-            siblings.push(folder.join(sibling));
+    let list = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut folders = Vec::from_iter(list(folder).map(|entry| entry.path()));
+    folders.extend(record.rotated_to.iter().map(PathBuf::from));
+    // Another forwarder's files have the same lines.
+    folders.retain(|other| other.is_dir() && !state_folder(&other.join(name)).exists());
+    folders.push(folder.into());
+
+    let mut neighbours = Vec::new();
+    for entry in folders.iter().flat_map(|folder| list(folder)) {
+        let found = entry.file_name();
+        let suffix = match found.as_encoded_bytes().strip_prefix(name.as_encoded_bytes()) {
+            Some([b'.' | b'-', suffix @ ..]) => Some(suffix.to_vec()),
+            _ => None,
+        };
+        let metadata = match entry.metadata() {
+            Ok(metadata) => metadata,
+            Err(error) if suffix.is_some() && has_raced(&error) => return Err(error),
+            Err(_) => continue,
+        };
+        if metadata.is_file() && (suffix.is_some() || record.file == Some(FileId::of(&metadata))) {
+            neighbours.push(Neighbour { path: entry.path(), metadata, suffix });
         }
     }
-    Ok(siblings)
+    Ok(neighbours)
+}
+
+/// How far the copies of the recorded file reach, be they compressed or made by `copytruncate`.
+/// Files that start at `before` or later are copies of the present file.
+pub(crate) fn copied(
+    neighbours: &[Neighbour],
+    record: &Record,
+    before: u64,
+) -> io::Result<Option<Held>> {
+    let mut files = Vec::new();
+    for file in neighbours {
+        if Some(file.metadata.mtime() + SLACK_S) >= record.begun_unix_s
+            && let Some(edges) = file.edges(record)?
+            && let Some(held) = edges.held.clone()
+            && held.first < before
+            && (file.is_numbered() || held.end() == record.next)
+        {
+            files.push((held, file, edges));
+        }
+    }
+    let (first, end) = match (&record.writing, record.begun_unix_s) {
+        (Some(writing), _) => (record.first, writing.end),
+        (None, None) => (record.first, record.next),
+        // After retention had left a gap, that state's file began later than it says.
+        (None, Some(_)) => {
+            let latest = if record.is_empty() { u64::MAX } else { record.next - 1 };
+            let starts = files.iter().map(|(held, ..)| held.first);
+            let first = starts.filter(|start| (record.first..=latest).contains(start)).min();
+            (first.unwrap_or(record.first), u64::MAX)
+        }
+    };
+    let longest_from = |first| {
+        let copies = files.iter().filter(|(held, ..)| held.first == first && held.end() <= end);
+        let (held, file, edges) = copies.max_by_key(|(held, ..)| held.end())?;
+        file.cut_torn_end(edges);
+        Some(held.clone())
+    };
+    let copy = longest_from(first);
+    // The last write may have followed a truncation, and then be in a file of its own.
+    let reached = copy.as_ref().map(Held::end);
+    let writing = record.writing.as_ref().filter(|writing| reached == Some(writing.start));
+    Ok(writing.and_then(|writing| longest_from(writing.start)).or(copy))
 }

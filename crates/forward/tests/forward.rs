@@ -3,14 +3,17 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use flate2::write::GzEncoder;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use rustix::fs::{Advice, fadvise};
 use seine_cluster::SavedAlert;
 use seine_forward::{EveFile, Written};
 use seine_model::{Addr, Alert, Endpoints};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 fn log(offsets: Range<u64>) -> Vec<SavedAlert> {
@@ -72,9 +75,32 @@ impl Logs {
         File::create(self.path("")).unwrap();
     }
 
-    /// What a forwarder that dies in mid-write leaves.
-    fn scribble(&self, text: &str) {
+    fn state_path(&self) -> PathBuf {
+        self.dir.path().join(".eve.json.forwarder/state.json")
+    }
+
+    /// What a forwarder leaves that dies in the middle of writing `offsets`.
+    fn scribble(&self, offsets: Range<u64>, text: &str) {
+        let mut state: Value =
+            serde_json::from_slice(&fs::read(self.state_path()).unwrap()).unwrap();
+        state["writing"] = json!(offsets);
+        fs::write(self.state_path(), state.to_string()).unwrap();
         File::options().append(true).open(self.path("")).unwrap().write_all(text.as_ref()).unwrap();
+    }
+
+    /// What 0.1.0 to 0.4.0 saved.
+    fn leave_earlier_state(&self, offsets: Range<u64>) {
+        let (first, next) = (offsets.start, offsets.end);
+        let state = json!({"format": 4, "first": first, "begun_unix_s": 1, "next": next});
+        fs::create_dir(self.state_path().parent().unwrap()).unwrap();
+        fs::write(self.state_path(), state.to_string()).unwrap();
+    }
+
+    /// Moves the file into a new `folder`, as `olddir` does.
+    fn move_to(&self, folder: &Path) -> PathBuf {
+        fs::create_dir_all(folder).unwrap();
+        fs::rename(self.path(""), folder.join("eve.json.1")).unwrap();
+        folder.join("eve.json.1")
     }
 
     /// Oldest first.
@@ -82,6 +108,14 @@ impl Logs {
         let paths = (1..=self.rotations).map(|nth| self.path(format_args!(".{nth}")));
         paths.chain([self.path("")]).map(|path| fs::read_to_string(path).unwrap()).collect()
     }
+}
+
+fn compress(path: &Path) {
+    let packed = File::create(format!("{}.gz", path.display())).unwrap();
+    let mut packed = GzEncoder::new(packed, Default::default());
+    packed.write_all(&fs::read(path).unwrap()).unwrap();
+    packed.finish().unwrap();
+    fs::remove_file(path).unwrap();
 }
 
 fn catch_up(file: &mut EveFile, end: u64) {
@@ -104,7 +138,7 @@ fn a_hole_that_a_power_cut_leaves_in_the_last_write_is_filled() {
     catch_up(&mut logs.open(), 2);
     let mut unsynced = lines(2..40);
     unsynced.replace_range(4_096..8_192, &"\0".repeat(4_096));
-    logs.scribble(&unsynced);
+    logs.scribble(2..40, &unsynced);
     catch_up(&mut logs.open(), 40);
     assert_eq!(logs.all(), lines(0..40));
 }
@@ -129,7 +163,7 @@ fn a_truncation_just_before_a_write_leaves_no_hole() {
     logs.copy();
     catch_up(&mut logs.open(), 5);
     logs.truncate();
-    logs.scribble(&lines(5..7));
+    logs.scribble(5..7, &lines(5..7));
     catch_up(&mut logs.open(), 8);
     assert_eq!(logs.all(), lines(0..8));
 }
@@ -138,9 +172,8 @@ fn a_truncation_just_before_a_write_leaves_no_hole() {
 fn a_compressed_file_says_where_to_go_on() {
     let logs = Logs::new();
     drop(logs.open());
-    let mut packed = GzEncoder::new(File::create(logs.path(".1.gz")).unwrap(), Default::default());
-    packed.write_all(lines(0..9_000).as_bytes()).unwrap();
-    packed.finish().unwrap();
+    logs.scribble(0..9_001, &lines(0..9_000));
+    compress(&logs.move_to(logs.dir.path()));
     assert_eq!(logs.open().next(), 9_000);
 }
 
@@ -158,6 +191,140 @@ fn the_saved_state_covers_a_file_that_was_taken_away() {
     assert_eq!(logs.all(), lines(7..9));
     fs::remove_file(logs.path("")).unwrap();
     assert_eq!(logs.open().next(), 9);
+}
+
+#[test]
+fn an_empty_rotated_file_takes_nothing_back() {
+    let logs = Logs::new();
+    catch_up(&mut logs.open(), 5);
+    fs::remove_file(logs.path("")).unwrap();
+    File::create(logs.path(".1")).unwrap();
+    assert_eq!(logs.open().next(), 5);
+}
+
+#[test]
+fn a_gap_that_retention_left_is_no_reason_to_erase_or_repeat() {
+    let mut logs = Logs::new();
+    let mut file = logs.open();
+    logs.rename();
+    catch_up(&mut file, 0);
+    file.append(&log(7..9)).unwrap();
+    drop(file);
+    let mut file = logs.open();
+    assert_eq!(logs.all(), lines(7..9));
+    logs.rename();
+    catch_up(&mut file, 10);
+    assert_eq!(logs.all(), lines(7..10));
+}
+
+#[test]
+fn early_lines_stay_if_the_log_cannot_give_them_again() {
+    let mut logs = Logs::new();
+    catch_up(&mut logs.open(), 3);
+    logs.copy();
+    catch_up(&mut logs.open(), 5);
+    logs.truncate();
+    logs.scribble(5..7, &lines(5..7));
+    let mut file = logs.open();
+    while file.append(&log(file.next().max(6)..9)).unwrap() == Written::Rotated {}
+    assert_eq!(logs.all(), lines(0..3) + &lines(5..9));
+}
+
+#[test]
+fn an_export_is_not_taken_for_a_rotated_file() {
+    for (suffix, was_writing) in [(".all", false), (".20270106", false), (".20270106", true)] {
+        let logs = Logs::new();
+        catch_up(&mut logs.open(), 3);
+        if was_writing {
+            logs.scribble(3..5, "");
+        }
+        fs::write(logs.path(suffix), lines(0..9)).unwrap();
+        fs::remove_file(logs.path("")).unwrap();
+        assert_eq!(logs.open().next(), 3, "{suffix}");
+    }
+}
+
+#[test]
+fn a_neighbour_that_cannot_be_read_is_passed_over() {
+    let mut logs = Logs::new();
+    let mut file = logs.open();
+    catch_up(&mut file, 3);
+    std::os::unix::fs::symlink(logs.path(".loop"), logs.path(".loop")).unwrap();
+    logs.copy();
+    logs.truncate();
+    catch_up(&mut file, 5);
+    assert_eq!(logs.all(), lines(0..5));
+}
+
+#[test]
+fn a_file_is_followed_into_another_folder_after_a_kill() {
+    for (is_far, is_compressed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (logs, far) = (Logs::new(), TempDir::new().unwrap());
+        let folder = if is_far { far.path().into() } else { logs.dir.path().join("old") };
+        let mut file = logs.open();
+        if is_far {
+            logs.move_to(&folder);
+        }
+        catch_up(&mut file, 3);
+        drop(file);
+        logs.scribble(3..9, &lines(3..6));
+        let moved = logs.move_to(&folder);
+        if is_compressed {
+            compress(&moved);
+        }
+        assert_eq!(logs.open().next(), 6, "far {is_far}, compressed {is_compressed}");
+    }
+}
+
+#[test]
+fn a_truncation_with_no_copy_in_sight_repeats_only_the_last_seconds() {
+    for (seconds_later, next) in [(0, 0), (3_600, 3)] {
+        let logs = Logs::new();
+        let at = SystemTime::now() + Duration::from_secs(seconds_later);
+        catch_up(&mut logs.open(), 3);
+        File::create(logs.path("")).unwrap().set_modified(at).unwrap();
+        assert_eq!(logs.open().next(), next);
+    }
+}
+
+#[test]
+fn a_state_of_an_earlier_release_goes_on_after_a_kill_and_a_rotation() {
+    // In the second, retention had left a gap before the file's first line.
+    for (first, is_compressed) in [(4, false), (2, false), (4, true)] {
+        let logs = Logs::new();
+        logs.leave_earlier_state(first..6);
+        fs::write(logs.path(".3"), lines(0..2)).unwrap();
+        fs::write(logs.path(".2"), lines(4..8) + &lines(8..9)[..50]).unwrap();
+        fs::write(logs.path(".1"), "").unwrap();
+        fs::write(logs.path(".export"), lines(4..20)).unwrap();
+        if is_compressed {
+            compress(&logs.path(".2"));
+        }
+        assert_eq!(logs.open().next(), 8, "from {first}");
+    }
+}
+
+#[test]
+fn lines_that_were_not_confirmed_are_read_from_the_disk() {
+    let bytes_from_disk = |read: &dyn Fn()| {
+        let count = || {
+            let io = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            io.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
+        };
+        let before: usize = count();
+        read();
+        count() - before
+    };
+    let (logs, unconfirmed) = (Logs::new(), lines(0..2_000));
+    drop(logs.open());
+    logs.scribble(0..2_000, &unconfirmed);
+    let recovery = bytes_from_disk(&|| assert_eq!(logs.open().next(), 2_000));
+    // Nothing, where the file system has no disk.
+    let uncached = bytes_from_disk(&|| {
+        fadvise(File::open(logs.path("")).unwrap(), 0, None, Advice::DontNeed).unwrap();
+        fs::read(logs.path("")).unwrap();
+    });
+    assert!(recovery >= uncached.min(unconfirmed.len()) / 2, "{recovery} of {uncached}");
 }
 
 #[test]
@@ -204,7 +371,7 @@ proptest! {
                 Step::Die(bytes) => {
                     let mut file = running.take().unwrap_or_else(|| logs.open());
                     catch_up(&mut file, end);
-                    logs.scribble(&lines(end..end + 4)[..bytes]);
+                    logs.scribble(end..end + 4, &lines(end..end + 4)[..bytes]);
                     end += 4;
                 }
                 Step::Rename if !copied => logs.rename(),
