@@ -288,6 +288,27 @@ fn a_truncation_with_no_copy_in_sight_repeats_only_the_last_seconds() {
 }
 
 #[test]
+#[should_panic(expected = "repeated")]
+fn known_issue_a_write_is_repeated_if_its_file_is_gone_after_a_kill() {
+    let logs = Logs::new();
+    catch_up(&mut logs.open(), 3);
+    logs.scribble(3..5, &lines(3..5));
+    fs::remove_file(logs.path("")).unwrap();
+    assert!(logs.open().next() == 5, "repeated");
+}
+
+#[test]
+#[should_panic(expected = "lost")]
+fn known_issue_a_slow_copytruncate_whose_copy_is_out_of_sight_loses_lines() {
+    let logs = Logs::new();
+    catch_up(&mut logs.open(), 3);
+    // The copy was made before those lines, and the truncation comes long after them.
+    let truncated = SystemTime::now() + Duration::from_secs(3_600);
+    File::create(logs.path("")).unwrap().set_modified(truncated).unwrap();
+    assert!(logs.open().next() == 0, "lost");
+}
+
+#[test]
 fn a_state_of_an_earlier_release_goes_on_after_a_kill_and_a_rotation() {
     // In the second, retention had left a gap before the file's first line.
     for (first, is_compressed) in [(4, false), (2, false), (4, true)] {

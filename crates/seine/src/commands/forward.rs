@@ -18,7 +18,7 @@ Examples:
 /// Keep a file of EVE JSON lines complete and free of repeats, for a log shipper
 ///
 /// It can be killed at any moment, and goes on where the file ends. It notices log rotation by
-/// itself, by rename or by copytruncate; keep the rotated files in the same folder.
+/// itself, by rename or by copytruncate. Only a rename shows a shipper no line twice.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
