@@ -1,5 +1,8 @@
 //! The allocator. Fresh pages are dear, above all on a virtual machine, so it takes few of them.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::ptr::with_exposed_provenance_mut;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -54,24 +57,30 @@ pub fn settle_on_huge_pages() {
     const FIRST_ARENA_BYTES: usize = 1000 << 20;
     const MADV_COLLAPSE: libc::c_int = 25;
     let start = START.load(Relaxed).next_multiple_of(HUGE_PAGE_BYTES);
-    let _ = std::thread::Builder::new().name("huge pages".into()).spawn(move || {
-        loop {
-            std::thread::sleep(EVERY);
-            let stretches = (start..start + FIRST_ARENA_BYTES).step_by(HUGE_PAGE_BYTES);
-            for at in stretches.filter(|&at| is_mostly_used(at)) {
-                advise(at, HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
-                advise(at, HUGE_PAGE_BYTES, MADV_COLLAPSE);
+    let _ =
+        std::thread::Builder::new().name("huge pages".into()).spawn(move || -> io::Result<()> {
+            // `mincore` says the same, but systemd's filter for services kills whoever calls it.
+            let page_map = File::open("/proc/self/pagemap")?;
+            loop {
+                std::thread::sleep(EVERY);
+                let stretches = (start..start + FIRST_ARENA_BYTES).step_by(HUGE_PAGE_BYTES);
+                for at in stretches.filter(|&at| is_mostly_used(&page_map, at)) {
+                    advise(at, HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
+                    advise(at, HUGE_PAGE_BYTES, MADV_COLLAPSE);
+                }
             }
-        }
-    });
+        });
 }
 
 /// Of the stretch of a huge page's size that starts here. Its unused pages would become resident too.
-fn is_mostly_used(at: usize) -> bool {
-    let mut pages = vec![0_u8; HUGE_PAGE_BYTES / rustix::param::page_size()];
-    // SAFETY: it only writes one byte for each page.
-    unsafe { libc::mincore(with_exposed_provenance_mut(at), HUGE_PAGE_BYTES, pages.as_mut_ptr()) };
-    8 * pages.iter().filter(|&&page| page & 1 != 0).count() > 7 * pages.len()
+fn is_mostly_used(page_map: &File, at: usize) -> bool {
+    const IS_RESIDENT: u64 = 1 << 63;
+    let page_bytes = rustix::param::page_size();
+    let mut pages = vec![[0; size_of::<u64>()]; HUGE_PAGE_BYTES / page_bytes];
+    let offset = (at / page_bytes * size_of::<u64>()) as u64;
+    let is_resident = |page: &&_| u64::from_ne_bytes(**page) & IS_RESIDENT != 0;
+    page_map.read_exact_at(pages.as_flattened_mut(), offset).is_ok()
+        && 8 * pages.iter().filter(is_resident).count() > 7 * pages.len()
 }
 
 fn advise(at: usize, bytes: usize, size_of_pages: libc::c_int) {
@@ -91,6 +100,16 @@ pub fn expect_threads(count: usize) {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stretch_that_was_written_is_mostly_used() {
+        let (page_map, used) =
+            (File::open("/proc/self/pagemap").unwrap(), vec![1_u8; HUGE_PAGE_BYTES]);
+        assert!(is_mostly_used(&page_map, std::hint::black_box(&used).as_ptr().addr()));
+        assert!(!is_mostly_used(&page_map, 0));
+    }
+
     #[test]
     fn the_option_is_the_one_whose_default_is_a_second() {
         // SAFETY: the call takes no pointer, and no test sets an option.
