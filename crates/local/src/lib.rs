@@ -1,5 +1,6 @@
 //! A cluster on this machine, each node its own process.
 
+mod addresses;
 mod process;
 mod restart;
 mod roster;
@@ -8,9 +9,6 @@ mod supervisor;
 mod upgrade;
 
 use std::fs;
-use std::net::TcpListener;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr as UnixAddress, UnixListener};
 use std::path::{Path, PathBuf};
 
 pub use rustix::process::Signal;
@@ -19,9 +17,10 @@ use seine_cluster::{Charter, KeeperInfo, MemoryLimit};
 use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
+pub use self::addresses::{free_address, reserve};
 pub use self::roster::{Node, Roster};
 use seine_node::problems;
-use seine_node::{Access, Client, files, found, memory, random};
+use seine_node::{Access, Client, files, found, memory};
 use seine_node::{At, Error};
 
 const SETTINGS: &str = Access::LOCAL_SETTINGS;
@@ -39,23 +38,6 @@ struct Settings {
 pub struct Local {
     pub access: Access,
     pub roster: Roster,
-}
-
-/// A loopback address that nothing listens on, below the ports that outgoing connections take.
-/// No other `seine` picks it while this process lives, so clusters can start side by side.
-pub fn free_address() -> String {
-    let reserve = |address: &String| {
-        let name = UnixAddress::from_abstract_name(format!("seine {address}"));
-        name.and_then(|name| UnixListener::bind_addr(&name)).map(std::mem::forget).is_ok()
-    };
-    let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
-    let first = outgoing.ok().and_then(|range| range.split_whitespace().next()?.parse().ok());
-    let count = first.filter(|first| (11_000..32_000).contains(first)).unwrap_or(32_000) - 10_000;
-    let candidates = std::iter::repeat_with(|| format!("127.0.0.1:{}", 10_000 + random() % count));
-    candidates
-        .take(10_000)
-        .find(|address| reserve(address) && TcpListener::bind(address).is_ok())
-        .expect("some port is free")
 }
 
 /// The first keepers of a local cluster.
@@ -91,7 +73,8 @@ impl Local {
         local.access.grant(Role::Worker, "worker", &local.path("access/worker"))?;
         let keepers = charter.founders.iter().map(|keeper| local.add_keeper(keeper));
         let workers = node_workers.iter().map(|&workers| local.add_worker_node(Some(workers)));
-        let nodes = keepers.chain(workers).collect::<Result<_, _>>()?;
+        let mut nodes: Vec<_> = keepers.chain(workers).collect::<Result<_, _>>()?;
+        nodes.iter_mut().for_each(|node| node.http = free_address());
         // Later nodes list themselves, so a running cluster never shows a node without a pid.
         local.roster.edit(|listed| *listed = nodes)?;
         Ok(local)
@@ -187,6 +170,7 @@ impl Local {
 
     /// Starts every node that is not running, and returns when the cluster is ready.
     pub fn up(&self, client: &mut Client) -> Result<Status, Error> {
+        self.check_addresses()?;
         if let Some(Node { name, build, .. }) = self.of_other_builds()?.first() {
             let ours = seine_node::program::build();
             return Err(Error::Other(format!(

@@ -25,12 +25,34 @@ pub struct Node {
     pub build: String,
     /// Where a keeper's peers reach it. A worker node listens only for HTTP, so this is `http`.
     pub address: String,
-    /// Where it serves metrics and, if it is a keeper, the console. Empty until it has run.
+    /// Where it serves metrics and, if it is a keeper, the console.
     #[serde(default)]
     pub http: String,
     pub data_dir: PathBuf,
     /// Runs the node in the foreground.
     pub command: Vec<String>,
+}
+
+impl Node {
+    /// Makes its paths lead into `dir`, in case the cluster's folder was copied or moved there.
+    fn settle_in(&mut self, dir: &Path) {
+        let Some(then) = self.command.iter().skip_while(|word| *word != "--local").nth(1) else {
+            return;
+        };
+        let then = PathBuf::from(then);
+        let moved = |path: &Path| {
+            let inside = path.strip_prefix(&then).ok()?;
+            Some(dir.components().chain(inside.components()).collect::<PathBuf>())
+        };
+        if let Some(path) = moved(&self.data_dir) {
+            self.data_dir = path;
+        }
+        for word in &mut self.command {
+            if let Some(path) = moved(word.as_ref()) {
+                *word = path.display().to_string();
+            }
+        }
+    }
 }
 
 fn build_that_lists_none() -> String {
@@ -48,7 +70,10 @@ impl Roster {
 
     pub fn nodes(&self) -> Result<Vec<Node>, Error> {
         let path = self.dir.join("nodes.json");
-        if path.exists() { files::read_json(&path) } else { Ok(Vec::new()) }
+        let mut nodes: Vec<Node> =
+            if path.exists() { files::read_json(&path)? } else { Vec::new() };
+        nodes.iter_mut().for_each(|node| node.settle_in(&self.dir));
+        Ok(nodes)
     }
 
     pub fn edit(&self, edit: impl FnOnce(&mut Vec<Node>)) -> Result<(), Error> {

@@ -24,6 +24,7 @@ impl Local {
     /// Replaces the nodes of other builds, and returns when the cluster is ready. They can simply
     /// be killed, since all that they have confirmed is on disk.
     pub fn upgrade(&self, client: &mut Client) -> Result<Status, Error> {
+        self.check_addresses()?;
         self.check_data()?;
         self.unsupervised(client, |client| {
             self.signal(&self.of_other_builds()?, Signal::KILL)?;

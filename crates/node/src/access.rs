@@ -40,11 +40,25 @@ pub fn found(dir: &Path, charter: &Charter) -> Result<Access, Error> {
         let advice = "choose another folder, or add to this one with `seine grant`";
         return Err(Error::Other(format!("{} already holds a cluster; {advice}", dir.display())));
     }
+    refuse_remains(dir)?;
     make_private(dir)?;
     Authority::create()?.save(dir)?;
     files::write_versioned(&dir.join(CHARTER), charter)?;
     let seeds = charter.founders.iter().map(|keeper| keeper.address.clone()).collect();
     Access::new(dir, seeds).grant(Role::Operator, "operator", dir)
+}
+
+/// For a folder with no addresses. Every credential and storage key comes from the authority, so
+/// nothing may advise or make a new cluster over it.
+fn refuse_remains(dir: &Path) -> Result<(), Error> {
+    let mut parts = [Authority::FILE_NAME, CREDENTIAL, CHARTER].into_iter();
+    parts.find(|name| dir.join(name).exists()).map_or(Ok(()), |name| {
+        Err(Error::Other(format!(
+            "{} holds a cluster's {name}, but has lost its {ADDRESSES}; copy that from any other \
+             folder of the cluster, or choose another folder for a new one",
+            dir.display()
+        )))
+    })
 }
 
 pub(crate) fn make_private(dir: &Path) -> Result<(), Error> {
@@ -73,6 +87,7 @@ impl Access {
     pub fn open(dir: &Path) -> Result<Self, Error> {
         // A folder that may not be read fails below, with the reason.
         if matches!(dir.join(ADDRESSES).try_exists(), Ok(false)) {
+            refuse_remains(dir)?;
             return Err(Error::NoCluster(dir.into()));
         }
         let Addresses { seeds } = files::read_versioned(&dir.join(ADDRESSES))?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use seine_capture::Zones;
 use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Shape, Tuning};
+use seine_local::Local;
 use seine_node::{Access, Client, Patience, random};
 use seine_rules::RuleSet;
 
@@ -23,6 +24,9 @@ pub struct ClusterArgs {
 
 impl ClusterArgs {
     pub fn access(&self) -> anyhow::Result<Access> {
+        if let Some(local) = Local::open(&self.dir)? {
+            local.check_addresses()?;
+        }
         Ok(Access::open(&self.dir)?)
     }
 

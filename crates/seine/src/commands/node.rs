@@ -123,7 +123,8 @@ fn serve(args: &Args, name: &str, site: Site) -> anyhow::Result<String> {
     let preferred = match &args.local {
         Some(dir) => {
             let listed = Roster::new(dir).nodes()?.into_iter().find(|node| node.name == name);
-            listed.and_then(|node| node.http.parse().ok())
+            let last = listed.and_then(|node| node.http.parse().ok());
+            last.or_else(|| seine_local::free_address().parse().ok())
         }
         None => Some(seine_console::DEFAULT_ADDRESS),
     };

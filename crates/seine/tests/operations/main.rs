@@ -6,6 +6,7 @@ mod fixture;
 mod offline;
 
 mod config;
+mod folders;
 mod mistakes;
 mod nodes;
 mod releases;

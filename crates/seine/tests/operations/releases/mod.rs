@@ -71,10 +71,6 @@ impl Sample {
         (1..=release.format)
             .for_each(|format| extract(&format!("v{format}/captures"), lab.dir.path()));
         extract(&archive, lab.dir.path());
-        let nodes = fs::read_to_string(lab.path("cluster/nodes.json")).unwrap();
-        let here = lab.dir.path().canonicalize().unwrap().display().to_string();
-        let nodes = nodes.replace(&format!("/tmp/seine-sample/{name}"), &here);
-        fs::write(lab.path("cluster/nodes.json"), nodes).unwrap();
         renew_credentials_that_expire(&lab);
         Self { release, lab, _addresses: addresses }
     }
