@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""A killed pipe or file ingest holds a live tap's alerts for 15 s, not 13 s, so they come 16 s after their packets (L17, B4).
+
+A tap sees a scan every 0.2 s. A pipe that gets a frame every 20 ms is ingested beside it, and its ingest is killed. No alert may take
+over 15 s. With `quiet`, nothing is killed and the pipe only pauses for 3 s: the limit is then 2 s. `control` has neither.
+"""
+
+import json
+import socket
+import subprocess as sp
+import sys
+import threading
+import time
+
+from lib.bed import CONTROL, HEADER, D, S, frame, main, records, scan, spawn, up, veth
+
+
+def body():
+    up()
+    wire = veth("east")
+    spawn("tap", S, "ingest", "--dir", D, "-i", "east", "--ring", "96MiB")
+    time.sleep(2)
+    quiet = "quiet" in sys.argv
+    follow, seen, sent = spawn("follow", S, "alerts", "--dir", D, "--follow", stdout=sp.PIPE), {}, {}
+    threading.Thread(
+        target=lambda: [seen.setdefault(json.loads(line)["src_ip"], time.time()) for line in follow.stdout], daemon=True
+    ).start()
+    pipe = spawn("pipe", S, "ingest", "--dir", D, "-r", "west=-", stdin=sp.PIPE, bufsize=0)
+    pipe.stdin.write(HEADER)
+    began = time.time()
+    ticks = 650 if quiet else 1300
+    for tick in range(ticks):
+        time.sleep(max(0, began + tick / 50 - time.time()))
+        if tick % 10 == 0 and tick < ticks - 150:
+            frames = scan(0, tick)
+            [wire.send(f) for _, f in frames]
+            sent[socket.inet_ntoa(frames[0][1][26:30])] = time.time()
+        if tick == 250 and not (CONTROL or quiet):
+            pipe.kill()
+            pipe.wait()
+        if pipe.poll() is None and (CONTROL or not 250 <= tick < 400):
+            pipe.stdin.write(records([(time.time(), frame("10.8.8.8", "10.8.8.9", 999, 80, 16))]))
+    delays = [seen[s] - t for s, t in sent.items() if s in seen and t > began + 2]
+    assert len(delays) > 30
+    limit = 2 if quiet or CONTROL else 15
+    print(f"{len(delays)} alerts, the slowest after {max(delays):.2f} s")
+    return max(delays) > limit and f"{sum(d > limit for d in delays)} alerts took over {limit} s"
+
+
+main(body)

@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""A burst on a busy tap puts the cluster about 3 s behind, which it makes up by itself. Meanwhile scanners of 1,000 hosts each appear on
+a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster would need 10 s for the frames that wait (O6). But the
+quiet tap refuses a good part of its frames, and its scanners go unnamed, while the busy tap refuses none.
+With `control` the busy tap has no burst."""
+
+import threading
+import time
+
+from lib.rig import (
+    CONTROL,
+    at,
+    await_sources,
+    counts,
+    delays,
+    finish,
+    flood,
+    follow,
+    ingest,
+    main,
+    scan,
+    send,
+    slow_worker,
+    status,
+    stop,
+    tap,
+    traffic,
+    up,
+)
+
+
+def body():
+    up("--worker-nodes", 1, "--memory", "3GiB", workers=1)
+    slow_worker(10)
+    tap("quiet")
+    tap("busy", witness=False)
+    follow()
+    ingest("busy", "busy", ring="256MiB")
+    ingest("quiet", "quiet")
+    await_sources("busy", "quiet")
+    traffic("quiet", filler=1, every=1)
+    at(2)
+    lags = [0]
+
+    def poll():
+        while not stop.wait(0.2):
+            lags.append(status()["lag_ms"] / 1000)
+
+    def burst():
+        for piece in range(30):
+            if max(lags) < 2 and not CONTROL:
+                flood("busy", 400_000, 0.5, "flows", piece)()
+
+    threads = [threading.Thread(target=work, daemon=True) for work in (poll, burst)]
+    [t.start() for t in threads]
+    while not CONTROL and max(lags) < 1 and threads[1].is_alive():
+        time.sleep(0.1)
+    for k in range(12):
+        send("quiet", scan(f"10.77.{k}.1", 1000))
+        time.sleep(0.5)
+    threads[1].join()
+    time.sleep(4)
+    missing, extra, count = finish()
+    worst = max(delay for _, delay in delays())
+    print(
+        f"  busy {counts(finish.status, ['busy'])['busy']}\nthe cluster was at most {max(lags):.1f} s behind, and the latest alert took {worst} s"
+    )
+    assert CONTROL or 1 < max(lags) < 7, "the burst must put the cluster between 1 and 7 s behind"
+    refused = count["quiet"]["refused"]
+    return [
+        b
+        for b in (
+            refused and f"the quiet tap refused {refused} frames",
+            missing and f"{len(missing)} alerts are missing",
+        )
+        if b
+    ]
+
+
+main(body)

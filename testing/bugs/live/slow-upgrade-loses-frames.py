@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""The cluster is switched from $OLD to $SEINE, and is away for 5 s in between. The live ingress was not reloaded, so it starts its
+successor by itself, which the manual allows. No frame may be lost (U1). But the old process stops capturing as soon as the successor's
+lock file shows, which is before the successor captures. With `control` the ingress is reloaded before the cluster goes down."""
+
+import os
+import shutil
+import signal
+import sys
+import time
+
+from lib import rig
+from lib.rig import CONTROL, S, T, at, await_sources, cli, finish, ingest, log, main, now, tap, traffic, up
+
+
+def install(program):
+    shutil.copy(program, T + "/next")
+    os.rename(T + "/next", T + "/seine")
+
+
+def body():
+    names = [f"tap{k}" for k in range(next((int(a) for a in sys.argv[1:] if a.isdigit()), 6))]
+    install(os.environ["OLD"])
+    rig.S = T + "/seine"
+    up()
+    tap(*names)
+    old = ingest("ingest", *names)
+    await_sources(*names)
+    traffic(*names)
+    at(3)
+    if CONTROL:
+        install(S)
+        old.send_signal(signal.SIGHUP)
+        while "is capturing" not in log("ingest") and now() < 30:
+            time.sleep(0.1)
+    assert cli("down").returncode == 0
+    install(S)
+    time.sleep(5)
+    assert cli("up").returncode == 0
+    at(now() + 15)
+    assert old.poll() is not None, "the old ingress still runs"
+    missing, extra, count = finish()
+    lost = {n: c["sent"] - c["accepted"] for n, c in count.items() if c["sent"] != c["accepted"]}
+    return [b for b in (lost and f"frames were lost: {lost}", missing and f"{len(missing)} alerts are missing") if b]
+
+
+main(body)

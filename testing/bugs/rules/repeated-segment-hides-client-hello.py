@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""A cluster misses a ClientHello that `seine detect` reads, on one tap that saw the whole connection.
+
+The hello of 1,900 bytes takes four segments of 536. The second is lost before the tap, and is sent again
+0.2 s later. The mirror shows the third twice, as a SPAN port does that copies both ingress and egress. Ingress takes
+that copy for the missing bytes, forgets the direction, and ships nothing of the real ones.
+
+control: the same, but no segment is shown twice."""
+
+import struct
+
+from lib import rig
+from lib.rig import ACK, PSH, addr
+
+
+def hello(name, size):
+    names = struct.pack(">HHHBH", 0, len(name) + 5, len(name) + 3, 0, len(name)) + name
+    extensions = struct.pack(">HH", 21, size) + bytes(size) + names
+    body = b"\3\3" + bytes(range(32)) + b"\0\0\2\x13\1\1\0" + struct.pack(">H", len(extensions)) + extensions
+    message = b"\1" + len(body).to_bytes(3, "big") + body
+    return b"\x16\3\1" + struct.pack(">H", len(message)) + message
+
+
+tmp = rig.start()
+rules = rig.write(
+    "site.seine", 'rule bad_name { on tls_hello { if name == "bad.example.org" { alert client, name } } }'
+)
+cap, server, data, mss = rig.Cap(tmp + "/tap.pcap"), addr("203.0.113.5"), hello(b"bad.example.org", 1820), 536
+for nth in range(20):
+    t, client = nth, addr(f"10.0.0.{nth + 1}")
+
+    def segment(at, nth, t=t, client=client):
+        cap.tcp(t + at, client, server, 40000, 443, PSH | ACK, 101 + nth * mss, 501, data[nth * mss :][:mss])
+
+    cap.talk(t, client, server, 40000, 443, [], close=False)
+    segment(0.010, 0)
+    segment(0.011, 2)
+    if not rig.CONTROL:
+        segment(0.01101, 2)
+    segment(0.012, 3)
+    cap.tcp(t + 0.02, server, client, 443, 40000, ACK, 501, 101 + mss)
+    segment(0.2, 1)
+    cap.tcp(t + 0.21, server, client, 443, 40000, ACK, 501, 101 + len(data))
+path = cap.close()
+cluster = rig.Cluster("--rules", rules)
+assert cluster.run("ingest", "-r", path, "--wait").returncode == 0
+got, expected = cluster.alerts(), rig.detect("--rules", rules, "-r", path)
+assert len(expected) == 20
+print(f"the reference raises {len(expected)} alerts, and the cluster {len(got)}")
+rig.verdict(rig.canon(got) != rig.canon(expected))

@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Runs the scripts that show bugs, as root. It fails if a case of fixed.txt does not hold.
+
+A case of open.txt is expected to fail, and is only pointed out if it does anything else. README.md has the details."""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+BUILT = HERE.parents[1] / "target/bugs"
+PROGRAMS = {"SEINE": f"{BUILT}/seine", **{f"SEINE_0_{minor}": f"{BUILT}/seine-0.{minor}.0" for minor in (1, 3, 4)}}
+EXPECTED = {"fixed": "holds", "open": "broken"}
+VERDICTS = {0: "holds", 1: "broken"}
+# Nothing that a script starts outlives it.
+CONFINED = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "timeout", "-k", "30", "600"]
+
+
+@dataclass
+class Case:
+    words: list[str]
+    expected: str
+
+
+def listed(name: str) -> list[Case]:
+    lines = (HERE / f"{name}.txt").read_text().splitlines()
+    return [Case(line.split(), EXPECTED[name]) for line in lines if line and not line.startswith("#")]
+
+
+def play(case: Case) -> str:
+    script, *words = case.words
+    env = {**PROGRAMS, **os.environ, "PYTHONDONTWRITEBYTECODE": "1"}
+    env["OLD"] = env["SEINE_0_1" if "0.1.0" in script else "SEINE_0_3"]
+    start = time.time()
+    done = subprocess.run(
+        [*CONFINED, str(HERE / script), *words],
+        env=env,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
+    )
+    verdict = "unjudged" if "Traceback (most recent" in done.stdout else VERDICTS.get(done.returncode, "unjudged")
+    line = f"{verdict:8} {time.time() - start:4.0f} s  {' '.join(case.words)}"
+    print(line if verdict == case.expected else f"{line}: UNEXPECTED\n{done.stdout[-3000:]}", flush=True)
+    return verdict
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="how many run at once")
+    parser.add_argument("--only", choices=EXPECTED, help="run one of the two lists")
+    parser.add_argument("--control", action="store_true", help="leave each trigger out, so that every script must hold")
+    parser.add_argument("words", nargs="*", help="run the cases whose lines hold one of these")
+    asked = parser.parse_args()
+    cases = [case for name in EXPECTED if asked.only in (None, name) for case in listed(name)]
+    cases = [case for case in cases if not asked.words or any(word in " ".join(case.words) for word in asked.words)]
+    if asked.control:
+        cases = [Case([*case.words, "control"], "holds") for case in cases if len(case.words) == 1]
+    results = [
+        (case.expected, verdict)
+        for case, verdict in zip(cases, ThreadPoolExecutor(asked.j).map(play, cases), strict=True)
+    ]
+    held, still_broken = results.count(("holds", "holds")), results.count(("broken", "broken"))
+    failed = sum(expected == "holds" for expected, _ in results) - held
+    surprises = len(results) - held - failed - still_broken
+    print(f"{still_broken} fail as expected, and {surprises} that were expected to fail did not")
+    print(f"{held} passed, {failed} failed")
+    return int(failed > 0 or not cases)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
