@@ -1,7 +1,7 @@
 //! Which alerts a file holds, from its first and last whole lines.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{Advice, fadvise};
@@ -29,6 +29,10 @@ impl Mark {
         let field = |name| record["alert"]["metadata"][name][0].as_str();
         let offset = field("log_offset")?.parse().ok().filter(|offset| *offset < u64::MAX)?;
         Some(Self { offset, saved_at: field("saved_at")?.into() })
+    }
+
+    pub fn of_first_line(stream: impl Read) -> Option<Self> {
+        Self::of(&BufReader::new(stream.take(EDGE_BYTES)).split(b'\n').next()?.ok()?)
     }
 }
 

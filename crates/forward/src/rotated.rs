@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use flate2::read::MultiGzDecoder;
 
-use crate::edges::{Edges, Held};
+use crate::edges::{Edges, Held, Mark};
 use crate::record::{FileId, Record};
 
 /// File times are coarser than the clock.
@@ -36,6 +36,16 @@ impl Neighbour {
 
     fn is_compressed(&self) -> bool {
         self.path.extension().is_some_and(|extension| extension == "gz")
+    }
+
+    /// Spares the reading of every earlier period's file to its end.
+    fn is_older(&self, record: &Record) -> bool {
+        let first = File::open(&self.path).ok().and_then(|file| match self.is_compressed() {
+            true => Mark::of_first_line(MultiGzDecoder::new(file)),
+            false => Mark::of_first_line(file),
+        });
+        first.is_some_and(|first| first.offset < record.first)
+            || Some(self.metadata.mtime() + SLACK_S) < record.begun_unix_s
     }
 
     /// Fails only if the file has moved or shrunk meanwhile.
@@ -116,7 +126,7 @@ pub(crate) fn copied(
 ) -> io::Result<Option<Held>> {
     let mut files = Vec::new();
     for file in neighbours {
-        if Some(file.metadata.mtime() + SLACK_S) >= record.begun_unix_s
+        if !file.is_older(record)
             && let Some(edges) = file.edges(record)?
             && let Some(held) = edges.held.clone()
             && held.first < before

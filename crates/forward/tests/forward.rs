@@ -156,14 +156,20 @@ fn what_copytruncate_drops_is_written_again() {
     assert_eq!(logs.all(), lines(0..6));
 }
 
-#[test]
-fn a_truncation_just_before_a_write_leaves_no_hole() {
+/// The copy has 0..3, the truncation dropped 3..5, and the file has 5..7.
+fn truncated_just_before_a_write() -> Logs {
     let mut logs = Logs::new();
     catch_up(&mut logs.open(), 3);
     logs.copy();
     catch_up(&mut logs.open(), 5);
     logs.truncate();
     logs.scribble(5..7, &lines(5..7));
+    logs
+}
+
+#[test]
+fn a_truncation_just_before_a_write_leaves_no_hole() {
+    let logs = truncated_just_before_a_write();
     catch_up(&mut logs.open(), 8);
     assert_eq!(logs.all(), lines(0..8));
 }
@@ -219,12 +225,7 @@ fn a_gap_that_retention_left_is_no_reason_to_erase_or_repeat() {
 
 #[test]
 fn early_lines_stay_if_the_log_cannot_give_them_again() {
-    let mut logs = Logs::new();
-    catch_up(&mut logs.open(), 3);
-    logs.copy();
-    catch_up(&mut logs.open(), 5);
-    logs.truncate();
-    logs.scribble(5..7, &lines(5..7));
+    let logs = truncated_just_before_a_write();
     let mut file = logs.open();
     while file.append(&log(file.next().max(6)..9)).unwrap() == Written::Rotated {}
     assert_eq!(logs.all(), lines(0..3) + &lines(5..9));
