@@ -9,6 +9,7 @@ use seine_replica::MemoryDisk;
 use seine_rules::RuleSet;
 use serde::Serialize;
 
+use crate::actor::calls::Calls;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::alert_log::AlertLog;
 use crate::alert_log::tests::alert;
@@ -50,6 +51,8 @@ fn register() -> control::Command {
     control::Command::Request(Request::Register { sources, writer: 9 })
 }
 
+const MAX_FRAME_BYTES: usize = 10_000;
+
 /// A group of one replica, which leads.
 struct LoneReplica<M: StateMachine> {
     group: Group<M>,
@@ -65,6 +68,10 @@ impl Outbox for Option<Result<Bytes, String>> {
             (Peer::Caller(_), Kind::Response(_, Response::Denied(why))) => *self = Some(Err(why)),
             _ => {}
         }
+    }
+
+    fn max_frame_bytes(&self) -> usize {
+        MAX_FRAME_BYTES
     }
 }
 
@@ -138,6 +145,22 @@ fn the_alert_log_takes_each_key_once_and_only_from_a_keeper() {
     }
     let alerts = vec![alert("scan", "10.0.0.1", "a", &[])];
     assert!(!log.command(Role::Keeper, &Append { offset: 3, saved_at: 0, alerts }, &[]));
+}
+
+#[test]
+fn a_request_or_an_answer_that_is_too_large_fails_its_call() {
+    let mut log = LoneReplica::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
+    let alerts = vec![alert("scan", "10.0.0.1", &"x".repeat(MAX_FRAME_BYTES), &[])];
+    let offer = pack(&alert_log::Query::Offer(Offer { mark: 0, alerts }));
+    let mut calls = Calls::new(Port::Node, vec!["k".into()], 1);
+    calls.query(GroupId::Control, offer.clone(), ());
+    assert_eq!(calls.drive(log.now, &mut log.answer), log.now.uptime);
+    assert!(calls.poll_answer().unwrap().1.body().unwrap_err().contains("over the limit"));
+
+    log.call(Role::Keeper, Path::Direct, Verb::Query, offer).unwrap();
+    let search = pack(&alert_log::Query::Search(crate::Search::all_from(0).into()));
+    let answer = log.call(Role::Reader, Path::Direct, Verb::Query, search);
+    assert!(answer.unwrap_err().contains("over the limit"));
 }
 
 #[test]

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::status::RefusedPeer;
 use seine_cluster::{Actor, Address, EARLY, Input, Machine, Message, Now, Outbox, Peer};
-use seine_net::{ConnectionId, Endpoint, Frame, Greeting, Incoming, OtherBuild, Role, Task};
+use seine_net::{
+    ConnectionId, Endpoint, Frame, Greeting, Incoming, OtherBuild, Role, Task, max_frame_bytes,
+};
+use seine_replica::MAX_ENTRY_BYTES;
 
 use crate::inbox::{Inbox, Inputs};
 use crate::silence::why_silent;
@@ -79,6 +82,7 @@ pub(crate) struct Wire {
     pub own_address: Option<Address>,
     /// Whether small frames wait for each other.
     pub holds_frames: bool,
+    max_frame_bytes: usize,
 }
 
 impl Wire {
@@ -110,7 +114,17 @@ impl Wire {
                 }
             })?;
         let access = access.clone();
-        Ok(Self { access, endpoint, dialed, deliver: own, own_address: None, holds_frames: false })
+        // A command becomes an entry of a log.
+        let max_frame_bytes = max_frame_bytes(access.credential()?.role()).min(MAX_ENTRY_BYTES);
+        Ok(Self {
+            access,
+            endpoint,
+            dialed,
+            deliver: own,
+            own_address: None,
+            holds_frames: false,
+            max_frame_bytes,
+        })
     }
 
     pub fn task(&self) -> Task {
@@ -179,6 +193,10 @@ impl Outbox for Wire {
 
     fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, sealed_bytes: usize) {
         self.pass_on(to, Frame { parts, sealed_bytes }, false);
+    }
+
+    fn max_frame_bytes(&self) -> usize {
+        self.max_frame_bytes
     }
 }
 

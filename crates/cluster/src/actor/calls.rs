@@ -219,7 +219,7 @@ impl<T> Calls<T> {
 
     /// Sends what is due, and returns when more will be.
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
-        let mut next = Duration::MAX;
+        let (mut next, mut refused) = (Duration::MAX, Vec::new());
         for (&number, call) in &mut self.open {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
@@ -247,6 +247,10 @@ impl<T> Calls<T> {
                     if let Some(keeper) = call.sent_to.clone() {
                         let kind = Kind::Request(call.verb, id);
                         let frame = wire::frame(to, kind, call.body.clone());
+                        if let Some(why) = out.refusal(&frame) {
+                            refused.push((id, format!("cannot ask {}: {why}", call.group)));
+                            continue;
+                        }
                         match call.sealed_bytes {
                             0 => out.send(Peer::Keeper(keeper), frame),
                             sealed => out.send_sealed(Peer::Keeper(keeper), frame, sealed),
@@ -259,6 +263,10 @@ impl<T> Calls<T> {
                 }
             }
             next = next.min(call.due);
+        }
+        for (id, why) in refused {
+            self.respond(now, id, Response::Denied(why), Bytes::new());
+            next = now.uptime;
         }
         next
     }

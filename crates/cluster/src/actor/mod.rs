@@ -79,6 +79,19 @@ pub trait Outbox {
     fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, _sealed_bytes: usize) {
         self.send_at_once(to, parts);
     }
+
+    /// The largest frame that peers take from this process.
+    fn max_frame_bytes(&self) -> usize {
+        usize::MAX
+    }
+}
+
+impl dyn Outbox + '_ {
+    /// Why a frame can never arrive. Its call must then fail, or it would be repeated for ever.
+    pub(crate) fn refusal(&self, frame: &[Bytes]) -> Option<String> {
+        let (bytes, most) = (frame.iter().map(Bytes::len).sum::<usize>(), self.max_frame_bytes());
+        (bytes > most).then(|| format!("a message of {bytes} bytes is over the limit of {most}"))
+    }
 }
 
 pub trait Actor: Send {

@@ -1,6 +1,7 @@
 //! What a replicated group runs: a deterministic state machine, plus what its leader does unasked.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -108,7 +109,26 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub fn respond(self, response: Response, body: Vec<Bytes>, out: &mut dyn Outbox) {
-        out.send(Peer::Caller(self.connection), wire::response(self.call, response, body));
+        out.send(
+            Peer::Caller(self.connection),
+            self.frame(response, body, out).unwrap_or_else(identity),
+        );
+    }
+
+    /// The error is a denial, to send in place of an answer that is too large.
+    fn frame(
+        self,
+        response: Response,
+        body: Vec<Bytes>,
+        out: &dyn Outbox,
+    ) -> Result<Vec<Bytes>, Vec<Bytes>> {
+        let frame = wire::response(self.call, response, body);
+        let Some(why) = out.refusal(&frame) else { return Ok(frame) };
+        Err(wire::response(
+            self.call,
+            Response::Denied(format!("cannot answer: {why}")),
+            Vec::new(),
+        ))
     }
 }
 
@@ -196,8 +216,11 @@ impl Context<'_> {
         }
         self.waiting.0.remove(&caller.call.number);
         let body = std::iter::once(wire::pack(value)).chain(bulk).collect();
-        let frame = wire::response(caller.call, Response::Done, body);
-        self.out.send_sealed(Peer::Caller(caller.connection), frame, sealed_bytes);
+        let to = Peer::Caller(caller.connection);
+        match caller.frame(Response::Done, body, self.out) {
+            Ok(frame) => self.out.send_sealed(to, frame, sealed_bytes),
+            Err(denial) => self.out.send(to, denial),
+        }
     }
 
     /// An applied command and its bulk bytes.

@@ -48,6 +48,8 @@ fn nodes_join_by_themselves_and_each_credential_does_only_its_job() {
     lab.status_when("one node", |status| status["workers"] == 2 && status["settled"] == true);
     let alerts = lab.equals_reference(SOURCE);
     assert_eq!(lab.seine(&format!("alerts {reader}")).exits(0).alerts().len(), alerts);
+    let long_search = format!("alerts --subject {} {reader}", "x".repeat(70_000));
+    lab.seine(&long_search).exits(1).says("is over the limit");
     lab.seine(&format!("status {reader}")).exits(0);
     lab.seine("scale 1").exits(0);
     lab.seine("scale 9").exits(1).says("can run only 2");
