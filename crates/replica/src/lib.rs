@@ -24,5 +24,8 @@ mod wire;
 pub use config::{Config, MemberId};
 pub use disk::{Disk, FileDisk, MemoryDisk, Part};
 pub use error::Error;
+pub use membership::Membership;
+pub use position::Position;
+pub use rejoin::GroupState;
 pub use replica::{Committed, MAX_ENTRY_BYTES, Replica};
 pub use status::Status;

@@ -8,7 +8,7 @@ use crate::MemberId;
 
 pub const MAX_MEMBERS: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     /// The index of the entry that set it, or 0 for the founders.
     pub index: u64,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::MemberId;
+use crate::{GroupState, MemberId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -18,6 +18,8 @@ pub struct Status {
     pub is_behind: bool,
     /// The voters whose silence keeps this replica from rejoining.
     pub waiting_for: Vec<MemberId>,
+    /// The newest that it knows of, which may be beyond its own log.
+    pub group_state: GroupState,
     pub commit_index: u64,
     pub last_index: u64,
     pub snapshot_index: u64,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_model::Role;
+use seine_replica::Membership;
 use serde::Serialize;
 
 use crate::actor::{Input, Now, Outbox, Peer};
@@ -21,7 +22,7 @@ const FRESH_FOR: Duration = ms(1_500);
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Survey {
     pub keepers: Vec<SurveyedKeeper>,
-    /// Groups of which at most half of the members are up.
+    /// Groups of which at most half of the voters are up.
     pub groups_without_majority: Vec<String>,
 }
 
@@ -157,8 +158,14 @@ impl Surveyor {
         });
         let mut keepers: Vec<_> = keepers.collect();
         keepers.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-        let short = map.groups.iter().filter(|(_, placed)| {
-            2 * placed.holders().filter(is_up).count() <= placed.wanted.len()
+        // A keeper that the group is only moving to has no say yet.
+        let short = map.groups.iter().filter(|(group, placed)| {
+            let told = placed.holders().filter_map(|id| self.replicas.get(&(id, **group)));
+            let states = told.map(|(_, status)| &status.group_state).chain(&placed.reached);
+            let newest = states.map(|state| &state.members).max_by_key(|members| members.index);
+            let founding = Membership::founding(&placed.founders);
+            let is_there = |id| is_up(&id) && placed.holders().any(|holder| holder == id);
+            !newest.unwrap_or(&founding).has_majority(is_there)
         });
         let groups_without_majority = short.map(|(group, _)| group.to_string()).collect();
         Ok(Survey { keepers, groups_without_majority })

@@ -148,6 +148,8 @@ impl StateMachine for Control {
             Command::Place { wanted, .. } if wanted.is_empty() => Err(WireError::Malformed)?,
             Command::Place { group, wanted } => self.place(group, wanted),
             Command::Placed { group, since } => self.finish_placing(group, since),
+            Command::Reached { state, .. } if !state.is_valid() => Err(WireError::Malformed)?,
+            Command::Reached { group, state } => self.record_reached(group, state),
         }
         Ok(pack(&()))
     }
@@ -242,7 +244,7 @@ impl StateMachine for Control {
             due.min(scaler.plan(self, (sources, scheduler, &gauge.pressure), all_led, context));
         let due =
             due.min(scheduler.plan(self, &sources.saved.tally, &gauge.pressure, all_led, context));
-        let due = due.min(placer.plan(self, context));
+        let due = due.min(placer.plan(self, &gauge.disks, context));
         due.min(watchers.answer(self, sources, scheduler, &bulletin, context))
     }
 

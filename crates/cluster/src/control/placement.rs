@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Control;
+use super::disks::Disks;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, Placement};
@@ -16,6 +17,10 @@ const PLAN_EVERY: Duration = ms(250);
 pub(super) const DOWN_AFTER: Duration = ms(2_500);
 /// Groups that copy their data at once, so that traffic keeps most of the disks.
 const REBUILDING_GROUPS: usize = 3;
+/// Less than one more log file of the default size.
+pub(super) const FULL_BELOW_BYTES: u64 = 32 << 20;
+/// A replica on a failing disk reopens each second, and stops again at its next write.
+const STOP_SHOWS_FOR: Duration = ms(10_000);
 
 pub(super) struct Health {
     pub at: Duration,
@@ -28,6 +33,7 @@ impl Health {
     fn has_settled(&self, placement: &Placement) -> bool {
         let voters: BTreeSet<_> = self.replica.voters.iter().collect();
         self.placed_since == placement.since
+            && self.replica.group_state.members.index >= placement.moved_at()
             && self.replica.learners.is_empty()
             && voters == placement.wanted.iter().collect()
     }
@@ -51,13 +57,25 @@ impl Placer {
         self.heard.get(&keeper).is_some_and(|(_, at)| now - *at < DOWN_AFTER)
     }
 
-    pub fn are_all_groups_led(&self, control: &Control, now: Duration) -> bool {
-        let is_led =
-            |group| self.health.get(group).is_some_and(|heard| now - heard.at < DOWN_AFTER);
-        control.map.groups.keys().all(is_led)
+    /// Only while the keeper's disk seems still to fail.
+    pub fn last_stop(
+        &self,
+        keeper: KeeperId,
+        now: Duration,
+    ) -> Option<&(Duration, GroupId, String)> {
+        self.stopped.get(&keeper).filter(|(at, ..)| now - *at < STOP_SHOWS_FOR)
     }
 
-    pub fn plan(&mut self, control: &Control, context: &mut Context) -> Duration {
+    /// `None` while the group has no leader.
+    pub fn fresh_health(&self, group: GroupId, now: Duration) -> Option<&Health> {
+        self.health.get(&group).filter(|health| now - health.at < DOWN_AFTER)
+    }
+
+    pub fn are_all_groups_led(&self, control: &Control, now: Duration) -> bool {
+        control.map.groups.keys().all(|&group| self.fresh_health(group, now).is_some())
+    }
+
+    pub fn plan(&mut self, control: &Control, disks: &Disks, context: &mut Context) -> Duration {
         if self.plan_at <= context.now.uptime {
             self.plan_at = context.now.uptime + PLAN_EVERY;
             for (id, (keeper, _)) in &self.heard {
@@ -66,12 +84,19 @@ impl Placer {
                 }
             }
             for (&group, placement) in &control.map.groups {
-                let settled = self.health.get(&group).is_some_and(|h| h.has_settled(placement));
-                if settled && !placement.outgoing.is_empty() {
+                let settled = self.health.get(&group).filter(|h| h.has_settled(placement));
+                let Some(state) = settled.map(|health| &health.replica.group_state) else {
+                    continue;
+                };
+                // First, so that no copy is deleted before the map says where the log went.
+                if placement.reached.is_none() || state.members.index > placement.moved_at() {
+                    context.propose(&Command::Reached { group, state: state.clone() });
+                }
+                if !placement.outgoing.is_empty() {
                     context.propose(&Command::Placed { group, since: placement.since });
                 }
             }
-            if let Some(command) = self.next_move(control, context) {
+            if let Some(command) = self.next_move(control, disks, context) {
                 context.propose(&command);
             }
         }
@@ -79,13 +104,17 @@ impl Placer {
         self.plan_at + POLL_FOR
     }
 
-    fn next_move(&self, control: &Control, context: &Context) -> Option<Command> {
+    fn next_move(&self, control: &Control, disks: &Disks, context: &Context) -> Option<Command> {
         let (map, now) = (&control.map, context.now.uptime);
         let is_dead = |keeper: &KeeperId| {
             let heard_at = self.heard.get(keeper).map_or(context.since, |(_, at)| *at);
             now - heard_at >= ms(map.shape.tuning.replace_keeper_after_ms)
         };
         let is_retired = |keeper: &KeeperId| control.retired.contains(keeper);
+        let can_write = |keeper: &KeeperId| {
+            disks.free_bytes(*keeper).is_none_or(|free| free >= FULL_BELOW_BYTES)
+                && self.last_stop(*keeper, now).is_none()
+        };
         // Replicas of the same kind are spread first, since journals carry nearly all the bytes.
         let load = |keeper: &KeeperId, like: GroupId| {
             let held = map.groups.iter().filter(|(_, placement)| placement.wanted.contains(keeper));
@@ -97,14 +126,18 @@ impl Placer {
         let rebuilding =
             map.groups.values().filter(|placement| !placement.outgoing.is_empty()).count();
         map.groups.iter().find_map(|(&group, placement)| {
+            // Only a leader can copy the log, or change the members.
+            let voters = &self.fresh_health(group, now)?.replica.voters;
             let is_rebuilding = !placement.outgoing.is_empty();
             let spares = map.keepers.keys().filter(|keeper| {
                 !placement.wanted.contains(keeper) && !is_dead(keeper) && self.is_up(**keeper, now)
             });
+            let spares = spares.filter(|keeper| can_write(keeper));
             // A retired keeper that still runs is better than a dead one, and than no other.
             let spare = spares.min_by_key(|keeper| (is_retired(keeper), load(keeper, group)))?;
             let retired = placement.wanted.iter().find(|k| is_retired(k) && !is_retired(spare));
-            let gone = placement.wanted.iter().find(|keeper| is_dead(keeper)).or(retired);
+            let stuck = placement.wanted.iter().find(|k| !voters.contains(k) && !can_write(k));
+            let gone = placement.wanted.iter().find(|keeper| is_dead(keeper)).or(stuck).or(retired);
             let all_up = placement.wanted.iter().all(|keeper| self.is_up(*keeper, now));
             let crowded = placement.wanted.iter().max_by_key(|keeper| load(keeper, group));
             let crowded = crowded.filter(|keeper| {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use seine_capture::Refusal;
 
-use super::placement::DOWN_AFTER;
 use super::{Control, Leader, problems, total};
 use crate::group::state_machine::Context;
 use crate::message::ledger::Standing;
@@ -173,7 +172,7 @@ fn keepers(control: &Control, leader: &Leader, now: Duration) -> Vec<Keeper> {
 fn groups(control: &Control, leader: &Leader, now: Duration) -> Vec<Group> {
     let name = |id: &KeeperId| control.map.keepers.get(id).map(|keeper| keeper.name.clone());
     let groups = control.map.groups.iter().map(|(group, placement)| {
-        let health = leader.placer.health.get(group).filter(|health| now - health.at < DOWN_AFTER);
+        let health = leader.placer.fresh_health(*group, now);
         Group {
             name: group.to_string(),
             leader: health.and_then(|health| name(&health.led_by)),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use seine_detect::{Detector, ScheduledRules};
 use seine_model::Time;
+use seine_replica::GroupState;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
@@ -260,6 +261,12 @@ impl Control {
         if let Some(placement) = self.edit_map().groups.get_mut(&group) {
             placement.outgoing = placement.holders().filter(|k| !wanted.contains(k)).collect();
             (placement.wanted, placement.since) = (wanted, since);
+        }
+    }
+
+    pub(super) fn record_reached(&mut self, group: GroupId, state: GroupState) {
+        if let Some(placement) = self.edit_map().groups.get_mut(&group) {
+            placement.reached.get_or_insert_with(|| state.clone()).learn(state);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_replica::{Committed, Replica};
+use seine_replica::{Committed, GroupState, Replica};
 
 use super::term::Term;
 use super::{ReplicaEnv, is_near};
@@ -35,7 +35,16 @@ pub(super) struct Open<M: StateMachine> {
 
 impl<M: StateMachine> Open<M> {
     pub fn observe(&mut self, env: &ReplicaEnv) {
-        self.replica.want_members(&env.view.map.groups[&env.group].wanted);
+        let placement = &env.view.map.groups[&env.group];
+        self.replica.want_members(&placement.wanted);
+        match &placement.reached {
+            Some(reached) => self.replica.recall(reached.clone(), &[]),
+            // A map from before format 5 says only that the group has moved, and who may hold it.
+            None if placement.since > 0 => {
+                self.replica.recall(GroupState::founded(), &Vec::from_iter(placement.holders()))
+            }
+            None => {}
+        }
         self.machine.observe(&env.view);
         if let Some(term) = &mut self.term {
             term.calls.set_map(env.view.map.clone());

@@ -30,7 +30,8 @@ pub(super) struct Term<M: StateMachine> {
 
 impl<M: StateMachine> Term<M> {
     pub fn new(number: u64, env: &ReplicaEnv, now: Now) -> Self {
-        let nonce = env.seed.wrapping_add(number).wrapping_mul(GOLDEN_RATIO);
+        // Not from the term's number, which comes again after a handover that fails.
+        let nonce = env.seed.wrapping_add(now.uptime.as_nanos() as u64).wrapping_mul(GOLDEN_RATIO);
         let mut calls = Calls::new(Port::Group(env.group), Vec::new(), nonce);
         calls.set_map(env.view.map.clone());
         Self {

@@ -2,6 +2,9 @@
 //!
 //! Control's own replicas find each other by the map. A keeper that returns with an old map may not
 //! know a member, or that it is one, and control may be unable to elect a leader until it does.
+//!
+//! Founders with empty disks know only each other, and would found the cluster again. So the
+//! keepers that came later keep calling them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,37 +13,59 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::actor::{Now, Outbox, Peer};
-use crate::message::map::{Address, Map};
+use crate::message::map::{Address, Charter, GroupId, KeeperId, Map};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port};
 
 /// Longer than control holds a watch.
 const ASK_AFTER: Duration = ms(700);
+const CALL_FOUNDERS_EVERY: Duration = ms(300);
+/// How long a keeper with no map listens for such a call, with time for the caller to connect.
+pub(super) const FOUND_AFTER: Duration = ms(800);
 
 pub(crate) struct Gossip {
+    me: KeeperId,
     seeds: Vec<Address>,
     ask_at: Option<Duration>,
+    has_asked: bool,
+    /// Empty on a founder.
+    founders: Vec<Address>,
+    call_at: Duration,
 }
 
 impl Gossip {
-    pub fn new(seeds: Vec<Address>) -> Self {
-        Self { seeds, ask_at: None }
+    pub fn new(me: KeeperId, charter: &Charter, seeds: Vec<Address>) -> Self {
+        let came_later = charter.founders.iter().all(|founder| founder.id() != me);
+        let founders = charter.founders.iter().filter(|_| came_later);
+        let founders = founders.map(|founder| founder.address.clone()).collect();
+        Self { me, seeds, ask_at: None, has_asked: false, founders, call_at: Duration::ZERO }
     }
 
     pub fn control_answered(&mut self) {
-        self.ask_at = None;
+        (self.ask_at, self.has_asked) = (None, false);
     }
 
     pub fn drive(&mut self, now: Now, map: &Map, out: &mut dyn Outbox) -> Duration {
         let ask_at = self.ask_at.get_or_insert(now.uptime + ASK_AFTER);
         if *ask_at <= now.uptime {
-            *ask_at = now.uptime + ASK_AFTER;
+            (*ask_at, self.has_asked) = (now.uptime + ASK_AFTER, true);
             let known = map.keepers.values().map(|keeper| &keeper.address).chain(&self.seeds);
             for keeper in known.collect::<BTreeSet<_>>() {
                 out.send(Peer::Keeper(keeper.clone()), frame(map, None));
             }
         }
-        *ask_at
+        // While control answers, its members call for all.
+        let holds_control = map.groups[&GroupId::Control].holders().any(|id| id == self.me);
+        if self.founders.is_empty() || !(holds_control || self.has_asked) {
+            return *ask_at;
+        }
+        if self.call_at <= now.uptime {
+            self.call_at = now.uptime + CALL_FOUNDERS_EVERY;
+            for founder in &self.founders {
+                out.send(Peer::Keeper(founder.clone()), frame(map, None));
+            }
+        }
+        self.call_at.min(*ask_at)
     }
 }
 

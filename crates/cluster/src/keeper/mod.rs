@@ -11,7 +11,7 @@ use seine_model::{ConnectionId, Role};
 use seine_rules::RuleSet;
 
 use self::clock::SteadyClock;
-use self::gossip::Gossip;
+use self::gossip::{FOUND_AFTER, Gossip};
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::vitals::Vitals;
@@ -65,8 +65,22 @@ pub struct Keeper {
     hosted: BTreeSet<GroupId>,
     gossip: Gossip,
     clock: SteadyClock,
-    /// The version of the map that `hosted` follows, and whether control had been heard.
-    arranged: Option<(u64, bool)>,
+    /// When it stops listening for a cluster that exists already.
+    found_at: Option<Duration>,
+    /// The version of the map that `hosted` follows, and where that came from.
+    arranged: Option<(u64, Word)>,
+}
+
+/// What a keeper's map rests on.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Word {
+    /// The charter alone, which is also all that a keeper with a lost disk has.
+    Charter,
+    /// The same, and nobody has come to say otherwise. Control may be founded.
+    Unopposed,
+    /// Control once made it, but it can be an old copy.
+    Earlier,
+    Control,
 }
 
 impl Keeper {
@@ -85,6 +99,7 @@ impl Keeper {
         let mut calls = Calls::new(Port::Node, seeds.clone(), nonce);
         calls.set_map(map.clone().into());
         let control = Subscription::starting_from(map);
+        let gossip = Gossip::new(me.id(), &charter, seeds);
         Self {
             me,
             host,
@@ -94,8 +109,9 @@ impl Keeper {
             calls,
             control,
             hosted: BTreeSet::new(),
-            gossip: Gossip::new(seeds),
+            gossip,
             clock: SteadyClock::default(),
+            found_at: None,
             arranged: None,
         }
     }
@@ -104,26 +120,27 @@ impl Keeper {
         Self { memory: Some(limit), ..self }
     }
 
-    fn arrange(&mut self, view: &View) {
+    fn arrange(&mut self, view: &View, word: Word) {
         for version in view.map.rules.values().chain(&view.map.next_rules) {
             self.host.record_rules(version.number, &version.rules);
         }
-        // Only control's own word may delete data: a saved map can be an old copy.
-        let confirmed = view.clock.index > 0;
+        // First, so that no restart finds a map from before a deletion.
+        let mut saved = wire::pack_to_vec(&view.map);
+        saved.extend(crc32fast::hash(&saved).to_le_bytes());
+        self.host.save_map(&saved);
         for (&group, placement) in &view.map.groups {
             if placement.holders().any(|holder| holder == self.me.id()) {
-                if self.hosted.insert(group) {
+                let needed =
+                    if group == GroupId::Control { Word::Unopposed } else { Word::Earlier };
+                if word >= needed && self.hosted.insert(group) {
                     let replica = self.replica(group, view.clone());
                     self.host.start(group, replica);
                 }
-            } else if confirmed {
+            } else if word == Word::Control && placement.has_left(self.me.id()) {
                 self.hosted.remove(&group);
                 self.host.remove(group);
             }
         }
-        let mut saved = wire::pack_to_vec(&view.map);
-        saved.extend(crc32fast::hash(&saved).to_le_bytes());
-        self.host.save_map(&saved);
     }
 
     fn describe(&self, caller: Caller, out: &mut dyn Outbox) {
@@ -230,10 +247,17 @@ impl Actor for Keeper {
             self.calls.set_map(view.map.clone());
         }
         let view = view.clone();
-        let arranged = Some((view.map.version, view.clock.index > 0));
+        let found_at = *self.found_at.get_or_insert(now.uptime + FOUND_AFTER);
+        let word = match () {
+            _ if view.clock.index > 0 => Word::Control,
+            _ if view.map.version > 0 || self.control.answers > 0 => Word::Earlier,
+            _ if now.uptime >= found_at => Word::Unopposed,
+            _ => Word::Charter,
+        };
+        let arranged = Some((view.map.version, word));
         let is_new = std::mem::replace(&mut self.arranged, arranged) != arranged;
         if is_new {
-            self.arrange(&view);
+            self.arrange(&view, word);
         }
         let has_orders = is_new || orders_before != Some(orders(&view));
         for &group in &self.hosted {
@@ -253,7 +277,8 @@ impl Actor for Keeper {
             };
             self.control.watch(who, &mut self.calls, ());
         }
-        self.calls.drive(now, out).min(self.gossip.drive(now, &view.map, out))
+        let due = self.calls.drive(now, out).min(self.gossip.drive(now, &view.map, out));
+        if word == Word::Charter { due.min(found_at) } else { due }
     }
 }
 

@@ -87,6 +87,11 @@ pub(crate) enum Command {
     /// The size that the traffic calls for, within the pool's range.
     Target(u32),
     Lead(Lead),
+    /// A group has its wanted members, and has come this far with them.
+    Reached {
+        group: GroupId,
+        state: seine_replica::GroupState,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,19 +7,44 @@
 #[cfg(test)]
 mod model;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberId, membership::Membership, position::Position, rounds::Round};
+use crate::{
+    MemberId,
+    membership::Membership,
+    position::Position,
+    rounds::Round,
+    wire::{MAX_NUMBER, exists},
+};
 
 /// What a member knows of the group. None of it ever goes back.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupState {
     pub term: u64,
     pub committed: Position,
     /// The newest membership that is known to be committed.
     pub members: Membership,
+}
+
+impl GroupState {
+    /// All that is known of a group that has once had a leader: its log is not empty.
+    pub fn founded() -> Self {
+        Self { term: 1, committed: Position { term: 1, index: 1 }, members: Membership::default() }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.term < MAX_NUMBER && exists(self.committed) && self.members.is_valid()
+    }
+
+    pub fn learn(&mut self, other: Self) {
+        self.term = self.term.max(other.term);
+        self.committed = self.committed.max(other.committed);
+        if other.members.index > self.members.index {
+            self.members = other.members;
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,13 +67,15 @@ struct PeerState {
 pub struct Rejoin {
     id: MemberId,
     group_state: GroupState,
+    /// Those who may be voters, though no membership that is known says so.
+    witnesses: BTreeSet<MemberId>,
     floor: Option<Position>,
     heard: BTreeMap<MemberId, PeerState>,
 }
 
 impl Rejoin {
     pub fn new(id: MemberId, group_state: GroupState) -> Self {
-        Self { id, group_state, floor: None, heard: BTreeMap::new() }
+        Self { id, group_state, witnesses: BTreeSet::new(), floor: None, heard: BTreeMap::new() }
     }
 
     pub fn group_state(&self) -> &GroupState {
@@ -65,13 +92,23 @@ impl Rejoin {
     }
 
     pub fn learn(&mut self, change: GroupState) {
-        let known = &mut self.group_state;
-        known.term = known.term.max(change.term);
-        known.committed = known.committed.max(change.committed);
-        if change.members.index > known.members.index {
-            known.members = change.members;
-            self.heard.retain(|id, _| known.members.voters.contains(id));
-        }
+        self.group_state.learn(change);
+        self.forget_outsiders();
+    }
+
+    pub fn set_witnesses(&mut self, witnesses: &[MemberId]) {
+        self.witnesses = witnesses.iter().copied().collect();
+        self.forget_outsiders();
+    }
+
+    /// Those whose answers count.
+    pub fn answerers(&self) -> impl Iterator<Item = MemberId> {
+        self.group_state.members.voters.union(&self.witnesses).copied()
+    }
+
+    fn forget_outsiders(&mut self) {
+        let voters = &self.group_state.members.voters;
+        self.heard.retain(|id, _| voters.contains(id) || self.witnesses.contains(id));
     }
 
     pub fn answer(&self, log: Position) -> RejoinResponse {
@@ -83,14 +120,14 @@ impl Rejoin {
         let RejoinResponse { group_state, log, floor } = answer;
         self.learn(group_state);
         let newest = self.heard.get(&from).is_none_or(|old| old.round.number <= round.number);
-        if newest && self.group_state.members.voters.contains(&from) {
+        if newest && self.answerers().any(|id| id == from) {
             self.heard.insert(from, PeerState { round, log, floor });
         }
     }
 
-    /// The other voters that have not answered in `round`.
+    /// The other voters and witnesses that have not answered in `round`.
     pub fn silent(&self, round: Round) -> impl Iterator<Item = MemberId> {
-        self.group_state.members.voters.iter().copied().filter(move |id| {
+        self.answerers().filter(move |id| {
             *id != self.id && self.heard.get(id).is_none_or(|heard| heard.round != round)
         })
     }

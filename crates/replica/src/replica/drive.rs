@@ -113,8 +113,7 @@ impl Replica {
         if is_due && self.needs_answers() {
             self.asked = Some((round, self.now));
             // The voters on an old disk may all be gone, so whoever else is known is asked too.
-            let voters =
-                self.rejoin.group_state().members.voters.iter().chain(&self.wanted).copied();
+            let voters = self.rejoin.answerers().chain(self.wanted.iter().copied());
             let other_peers = self.rounds.peers().filter(|_| !self.rejoin.is_settled());
             let known: BTreeSet<_> = voters.chain(other_peers).collect();
             self.unanswered.retain(|id, _| known.contains(id));

@@ -20,7 +20,7 @@ use crate::{
     log::{LogStore, SnapshotHead},
     membership::MAX_MEMBERS,
     position::Entry,
-    rejoin::Rejoin,
+    rejoin::{GroupState, Rejoin},
     rounds::{Round, Rounds},
     transfer::SnapshotReceiver,
 };
@@ -266,6 +266,15 @@ impl Replica {
         self.wanted = wanted;
     }
 
+    /// Says how far the group is known to have come. A disk that is empty, or holds only the start of
+    /// the log, names voters of the past. Without this they could start the group again from there.
+    /// Call it before the first `drive`. The `witnesses` are those who may have become voters unknown
+    /// to `reached`, and are waited for as voters are.
+    pub fn recall(&mut self, reached: GroupState, witnesses: &[MemberId]) {
+        self.rejoin.learn(reached);
+        self.rejoin.set_witnesses(witnesses);
+    }
+
     /// Rejoins without the answers of these members. It is an operator's last resort when they are
     /// gone for good: it loses entries if only they and this member's lost disk had them.
     pub fn presume_lost(&mut self, lost: &[MemberId]) {
@@ -282,6 +291,8 @@ impl Replica {
                     && !leader.is_behind(&self.config, *id)
             })
         };
+        let mut group_state = consensus.group_state();
+        group_state.learn(self.rejoin.group_state().clone());
         Status {
             term: consensus.term(),
             leader: self.leader(),
@@ -291,6 +302,7 @@ impl Replica {
             rejoining: !self.rejoin.backs(consensus.store().durable()),
             is_behind: self.is_behind(),
             waiting_for: self.awaited().filter(|_| self.needs_answers()).collect(),
+            group_state,
             commit_index: consensus.committed().index,
             last_index: consensus.last().index,
             snapshot_index: self.snapshot_index(),

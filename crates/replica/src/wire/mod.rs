@@ -18,7 +18,7 @@ mod tests;
 
 const VERSION: u8 = 1;
 /// No real term or index comes near this, so sums of them cannot overflow.
-const MAX_NUMBER: u64 = 1 << 60;
+pub const MAX_NUMBER: u64 = 1 << 60;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
@@ -151,11 +151,7 @@ impl Body {
     fn is_valid(&self) -> bool {
         match self {
             Self::RejoinRequest | Self::TimeoutNow { .. } | Self::SnapshotAck { .. } => true,
-            Self::RejoinResponse(RejoinResponse { group_state, .. }) => {
-                group_state.term < MAX_NUMBER
-                    && exists(group_state.committed)
-                    && group_state.members.is_valid()
-            }
+            Self::RejoinResponse(RejoinResponse { group_state, .. }) => group_state.is_valid(),
             Self::Raft { term, step } => (1..MAX_NUMBER).contains(term) && step.is_valid(*term),
             Self::SnapshotBlock { head, number, data, .. } => {
                 exists(head.last) && head.is_valid() && head.block_len(*number) == Some(data.len())
@@ -187,6 +183,6 @@ impl RaftMessage {
 }
 
 /// Whether some log could have this position. Term 0 is only the place before the first entry.
-fn exists(position: Position) -> bool {
+pub fn exists(position: Position) -> bool {
     (position.term == 0) == (position.index == 0) && position.term.max(position.index) < MAX_NUMBER
 }

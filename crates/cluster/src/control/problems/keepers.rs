@@ -4,15 +4,10 @@ use std::time::Duration;
 
 use crate::control::Leader;
 use crate::control::disks::Room;
+use crate::control::placement::FULL_BELOW_BYTES;
 use crate::message::map::keeper_id;
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::Status;
-use crate::message::tuning::ms;
-
-/// Less than one more log file of the default size.
-const FULL_BELOW_BYTES: u64 = 32 << 20;
-/// A replica on a failing disk reopens each second, and stops again at its next write.
-const STOP_SHOWS_FOR: Duration = ms(10_000);
 
 pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &mut Vec<Problem>) {
     for namesakes in status.builds.refused.chunk_by(|a, b| a.name == b.name) {
@@ -36,9 +31,7 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
                 free >> 20
             );
             problems.push(Kind::DiskFull.of(name, text));
-        } else if let Some((at, group, error)) = leader.placer.stopped.get(&keeper_id(name))
-            && now - *at < STOP_SHOWS_FOR
-        {
+        } else if let Some((_, group, error)) = leader.placer.last_stop(keeper_id(name), now) {
             let text = format!("the keeper {name} cannot use its disk for {group}: {error}");
             problems.push(Kind::ReplicaStopped.of(name, text));
         }
