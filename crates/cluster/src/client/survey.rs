@@ -96,7 +96,7 @@ impl Surveyor {
                 }
             }
             Ok((Inspection::Replica(keeper, group, status), _)) => {
-                self.replicas.insert((keeper, group), (now.uptime, status));
+                self.replicas.insert((keeper, group), (now.uptime, *status));
             }
             Err(error) => self.refusal = Some(format!("unreadable answer: {error}")),
         }

@@ -87,7 +87,7 @@ impl<M: StateMachine> Open<M> {
             self.replica.presume_lost(&lost);
             self.presumed_until = Some(now.uptime + PRESUMED_FOR);
         }
-        Ok(Inspection::Replica(env.keeper, env.group, status))
+        Ok(Inspection::Replica(env.keeper, env.group, status.into()))
     }
 
     fn request(

@@ -193,7 +193,7 @@ impl Actor for Keeper {
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
         match input {
             Input::Message { connection, message, .. } if message.to != Port::Node => {
-                turn_away(connection, &message, self.control.view.as_ref(), out);
+                turn_away(connection, &message, &self.me, self.control.view.as_ref(), out);
             }
             Input::Message {
                 role: Role::Keeper,
@@ -286,12 +286,15 @@ impl Actor for Keeper {
 fn turn_away(
     connection: ConnectionId,
     message: &Message,
+    me: &KeeperInfo,
     view: Option<&View>,
     out: &mut dyn Outbox,
 ) {
     if let (Port::Group(group), Kind::Request(_, call)) = (message.to, &message.kind) {
         let hint = view.and_then(|view| {
             let holders: Vec<_> = view.map.holders(group).collect();
+            // It has yet to start its replica, so the others may not have either.
+            (!holders.contains(&&me.address)).then_some(())?;
             // Any one of them may be down, so take turns.
             holders.get(view.clock.index as usize % holders.len().max(1)).copied().cloned()
         });

@@ -8,5 +8,5 @@ use crate::message::map::{GroupId, KeeperId, Map};
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Inspection {
     Keeper(KeeperId, Box<Map>),
-    Replica(KeeperId, GroupId, seine_replica::Status),
+    Replica(KeeperId, GroupId, Box<seine_replica::Status>),
 }

@@ -244,6 +244,51 @@ fn a_wiped_founder_rejoins_though_the_other_founders_are_gone() {
     assert_recovers(group);
 }
 
+/// A group has left its founders, who have deleted their copies. They are wanted again. Once they
+/// have `copied` entries, its members go away for minutes and the founders restart.
+fn return_to_founders(size: u64, copied: u64, is_recorded: bool) -> Group {
+    let mut group = running(size);
+    (0..30).for_each(|_| _ = commit(&mut group, 400));
+    let (founders, later) = (Vec::from_iter(1..=size), Vec::from_iter(size + 1..=2 * size));
+    group.want(&later);
+    assert!(group.converges(ms(20_000)));
+    let reached = group.finish_move().unwrap();
+    if is_recorded {
+        group.reached = reached;
+    }
+    group.want(&founders);
+    while !founders.iter().all(|id| {
+        group.members[id].replica.as_ref().map_or(0, |it| it.status().last_index) >= copied
+    }) {
+        group.run(ms(1));
+    }
+    later.iter().for_each(|&id| group.stop(id, ms(180_000)));
+    founders.iter().for_each(|&id| group.stop(id, ms(0)));
+    group.run(ms(170_000));
+    group
+}
+
+#[test]
+fn founders_with_none_or_only_the_start_of_the_log_wait_for_those_who_have_it() {
+    for (size, copied) in [(1, 0), (1, 3), (3, 0), (3, 3)] {
+        assert!(return_to_founders(size, copied, false).leader().is_some(), "the trap is not set");
+        let mut group = return_to_founders(size, copied, true);
+        assert_eq!(group.leader(), None);
+        group.run(ms(10_000));
+        assert_recovers(group);
+    }
+}
+
+#[test]
+fn a_group_that_has_lost_every_disk_is_not_founded_again() {
+    for size in [1, 3] {
+        let mut group = running(size);
+        group.reached = group.finish_move().unwrap();
+        (1..=size).for_each(|id| wipe(&mut group, id));
+        assert!(!group.run_until(ms(30_000), |group| group.leader().is_some()));
+    }
+}
+
 #[test]
 fn the_preferred_leader_takes_over_and_a_closed_connection_speeds_an_election() {
     let mut group = running(3);

@@ -8,7 +8,7 @@ use rand::{
     Rng,
     seq::{IndexedRandom, SliceRandom},
 };
-use seine_replica::{Config, MemberId, MemoryDisk};
+use seine_replica::{Config, GroupState, MemberId, MemoryDisk};
 
 use crate::harness::{Group, ms};
 
@@ -27,6 +27,15 @@ struct Run {
 
 /// Returns the number of entries committed and the last digest, or the first broken promise.
 fn simulate(seed: u64, plant: fn(&mut Config)) -> Result<(usize, u32), String> {
+    simulate_with(seed, plant, |_| {})
+}
+
+/// `tend` is called before each step.
+fn simulate_with(
+    seed: u64,
+    plant: fn(&mut Config),
+    tend: fn(&mut Run),
+) -> Result<(usize, u32), String> {
     let (founders, changes_members, tolerance) =
         [(3, false, 1), (5, false, 2), (3, true, 1), (5, true, 1), (1, false, 0), (1, true, 0)]
             [seed as usize % 6];
@@ -41,6 +50,7 @@ fn simulate(seed: u64, plant: fn(&mut Config)) -> Result<(usize, u32), String> {
     };
     let fault_share = run.group.random.random_range(0.02..0.4);
     for _ in 0..STEPS {
+        tend(&mut run);
         run.work();
         if run.group.random.random_bool(fault_share) {
             run.fault();
@@ -75,6 +85,12 @@ fn mend(disk: &MemoryDisk) {
 impl Run {
     fn ids(&self) -> Vec<MemberId> {
         self.group.members.keys().copied().collect()
+    }
+
+    fn delete_old_copies(&mut self) -> Option<GroupState> {
+        let reached = self.group.finish_move();
+        self.damaged.retain(|id, _| self.group.members.contains_key(id));
+        reached
     }
 
     fn work(&mut self) {
@@ -184,6 +200,23 @@ fn survives_every_fault() {
 }
 
 #[test]
+fn survives_moves_after_which_the_old_copies_are_deleted() {
+    let record = |run: &mut Run| {
+        let reached = run.delete_old_copies();
+        let is_news = |new: &GroupState| new.members.index > run.group.reached.members.index;
+        if let Some(reached) = reached.filter(is_news) {
+            run.group.reached = reached;
+        }
+    };
+    for seed in seeds().filter(|seed| matches!(seed % 6, 2 | 3 | 5)) {
+        simulate_with(seed, |_| {}, record)
+            .unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+    let forget = |run: &mut Run| _ = run.delete_old_copies();
+    assert!((0..200).any(|seed| simulate_with(seed, |_| {}, forget).is_err_and(is_unsafe)));
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..12 {
         assert_eq!(simulate(seed, |_| {}), simulate(seed, |_| {}));
@@ -191,8 +224,11 @@ fn a_seed_replays_its_run() {
 }
 
 fn is_caught(plant: fn(&mut Config)) -> bool {
-    (0..200)
-        .any(|seed| simulate(seed, plant).is_err_and(|broken| !broken.starts_with("never reached")))
+    (0..200).any(|seed| simulate(seed, plant).is_err_and(is_unsafe))
+}
+
+fn is_unsafe(broken: String) -> bool {
+    !broken.starts_with("never reached")
 }
 
 #[test]

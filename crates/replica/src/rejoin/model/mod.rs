@@ -3,8 +3,9 @@
 //! Raft is safe if a promise that a majority made is never forgotten by a majority. So the model is
 //! one promise: member 1 collects votes for a term, or acknowledgements of an entry, while members
 //! restart, alone or all at once, with or without their disks. Any message may be lost, and a few
-//! may be held back for any time. The membership is fixed.
+//! may be held back for any time. The membership is fixed here, and changes in `moved`.
 
+mod moved;
 mod state;
 mod tests;
 

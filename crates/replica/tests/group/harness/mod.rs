@@ -11,7 +11,7 @@ use bytes::Bytes;
 pub use checker::{AppliedState, Checker};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use seine_replica::{Config, Error, MemberId, MemoryDisk, Replica, Status};
+use seine_replica::{Config, Error, GroupState, MemberId, MemoryDisk, Replica, Status};
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -53,6 +53,8 @@ pub struct Group {
     pub network: Network,
     pub checker: Checker,
     pub wanted: Vec<MemberId>,
+    /// What every member is told of how far the group has come.
+    pub reached: GroupState,
     pub config: Config,
 }
 
@@ -67,6 +69,7 @@ impl Group {
             network: Network::default(),
             checker: Checker::default(),
             wanted: founders.clone(),
+            reached: GroupState::default(),
             config: Config {
                 quick_bytes: 8000,
                 cache_bytes: 2000,
@@ -95,6 +98,17 @@ impl Group {
         for &id in wanted {
             self.member(id);
         }
+    }
+
+    /// Once the group has its wanted members, deletes the others' copies as a keeper does. Returns
+    /// how far it has come.
+    pub fn finish_move(&mut self) -> Option<GroupState> {
+        let state = self.status(self.leader()?).group_state;
+        let is_there = state.members.voters == self.wanted.iter().copied().collect()
+            && state.members.learners.is_empty()
+            && state.members.index >= self.reached.members.index;
+        self.members.retain(|id, _| !is_there || self.wanted.contains(id));
+        is_there.then_some(state)
     }
 
     /// Ends a member's process. It starts again after `downtime`.
@@ -197,7 +211,7 @@ impl Group {
     }
 
     fn serve(&mut self, id: MemberId) -> Result<(), Error> {
-        let Self { now, random, members, network, checker, wanted, config } = self;
+        let Self { now, random, members, network, checker, wanted, reached, config } = self;
         let member = members.get_mut(&id).expect("listed");
         if member.replica.is_none() {
             let config = Config { id, seed: random.random(), ..config.clone() };
@@ -207,6 +221,7 @@ impl Group {
         }
         let replica = member.replica.as_mut().expect("opened");
         replica.want_members(wanted);
+        replica.recall(reached.clone(), &[]);
         for (from, message) in member.inbox.drain(..) {
             replica.handle(*now, from, message);
         }
