@@ -41,30 +41,36 @@ fn dearest(origin: &Origin, resource: Resource, steps: usize, seed: u64) -> (f64
     best
 }
 
-/// Searches the `share`th of every `shares` origins, since the count of work allows only one thread.
+/// Searches from one origin, since the count of work depends on what the process has run before.
+/// With no arguments it prints how many origins there are.
 fn main() -> ExitCode {
     let numbers: Result<Vec<usize>, _> = std::env::args().skip(1).map(|arg| arg.parse()).collect();
-    let (Ok(&[steps, seed, shares @ (1..), share]), true) =
-        (numbers.as_deref(), meter::counts_work())
-    else {
-        eprintln!("usage: testing/cost/run [STEPS [SEED]]");
-        return ExitCode::from(2);
-    };
-    let mut outcome = ExitCode::SUCCESS;
-    for origin in origins::all().iter().skip(share).step_by(shares) {
-        let mut report = format!("{:9}{:>5}/{:<3}", origin.name, origin.port, origin.proto);
-        let mut faults = String::new();
-        for resource in Resource::ALL {
-            let (price, traffic) = dearest(origin, resource, steps, seed as u64);
-            report += &format!("  {resource:?} {price:6.1}");
-            if price > resource.limit() {
-                faults += &format!("{resource:?} is over {}:\n{traffic}", resource.limit());
-                outcome = ExitCode::FAILURE;
-            }
+    let origins = origins::all();
+    match numbers.as_deref() {
+        Ok([]) => println!("{}", origins.len()),
+        Ok(&[steps, seed, nth]) if nth < origins.len() && meter::counts_work() => {
+            return search(&origins[nth], steps, seed as u64);
         }
-        print!("{report}\n{faults}");
+        _ => {
+            eprintln!("usage: testing/cost/run [STEPS [SEED]]");
+            return ExitCode::from(2);
+        }
     }
-    outcome
+    ExitCode::SUCCESS
+}
+
+fn search(origin: &Origin, steps: usize, seed: u64) -> ExitCode {
+    let mut report = format!("{:9}{:>5}/{:<3}", origin.name, origin.port, origin.proto);
+    let mut faults = String::new();
+    for resource in Resource::ALL {
+        let (price, traffic) = dearest(origin, resource, steps, seed);
+        report += &format!("  {resource:?} {price:6.1}");
+        if price > resource.limit() {
+            faults += &format!("{resource:?} is over {}:\n{traffic}", resource.limit());
+        }
+    }
+    print!("{report}\n{faults}");
+    if faults.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 #[cfg(test)]
