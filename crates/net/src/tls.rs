@@ -10,7 +10,7 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::{Credential, Error};
+use crate::{Credential, Error, Role};
 
 /// Only keepers' certificates hold this name, and every dialer asks for it. So certificates do not
 /// depend on addresses, and no other role can pose as a keeper.
@@ -23,6 +23,7 @@ const OFFERED_PROTOCOLS: [&[u8]; 2] = [PROTOCOL, b"seine/1"];
 pub struct Configs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    role: Role,
 }
 
 impl Configs {
@@ -65,7 +66,7 @@ impl Configs {
         server.alpn_protocols = OFFERED_PROTOCOLS.map(Vec::from).into();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), role: credential.role() })
     }
 }
 
@@ -83,13 +84,19 @@ impl CredentialFile {
         Ok(Self { path: path.into(), version: version_of(path), configs: Configs::load(path)? })
     }
 
-    /// The settings for a new connection. A file that has become unusable changes nothing.
+    /// The settings for a new connection. A file that has become unusable changes nothing, and
+    /// neither does one of another role, in which this process could not do its job.
     pub fn configs(&mut self) -> &Configs {
         let version = version_of(&self.path);
         if version != self.version {
             self.version = version;
             match Configs::load(&self.path) {
-                Ok(configs) => self.configs = configs,
+                Ok(configs) if configs.role == self.configs.role => self.configs = configs,
+                Ok(Configs { role, .. }) => tracing::warn!(
+                    "keeping the previous credential: {} now has the role {role}, not {}",
+                    self.path.display(),
+                    self.configs.role
+                ),
                 Err(error) => tracing::warn!("keeping the previous credential: {error}"),
             }
         }

@@ -99,6 +99,18 @@ fn a_damaged_replacement_leaves_the_old_credential_in_use() {
 }
 
 #[test]
+fn a_replacement_of_another_role_leaves_the_old_credential_in_use() {
+    let cluster = Cluster::new();
+    let (keeper, worker) = (cluster.keeper(), cluster.client(Role::Worker));
+    let reader = cluster.authority.issue(Role::Reader, "test").unwrap();
+    for role in [Role::Keeper, Role::Worker] {
+        reader.save(&cluster.credential(role)).unwrap();
+    }
+    worker.send_to(&keeper, "hello");
+    assert_eq!(keeper.frame().1, Role::Worker);
+}
+
+#[test]
 fn a_running_keeper_can_move_to_a_new_authority() {
     let (old, new) = (Cluster::new(), Cluster::new());
     let read = |cluster: &Cluster| fs::read_to_string(cluster.credential(Role::Keeper)).unwrap();
