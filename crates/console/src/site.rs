@@ -112,6 +112,8 @@ impl Site {
                 let mut reply = reply("application/x-ndjson", lines.eve);
                 reply.headers_mut().insert("seine-next-offset", lines.next.into());
                 reply.headers_mut().insert("seine-oldest-offset", lines.oldest.into());
+                let mark = lines.mark.map(|mark| mark.to_string()).unwrap_or_default();
+                reply.headers_mut().insert("seine-log-mark", mark.parse().expect("it is ASCII"));
                 Ok(reply)
             }
             (path, _) => {
@@ -156,6 +158,9 @@ impl Site {
             Ok(run(&site.access))
         });
         found.await?.map_err(|error| match error {
+            SearchError::Cluster(error @ seine_node::Error::Denied(_)) => {
+                Refusal(StatusCode::CONFLICT, error.to_string())
+            }
             SearchError::Cluster(error) => Refusal::unavailable(error),
             wrong => Refusal(StatusCode::BAD_REQUEST, wrong.to_string()),
         })

@@ -8,6 +8,7 @@ mod rotated;
 
 use std::path::Path;
 
+use seine_cluster::{Page, Search};
 use seine_node::{Access, Alerts, Error, Patience};
 
 use self::edges::Mark;
@@ -20,17 +21,21 @@ pub fn forward(
     follow: bool,
     patience: impl Fn() -> Patience,
 ) -> Result<(), Error> {
-    if let Some(last) = file.last()
-        && !is_in_log(last, &mut Alerts::open(access, last.offset, false, patience())?)?
-    {
-        return Err(invalid(file.path(), "it holds another cluster's alerts"));
+    let mut seen = None;
+    if let Some(last) = file.last() {
+        let why = "it holds another cluster's alerts, or some that a restore has undone; move it \
+                   away, with its rotated files and its state";
+        let page = page_with(last, &mut Alerts::open(access, last.offset, false, patience())?)?;
+        seen = page.ok_or_else(|| invalid(file.path(), why))?.newest;
     }
     loop {
         tracing::info!(file = %file.path().display(), offset = file.next(), "forwarding");
-        let mut log = Alerts::open(access, file.next(), follow, patience())?;
+        let search = Search { seen, ..Search::all_from(file.next()) };
+        let mut log = Alerts::search(access, search, follow, patience())?;
         loop {
-            let page = log.next_page()?;
-            if file.append(page.as_deref().unwrap_or_default())? == Written::Rotated {
+            let page = log.next_step()?;
+            seen = seen.max(page.as_ref().and_then(|page| page.newest));
+            if file.append(page.as_ref().map_or(&[], |page| &page.alerts))? == Written::Rotated {
                 break;
             } else if page.is_none() {
                 return Ok(());
@@ -39,15 +44,15 @@ pub fn forward(
     }
 }
 
-/// Also true if retention has dropped it, since nothing can then be compared.
-fn is_in_log(mark: &Mark, log: &mut Alerts) -> Result<bool, Error> {
-    while let Some(page) = log.next_page()? {
-        if let Some(saved) = page.first() {
+/// Or the page after it if retention has dropped it, since nothing can then be compared.
+fn page_with(mark: &Mark, log: &mut Alerts) -> Result<Option<Page>, Error> {
+    while let Some(page) = log.next_step()? {
+        if let Some(saved) = page.alerts.first() {
             let same = Mark::of(saved.eve_line().as_bytes()).as_ref() == Some(mark);
-            return Ok(same || saved.offset > mark.offset);
+            return Ok((same || saved.offset > mark.offset).then_some(page));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 fn invalid(path: &Path, reason: &str) -> Error {

@@ -22,7 +22,7 @@ use self::keys::Keys;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
 use crate::message::map::Shape;
-use crate::message::search::{Search, Want};
+use crate::message::search::{LogMark, Search, Want};
 use crate::message::size::packed_bytes;
 use crate::message::stored;
 use crate::message::watch::POLL_FOR;
@@ -38,6 +38,7 @@ const BYTES_PER_WORK: usize = 1_024;
 struct Run {
     offset: u64,
     index: u64,
+    saved_at: Time,
     times: RangeInclusive<Time>,
     oldest_window_s: u64,
 }
@@ -72,6 +73,11 @@ impl AlertLog {
         self.runs.front().map_or(self.len, |run| run.offset)..self.len
     }
 
+    fn mark_of(&self, offset: u64) -> Option<LogMark> {
+        let nth = self.runs.partition_point(|run| run.offset <= offset).checked_sub(1)?;
+        (offset < self.len).then(|| LogMark { offset, saved_at: self.runs[nth].saved_at })
+    }
+
     /// The first of each key that the log lacks. What is older than all that retention has left was
     /// saved and dropped, since alerts are raised in order of time.
     fn new_among(&self, alerts: &[Alert]) -> Vec<Alert> {
@@ -95,11 +101,11 @@ impl AlertLog {
         }
     }
 
-    fn push(&mut self, index: u64, alerts: &[Alert]) {
+    fn push(&mut self, index: u64, saved_at: Time, alerts: &[Alert]) {
         let (Some(first), Some(last)) = (alerts.first(), alerts.last()) else { return };
         let oldest_window_s = alerts.iter().fold(u64::MAX, |at, it| at.min(it.window_start_s));
         let times = first.time..=last.time;
-        self.runs.push_back(Run { offset: self.len, index, times, oldest_window_s });
+        self.runs.push_back(Run { offset: self.len, index, saved_at, times, oldest_window_s });
         self.index.extend(self.len, alerts);
         alerts.iter().for_each(|alert| self.keys.add(alert));
         self.len += alerts.len() as u64;
@@ -123,7 +129,8 @@ impl AlertLog {
         let kept = self.kept();
         let unseen_rules = filter.rules.iter().filter(|rule| !self.index.has_rule(rule));
         let (rest, unseen_rules) = (overlap(offsets, &kept), unseen_rules.cloned().collect());
-        Page { rest, kept, unseen_rules, ..Page::default() }
+        let newest = self.mark_of(self.len.saturating_sub(1));
+        Page { rest, kept, newest, unseen_rules, ..Page::default() }
     }
 
     fn due_at(&self, (_, search, until): &Reader) -> Duration {
@@ -133,6 +140,11 @@ impl AlertLog {
 
     /// Returns the work that it took.
     fn answer(&self, caller: Caller, search: &Search, context: &mut Context) -> usize {
+        let dated = search.seen.filter(|seen| seen.saved_at > 0);
+        if dated.is_some_and(|seen| self.mark_of(seen.offset).is_some_and(|it| it != seen)) {
+            context.waiting.answer(caller, Err(Rejection(LogMark::MISSING.into())), context.out);
+            return 0;
+        }
         let step = self.step(search, &mut |index| Ok(context.replica.read(index)?));
         let (page, work) = step.unwrap_or_else(|Rejection(error)| {
             tracing::error!(error, "saved alerts are unreadable here until they are repaired");
@@ -256,7 +268,8 @@ impl StateMachine for AlertLog {
     fn apply(&mut self, index: u64, append: Append, _: Bytes) -> Result<Bytes, Rejection> {
         // Before format 4, an entry could begin with alerts that the log already had.
         let repeated = self.len.checked_sub(append.offset).map(|count| count as usize);
-        self.push(index, repeated.and_then(|count| append.alerts.get(count..)).unwrap_or(&[]));
+        let new = repeated.and_then(|count| append.alerts.get(count..)).unwrap_or(&[]);
+        self.push(index, append.saved_at, new);
         if let Some(retain) = self.retain {
             self.drop_oldest(retain);
         }

@@ -165,9 +165,8 @@ fn the_index_changes_no_answer() {
                 *counts.entry(log.alerts[*offset as usize].rule.clone()).or_default() += 1;
             }
             fruitful += usize::from(!expected.is_empty());
-            let run = |want| {
-                log.search(Search { filter: filter.clone(), offsets: offsets.clone(), want })
-            };
+            let run =
+                |want| log.search(Search { offsets: offsets.clone(), want, ..all(filter.clone()) });
             assert_eq!(run(Want::OldestFirst).0, expected, "{filter:?}");
             expected.reverse();
             assert_eq!(run(Want::NewestFirst).0, expected, "{filter:?}");
@@ -241,7 +240,7 @@ fn what_retention_has_dropped_is_not_taken_again_even_after_a_restart() {
         let (kept, mut restarted) = (log.machine.kept(), Log::new(Some(50)).machine);
         assert!(kept.end - kept.start <= 300);
         restarted.restore(pack(&kept.start)).unwrap();
-        restarted.push(0, &log.alerts[kept.start as usize..]);
+        restarted.push(0, 0, &log.alerts[kept.start as usize..]);
         let offered = Vec::from_iter((kept.end.saturating_sub(900)..=kept.end).map(nth));
         for machine in [&log.machine, &restarted] {
             assert_eq!(machine.new_among(&offered), [nth(kept.end)]);

@@ -8,7 +8,7 @@ use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::alert_log::{Append, Page, Query};
 use crate::message::map::{Address, GroupId};
-use crate::message::search::{Search, Want};
+use crate::message::search::{LogMark, Search, Want};
 use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
 
@@ -20,12 +20,15 @@ enum ReaderTag {
 }
 
 /// Takes a search through the log a page at a time, through any failover, with no gap or repeat.
+/// It fails if the log loses what it once had.
 pub struct AlertReader {
     calls: Calls<ReaderTag>,
     control: Subscription,
     /// Its offsets are those that are left.
     search: Search,
-    /// Whether it ends where the log does when reading begins, which is not known yet.
+    /// Otherwise it ends where the log does when reading begins.
+    follows: bool,
+    /// Whether to ask a quorum how long the log is, before any further page.
     needs_length: bool,
     pages: VecDeque<Result<Page, String>>,
     /// Even a search of no offsets gets a page, which says what the log holds.
@@ -38,6 +41,7 @@ impl AlertReader {
         Self {
             calls: Calls::new(Port::Node, seeds, nonce),
             control: Subscription::default(),
+            follows: follow,
             needs_length: !follow,
             search,
             pages: VecDeque::new(),
@@ -64,16 +68,31 @@ impl AlertReader {
         self.answered && self.search.offsets.is_empty()
     }
 
+    fn has_seen_beyond(&self, length: u64) -> bool {
+        self.search.seen.is_some_and(|seen| seen.offset >= length)
+    }
+
     fn take_answers(&mut self) -> Result<(), String> {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             match tag {
                 ReaderTag::Watch => drop(self.control.hear(answer, &mut self.calls)?),
                 ReaderTag::Length => {
-                    self.search.offsets.end = self.search.offsets.end.min(answer.value()?);
+                    let length = answer.value()?;
+                    if self.has_seen_beyond(length) {
+                        return Err(format!("it has {length} alerts, so {}", LogMark::MISSING));
+                    } else if !self.follows {
+                        self.search.offsets.end = self.search.offsets.end.min(length);
+                    }
                     self.needs_length = false;
                 }
                 ReaderTag::Page => {
                     let page: Page = answer.value()?;
+                    // Only a quorum can tell a deposed leader from a log that has stepped back.
+                    if self.has_seen_beyond(page.kept.end) {
+                        self.needs_length = true;
+                        continue;
+                    }
+                    self.search.seen = self.search.seen.max(page.newest);
                     match self.search.want {
                         Want::OldestFirst => self.search.offsets.start = page.rest.start,
                         Want::NewestFirst | Want::Counts => self.search.offsets = page.rest.clone(),

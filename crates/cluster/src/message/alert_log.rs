@@ -6,7 +6,7 @@ use std::ops::Range;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::message::search::Search;
+use crate::message::search::{LogMark, Search};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedAlert {
@@ -32,6 +32,8 @@ pub struct Page {
     pub rest: Range<u64>,
     /// All that it holds. Retention has dropped those before them.
     pub kept: Range<u64>,
+    /// The last of those.
+    pub newest: Option<LogMark>,
     /// The filter's rules of which the log knows no alert.
     pub unseen_rules: Vec<String>,
 }

@@ -44,7 +44,7 @@ impl Browse {
         let mut found = Found::default();
 
         let offsets = 0..self.before.unwrap_or(u64::MAX);
-        let mut listed = open(Search { filter, offsets, want: Want::NewestFirst })?;
+        let mut listed = open(Search { filter, offsets, want: Want::NewestFirst, seen: None })?;
         let mut end = None;
         while found.alerts.len() < limit
             && let Some(page) = listed.next_page()?
@@ -56,7 +56,8 @@ impl Browse {
         drop(listed);
 
         let offsets = found.kept.clone();
-        let mut counted = open(Search { filter: of_any_rule, offsets, want: Want::Counts })?;
+        let mut counted =
+            open(Search { filter: of_any_rule, offsets, want: Want::Counts, seen: None })?;
         let mut began = None;
         while let Some(page) = counted.next_page()? {
             found.counted_all = page.rest.is_empty();

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use seine_cluster::{Filter, Search};
+use seine_cluster::{Filter, LogMark, Search};
 use seine_node::{Access, Patience};
 use serde::Deserialize;
 
@@ -19,11 +19,13 @@ pub(crate) struct Read {
     limit: usize,
     /// How many seconds to wait at the end of the log.
     wait: u64,
+    /// That of the answer which gave `from`.
+    mark: String,
 }
 
 impl Default for Read {
     fn default() -> Self {
-        Self { from: 0, limit: 1_000, wait: 0 }
+        Self { from: 0, limit: 1_000, wait: 0, mark: String::new() }
     }
 }
 
@@ -34,20 +36,28 @@ pub(crate) struct Lines {
     pub next: u64,
     /// The oldest offset that retention has left.
     pub oldest: u64,
+    pub mark: Option<LogMark>,
 }
 
 impl Read {
-    pub const NAMES: [&str; 3] = ["from", "limit", "wait"];
+    pub const NAMES: [&str; 4] = ["from", "limit", "wait", "mark"];
 
     /// Gives fewer lines than the limit only if it has searched to the end of the log.
     pub fn run(&self, access: &Access, filter: Filter) -> Result<Lines, SearchError> {
         let (limit, wait) =
             (self.limit.clamp(1, MAX_LIMIT), Duration::from_secs(self.wait.min(MAX_WAIT_S)));
-        let search = Search { filter, ..Search::all_from(self.from) };
+        let mark = Some(&self.mark).filter(|mark| !mark.is_empty());
+        let seen = mark.map(|mark| mark.parse()).transpose().map_err(SearchError::WrongMark)?;
+        let search = Search {
+            filter,
+            seen: seen.or(LogMark::before(self.from)),
+            ..Search::all_from(self.from)
+        };
         let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
         let (began, mut lines, mut found) = (Instant::now(), Lines::default(), 0);
         while let Some(page) = results.next_page()? {
-            (lines.next, lines.oldest) = (page.rest.start, page.kept.start);
+            (lines.next, lines.oldest, lines.mark) =
+                (page.rest.start, page.kept.start, page.newest);
             for saved in &page.alerts {
                 lines.eve += &saved.eve_line();
                 found += 1;

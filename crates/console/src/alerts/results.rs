@@ -14,6 +14,8 @@ pub enum SearchError {
     UnknownRule { rule: String, known: String },
     #[error("the time range is empty: its end must be after its start")]
     EmptyTimeRange,
+    #[error("mark: {0}")]
+    WrongMark(&'static str),
     #[error(transparent)]
     Cluster(#[from] seine_node::Error),
 }

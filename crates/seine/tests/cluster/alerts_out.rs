@@ -82,8 +82,11 @@ fn the_command_the_api_and_the_search_filter_alike() {
             assert_eq!(get(&url(&lab, keeper, &format!("/api/{path}?{wrong}")), &[]).code, 400);
         }
     }
-    let past_the_end = get(&url(&lab, keeper, "/api/alerts?from=99999"), &[]);
-    assert_eq!((past_the_end.next_offset, &*past_the_end.body), (Some(99_999), ""));
+    let end = lab.seine("alerts").exits(0).alerts().len() as u64;
+    let from = |offset| get(&url(&lab, keeper, &format!("/api/alerts?from={offset}")), &[]);
+    let at_the_end = from(end);
+    assert_eq!((at_the_end.next_offset, &*at_the_end.body), (Some(end), ""));
+    assert_eq!(from(end + 1).code, 409);
 }
 
 #[test]

@@ -20,4 +20,5 @@ mod overlap;
 mod problems;
 mod quorum;
 mod reload;
+mod restore;
 mod verdicts;

@@ -50,7 +50,7 @@ impl AlertPrinter {
         let client = record.alerts.values().nth(nth).map(|(saved, _)| saved.alert.endpoints.client);
         let subject = client.unwrap_or_default().to_string().parse().expect("it is an address");
         let filter = Filter { subject, ..Filter::default() };
-        let search = Search { filter, offsets: 0..self.next, want: Want::NewestFirst };
+        let search = Search { filter, offsets: 0..self.next, want: Want::NewestFirst, seen: None };
         self.log = AlertReader::new(self.env.seeds(), !self.env.nonce, search.clone(), false);
         self.search = Some(search);
     }

@@ -2,7 +2,9 @@
 
 mod term;
 
+use std::fmt;
 use std::ops::Range;
+use std::str::FromStr;
 
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
@@ -50,17 +52,55 @@ pub enum Want {
     Counts,
 }
 
+/// Tells a saved alert from one that another log has at the same offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogMark {
+    pub(crate) offset: u64,
+    /// 0 if only the offset is known.
+    pub(crate) saved_at: Time,
+}
+
+impl LogMark {
+    pub(crate) const MISSING: &str = "its alert log is another cluster's, or has stepped back, as \
+        after a restore. Its offsets now name other alerts, so read it again from the start";
+
+    /// For a reader that has read up to this offset, and knows no more.
+    pub fn before(offset: u64) -> Option<Self> {
+        Some(Self { offset: offset.checked_sub(1)?, saved_at: 0 })
+    }
+}
+
+impl fmt::Display for LogMark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.offset, self.saved_at)
+    }
+}
+
+impl FromStr for LogMark {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mark = text.split_once('-').and_then(|(offset, saved_at)| {
+            Some(Self { offset: offset.parse().ok()?, saved_at: saved_at.parse().ok()? })
+        });
+        mark.ok_or("give a mark as the log gave it")
+    }
+}
+
 /// A question to the alert log. Each answer settles some of its offsets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Search {
     pub filter: Filter,
     pub offsets: Range<u64>,
     pub want: Want,
+    /// An alert that the log is known to have held. A log without it is not searched.
+    pub seen: Option<LogMark>,
 }
 
 impl Search {
     /// Every alert from this offset on.
     pub fn all_from(offset: u64) -> Self {
-        Self { filter: Filter::default(), offsets: offset..u64::MAX, want: Want::OldestFirst }
+        let (filter, seen) = Default::default();
+        Self { filter, offsets: offset..u64::MAX, want: Want::OldestFirst, seen }
     }
 }

@@ -1,0 +1,59 @@
+//! The keepers' folders are put back from a copy, under readers that keep running.
+
+use std::fs;
+use std::process::Command;
+
+use seine_drill::Signal;
+
+use crate::fixture::{Lab, finish, until};
+use crate::http::{get, url};
+use crate::offline::{Dir, Run};
+
+pub fn shell(lab: &Lab, script: &str) {
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", script]).env("SEINE", &lab.cluster.program).current_dir(lab.dir.path());
+    Run::of(&mut shell).exits(0);
+}
+
+/// One alert for each of its SYNs.
+fn flood(lab: &Lab, nth: u64, seconds: u64) {
+    let start = 1_800_000_000 + 100 * nth;
+    let trace = format!("gen:rate=100,seconds={seconds},flood=100,seed={nth},start={start}");
+    lab.seine(&format!("ingest -r tap={trace} --wait")).exits(0);
+}
+
+#[test]
+fn readers_stop_at_a_restored_log_whether_it_is_shorter_or_longer_than_what_they_read() {
+    let lab = Lab::up(Dir::new(), "--keepers 1 --workers 1 --set address_scan.threshold=1");
+    let api = |query: &str| url(&lab, &lab.nodes("keeper")[0], &format!("/api/alerts?{query}"));
+    let restart_after = |script| {
+        lab.seine("down").exits(0);
+        shell(&lab, script);
+        lab.seine("up").exits(0);
+    };
+    flood(&lab, 1, 1);
+    restart_after("cp -a cluster/data copy");
+    flood(&lab, 2, 1);
+    let lost = lab.seine("alerts").exits(0).stdout;
+    let head = get(&api(""), &["-D", "-", "-o", "/dev/null"]).body;
+    let mark = head.lines().find_map(|line| line.strip_prefix("seine-log-mark: ")).unwrap();
+    let (from, files) = (lost.lines().count(), ["awake.json", "asleep.json"]);
+    assert_eq!(get(&api(&format!("from={from}&mark={mark}")), &[]).code, 200);
+    let [awake, mut asleep] = files.map(|file| lab.spawn(&format!("forward --to {file}")));
+    let hold_the_lost_log =
+        || files.iter().all(|file| fs::read_to_string(lab.path(file)).is_ok_and(|it| it == lost));
+    until("the forwarders", hold_the_lost_log);
+    asleep.signal(Signal::STOP).unwrap();
+
+    restart_after("rm -r cluster/data; mv copy cluster/data");
+    finish(awake).exits(1).says("stepped back");
+    lab.seine("forward --to awake.json").exits(1).says("restore");
+    assert_eq!(get(&api(&format!("from={from}")), &[]).code, 409);
+
+    flood(&lab, 3, 4);
+    assert!(lab.seine("alerts").exits(0).alerts().len() > from);
+    asleep.signal(Signal::CONT).unwrap();
+    finish(asleep).exits(1).says("stepped back");
+    assert_eq!(get(&api(&format!("from={from}&mark={mark}")), &[]).code, 409);
+    assert!(hold_the_lost_log());
+}
