@@ -1,5 +1,6 @@
 use std::fmt;
 use std::hint::select_unpredictable;
+use std::time::UNIX_EPOCH;
 
 use seine_model::{SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,28 @@ fn follows(latest: Time, time: Time) -> bool {
     time >= latest && time - latest <= MAX_JUMP
 }
 
+#[inline]
+pub(crate) fn is_jump(from: Time, to: Time) -> bool {
+    to.saturating_sub(from) > MAX_JUMP
+}
+
+/// The `next_time` of a frame that no other bears out. A source's only frame jumps from nowhere,
+/// so only the present can show it wrong.
+#[cold]
+pub(crate) fn no_next(time: Time) -> Time {
+    let present = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Time;
+    if is_jump(present, time) { present } else { Frame::NO_NEXT }
+}
+
+/// The `next_time` of an input's last frame. The one before bears it out, even if that was late.
+pub(crate) fn at_end(before: Option<Time>, time: Time) -> Time {
+    if before.is_some_and(|before| before.abs_diff(time) <= MAX_JUMP) {
+        time
+    } else {
+        no_next(time)
+    }
+}
+
 /// A source's latest time, which never goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clock {
@@ -57,28 +80,39 @@ impl Clock {
     /// Whether the verdict on a frame depends on the stamp of the next.
     #[inline]
     pub fn doubts(&self, time: Time) -> bool {
-        self.ties == 0 || time.saturating_sub(self.latest) > MAX_JUMP
-    }
-
-    #[inline]
-    pub fn admit(&self, time: Time, next_time: Option<Time>) -> Result<Time, Refusal> {
-        if self.ties > 0 && follows(self.latest, time) {
-            return Ok(time);
-        }
-        if self.latest.saturating_sub(time) > MAX_STEP_BACK {
-            return Err(Refusal::OutOfOrder);
-        }
-        if self.doubts(time) && next_time.is_some_and(|next| time.saturating_sub(next) > MAX_JUMP) {
-            return Err(Refusal::Future);
-        }
-        Ok(time.max(self.latest))
+        self.ties == 0 || is_jump(self.latest, time)
     }
 
     /// The time that a frame would take, or why it is refused. Below `promised`, it is late.
     #[inline]
     pub fn admit_from(&self, promised: Time, frame: &Frame) -> Result<Time, Refusal> {
-        let time = self.admit(frame.time, frame.next_time)?;
+        let time = match self.ties > 0 && follows(self.latest, frame.time) {
+            true => frame.time,
+            false => self.admit_unusual(promised, frame.time, frame.next_time)?,
+        };
         if time < promised { Err(Refusal::Late) } else { Ok(time) }
+    }
+
+    #[inline]
+    fn admit_unusual(
+        &self,
+        promised: Time,
+        time: Time,
+        next_time: Option<Time>,
+    ) -> Result<Time, Refusal> {
+        if self.latest.saturating_sub(time) > MAX_STEP_BACK {
+            return Err(Refusal::OutOfOrder);
+        }
+        let witness = match next_time {
+            Some(Frame::NO_NEXT) if time < promised => None,
+            // A source with no time of its own has the one at which it joined, if there was any.
+            Some(Frame::NO_NEXT) => self.latest().or((promised > 0).then_some(promised)),
+            next_time => next_time,
+        };
+        if self.doubts(time) && witness.is_some_and(|witness| is_jump(witness, time)) {
+            return Err(Refusal::Future);
+        }
+        Ok(time.max(self.latest))
     }
 
     #[inline]

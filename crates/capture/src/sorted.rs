@@ -6,6 +6,7 @@ use std::io::{self, BufWriter, Write};
 use memmap2::Mmap;
 use seine_model::Time;
 
+use crate::clock::{at_end, is_jump, no_next};
 use crate::{Borrower, Frame, Frames, Next, ReadError, lend};
 
 /// A frame's captured length, its length on the wire, and its link type.
@@ -14,9 +15,16 @@ const HEADER_BYTES: usize = 10;
 /// Reads `frames` to their end, into a file without a name. Frames of one time keep their order.
 pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
     let (mut copy, mut places, mut end) = (BufWriter::new(tempfile::tempfile()?), Vec::new(), 0);
+    // The latest time that a frame and the one after it in the input have both reached.
+    let (mut borne_out, mut previous) = (0, None);
     let error = loop {
         match frames.next() {
-            Ok(Next::Frame(Frame { time, link, data, wire_len, .. })) => {
+            Ok(Next::Frame(Frame { time, link, data, wire_len, next_time })) => {
+                if let Some((before, witness)) = previous.replace((time, next_time))
+                    && witness.is_none_or(|witness| witness == time)
+                {
+                    borne_out = borne_out.max(time.min(before));
+                }
                 let lengths = [data.len() as u32, wire_len].map(u32::to_le_bytes);
                 for part in [lengths.as_flattened(), &link.to_le_bytes(), data] {
                     copy.write_all(part)?;
@@ -30,15 +38,19 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
         }
     };
     places.sort_unstable();
+    let is_wild = |two: &[(Time, usize)]| two[1].0 > borne_out && is_jump(two[0].0, two[1].0);
+    let wild_from = places.windows(2).position(is_wild).map_or(places.len(), |before| before + 1);
     let copy: File = copy.into_inner()?;
     // SAFETY: the file has no name, and this was its only writer.
     let copy = unsafe { Mmap::map(&copy) }?;
-    Ok(Box::new(Sorted { copy, places, given: 0, error }))
+    Ok(Box::new(Sorted { copy, places, wild_from, given: 0, error }))
 }
 
 struct Sorted {
     copy: Mmap,
     places: Vec<(Time, usize)>,
+    /// Sorting gathers wild stamps at the end, where they must not bear each other out.
+    wild_from: usize,
     given: usize,
     /// What ended the reading. It comes after the last frame.
     error: Option<ReadError>,
@@ -49,12 +61,17 @@ impl Sorted {
         let &(time, at) = self.places.get(nth)?;
         let (&[a, b, c, d, e, f, g, h, i, j], rest) =
             self.copy[at..].split_first_chunk::<HEADER_BYTES>()?;
+        let next_time = match self.places.get(nth + 1) {
+            _ if nth >= self.wild_from => no_next(time),
+            Some(next) => next.0,
+            None => at_end(nth.checked_sub(1).map(|before| self.places[before].0), time),
+        };
         Some(Frame {
             time,
             link: u16::from_le_bytes([i, j]),
             data: &rest[..u32::from_le_bytes([a, b, c, d]) as usize],
             wire_len: u32::from_le_bytes([e, f, g, h]),
-            next_time: self.places.get(nth + 1).map(|next| next.0),
+            next_time: Some(next_time),
         })
     }
 }

@@ -29,12 +29,15 @@ pub struct Frame<'a> {
     pub link: u16,
     pub data: &'a [u8],
     pub wire_len: u32,
-    /// The next frame's stamp. A reader need only fill it when this frame is the first or jumps
-    /// over 60 s.
+    /// The stamp that this one is checked against: as a rule the next frame's, or else
+    /// [`Self::NO_NEXT`]. A reader need only fill it when this frame is the first or jumps over 60 s.
     pub next_time: Option<Time>,
 }
 
 impl Frame<'_> {
+    /// As `next_time`: the input has nothing that could bear this frame's stamp out.
+    pub const NO_NEXT: Time = Time::MAX;
+
     /// Starts loading its headers and its payload's first bytes.
     #[inline(always)]
     pub fn prefetch(&self) {

@@ -1,4 +1,4 @@
-//! The records of one capture, whatever its format.
+//! The records of one file, whatever its format. It may be several captures, end to end.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -108,7 +108,13 @@ impl CaptureFile {
                     return Ok(Some(Record { data_at, ..record }));
                 }
                 Parsed::Other { bytes } => self.input.take(bytes),
-                Parsed::Incomplete => return Ok(None),
+                Parsed::NextCapture if self.begin_capture() == Some(true) => continue,
+                Parsed::NextCapture | Parsed::Incomplete => return Ok(None),
+                Parsed::Damaged(_) if self.input.compression().is_some() => {
+                    return Err(
+                        "a compressed capture follows a plain one; join them with `zcat -f`",
+                    );
+                }
                 Parsed::Damaged(what) => return Err(what),
             };
         }
@@ -141,17 +147,23 @@ impl CaptureFile {
         if self.input.unread().len() < MAGIC_BYTES || self.input.decompress()? {
             return Ok(());
         }
+        self.begin_capture().map(drop).ok_or(Fault::NotCapture)
+    }
+
+    /// Takes up the format of the capture that begins here, if any. Says whether enough has come.
+    #[cold]
+    fn begin_capture(&mut self) -> Option<bool> {
         let start = self.input.unread();
         if let Some(pcapng) = Pcapng::recognise(start) {
             self.format = Format::Pcapng(pcapng);
-            return Ok(());
+            return Some(true);
         }
-        let pcap = Pcap::recognise(start).ok_or(Fault::NotCapture)?;
-        if start.len() >= pcap::FILE_HEADER_BYTES {
+        let (pcap, is_whole) = (Pcap::recognise(start)?, start.len() >= pcap::FILE_HEADER_BYTES);
+        if is_whole {
             self.input.take(pcap::FILE_HEADER_BYTES);
             self.format = Format::Pcap(pcap);
         }
-        Ok(())
+        Some(is_whole)
     }
 
     fn blame(&self, fault: Fault) -> ReadError {

@@ -9,6 +9,11 @@ use super::mapped::{self, Mapper, PAGE_BYTES, Window};
 /// Small enough to stay in a core's cache between the kernel's copy and the decoder's reads.
 const READ_BYTES: usize = 256 << 10;
 
+pub enum Compression {
+    Gzip,
+    Zstd,
+}
+
 pub struct Input {
     stream: Box<dyn Read + Send>,
     is_decompressed: bool,
@@ -144,20 +149,28 @@ impl Input {
         Ok(bytes > 0)
     }
 
+    /// That of the stream which the unread bytes begin, if they begin one.
+    pub fn compression(&self) -> Option<Compression> {
+        match self.unread() {
+            [0x1f, 0x8b, ..] => Some(Compression::Gzip),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+                Some(Compression::Zstd)
+            }
+            _ => None,
+        }
+    }
+
     /// If the unread bytes begin a compressed stream, starts again on what that holds.
     pub fn decompress(&mut self) -> io::Result<bool> {
-        let is_gzip = match self.unread() {
-            _ if self.is_decompressed => return Ok(false),
-            [0x1f, 0x8b, ..] => true,
-            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => false,
-            _ => return Ok(false),
+        let Some(compression) = self.compression().filter(|_| !self.is_decompressed) else {
+            return Ok(false);
         };
         let rest = std::mem::replace(&mut self.stream, Box::new(io::empty()));
         let whole = Cursor::new(self.unread().to_vec()).chain(rest);
         let whole = BufReader::with_capacity(READ_BYTES / 4, whole);
-        *self = match is_gzip {
-            true => Self::new(flate2::bufread::MultiGzDecoder::new(whole), None),
-            false => Self::new(zstd::Decoder::with_buffer(whole)?, None),
+        *self = match compression {
+            Compression::Gzip => Self::new(flate2::bufread::MultiGzDecoder::new(whole), None),
+            Compression::Zstd => Self::new(zstd::Decoder::with_buffer(whole)?, None),
         };
         self.is_decompressed = true;
         Ok(true)

@@ -11,9 +11,9 @@ mod record;
 
 use std::path::{Path, PathBuf};
 
-use seine_model::BURST;
+use seine_model::{BURST, Time};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, at_end};
 use crate::{Borrower, Frames, Next, ReadError, lend};
 use file::{CaptureFile, Step};
 pub use mapped::allow_mapping;
@@ -34,6 +34,7 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
         file: Some(file),
         later_files,
         ahead: Vec::new(),
+        given_time: None,
         held: None,
         held_data: Vec::new(),
         owes_idle: false,
@@ -49,6 +50,8 @@ struct FileFrames {
     later_files: Vec<PathBuf>,
     /// The next frames to give, while they are in the file's buffer.
     ahead: Vec<Record>,
+    /// The stamp of the last frame that was given.
+    given_time: Option<Time>,
     /// The next frame to give, once it was copied to `held_data` so that the buffer could refill.
     held: Option<Record>,
     held_data: Vec<u8>,
@@ -65,14 +68,15 @@ impl Frames for FileFrames {
         self.look_ahead(1);
         let [record, following, ..] = self.ahead[..] else { return self.next_after_refill() };
         self.pass(1);
-        Ok(Next::Frame(record.frame(record.data(self.buffer()), Some(&following))))
+        Ok(Next::Frame(record.frame(record.data(self.buffer()), Some(record.witness(&following)))))
     }
 
     fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
         self.look_ahead(most.min(BURST));
         let (buffer, pairs) = (self.buffer(), self.ahead.windows(2).take(most));
-        let read =
-            lend(pairs.map(|two| two[0].frame(two[0].data(buffer), Some(&two[1]))), borrower);
+        let frame =
+            |two: &[Record]| two[0].frame(two[0].data(buffer), Some(two[0].witness(&two[1])));
+        let read = lend(pairs.map(frame), borrower);
         self.pass(read);
         read
     }
@@ -97,9 +101,10 @@ impl FileFrames {
     fn pass(&mut self, frames: usize) {
         if self.pipe_clock.is_some() {
             let pairs = self.ahead.windows(2).take(frames);
-            pairs.for_each(|two| two[0].pass(Some(&two[1]), &mut self.pipe_clock));
+            pairs.for_each(|two| two[0].pass(Some(two[0].witness(&two[1])), &mut self.pipe_clock));
         }
-        self.ahead.drain(..frames);
+        let last = self.ahead.drain(..frames).next_back();
+        self.given_time = last.map(|last| last.time).or(self.given_time);
     }
 
     #[cold]
@@ -124,8 +129,13 @@ impl FileFrames {
                 (Step::End, None) => return self.error.take().map_or(Ok(Next::End), Err),
             }
             if let Some(record) = self.held.take() {
-                record.pass(self.ahead.first(), &mut self.pipe_clock);
-                return Ok(Next::Frame(record.frame(&self.held_data, self.ahead.first())));
+                let next_time = match self.ahead.first() {
+                    Some(next) => Some(record.witness(next)),
+                    None => self.file.is_none().then(|| at_end(self.given_time, record.time)),
+                };
+                self.given_time = Some(record.time);
+                record.pass(next_time, &mut self.pipe_clock);
+                return Ok(Next::Frame(record.frame(&self.held_data, next_time)));
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use seine_model::SECOND;
 
+use super::pcapng::Pcapng;
 use super::record::{ByteOrder, MAX_RECORD_BYTES, Parsed, Record};
 
 pub const FILE_HEADER_BYTES: usize = 24;
@@ -23,6 +24,7 @@ pub struct Pcap {
 
 impl Pcap {
     /// Knows the format by four bytes, but the link type only by the whole file header.
+    #[cold]
     pub fn recognise(header: &[u8]) -> Option<Self> {
         VARIANTS.into_iter().find_map(|(magic, tick_ns, header_bytes)| {
             let order = ByteOrder::of(header, 0, magic)?;
@@ -49,7 +51,14 @@ impl Pcap {
         let word = |at| self.order.u32(header, at).unwrap_or(0);
         let data_len = word(8);
         if data_len > MAX_RECORD_BYTES {
-            return Parsed::Damaged("a frame claims to be longer than 16 MiB");
+            return match Pcapng::recognise(header) {
+                Some(_) => Parsed::NextCapture,
+                None => Parsed::Damaged("a frame claims to be longer than 16 MiB"),
+            };
+        }
+        // A magic number is also a valid second, but a file header has 0 where a frame has its length.
+        if word(12) == 0 && Self::recognise(header).is_some() {
+            return Parsed::NextCapture;
         }
         let bytes = self.header_bytes + data_len as usize;
         if bytes > unread.len() {

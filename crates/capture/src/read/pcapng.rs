@@ -2,6 +2,7 @@
 
 use seine_model::{SECOND, Time};
 
+use super::pcap::Pcap;
 use super::record::{ByteOrder, MAX_RECORD_BYTES, Parsed, Record};
 
 const SECTION: u32 = 0x0a0d_0d0a;
@@ -65,6 +66,8 @@ impl Pcapng {
                 return Parsed::Damaged("a section has no byte-order mark");
             };
             self.order = order;
+        } else if kind > ENHANCED_PACKET && Pcap::recognise(header).is_some() {
+            return Parsed::NextCapture;
         }
         let len = self.order.u32(header, 4).unwrap_or(0);
         if !(12..=MAX_RECORD_BYTES).contains(&len) || !len.is_multiple_of(4) {

@@ -3,7 +3,7 @@
 use seine_model::Time;
 
 use crate::Frame;
-use crate::clock::Clock;
+use crate::clock::{Clock, is_jump, no_next};
 
 /// A longer record is taken for damage. This also bounds the read buffer.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
@@ -25,16 +25,28 @@ impl Record {
     }
 
     #[inline(always)]
-    pub fn frame<'a>(self, data: &'a [u8], next: Option<&Self>) -> Frame<'a> {
+    pub fn frame<'a>(self, data: &'a [u8], next_time: Option<Time>) -> Frame<'a> {
         let Self { time, link, wire_len, .. } = self;
-        Frame { time, link, data, wire_len, next_time: next.map(|next| next.time) }
+        Frame { time, link, data, wire_len, next_time }
+    }
+
+    /// This frame's `next_time`. Damage often reads as a few frames with random stamps before it
+    /// is noticed, and those must not bear each other out.
+    #[inline(always)]
+    pub fn witness(self, next: &Self) -> Time {
+        let is_noise = is_jump(self.time, next.time) && !(self.is_sound() && next.is_sound());
+        if is_noise { no_next(self.time) } else { next.time }
+    }
+
+    fn is_sound(&self) -> bool {
+        (1..=self.wire_len).contains(&self.data_len) && self.wire_len <= MAX_RECORD_BYTES
     }
 
     /// Moves the clock on, as the frame will move its source's.
     #[inline(always)]
-    pub fn pass(self, next: Option<&Self>, clock: &mut Option<Clock>) {
+    pub fn pass(self, next_time: Option<Time>, clock: &mut Option<Clock>) {
         if let Some(clock) = clock
-            && let Ok(time) = clock.admit(self.time, next.map(|next| next.time))
+            && let Ok(time) = clock.admit_from(0, &self.frame(&[], next_time))
         {
             clock.stamp(time);
         }
@@ -43,8 +55,15 @@ impl Record {
 
 /// What the unread bytes begin with.
 pub enum Parsed {
-    Frame { record: Record, bytes: usize },
-    Other { bytes: usize },
+    Frame {
+        record: Record,
+        bytes: usize,
+    },
+    Other {
+        bytes: usize,
+    },
+    /// The header of another capture, as `cat` and `zcat` leave it.
+    NextCapture,
     Incomplete,
     Damaged(&'static str),
 }

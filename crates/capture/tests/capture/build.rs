@@ -140,18 +140,36 @@ pub type Outcome = (Vec<(Time, Vec<u8>)>, Option<ReadError>);
 
 /// Reads to the end, and checks on the way that each frame's `next_time` is true.
 pub fn drain(frames: &mut dyn Frames) -> Outcome {
-    let (mut read, mut announced) = (Vec::new(), None);
+    let (mut read, mut announced, mut was_sound) = (Vec::<(Time, Vec<u8>)>::new(), None, true);
+    // A frame beyond the present that no other bears out is held against the present.
+    let is_alone = |announced: Option<Time>, read: &[(Time, Vec<u8>)]| {
+        let is_ahead = |last: &(Time, _)| announced.is_some_and(|it| it + 60 * SECOND < last.0);
+        announced == Some(Frame::NO_NEXT) || read.last().is_none_or(is_ahead)
+    };
     loop {
         match frames.next() {
             Ok(Next::Frame(frame)) => {
-                assert!(read.is_empty() || announced == Some(frame.time));
-                announced = frame.next_time;
+                let is_sound = (1..=frame.wire_len as usize).contains(&frame.data.len())
+                    && frame.wire_len <= 16 << 20;
+                let is_noise = !(is_sound && was_sound)
+                    && read.last().is_some_and(|last| frame.time > last.0 + 60 * SECOND);
+                match is_noise {
+                    true => assert!(is_alone(announced, &read)),
+                    false => assert!(read.is_empty() || announced == Some(frame.time)),
+                }
+                (announced, was_sound) = (frame.next_time, is_sound);
                 read.push((frame.time, frame.data.to_vec()));
             }
             Ok(Next::Idle) => panic!("a file is never idle"),
             end => {
                 let error = end.err();
-                assert_eq!((announced, frames.next().unwrap()), (None, Next::End));
+                match &read[..] {
+                    [.., before, last] if before.0.abs_diff(last.0) <= 60 * SECOND => {
+                        assert_eq!(announced, Some(last.0))
+                    }
+                    _ => assert!(is_alone(announced, &read)),
+                }
+                assert_eq!(frames.next().unwrap(), Next::End);
                 return (read, error);
             }
         }

@@ -40,7 +40,12 @@ fn pcap_comes_in_both_byte_orders_and_three_variants() {
             let words = [magic, 0, 0, 0, 2, 0x2400_0071, 5, 6, 3, 9].map(encode).concat();
             let mut frames = open_bytes(&join![words, vec![0; extra], b"abc"]).unwrap();
             let time = 5 * SECOND + 6 * tick_ns;
-            let frame = Frame { time, wire_len: 9, ..frame(link::SLL, b"abc") };
+            let frame = Frame {
+                time,
+                wire_len: 9,
+                next_time: Some(Frame::NO_NEXT),
+                ..frame(link::SLL, b"abc")
+            };
             assert_eq!(frames.next().unwrap(), Next::Frame(frame));
         }
     }

@@ -8,3 +8,4 @@ mod live;
 mod pipes;
 mod public;
 mod source;
+mod stamps;

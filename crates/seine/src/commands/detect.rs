@@ -195,8 +195,8 @@ pub fn explain_refusal(reason: Refusal, frames: u64, first_frame: u64) -> String
              Add --sort, or give each tap its own -r"
         }
         Refusal::Future => {
-            "it is stamped over 60 s after the frames around it, or after the present time of a \
-             cluster with live taps"
+            "its stamp jumps over 60 s ahead and no later frame bears that out, or it lies after \
+             the present time of a cluster with live taps"
         }
         Refusal::Late => "it came after the merged time had passed it",
         Refusal::Overload => {

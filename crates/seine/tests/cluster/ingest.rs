@@ -132,6 +132,27 @@ fn frames_out_of_time_are_refused_and_listed() {
 }
 
 #[test]
+fn neither_a_wild_stamp_nor_a_second_file_header_moves_the_clusters_time() {
+    let wild_us = 50 * 365 * 86_400 * SECOND_US;
+    let dir = Dir::new()
+        .with("only.pcap", Capture::new().syn(wild_us, 99).0)
+        .with("joined.pcap", [scan(0..5, 0, 1_000).0, scan(5..10, 0, 1_000).0].concat())
+        .with("last.pcap", scan(10..15, 0, 1_000).syn(wild_us, 98).0)
+        .with("twice.pcap", scan(15..20, 0, 1_000).syn(wild_us, 97).syn(0, 1).syn(wild_us, 96).0)
+        .with("rest.pcap", scan(20..30, 0, 1_000).0);
+    let lab = Lab::up(dir, POOL);
+    for (input, code) in
+        [("only.pcap", 3), ("joined.pcap", 0), ("last.pcap", 3), ("twice.pcap --sort", 3)]
+    {
+        lab.dir.seine(&format!("detect -r {input}")).exits(code);
+        lab.seine(&format!("ingest -r tap={input} --more")).exits(code);
+    }
+    lab.seine("ingest -r tap=rest.pcap --wait").exits(0);
+    assert_eq!(lab.status()["packets"]["refused_by_reason"], json!({ "future": 4 }));
+    assert_eq!(lab.seine("alerts").alerts(), [SCAN]);
+}
+
+#[test]
 fn a_cut_file_gives_its_alerts_and_bad_input_holds_nothing_up() {
     let whole = scan(0..31, 0, 1_000).0;
     let dir = Dir::new()

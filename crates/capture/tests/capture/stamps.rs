@@ -1,0 +1,138 @@
+//! Wild stamps in files, and captures that were joined end to end.
+
+use seine_capture::Refusal::{self, Future, Late};
+use seine_capture::{Frames, Next, Source, link, sorted};
+use seine_model::{SECOND, Time};
+
+use crate::build::*;
+
+const YEAR: u64 = 365 * 86_400;
+/// In 2100.
+const AFTER_THE_PRESENT: u64 = 130 * YEAR;
+
+fn at_seconds(seconds: &[u64]) -> Vec<(Time, Vec<u8>)> {
+    seconds.iter().map(|second| (second * SECOND, vec![*second as u8; 30])).collect()
+}
+
+fn file(seconds: &[u64]) -> Box<dyn Frames> {
+    open_bytes(&pcap(&at_seconds(seconds))).unwrap()
+}
+
+/// The second at which each frame is accepted, by a source that joined at `joined`.
+fn verdicts(files: Vec<Box<dyn Frames>>, joined: u64) -> Vec<Result<u64, Refusal>> {
+    let (mut source, mut verdicts) = (Source::default(), Vec::new());
+    for mut frames in files {
+        while let Ok(Next::Frame(frame)) = frames.next() {
+            let time = source.admit(&frame, joined * SECOND);
+            verdicts.push(time.map(|time| source.stamp(time).time / SECOND));
+        }
+    }
+    verdicts
+}
+
+#[test]
+fn a_jump_at_the_end_or_before_damage_or_a_cut_is_refused() {
+    for format in [pcap, pcapng] {
+        for end in [&[][..], &[0xff; 40], &[1]] {
+            let first = open_bytes(&join![format(&at_seconds(&[1, 2, 63])), end]).unwrap();
+            let verdicts = verdicts(vec![first, file(&[YEAR]), file(&[3, 63])], 0);
+            assert_eq!(verdicts, [Ok(1), Ok(2), Err(Future), Err(Future), Ok(3), Ok(63)]);
+        }
+    }
+}
+
+#[test]
+fn a_sources_only_frame_is_held_against_the_present_and_the_time_at_which_it_joined() {
+    for (second, joined, verdict) in [
+        (YEAR, 0, Ok(YEAR)),
+        (AFTER_THE_PRESENT, 0, Err(Future)),
+        (160, 100, Ok(160)),
+        (161, 100, Err(Future)),
+        (99, 100, Err(Late)),
+    ] {
+        for frames in [file(&[second]), sorted(file(&[second])).unwrap()] {
+            assert_eq!(verdicts(vec![frames], joined), [verdict]);
+        }
+    }
+}
+
+#[test]
+fn traces_that_are_sparse_or_in_the_future_as_a_whole_are_read() {
+    for start in [1, AFTER_THE_PRESENT] {
+        let seconds = [0, 100, 5_000, YEAR, YEAR + 1].map(|second| start + second);
+        for frames in [file(&seconds), sorted(file(&seconds)).unwrap()] {
+            assert_eq!(verdicts(vec![frames], 1), seconds.map(Ok));
+        }
+    }
+}
+
+#[test]
+fn a_last_frame_is_borne_out_by_the_one_before_though_that_was_late() {
+    let seconds = [AFTER_THE_PRESENT, AFTER_THE_PRESENT + 2];
+    for frames in [file(&seconds), sorted(file(&seconds)).unwrap()] {
+        assert_eq!(verdicts(vec![frames], seconds[0] + 1), [Err(Late), Ok(seconds[1])]);
+    }
+}
+
+#[test]
+fn wild_stamps_that_sorting_brings_together_do_not_bear_each_other_out() {
+    let seconds = [2 * YEAR, 900, 901, YEAR, 2, YEAR, 1, 950, 3, AFTER_THE_PRESENT];
+    let verdicts = verdicts(vec![sorted(file(&seconds)).unwrap()], 0);
+    assert_eq!(verdicts, [&[1, 2, 3, 900, 901, 950].map(Ok)[..], &[Err(Future); 4]].concat());
+}
+
+#[test]
+fn damage_that_reads_as_frames_does_not_move_time() {
+    let noise = |second: u64| [second as u32, 7, 0, 0x4500_0028].map(u32::to_le_bytes).concat();
+    let bytes = join![pcap(&at_seconds(&[1, 2])), noise(YEAR), noise(2 * YEAR), [0xff; 40]];
+    for frames in [open_bytes(&bytes).unwrap(), sorted(open_bytes(&bytes).unwrap()).unwrap()] {
+        assert_eq!(verdicts(vec![frames], 0), [Ok(1), Ok(2), Err(Future), Err(Future)]);
+    }
+}
+
+/// Each format and variant, with one frame at this second, and that frame's link type.
+fn variants(second: u32) -> Vec<(Vec<u8>, u16)> {
+    let mut files = vec![(pcapng(&[(u64::from(second) * SECOND, b"abc".into())]), link::ETHERNET)];
+    for encode in [u32::to_le_bytes, u32::to_be_bytes] {
+        for (magic, extra, link) in
+            [(0xa1b2_c3d4, 0, link::RAW), (0xa1b2_3c4d, 0, link::SLL), (0xa1b2_cd34, 8, link::PPP)]
+        {
+            let words = [magic, 0x0004_0002, 0, 0, 99, link.into(), second, 0, 3, 3].map(encode);
+            files.push((join![words.concat(), vec![0; extra], b"abc"], link));
+        }
+    }
+    files
+}
+
+#[test]
+fn joined_captures_are_read_as_the_files_that_they_are() {
+    // This second, in 2011, is a magic number in the other byte order.
+    let seconds = [1, 0x4d3c_b2a1];
+    for (first, first_link) in variants(seconds[0]) {
+        for (second, second_link) in variants(seconds[1]) {
+            let plain = join![first, pcap(&[]), second];
+            for bytes in [join![gzip(&first), gzip(&second)], zstd(&plain), plain] {
+                let mut frames = open_bytes(&bytes).unwrap();
+                for (second, link) in seconds.into_iter().zip([first_link, second_link]) {
+                    let Next::Frame(frame) = frames.next().unwrap() else { panic!("too few") };
+                    let expected = (u64::from(second) * SECOND, link, &b"abc"[..]);
+                    assert_eq!((frame.time, frame.link, frame.data), expected);
+                }
+                assert_eq!(frames.next().unwrap(), Next::End);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_joined_capture_that_is_cut_or_compressed_is_named_so() {
+    let (first, second) = (pcap(&at_seconds(&[1])), pcap(&at_seconds(&[2])));
+    for len in 1..24 {
+        let (frames, error) = read_bytes(&join![first, &second[..len]]);
+        assert!(frames == at_seconds(&[1]) && error.unwrap().is_cut());
+    }
+    for second in [gzip(&second), zstd(&second)] {
+        let (frames, error) = read_bytes(&join![first, second]);
+        assert!(frames == at_seconds(&[1]) && error.unwrap().to_string().contains("compressed"));
+    }
+}
