@@ -4,6 +4,8 @@
 //! [`simulate`] gives the same [`Outcome`] for it every time. `testing/sim/README.md` has the rest.
 
 #[cfg(test)]
+mod ahead;
+#[cfg(test)]
 mod bursts;
 mod check;
 #[cfg(test)]

@@ -9,7 +9,7 @@ use seine_encryption::SealKey;
 use seine_model::Time;
 
 use crate::group::state_machine::{Context, Rejection};
-use crate::message::journal::{Pull, Pulled, PulledBatch, PulledSource};
+use crate::message::journal::{Pull, Pulled, PulledBatch, PulledSource, Requeued};
 use crate::message::ledger::Ledger;
 use crate::message::map::{ShardId, SourceId};
 use crate::message::size::packed_bytes;
@@ -44,16 +44,18 @@ pub(super) struct BatchIndex {
     trimmed: Option<Time>,
     /// The number after the newest batch that has been pulled in full.
     pulled: u64,
+    /// Copies of batches from before the snapshot, each with the `last` of the batch before it. They
+    /// wait here until all up to `first` have been replayed.
+    early: BTreeMap<u64, (Stored, Option<Time>)>,
+    /// The number of the batch in each entry that is needed. Copies put them out of order.
+    entries: BTreeMap<u64, u64>,
+    /// The newest entry whose batch has been trimmed.
+    released: u64,
 }
 
 impl BatchIndex {
     pub fn after(ledger: &Ledger) -> Self {
-        Self {
-            first: ledger.progress.stored,
-            batches: VecDeque::new(),
-            trimmed: ledger.reach(),
-            pulled: 0,
-        }
+        Self { first: ledger.progress.stored, trimmed: ledger.reach(), ..Self::default() }
     }
 
     /// Adds the batch that the ledger has just recorded.
@@ -64,6 +66,7 @@ impl BatchIndex {
         (key, slices): (Option<SealKey>, Box<[(ShardId, u32)]>),
         blind_spots: Vec<BlindSpot>,
     ) {
+        self.entries.insert(index, self.first + self.batches.len() as u64);
         self.batches.push_back(Stored {
             index,
             promised: ledger.progress.promised,
@@ -76,14 +79,60 @@ impl BatchIndex {
         });
     }
 
+    /// The batches in entries before `index` that reach `horizon`: each one's entry, number and size.
+    pub fn ahead_of(&self, horizon: Time, index: u64) -> impl Iterator<Item = (u64, u64, usize)> {
+        self.entries.range(..index).filter_map(move |(&index, &number)| {
+            let batch = self.batches.get(number.checked_sub(self.first)? as usize)?;
+            (batch.last >= horizon).then_some((index, number, batch.bytes))
+        })
+    }
+
+    pub fn describe(&self, source: SourceId, number: u64) -> Box<Requeued> {
+        let place = (number - self.first) as usize;
+        let Stored { promised, last, key, ref slices, ref blind_spots, .. } = self.batches[place];
+        let last_before = place.checked_sub(1).map(|it| self.batches[it].last).or(self.trimmed);
+        let (slices, blind_spots) = (slices.clone(), blind_spots.clone());
+        Box::new(Requeued { source, number, promised, last, last_before, key, slices, blind_spots })
+    }
+
+    /// Notes that a batch has been copied to this entry.
+    pub fn requeue(&mut self, index: u64, copy: Requeued, bytes: usize) {
+        let Requeued { number, promised, last, last_before, key, slices, blind_spots, .. } = copy;
+        let batch =
+            Stored { index, promised, last, key, slices, blind_spots, bytes, pulled_bytes: 0 };
+        let old_index = match number.checked_sub(self.first) {
+            Some(place) => {
+                let known = self.batches.get_mut(place as usize);
+                known.map(|known| std::mem::replace(&mut known.index, index))
+            }
+            None => self.early.insert(number, (batch, last_before)).map(|(old, _)| old.index),
+        };
+        old_index.map(|old| self.entries.remove(&old));
+        self.entries.insert(index, number);
+        while let Some(next) = self.early.last_entry().filter(|it| it.key() + 1 == self.first) {
+            let (batch, last_before) = next.remove();
+            self.batches.push_front(batch);
+            (self.first, self.trimmed) = (self.first - 1, last_before);
+        }
+    }
+
     pub fn trim(&mut self, before: Time) {
+        while let Some(oldest) = self.early.first_entry().filter(|it| it.get().0.last < before) {
+            self.entries.remove(&oldest.remove().0.index);
+        }
         while let Some(oldest) = self.batches.pop_front_if(|oldest| oldest.last < before) {
             (self.first, self.trimmed) = (self.first + 1, Some(oldest.last));
+            self.entries.remove(&oldest.index);
+            self.released = self.released.max(oldest.index);
         }
     }
 
     pub fn oldest_index(&self) -> Option<u64> {
-        self.batches.front().map(|oldest| oldest.index)
+        self.entries.keys().next().copied()
+    }
+
+    pub fn released(&self) -> u64 {
+        self.released
     }
 
     /// The number of the first wanted batch that tells of `base` or later.
@@ -193,6 +242,28 @@ fn select(batch: &Stored, pull: &Pull, slices: &mut Vec<(ShardId, u32)>) -> Vec<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_in_any_order_bring_back_the_batches_from_before_a_snapshot() {
+        let (mut whole, mut ledger) = (BatchIndex::default(), Ledger::default());
+        for time in 0..4 {
+            (ledger.progress.last, ledger.progress.stored) = (Some(time), time + 1);
+            whole.add(10 + time, &ledger, (None, [(0, 3)].into()), Vec::new());
+        }
+        for order in [&[1, 2, 3][..], &[3, 2, 1], &[2, 1, 3, 2], &[1, 1, 3, 2]] {
+            let mut restored = BatchIndex::after(&ledger);
+            for (index, &number) in (20..).zip(order) {
+                restored.requeue(index, *whole.describe(0, number), 3);
+            }
+            let newest = |number| 20 + order.iter().rposition(|it| *it == number).unwrap() as u64;
+            let found = Vec::from_iter(restored.batches.iter().map(|it| (it.last, it.index)));
+            assert_eq!(found, [1, 2, 3].map(|number| (number, newest(number))));
+            assert_eq!((restored.first, restored.trimmed), (1, Some(0)));
+            assert_eq!(restored.oldest_index(), (1..=3).map(newest).min());
+            restored.trim(4);
+            assert_eq!(restored.oldest_index(), None);
+        }
+    }
 
     #[test]
     fn a_batch_is_expected_until_it_or_a_later_one_is_pulled_in_full() {

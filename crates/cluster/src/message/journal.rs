@@ -18,6 +18,23 @@ pub(crate) enum Command {
     Append(Box<Batch>),
     /// Ends a session without its writer, unless a batch has come since `next_batch`.
     Seal { source: SourceId, session: u64, next_batch: u64, standing: Standing },
+    /// Followed by the slices of a stored batch, which are read from this entry from now on.
+    Requeue(Box<Requeued>),
+}
+
+/// All that a replica must know of a stored batch, since its log may begin after the first copy.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Requeued {
+    pub source: SourceId,
+    /// Among the source's stored batches.
+    pub number: u64,
+    pub promised: Time,
+    pub last: Time,
+    /// The `last` of the batch before it.
+    pub last_before: Option<Time>,
+    pub key: Option<SealKey>,
+    pub slices: Box<[(ShardId, u32)]>,
+    pub blind_spots: Vec<BlindSpot>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
