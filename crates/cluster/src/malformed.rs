@@ -19,7 +19,7 @@ use crate::group::{Group, ReplicaEnv};
 use crate::journal::Journal;
 use crate::message::alert_log::{self, Append, Offer, Taken};
 use crate::message::control::{Claim, Request};
-use crate::message::ledger::Batch;
+use crate::message::ledger::{Batch, Progress};
 use crate::message::map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Session, Shape, View};
 use crate::message::tuning::{Tuning, ms};
 use crate::message::watch::{News, Watch, Watcher};
@@ -198,6 +198,28 @@ fn a_pool_size_that_runs_backwards_is_refused() {
         let scale = control::Command::Request(Request::Scale(PoolSize { min, max }));
         assert_eq!(control.command(Role::Operator, &scale, &[]), is_taken);
     }
+}
+
+#[test]
+fn rules_are_refused_before_the_map_outgrows_a_frame() {
+    let mut control = Control::new(&charter());
+    let set = |mebibytes: usize| {
+        let files = vec![("x".repeat(mebibytes << 20), String::new())];
+        control::Command::Request(Request::SetRules(RuleSet { files, ..RuleSet::default() }))
+    };
+    let refusal = |control: &Control, size| control.screen(&set(size)).err().map(|it| it.0);
+    assert!(refusal(&control, 128).unwrap().contains("at most 128 MiB"));
+    control.apply(1, register(), Bytes::new()).unwrap();
+    let mut progress = Progress::default();
+    (progress.session, progress.promised, progress.rules) = (1, 9, u32::MAX);
+    let advance = |trim| control::Command::Advance { progress: vec![(0, progress.clone())], trim };
+    for command in [advance(0), set(70)] {
+        control.apply(2, command, Bytes::new()).unwrap();
+    }
+    assert_eq!([70, 50].map(|size| refusal(&control, size)), [None, None]);
+    assert!(refusal(&control, 60).unwrap().contains("again"));
+    control.apply(3, advance(10), Bytes::new()).unwrap();
+    assert_eq!(refusal(&control, 60), None);
 }
 
 /// One frame without a packet, at time 5.

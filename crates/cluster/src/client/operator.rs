@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use seine_detect::ScheduledRules;
+
 use crate::actor::calls::Calls;
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::client::survey::{Survey, Surveyor};
@@ -15,12 +17,15 @@ pub struct Operator {
     /// Counts down from a number that no call has.
     next_survey: u64,
     surveyor: Option<Box<Surveyor>>,
+    /// Of a schedule that is still coming.
+    first_rules: Vec<ScheduledRules>,
+    reply: Option<Result<Reply, String>>,
 }
 
 impl Operator {
     pub fn new(seeds: Vec<Address>, nonce: u64) -> Self {
         let calls = Calls::new(Port::Node, seeds, nonce);
-        Self { calls, next_survey: u64::MAX, surveyor: None }
+        Self { calls, next_survey: u64::MAX, surveyor: None, first_rules: Vec::new(), reply: None }
     }
 
     pub fn seeds(&self) -> &[Address] {
@@ -48,7 +53,7 @@ impl Operator {
     }
 
     pub fn request(&mut self, request: Request) {
-        self.calls.cancel(|()| true);
+        self.cancel();
         self.calls.command(GroupId::Control, vec![pack(&Command::Request(request))], ());
     }
 
@@ -57,7 +62,8 @@ impl Operator {
     }
 
     pub fn ask_rules(&mut self) {
-        self.ask(&Query::Rules);
+        self.first_rules.clear();
+        self.ask(&Query::Rules { from: 0 });
     }
 
     pub fn ask_newest_rules(&mut self) {
@@ -65,13 +71,34 @@ impl Operator {
     }
 
     fn ask(&mut self, query: &Query) {
-        self.calls.cancel(|()| true);
+        self.cancel();
         self.calls.query(GroupId::Control, pack(query), ());
     }
 
     /// The reply, or why control would not give one.
     pub fn poll(&mut self) -> Option<Result<Reply, String>> {
-        self.calls.poll_answer().map(|((), answer)| answer.value())
+        self.take_answer();
+        self.reply.take()
+    }
+
+    fn take_answer(&mut self) {
+        let Some(((), answer)) = self.calls.poll_answer() else { return };
+        match answer.value() {
+            Ok(Reply::FirstRules(rules, from)) => {
+                self.first_rules.extend(rules);
+                self.ask(&Query::Rules { from });
+            }
+            Ok(Reply::Rules(last)) => {
+                self.reply =
+                    Some(Ok(Reply::Rules(self.first_rules.drain(..).chain(last).collect())))
+            }
+            reply => self.reply = Some(reply),
+        }
+    }
+
+    fn cancel(&mut self) {
+        self.calls.cancel(|()| true);
+        self.reply = None;
     }
 }
 
@@ -84,6 +111,7 @@ impl Actor for Operator {
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        self.take_answer();
         let inspections = self.surveyor.as_mut().map(|surveyor| surveyor.drive(now, out));
         self.calls.drive(now, out).min(inspections.unwrap_or(Duration::MAX))
     }

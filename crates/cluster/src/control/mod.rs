@@ -131,8 +131,17 @@ impl StateMachine for Control {
             }
             Query::Watch(Watch { who: Watcher::Reader, .. })
             | Query::Status
-            | Query::Rules
+            | Query::Rules { .. }
             | Query::NewestRules => true,
+        }
+    }
+
+    fn screen(&self, command: &Command) -> Result<(), Rejection> {
+        match command {
+            Command::Request(Request::SetRules(rules) | Request::AmendRules { rules, .. }) => {
+                self.check_room_for(rules)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -212,7 +221,7 @@ impl StateMachine for Control {
                 context.answer(caller, &(), Vec::new());
             }
             Query::Status => leader.askers.push(caller),
-            Query::Rules => context.answer(caller, &Reply::Rules(self.rule_schedule()), Vec::new()),
+            Query::Rules { from } => context.answer(caller, &self.rule_schedule(from), Vec::new()),
             Query::NewestRules => {
                 let newest = self.map.newest_rules();
                 let rules = RuleSet::clone(&newest.rules);

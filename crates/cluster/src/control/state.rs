@@ -17,6 +17,7 @@ use crate::message::map::{
     Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId, SourceInfo,
     in_force, keeper_id,
 };
+use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::store::Skipped;
 use crate::message::tap::Lead;
 
@@ -24,6 +25,9 @@ const MAX_SOURCES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 255;
 /// Replaced rule sets that are still listed, for receipts.
 const PAST_RULES: usize = 64;
+/// Of the rule sets that have come since the oldest one that a replay needs. The map holds them all,
+/// and must fit in a frame.
+const MAX_NEW_RULES_BYTES: usize = 128 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Control {
@@ -191,12 +195,33 @@ impl Control {
         }
     }
 
-    pub(super) fn rule_schedule(&self) -> Vec<ScheduledRules> {
+    pub(super) fn check_room_for(&self, rules: &RuleSet) -> Result<(), Rejection> {
+        let (bytes, most) = (packed_bytes(rules), MAX_NEW_RULES_BYTES >> 20);
+        let recent: usize = self.map.rules.values().skip(1).map(packed_bytes).sum();
+        if *self.map.newest_rules().rules == *rules || recent + bytes <= MAX_NEW_RULES_BYTES {
+            Ok(())
+        } else if bytes > MAX_NEW_RULES_BYTES {
+            Err(Rejection(format!("a set of rules has at most {most} MiB")))
+        } else {
+            Err(Rejection(format!(
+                "with these, the rules applied since the oldest checkpoint would pass {most} MiB; \
+                 run the command again after the next checkpoints"
+            )))
+        }
+    }
+
+    pub(super) fn rule_schedule(&self, from: Time) -> Reply {
+        let mut versions = self.past_rules.range(from..).chain(self.map.rules.range(from..));
         let scheduled = |(&from_ns, version): (&Time, &RulesVersion)| ScheduledRules {
             from_ns,
             rules: RuleSet::clone(&version.rules),
         };
-        self.past_rules.iter().chain(&self.map.rules).map(scheduled).collect()
+        let first = first_bytes(versions.clone(), self.map.shape.tuning.message_bytes());
+        let first = Vec::from_iter(first.map(scheduled));
+        match versions.nth(first.len()) {
+            Some((&next, _)) => Reply::FirstRules(first, next),
+            None => Reply::Rules(first),
+        }
     }
 
     pub(super) fn is_news(&self, source: SourceId, heard: &Progress) -> bool {

@@ -143,7 +143,10 @@ impl<M: StateMachine> Open<M> {
         while let Some((tag, answer)) = term.calls.poll_answer() {
             match answer.body() {
                 Ok(forwarded) if tag == LeaderTag::Forward => term.forwarded = forwarded,
-                Err(error) if tag == LeaderTag::Forward => tracing::error!(error, "not forwarded"),
+                Err(error) if tag == LeaderTag::Forward => {
+                    tracing::error!(error, "not forwarded");
+                    env.report_stop(format!("its output was refused: {error}"), out);
+                }
                 _ => {}
             }
         }

@@ -135,6 +135,7 @@ impl<M: StateMachine> Open<M> {
                 wire::unpack(&body).map_err(Rejection::from).and_then(|(command, bulk)| {
                     M::permits_command(role, &command).then_some(()).ok_or_else(forbidden)?;
                     (M::TAKES_BULK || bulk.is_empty()).then_some(()).ok_or(WireError::Malformed)?;
+                    self.machine.screen(&command)?;
                     if let Some(answer) =
                         self.machine.answer_at_once(&term.leader, now.uptime, &command)
                     {

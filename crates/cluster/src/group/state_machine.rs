@@ -40,6 +40,11 @@ pub(crate) trait StateMachine: Send + 'static {
         None
     }
 
+    /// The leader's reason to refuse a command. An entry of the log has to keep its effect.
+    fn screen(&self, _: &Self::Command) -> Result<(), Rejection> {
+        Ok(())
+    }
+
     /// The leader's packed answer to a command that must not be proposed now.
     fn answer_at_once(&self, _: &Self::Leader, _now: Duration, _: &Self::Command) -> Option<Bytes> {
         None

@@ -60,6 +60,8 @@ pub enum Reply {
     RulesVersion(u32),
     Status(Box<Status>),
     Rules(Vec<ScheduledRules>),
+    /// Those that fill a message, and when the next start. An `Operator` joins them.
+    FirstRules(Vec<ScheduledRules>, Time),
     NewestRules {
         version: u32,
         rules: RuleSet,
@@ -99,7 +101,10 @@ pub(crate) enum Query {
     Watch(Watch),
     Note(Note),
     Status,
-    Rules,
+    /// Those that start at this time or later.
+    Rules {
+        from: Time,
+    },
     NewestRules,
 }
 

@@ -86,9 +86,9 @@ impl Tuning {
             "log_file_bytes" => 4 * KIB..=1024 * MIB,
             "transfer_piece_bytes" => 4 * KIB..=MOST_MESSAGE_BYTES,
             // A sound node is silent for as long as an election takes.
-            "suspect_worker_after_ms" | "replace_keeper_after_ms" | "leave_source_after_ms" => {
-                1_000..=ANY
-            }
+            "replace_keeper_after_ms" | "leave_source_after_ms" => 1_000..=ANY,
+            // And all alerts wait this long for a worker node that has frozen.
+            "suspect_worker_after_ms" => 1_000..=60_000,
             _ => 1..=ANY,
         }
     }

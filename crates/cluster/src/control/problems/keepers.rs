@@ -32,7 +32,7 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
             );
             problems.push(Kind::DiskFull.of(name, text));
         } else if let Some((_, group, error)) = leader.placer.last_stop(keeper_id(name), now) {
-            let text = format!("the keeper {name} cannot use its disk for {group}: {error}");
+            let text = format!("the keeper {name} cannot go on with {group}: {error}");
             problems.push(Kind::ReplicaStopped.of(name, text));
         }
     }
