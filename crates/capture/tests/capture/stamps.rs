@@ -82,6 +82,13 @@ fn wild_stamps_that_sorting_brings_together_do_not_bear_each_other_out() {
 }
 
 #[test]
+#[should_panic(expected = "time has moved")]
+fn known_issue_two_wild_stamps_in_a_row_that_rise_move_time() {
+    let verdicts = verdicts(vec![file(&[1, 2, YEAR, 2 * YEAR, 3])], 0);
+    assert_eq!(verdicts[4], Ok(3), "time has moved");
+}
+
+#[test]
 fn damage_that_reads_as_frames_does_not_move_time() {
     let noise = |second: u64| [second as u32, 7, 0, 0x4500_0028].map(u32::to_le_bytes).concat();
     let bytes = join![pcap(&at_seconds(&[1, 2])), noise(YEAR), noise(2 * YEAR), [0xff; 40]];
