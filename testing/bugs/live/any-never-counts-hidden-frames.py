@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""With `-i any`, frames that an interface counted and no capture saw are in no count and no blind span (L4, L5, B5).
+
+An XDP program drops all that arrives on east for 1 s, the manual's own example of `kernel_drops`. No interface merges frames.
+`control` captures east by name. With `lo`, it stays `-i any`, after `ethtool -K lo gro off`, which shows the cause.
+"""
+
+import ctypes
+import os
+import platform
+import socket
+import struct
+import sys
+
+from lib.rig import (
+    CONTROL,
+    at,
+    await_sources,
+    gaps,
+    ingest,
+    lock,
+    main,
+    problems,
+    sent,
+    sh,
+    source,
+    status,
+    tap,
+    traffic,
+    up,
+)
+
+
+def bpf(command, attr):
+    fd = ctypes.CDLL(None, use_errno=True).syscall(
+        {"x86_64": 321, "aarch64": 280}[platform.machine()], command, ctypes.create_string_buffer(attr, 144), 144
+    )
+    assert fd >= 0, os.strerror(ctypes.get_errno())
+    return fd
+
+
+def drop_all(name):
+    code, licence = (
+        ctypes.create_string_buffer(struct.pack("<BBhiBBhi", 0xB7, 0, 0, 1, 0x95, 0, 0, 0)),
+        ctypes.create_string_buffer(b"GPL"),
+    )
+    return bpf(
+        28,
+        struct.pack(
+            "<IIII",
+            bpf(5, struct.pack("<IIQQ", 6, 2, ctypes.addressof(code), ctypes.addressof(licence))),
+            socket.if_nametoindex(name),
+            37,
+            2,
+        ),
+    )
+
+
+def body():
+    up()
+    tap("east", witness=False)
+    if "lo" in sys.argv:
+        sh("ethtool", "-K", "lo", "gro", "off")
+    ingest("ingress", "tap=east" if CONTROL else "tap=any")
+    await_sources("tap")
+    traffic("east")
+    at(1)
+    with lock:
+        xdp, before = drop_all("east"), sent["east"]
+    at(2)
+    with lock:
+        os.close(xdp)
+        dropped = sent["east"] - before
+    at(4)
+    st = status()
+    s = source("tap", st)
+    counted = s["kernel_drops"] + s["missed"]
+    assert dropped > 100
+    print(f"dropped {dropped}, counted {counted}, spans {gaps(s)}, problems {problems(st)}")
+    return counted < dropped * 0.9 and f"{dropped - counted} lost frames are in no count"
+
+
+main(body)

@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""Between a reload and the switch of builds, any stall of 4 s makes the old ingress exit with 0, though its successor is still refused.
+
+The cluster runs $SEINE. Another build ($SEINE_0_3) is installed and one of two taps is reloaded, which is step 2 of docs/upgrading.md. The
+keepers stand still for 6 s. The switch is then put off, and $SEINE is installed again. With `control` there is no stall."""
+
+import os
+import signal
+import time
+
+from lib.ops import (
+    CONTROL,
+    NEW,
+    P,
+    finish,
+    ingest,
+    init,
+    install,
+    keeper,
+    log,
+    main,
+    ready,
+    say,
+    tap,
+    traffic,
+    until,
+    worker,
+)
+
+
+def body():
+    init(3)
+    install(NEW)
+    KS = ("k1", "k2", "k3")
+    [keeper(k) for k in KS]
+    worker("w1")
+    ready()  # The folders are of 0.3.0, so both builds read them.
+    tap("east", "west")
+    old = ingest("east")
+    ingest("west", "west")
+    time.sleep(2)
+    traffic(slow=False)
+    time.sleep(1)
+    install(os.environ["SEINE_0_3"])
+    old.send_signal(signal.SIGHUP)
+    assert until(lambda: "is capturing" in log("east"), 10)
+    time.sleep(1)
+    keepers = [] if CONTROL else [P[k].pid for k in KS]
+    [os.kill(k, signal.SIGSTOP) for k in keepers]
+    time.sleep(6)
+    [os.kill(k, signal.SIGCONT) for k in keepers]
+    time.sleep(20)
+    say("the old ingress's exit:", old.poll())
+    install(NEW)
+    time.sleep(6)
+    missing, extra, count = finish(only=["address_scan"])
+    if missing or count["east"]["accepted"] != count["east"]["sent"]:
+        return f"{len(missing)} alerts missing; {count['east']}"
+
+
+main(body, os.environ["SEINE_0_3"])
