@@ -73,6 +73,36 @@ fn entries_of_every_size_outlive_restarts_compaction_and_reused_files() {
     assert!(write_and_restart(&[directory.path(); 6]), "no file was kept for reuse");
 }
 
+/// The power fails while the last entry is written, and leaves junk in the sectors that it changes.
+#[test]
+fn a_torn_sector_loses_no_entry_that_was_synced() {
+    for (count, torn) in (1..40).flat_map(|count| ["log", "last-block"].map(|torn| (count, torn))) {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut replica, mut synced) = lead(disk(&directory), 1 << 20).unwrap();
+        for number in 0..count {
+            replica.propose(vec![number; 200].into()).unwrap();
+            synced.extend(drive(&mut replica));
+        }
+        let before = contents(&directory);
+        replica.propose("never confirmed".into()).unwrap();
+        drive(&mut replica);
+        drop(replica);
+        for (path, mut bytes) in contents(&directory) {
+            let old = before.get(&path).cloned().unwrap_or_default();
+            if path.to_string_lossy().ends_with(torn) {
+                let sectors = bytes.chunks_mut(4096).zip(old.chunks(4096));
+                sectors.filter(|(new, old)| new != old).for_each(|(new, _)| new.fill(0x5a));
+                fs::write(path, bytes).unwrap();
+            } else if torn == "last-block" {
+                fs::write(path, old).unwrap();
+            }
+        }
+        for _ in 0..2 {
+            assert!(lead(disk(&directory), 1 << 20).unwrap().1 == synced, "{torn}, {count}");
+        }
+    }
+}
+
 /// A file system on a loop device.
 struct Mounted(tempfile::TempDir);
 
@@ -142,7 +172,8 @@ fn write_and_restart(directories: &[&Path]) -> bool {
                 drive(&mut replica);
                 assert!(matches!(replica.read(index), Err(Error::NoEntry(_))));
             }
-            saw_spare |= files(directory).any(|file| file.path().extension().unwrap() == "spare");
+            saw_spare |=
+                files(directory).any(|file| file.path().extension() == Some("spare".as_ref()));
         }
     }
     saw_spare
@@ -237,7 +268,7 @@ fn sealed_bytes_that_were_changed_are_neither_taken_nor_read_back() {
     data[50_000] ^= 1;
     assert_eq!(replica.propose_sealed(data.into(), Some(seal)), None);
 
-    let (path, mut bytes) = contents(&directory).pop_last().unwrap();
+    let (path, mut bytes) = contents(&directory).pop_first().unwrap();
     let start = bytes.windows(32).position(|window| window == &sealed[..32]).unwrap();
     assert_eq!(start % 4096, 0);
     bytes[start + 50_000] ^= 1;

@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, StatxFlags, statx};
 use super::Part;
 
 /// Disks that take smaller writes mostly have sectors of this size behind them.
-const MIN_BLOCK_BYTES: usize = 4096;
+pub const MIN_BLOCK_BYTES: usize = 4096;
 /// The largest sector that Linux supports.
 const MAX_BLOCK_BYTES: usize = 64 << 10;
 /// So many zeros at least follow the data, to part it from what a reused file held.
@@ -52,8 +52,7 @@ impl Buffer {
 }
 
 /// A file does not depend on the size of the blocks that it was written in. An append rewrites the
-/// last block with the same bytes up to the old end, so whichever of its sectors a power loss leaves
-/// old or new, the synced records are whole.
+/// last block with the same bytes up to the old end.
 pub struct Appender {
     file: File,
     /// Writes start and end on a multiple of this.
@@ -88,6 +87,17 @@ impl Appender {
 
     pub fn file(&self) -> &File {
         &self.file
+    }
+
+    /// The offset and content of what the next append writes again.
+    pub fn tail(&self) -> (u64, &[u8]) {
+        (self.tail_offset, &self.tail)
+    }
+
+    /// Drops the blocks after the last. To cut within that would write it again.
+    pub fn drop_later_blocks(&self) -> io::Result<()> {
+        let end = self.tail_offset + self.tail.len().next_multiple_of(self.block_bytes) as u64;
+        self.file.set_len(end.min(self.file.metadata()?.len()))
     }
 
     pub fn append(&mut self, buffer: &mut Buffer, parts: &[&dyn Part]) -> io::Result<()> {

@@ -15,6 +15,7 @@ use seine_encryption::Keyring;
 use super::{
     Disk, Part,
     direct::{Appender, Buffer},
+    last_block::LastBlock,
 };
 
 const SPARE_SUFFIX: &str = ".spare";
@@ -29,6 +30,9 @@ pub struct FileDisk {
     directory: File,
     directory_changed: bool,
     buffer: Buffer,
+    last_block: LastBlock,
+    /// The file that has had an append since its last sync.
+    unsynced: Option<String>,
     /// Spent since the last sync.
     append_time: Duration,
     /// The newest file of each kind.
@@ -55,6 +59,8 @@ impl FileDisk {
         }
         let mut disk = Self {
             directory: File::open(&path)?,
+            last_block: LastBlock::recover(&path)?,
+            unsynced: None,
             path,
             keys,
             directory_changed: true,
@@ -137,23 +143,30 @@ impl Disk for FileDisk {
         let start = Instant::now();
         self.drop_old_spare()?;
         let slot = self.find(name).map_or_else(|| self.create(name), Ok)?;
+        let (offset, tail) = self.appenders[slot].1.tail();
+        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) && !tail.is_empty() {
+            self.last_block.save(name, offset, tail)?;
+        }
         self.appenders[slot].1.append(&mut self.buffer, parts)?;
         self.append_time += start.elapsed();
         Ok(())
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> io::Result<()> {
+        self.last_block.forget(name)?;
         let slot = self.start_appending(name, len)?;
-        self.appenders[slot].1.file().set_len(len)
+        self.appenders[slot].1.drop_later_blocks()
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        [from, to].into_iter().try_for_each(|name| self.last_block.forget(name))?;
         self.appenders.retain(|(open, _)| open != from && open != to);
         self.directory_changed = true;
         fs::rename(self.path.join(from), self.path.join(to))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.last_block.forget(name)?;
         self.appenders.retain(|(open, _)| open != name);
         self.directory_changed = true;
         fs::remove_file(self.path.join(name))
@@ -167,6 +180,7 @@ impl Disk for FileDisk {
         if is_tight || self.spares.len() == MAX_SPARES || fs::metadata(&path)?.len() > len * 2 {
             return self.remove(name);
         }
+        self.last_block.forget(name)?;
         let spare = self.path.join(format!("{name}{SPARE_SUFFIX}"));
         fs::rename(path, &spare)?;
         self.spares.push_back(Spare {
@@ -183,6 +197,7 @@ impl Disk for FileDisk {
             Some(slot) => self.appenders[slot].1.file().sync_data()?,
             None => File::open(self.path.join(name))?.sync_data()?,
         }
+        self.unsynced.take_if(|unsynced| unsynced == name);
         if std::mem::take(&mut self.directory_changed) {
             self.directory.sync_all()?;
         }

@@ -2,6 +2,7 @@
 
 mod direct;
 mod file;
+mod last_block;
 mod memory;
 
 use std::{io, time::Duration};

@@ -1,0 +1,114 @@
+//! A second copy of the synced bytes that an append is about to write over.
+//!
+//! An append rewrites the block that its file ends in, and a power loss may leave a sector that was
+//! being written as neither old nor new. So those bytes are first synced here. Only one of the two
+//! places is ever being written, and the other is whole.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::direct::MIN_BLOCK_BYTES;
+use crate::encoding::serialize;
+
+const NAME: &str = "last-block";
+
+/// Stored after its checksum.
+#[derive(Serialize, Deserialize)]
+struct Block<'a> {
+    file: &'a str,
+    offset: u64,
+    bytes: &'a [u8],
+}
+
+impl<'a> Block<'a> {
+    /// None if it is torn, or was erased.
+    fn decode(stored: &'a [u8]) -> Option<Self> {
+        let (checksum, body) = stored.split_first_chunk()?;
+        let (block, junk) = postcard::take_from_bytes(body).ok()?;
+        let body = &body[..body.len() - junk.len()];
+        (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(block)
+    }
+
+    fn mend(&self, directory: &Path) -> io::Result<()> {
+        let file = match File::options().read(true).write(true).open(directory.join(self.file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => file?,
+        };
+        // No append shortens a file, so that one is an older copy.
+        if file.metadata()?.len() < self.offset + self.bytes.len() as u64 {
+            return Ok(());
+        }
+        let mut found = vec![0; self.bytes.len()];
+        let is_readable = file.read_exact_at(&mut found, self.offset).is_ok();
+        if !is_readable || found != self.bytes {
+            tracing::warn!(file = self.file, self.offset, "mending a torn block from its copy");
+            let mut mended = self.bytes.to_vec();
+            if !is_readable {
+                // The kernel would first read a page that is written in part.
+                mended.resize(mended.len().next_multiple_of(MIN_BLOCK_BYTES), 0);
+            }
+            file.write_all_at(&mended, self.offset)?;
+            file.sync_data()?;
+        }
+        Ok(())
+    }
+}
+
+pub struct LastBlock {
+    path: PathBuf,
+    file: Option<File>,
+    /// The file that the copy is of.
+    of: Option<String>,
+}
+
+impl LastBlock {
+    /// Puts the copy back if its original differs.
+    pub fn recover(directory: &Path) -> io::Result<Self> {
+        let path = directory.join(NAME);
+        let stored = match fs::read(&path) {
+            Ok(stored) => stored,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            // A torn sector may also be unreadable. The original is then whole.
+            Err(_) => fs::remove_file(&path).map(|()| Vec::new())?,
+        };
+        let block = Block::decode(&stored);
+        block.iter().try_for_each(|block| block.mend(directory))?;
+        Ok(Self { path, file: None, of: block.map(|block| block.file.to_owned()) })
+    }
+
+    pub fn save(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let body = serialize(&Block { file, offset, bytes });
+        self.of = Some(file.to_owned());
+        self.write([&crc32fast::hash(&body).to_le_bytes()[..], &body].concat())
+    }
+
+    /// Must come before anything but an append changes that file.
+    pub fn forget(&mut self, file: &str) -> io::Result<()> {
+        if self.of.as_deref() == Some(file) {
+            self.write(vec![0xff; fs::metadata(&self.path)?.len() as usize])?;
+            self.of = None;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, mut stored: Vec<u8>) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => {
+                let file =
+                    File::options().write(true).create(true).truncate(false).open(&self.path)?;
+                self.path.parent().map_or(Ok(()), |directory| File::open(directory)?.sync_all())?;
+                none.insert(file)
+            }
+        };
+        stored.resize(stored.len().next_multiple_of(MIN_BLOCK_BYTES), 0);
+        file.write_all_at(&stored, 0)?;
+        file.sync_data()
+    }
+}
