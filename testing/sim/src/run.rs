@@ -1,5 +1,7 @@
 //! One run: a phase of faults, a healed phase that must converge, and an audit.
 
+mod growth;
+
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -27,7 +29,11 @@ pub struct Run {
 impl Run {
     pub fn of_seed(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let draw = if seed % 100 == 25 { Scenario::draw_overloaded } else { Scenario::draw };
+        let draw = match seed % 100 {
+            25 => Scenario::draw_overloaded,
+            13 | 33 | 53 | 73 => Scenario::draw_growing,
+            _ => Scenario::draw,
+        };
         Self::new(Site::new(draw(&mut rng), rng))
     }
 
@@ -53,6 +59,9 @@ impl Run {
             }
         }
         self.converge()?;
+        if self.site.scenario.grows {
+            self.grow_and_lose_placements()?;
+        }
         // What was saved must also be there for processes that remember nothing.
         if self.site.scenario.fault_level == FaultLevel::Storm && self.site.world.rng.u8(..4) == 0 {
             self.nemesis.heals_at = self.site.world.now;

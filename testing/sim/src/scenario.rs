@@ -74,6 +74,8 @@ pub struct Scenario {
     pub fault_level: FaultLevel,
     pub charter: Charter,
     pub spare_keepers: usize,
+    /// After the storm all spares are added, and whole placements go away.
+    pub grows: bool,
     /// The capacity of each worker node.
     pub worker_nodes: Vec<u32>,
     /// Of every node. Some limits are so low that frames are refused.
@@ -146,6 +148,7 @@ impl Scenario {
             memory: (is_tight || rng.bool()).then(|| MemoryLimit { bytes, shared: rng.bool() }),
             charter: Charter { id: 1, shape, founders, rules: rules::draw(rng), workers },
             spare_keepers: pick(rng, &[0, 0, 1, 2]),
+            grows: false,
             worker_nodes: (0..pick(rng, &[2, 2, 3, 4])).map(|_| rng.u32(1..=2)).collect(),
             sources: sources(&trace, fault_level, is_tight, rng),
             trace,
@@ -154,6 +157,17 @@ impl Scenario {
             worker_clock: Duration::default,
             overload: None,
         }
+    }
+
+    /// A storm on a cluster of one or three replicas, with spares enough to hold whole groups.
+    pub fn draw_growing(rng: &mut Rng) -> Self {
+        let mut draws = std::iter::repeat_with(|| Self::draw(rng));
+        let storm = draws.find(|it| it.fault_level == FaultLevel::Storm);
+        let mut scenario = storm.expect("draws never end");
+        let (replicas, spare_keepers) = pick(rng, &[(1, 1), (1, 2), (3, 3), (3, 6)]);
+        scenario.charter.shape.replicas = replicas;
+        scenario.charter.founders.truncate(replicas.into());
+        Self { spare_keepers, grows: true, ..scenario }
     }
 
     /// Sources that cannot wait bring several times what the workers can take, for so long that

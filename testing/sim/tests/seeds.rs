@@ -34,6 +34,7 @@ fn every_promise_is_kept_through_every_fault() {
         "never returns",
         "presumes",
         "is retired",
+        "the whole placement",
         "is sealed",
         "an ambush",
         "stands by",

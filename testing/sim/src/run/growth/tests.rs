@@ -1,0 +1,152 @@
+use seine_cluster::GroupId;
+
+use super::*;
+use crate::check::check;
+use crate::scenario::{FaultLevel, Scenario, keeper};
+use crate::site::Site;
+use crate::world::Storage;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Its founders have saved some alerts, and no spare has been added.
+fn founded(replicas: u8, spares: usize) -> Run {
+    let (mut scenario, rng) = Scenario::long_and_calm(|scenario| {
+        scenario.charter.shape.retain_alerts.is_none() && scenario.trace.rate < 150
+    });
+    (scenario.fault_level, scenario.spare_keepers) = (FaultLevel::Storm, spares);
+    scenario.charter.founders = (0..replicas.into()).map(keeper).collect();
+    scenario.charter.shape.replicas = replicas;
+    let mut run = Run::new(Site::new(scenario, rng));
+    run.converge().unwrap();
+    assert!(run.status().alerts > 0);
+    run
+}
+
+/// Every group has left the founders, who are retired.
+fn moved(replicas: u8) -> (Run, Vec<ProcessId>) {
+    let mut run = founded(replicas, replicas.into());
+    let founders = run.members("control");
+    run.grow().unwrap();
+    run.retire(&founders);
+    run.wait_for_moves().unwrap();
+    wait(&mut run, 2);
+    assert!(founders.iter().all(|&id| copies(&run, id).is_empty()));
+    (run, founders)
+}
+
+fn copies(run: &Run, keeper: ProcessId) -> Vec<GroupId> {
+    run.site.hardware(keeper).state().storage.disks.keys().copied().collect()
+}
+
+fn wait(run: &mut Run, time: u64) {
+    run.wait_until(run.site.world.now + seconds(time), |_| None).unwrap();
+}
+
+fn wipe(run: &mut Run, keepers: &[ProcessId]) {
+    for &id in keepers {
+        run.site.world.kill(id);
+        run.site.hardware(id).state().storage = Storage::default();
+    }
+}
+
+fn assert_nothing_lost(mut run: Run) {
+    run.nemesis.heals_at = run.site.world.now;
+    run.converge().and_then(|()| run.audit()).unwrap();
+    check(&run.site.scenario, &run.site.record.lock()).unwrap();
+}
+
+/// The alert log is on keepers that hold no replica of control.
+fn apart_from_control(replicas: u8) -> (Run, Vec<ProcessId>) {
+    let mut run = founded(replicas, 3 * usize::from(replicas));
+    run.grow().unwrap();
+    let holders = run.members("alert-log");
+    assert!(holders.iter().all(|&id| id >= replicas.into()), "it has not left its founders");
+    let shared = run.members("control").into_iter().filter(|id| holders.contains(id));
+    assert!(shared.count() <= usize::from(replicas / 2));
+    (run, holders)
+}
+
+#[test]
+fn a_group_whose_keepers_are_all_away_for_minutes_stays_with_them() {
+    for replicas in [1, 3] {
+        let (mut run, holders) = apart_from_control(replicas);
+        holders.iter().for_each(|&id| run.site.world.kill(id));
+        holders.iter().for_each(|&id| run.site.down_until[id] = run.site.world.now + seconds(180));
+        wait(&mut run, 179);
+        assert_eq!(run.members("alert-log"), holders);
+        wait(&mut run, 30);
+        assert_nothing_lost(run);
+    }
+}
+
+#[test]
+fn a_group_that_has_lost_every_disk_has_no_leader_rather_than_an_empty_log() {
+    let mut run = founded(1, 3);
+    run.grow().unwrap();
+    let founder = run.site.the(Job::Keeper(0));
+    let group = copies(&run, founder).into_iter().find(|group| *group != GroupId::Control).unwrap();
+    run.site.world.kill(founder);
+    run.site.hardware(founder).state().storage.disks.remove(&group);
+    wait(&mut run, 20);
+    let mut groups = run.status().groups;
+    groups.retain(|it| it.leader.is_none());
+    assert_eq!(Vec::from_iter(groups.into_iter().map(|it| it.name)), [group.to_string()]);
+}
+
+#[test]
+fn founders_that_all_return_empty_join_the_cluster_that_has_left_them() {
+    for replicas in [1, 3] {
+        let (mut run, founders) = moved(replicas);
+        wipe(&mut run, &founders);
+        let founds = |run: &Run| founders.iter().find(|&&id| !copies(run, id).is_empty()).map(drop);
+        assert!(!run.wait_until(run.site.world.now + seconds(10), founds).unwrap());
+        assert_nothing_lost(run);
+    }
+}
+
+/// Returns whether they have founded anything by the end of the cut.
+fn return_empty_and_cut_off(run: &mut Run, founders: &[ProcessId]) -> bool {
+    let (side, until) =
+        (Side::from_iter(founders.iter().copied()), run.site.world.now + seconds(10));
+    run.site.world.links.add_fault(side, side.others(), LinkFault::Cut, until);
+    run.site.world.links.add_fault(side.others(), side, LinkFault::Cut, until);
+    wipe(run, founders);
+    wait(run, 9);
+    founders.iter().any(|&id| !copies(run, id).is_empty())
+}
+
+#[test]
+#[should_panic(expected = "founded a second cluster")]
+fn known_issue_empty_founders_that_hear_from_no_later_keeper_found_a_second_cluster() {
+    let (mut run, founders) = moved(3);
+    assert!(!return_empty_and_cut_off(&mut run, &founders), "they founded a second cluster");
+}
+
+#[test]
+fn such_a_second_cluster_costs_the_first_nothing() {
+    let (mut run, founders) = moved(3);
+    return_empty_and_cut_off(&mut run, &founders);
+    wait(&mut run, 10);
+    assert_nothing_lost(run);
+}
+
+#[test]
+fn a_rebuild_onto_a_disk_that_fills_goes_to_another_keeper() {
+    let mut run = founded(3, 2);
+    let [dead, filling, roomy] = [2, 3, 4].map(|number| run.site.the(Job::Keeper(number)));
+    run.site.world.kill(dead);
+    run.site.down_until[dead] = Duration::MAX;
+    wait(&mut run, 10);
+    run.site.down_until[filling] = Duration::ZERO;
+    let is_chosen = |run: &Run| (!copies(run, filling).is_empty()).then_some(());
+    // Its copies are so slow that none is done before the disk is full.
+    run.site.hardware(filling).state().sync_time = seconds(1);
+    assert!(run.wait_until(run.site.world.now + seconds(10), is_chosen).unwrap());
+    run.site.hardware(filling).state().full_until = Duration::MAX;
+    run.site.down_until[roomy] = Duration::ZERO;
+    wait(&mut run, 30);
+    assert!(is_whole(&run.status()));
+    assert_eq!(copies(&run, roomy).len(), run.status().groups.len());
+}
