@@ -72,7 +72,7 @@ the majority, and pruning states from which nothing can be lost, gave these:
 | 5 | 4, with and without all at once | 3 | 400,000 random walks | no loss found |
 
 Five members with more than one restart were too many states to visit. Membership change is not
-modelled. The argument for it is that a majority of the newest committed membership meets every
+in this model ([a later one](bugs/k1-groups-founded-twice.md) has groups that return to their founders). The argument for it is that a majority of the newest committed membership meets every
 majority of the one before and the one after, and its answers reveal any later one.
 
 ## Do the tests notice?

@@ -171,3 +171,37 @@ impl Surveyor {
         Ok(Survey { keepers, groups_without_majority })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::map::{Charter, KeeperInfo, Shape};
+
+    #[test]
+    fn keepers_that_a_group_is_only_moving_to_make_no_majority() {
+        let info = |name: &str| KeeperInfo { name: name.into(), address: name.into() };
+        let (shape, founders) =
+            (Shape { replicas: 3, ..Shape::smallest() }, ["a", "b", "c"].map(info));
+        let rules = Default::default();
+        let mut map = Map::founding(&Charter {
+            id: 1,
+            shape,
+            founders: founders.into(),
+            rules,
+            workers: None,
+        });
+        for placed in map.groups.values_mut() {
+            placed.wanted = ["a", "d", "e"].map(keeper_id).into();
+            placed.outgoing = ["b", "c"].map(keeper_id).into();
+        }
+        let has_majority = |up: &[&str]| {
+            let mut surveyor = Surveyor::new(Vec::new(), 1, &[]);
+            surveyor.map = Some(map.clone());
+            surveyor.keepers.extend(up.iter().map(|name| (keeper_id(name), ms(0))));
+            let survey = surveyor.survey(Now { uptime: ms(0), wall: 0 }).unwrap();
+            survey.groups_without_majority.is_empty()
+        };
+        assert!(!has_majority(&["a", "d", "e"]));
+        assert!(has_majority(&["a", "b"]));
+    }
+}

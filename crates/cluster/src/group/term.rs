@@ -71,3 +71,86 @@ impl<M: StateMachine> Term<M> {
         (&mut self.leader, context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use seine_model::Role;
+
+    use super::*;
+    use crate::actor::Peer;
+    use crate::group::state_machine::Rejection;
+    use crate::message::map::{Charter, GroupId, KeeperInfo, Map, Shape, View};
+    use crate::message::tuning::ms;
+
+    struct Unused;
+
+    impl StateMachine for Unused {
+        type Command = u64;
+        type Query = ();
+        type Leader = ();
+
+        fn permits_command(_: Role, _: &u64) -> bool {
+            unreachable!()
+        }
+        fn permits_query(_: Role, (): &()) -> bool {
+            unreachable!()
+        }
+        fn apply(&mut self, _: u64, _: u64, _: Bytes) -> Result<Bytes, Rejection> {
+            unreachable!()
+        }
+        fn query(
+            &mut self,
+            (): &mut (),
+            _: &mut Context,
+            _: Caller,
+            (): (),
+        ) -> Result<(), Rejection> {
+            unreachable!()
+        }
+        fn lead(&mut self, (): &mut (), _: &mut Context) -> Duration {
+            unreachable!()
+        }
+        fn snapshot(&self) -> Bytes {
+            unreachable!()
+        }
+        fn restore(&mut self, _: Bytes) -> Result<(), Rejection> {
+            unreachable!()
+        }
+    }
+
+    struct Sent(Vec<Vec<Bytes>>);
+
+    impl Outbox for Sent {
+        fn send(&mut self, _: Peer, parts: Vec<Bytes>) {
+            self.0.push(parts);
+        }
+
+        fn max_frame_bytes(&self) -> usize {
+            usize::MAX
+        }
+    }
+
+    #[test]
+    fn a_term_that_comes_again_after_a_failed_handover_numbers_its_calls_anew() {
+        let founders = vec![KeeperInfo { name: "k".into(), address: "k".into() }];
+        let (shape, rules) = (Shape::smallest(), Default::default());
+        let map = Map::founding(&Charter { id: 1, shape, founders, rules, workers: None });
+        let env = ReplicaEnv {
+            group: GroupId::Central,
+            keeper: 1,
+            memory: None,
+            view: View { map: map.into(), clock: Default::default() },
+            disk: Box::new(|| unreachable!()),
+            background: Box::new(|_| {}),
+            seed: 1,
+        };
+        let mut sent = Sent(Vec::new());
+        for uptime in [ms(1_000), ms(1_800)] {
+            let now = Now { uptime, wall: 0 };
+            let mut calls = Term::<Unused>::new(7, &env, now).calls;
+            calls.query(GroupId::Control, Bytes::new(), LeaderTag::Health);
+            calls.drive(now, &mut sent);
+        }
+        assert_ne!(sent.0[0], sent.0[1]);
+    }
+}

@@ -18,7 +18,7 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
     }
     for group in status.groups.iter().filter(|group| group.leader.is_none()) {
         let (name, members) = (&group.name, group.members.join(", "));
-        let text = format!("{name} has no leader: it needs a quorum of {members}");
+        let text = format!("{name} has no leader: it needs a quorum of {members}, with their data");
         problems.push(Kind::NoLeader.of(name, text));
     }
     for keeper in status.keepers.iter().filter(|keeper| keeper.replicas > 0) {

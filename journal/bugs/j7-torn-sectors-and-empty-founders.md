@@ -1,0 +1,40 @@
+# J7: torn sectors, and founders that all return empty
+**Found by** the review of the specification, which only wrote both down as limits.
+
+## A torn sector
+**It showed** in a test that fills with junk the sectors which one append changes: entries that had been synced before were gone.
+
+**Cause.** An append rewrites the block that the log ends in. A power loss hits all replicas in the same append, so this is no independent damage.
+
+**Fix.** The synced part of that block is first synced to a file of its own, `last-block`. Opening puts it back if the log differs. Only one of the
+two is ever being written. Opening no longer cuts a file within a block, which rewrote that block too.
+
+| Option | Verdict |
+|---|---|
+| Pad each sync to a whole block | No second sync, but each commit then takes 4 KiB for good, and the alert log is never trimmed by default. |
+| Keep two copies at the end of the log's own file | One sync for most commits, but files would have holes and a moving end. |
+| **A file of its own** | Chosen. The log's format stays as it is. |
+
+**Cost.** A second small write and sync for each commit. COST
+
+**Test.** `a_torn_sector_loses_no_entry_that_was_synced`, which tears the log and the copy in turn. No real disk was made to tear. The simulator's disk
+lies above this code, and does not tear synced bytes.
+
+## Empty founders
+**It showed** in the simulator: the founders were retired, emptied and started, and founded a second cluster, which clients then reached by their seeds.
+
+**Cause.** A keeper with no map took the charter's, and started all its replicas at once. Nobody called a keeper that held nothing.
+
+**Fix.** Such a keeper founds no group but control until it has heard control, whose map [says how far each group has come](k1-groups-founded-twice.md).
+Before it founds control it listens for 0.8 s. Later keepers call the founders every 0.3 s: control's members always, and the others while control is silent.
+
+**Cost.** A new cluster starts 0.8 s later. Up to five keepers send each founder three small frames a second, and keep dialling one that is gone.
+
+**Tests.** `founders_that_all_return_empty_join_the_cluster_that_has_left_them` and `a_group_that_has_lost_every_disk_has_no_leader_rather_than_an_empty_log`.
+The first was also played on real processes.
+
+**Still open.** Empty founders that no later keeper reaches in that time found a second cluster
+(`known_issue_empty_founders_that_hear_from_no_later_keeper_found_a_second_cluster`). They have exactly the files and hear exactly the frames of their first
+start, so no rule can tell the two apart. The first cluster refuses their map and keeps its data (`such_a_second_cluster_costs_the_first_nothing`). What
+the second one saved is dropped when its keepers hear of the first. A mark in the access folder would not close the gap: a rebuilt
+machine gets a fresh copy, and the mark would stop whoever empties the data to start over. Only a command that founds a cluster would, and every documented way to start one would then have to change.
