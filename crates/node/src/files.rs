@@ -24,7 +24,11 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
-    replace(path, (serde_json::to_string_pretty(value).at(path)? + "\n").as_bytes())
+    replace(path, json(path, value)?.as_bytes())
+}
+
+fn json(path: &Path, value: &impl Serialize) -> Result<String, Error> {
+    Ok(serde_json::to_string_pretty(value).at(path)? + "\n")
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
@@ -33,7 +37,11 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 }
 
 pub fn write_versioned(path: &Path, content: &impl Serialize) -> Result<(), Error> {
-    write_json(path, &Versioned { format: FORMAT, content })
+    replace(path, versioned_json(path, content)?.as_bytes())
+}
+
+pub(crate) fn versioned_json(path: &Path, content: &impl Serialize) -> Result<String, Error> {
+    json(path, &Versioned { format: FORMAT, content })
 }
 
 pub fn read_versioned<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
@@ -41,7 +49,15 @@ pub fn read_versioned<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 }
 
 pub(crate) fn read_with_format<T: DeserializeOwned>(path: &Path) -> Result<(T, u32), Error> {
-    let Versioned::<serde_json::Value> { format, content } = read_json(path)?;
+    unwrap_versioned(path, read_json(path)?)
+}
+
+pub(crate) fn unwrap_versioned<T: DeserializeOwned>(
+    path: &Path,
+    json: serde_json::Value,
+) -> Result<(T, u32), Error> {
+    let Versioned::<serde_json::Value> { format, content } =
+        serde_json::from_value(json).at(path)?;
     if !(1..=FORMAT).contains(&format) {
         let path = path.display();
         return Err(Error::Other(format!(

@@ -10,7 +10,7 @@ use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Error};
-use crate::files;
+use crate::guarded;
 use crate::program::build;
 
 const FOLDER: &str = "layouts";
@@ -41,22 +41,29 @@ fn records(data: &Path) -> Vec<(u32, PathBuf)> {
 
 pub(crate) fn record(data: &Path, version: u32, rules: &RuleSet) -> Result<(), Error> {
     let (folder, name) = (data.join(FOLDER), format!("{version}.json"));
-    if files::read_versioned::<Record>(&folder.join(&name)).is_ok() {
+    if guarded::read::<Record>(&folder.join(&name)).is_ok() {
         return Ok(());
     }
     let layout = layout_of(rules).map_err(Error::Other)?;
     fs::create_dir_all(&folder).and_then(|()| seine_files::sync_name(&folder)).at(&folder)?;
     let record = Record { build: build().into(), rules: rules.clone(), layout };
-    files::write_versioned(&folder.join(name), &record)?;
+    guarded::write(&folder.join(name), &record)?;
     let is_old = |(earlier, _): &(u32, _)| version.saturating_sub(*earlier) >= KEPT_VERSIONS;
     records(data).into_iter().filter(is_old).try_for_each(|(_, at)| fs::remove_file(&at).at(&at))
+}
+
+/// Writes again the records that have a flipped bit, or no checksum yet. They must have been checked.
+pub(crate) fn renew(data: &Path) -> Result<(), Error> {
+    records(data).into_iter().try_for_each(|(_, path)| {
+        guarded::read::<Record>(&path).map_or(Ok(()), |(record, _)| guarded::write(&path, &record))
+    })
 }
 
 /// Fails if this build would misread the keeper's folder `data`. It changes nothing, so it can
 /// also be asked while another build runs there.
 pub fn check_layouts(data: &Path) -> Result<(), Error> {
     for (version, path) in records(data).into_iter().rev() {
-        let then: Record = match files::read_versioned(&path) {
+        let (then, doubt): (Record, _) = match guarded::read(&path) {
             // Damage must not keep the replicas from being repaired.
             Err(Error::File { .. }) => continue,
             record => record?,
@@ -69,7 +76,7 @@ pub fn check_layouts(data: &Path) -> Result<(), Error> {
         let (data, ours, theirs) = (data.display(), build(), then.build.escape_debug());
         return Err(Error::Other(format!(
             "build {ours} would misread {data}, so go on with the build that ran there last. Build \
-             {theirs} laid out version {version} of the rules in another way: {difference}"
+             {theirs} laid out version {version} of the rules in another way: {difference}{doubt}"
         )));
     }
     Ok(())
@@ -108,6 +115,9 @@ mod tests {
     #[test]
     fn a_damaged_record_is_no_reason_to_stop() {
         assert_eq!(refusal_after(|text| text[..100].into()), None);
+        for (from, to) in [("rule address_scan", "rule address_scao"), ("port, p", "port, q")] {
+            assert_eq!(refusal_after(|text| text.replacen(from, to, 1)), None);
+        }
     }
 
     #[test]

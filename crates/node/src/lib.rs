@@ -5,6 +5,7 @@ mod client;
 mod driver;
 mod error;
 pub mod files;
+mod guarded;
 mod inbox;
 mod ingest;
 mod keeper;

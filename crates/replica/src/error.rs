@@ -9,6 +9,8 @@ pub enum Error {
     Disk(#[from] io::Error),
     #[error("{0} is damaged; opening the replica again repairs it from the others")]
     Corrupt(String),
+    #[error("a part of {0} cannot be read, and it is kept until the others show a whole copy")]
+    Unreadable(String),
     #[error("committed data is damaged on disk, and the group has no other replica to repair it")]
     Lost,
     #[error("{file} has format version {version}, which this program cannot read")]

@@ -14,6 +14,8 @@ use seine_encryption::{Key, Keyring};
 
 use super::{Disk, Part};
 
+const SECTOR_BYTES: usize = 4096;
+
 /// Clones are handles to the same disk.
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
@@ -39,6 +41,7 @@ struct File {
     data: Vec<u8>,
     synced_len: usize,
     name_is_synced: bool,
+    bad_sector: Option<usize>,
     /// What it has taken the place of since the last sync, so a power loss may bring it back.
     replaced: Option<Box<File>>,
 }
@@ -83,6 +86,28 @@ impl MemoryDisk {
             state.files.present.values_mut().filter(|file| !file.data.is_empty()).collect();
         let byte = files.choose_mut(&mut random).and_then(|file| file.data.choose_mut(&mut random));
         byte.map(|byte| *byte ^= 1 << random.random_range(0..8)).is_some()
+    }
+
+    /// Makes this sector unreadable, counting round and round through all files. False if there is none.
+    pub fn spoil_sector(&self, number: u64) -> bool {
+        let present = &mut self.state().files.present;
+        let sectors = |file: &File| file.data.len().div_ceil(SECTOR_BYTES);
+        let all = present.values().map(sectors).sum::<usize>();
+        let Some(mut sector) = (number as usize).checked_rem(all) else { return false };
+        for file in present.values_mut() {
+            if sector < sectors(file) {
+                file.bad_sector = Some(sector);
+                break;
+            }
+            sector -= sectors(file);
+        }
+        true
+    }
+
+    /// Makes all sectors readable again. False if they were.
+    pub fn heal_sectors(&self) -> bool {
+        self.state().files.present.values_mut().filter_map(|file| file.bad_sector.take()).count()
+            > 0
     }
 
     /// Writes that would pass the limit fail as on a full disk.
@@ -155,8 +180,13 @@ impl Disk for MemoryDisk {
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
         let mut state = self.operate()?;
-        let rest = state.file(name)?.data.get(offset as usize..).unwrap_or_default();
-        Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+        let File { data, bad_sector, .. } = state.file(name)?;
+        let [start, end] = [offset as usize, offset as usize + len].map(|at| at.min(data.len()));
+        let sectors = start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
+        if start < end && bad_sector.is_some_and(|bad| sectors.contains(&bad)) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        Ok(Bytes::copy_from_slice(&data[start..end]))
     }
 
     fn append(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()> {

@@ -5,12 +5,13 @@ mod file_name;
 mod metadata;
 mod read_cache;
 mod record;
+mod salvage;
 mod segment;
 mod snapshot;
 mod v1;
 mod wal;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use entry_cache::EntryCache;
@@ -18,6 +19,7 @@ use file_name::FileName;
 use metadata::LogMetadata;
 use read_cache::ReadCache;
 use record::{REWRITE_KIND, RecordFile};
+use salvage::Salvage;
 pub use segment::HardState;
 pub use snapshot::SnapshotHead;
 use snapshot::{SnapshotFile, SnapshotWriter};
@@ -45,6 +47,8 @@ pub struct LogStore {
     cache_bytes: usize,
     snapshot: Option<SnapshotFile>,
     saving: Option<SnapshotWriter>,
+    /// Files in which the disk could not read all. While there are any, nothing may be written.
+    unreadable: BTreeSet<String>,
     /// A moving average.
     sync_time: Duration,
     #[cfg(feature = "planted-bugs")]
@@ -53,10 +57,10 @@ pub struct LogStore {
 
 impl LogStore {
     /// Checks every file, drops what is damaged, and encrypts with the newest key what is not.
-    /// Also returns the snapshot's data.
+    /// If any is [`unreadable`](Self::unreadable), it changes nothing. Also returns the snapshot's data.
     pub fn open(config: &Config, disk: Box<dyn Disk>) -> Result<(Self, Option<Bytes>), Error> {
         let (store, data) = Self::recover(config, disk)?;
-        if !store.files().any(|file| file.is_outdated(&*store.disk)) {
+        if store.unreadable().is_some() || !store.files().any(|it| it.is_outdated(&*store.disk)) {
             return Ok((store, data));
         }
         drop(data);
@@ -70,19 +74,19 @@ impl LogStore {
                 file.rewrite(&mut *disk)?;
             }
         }
-        let (mut store, data) = Self::recover(config, disk)?;
-        store.wal.lost_committed |= wal.lost_committed;
-        Ok((store, data))
+        Self::recover(config, disk)
     }
 
     fn recover(config: &Config, mut disk: Box<dyn Disk>) -> Result<(Self, Option<Bytes>), Error> {
-        let (snapshot, data) = SnapshotFile::recover(&mut *disk)?.unzip();
+        let mut salvage = Salvage::new(&mut *disk);
+        let (snapshot, data) = SnapshotFile::recover(&mut salvage)?.unzip();
         let mut metadata = match &snapshot {
             Some(SnapshotFile { head, .. }) => LogMetadata::new(head.last, head.members.clone()),
             None => LogMetadata::new(Position::default(), Membership::founding(&config.founders)),
         };
-        let mut wal = Wal::recover(&mut *disk, &mut metadata, config.segment_bytes)?;
-        if wal.lost_committed {
+        let mut wal = Wal::recover(&mut salvage, &mut metadata, config.segment_bytes)?;
+        let unreadable = salvage.unreadable;
+        if unreadable.is_empty() && wal.commit_seen > metadata.last().index {
             if metadata.members_at(metadata.last().index).voters.iter().eq([&config.id]) {
                 return Err(Error::Lost);
             }
@@ -92,8 +96,10 @@ impl LogStore {
             );
         }
         FileName::remove_others(&mut *disk, REWRITE_KIND, |_| false)?;
-        SnapshotFile::repair(&mut *disk, snapshot.as_ref())?;
-        wal.repair(&mut *disk)?;
+        if unreadable.is_empty() {
+            SnapshotFile::repair(&mut *disk, snapshot.as_ref())?;
+            wal.repair(&mut *disk)?;
+        }
         let store = Self {
             disk,
             written: metadata.last().index,
@@ -106,11 +112,36 @@ impl LogStore {
             cache_bytes: config.cache_bytes,
             snapshot,
             saving: None,
+            unreadable,
             sync_time: Duration::ZERO,
             #[cfg(feature = "planted-bugs")]
             sync_late: config.acknowledge_before_sync,
         };
         Ok((store, data))
+    }
+
+    /// The first such file.
+    pub fn unreadable(&self) -> Option<&String> {
+        self.unreadable.first()
+    }
+
+    /// An index that the files showed to be committed when they were opened.
+    pub fn commit_seen(&self) -> u64 {
+        self.wal.commit_seen.max(self.wal.state.commit).max(self.metadata.base().index)
+    }
+
+    /// Copies what is kept of the unreadable files to new ones, and removes the others. The store
+    /// must then be opened again.
+    pub fn give_up_unreadable(&mut self) -> Result<(), Error> {
+        let Self { disk, wal, snapshot, unreadable, .. } = self;
+        for name in unreadable.iter() {
+            let mut kept = wal.files().chain(snapshot.iter().map(|snapshot| &snapshot.file));
+            match kept.find(|file| file.name.text == *name) {
+                Some(file) => file.rewrite(&mut Salvage::new(&mut **disk))?,
+                None => disk.remove(name)?,
+            }
+        }
+        Ok(())
     }
 
     pub fn metadata(&self) -> &LogMetadata {

@@ -141,6 +141,25 @@ impl RecordFile {
         Ok(Records { file: self, end: offset + rest.len() as u64, rest })
     }
 
+    /// The bodies of at most `most_bytes` from `offset` on, whatever damage lies between them. Every
+    /// place is tried, since a body is valid only in its own file.
+    pub fn short_records(
+        &self,
+        disk: &mut dyn Disk,
+        offset: u64,
+        most_bytes: usize,
+    ) -> Result<Vec<Bytes>, Error> {
+        let bytes = disk.read(&self.name.text, offset, u32::MAX as usize - offset as usize)?;
+        let longest = self.frame_bytes() + most_bytes;
+        let lengths = bytes.windows(LENGTH_BYTES).map(|mut length| length.get_u32_le() as usize);
+        let starts = lengths.enumerate().filter(|(_, length)| (1..=longest).contains(length));
+        let bodies = starts.filter_map(|(at, _)| {
+            let rest = BytesMut::from(&bytes[at..bytes.len().min(at + longest)]);
+            Records { file: self, end: offset + (at + rest.len()) as u64, rest }.next()?
+        });
+        Ok(bodies.collect())
+    }
+
     /// Whether it is in clear, or under a key that a newer one has replaced.
     pub fn is_outdated(&self, disk: &dyn Disk) -> bool {
         self.cipher.as_ref().is_none_or(|cipher| !disk.keys().is_newest(cipher.header()))
@@ -213,8 +232,7 @@ impl Part for Encrypting<'_> {
     }
 }
 
-/// The bodies of consecutive records. A damaged one is None, and is skipped as well as its length
-/// allows.
+/// The bodies of consecutive records. A damaged one is None, and what follows it is not to be trusted.
 pub struct Records<'a> {
     file: &'a RecordFile,
     rest: BytesMut,

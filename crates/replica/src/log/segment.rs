@@ -14,6 +14,8 @@ use crate::{
 };
 
 pub const KIND: &str = "log";
+/// A tag and three varints.
+const MAX_STATE_BYTES: usize = 31;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -59,13 +61,8 @@ impl Segment {
         }))
     }
 
-    /// Reads the records of a segment just opened, up to the first that is damaged. Returns the
-    /// highest commit index that can be found beyond that.
-    pub fn scan(
-        &mut self,
-        disk: &mut dyn Disk,
-        mut each: impl FnMut(Record),
-    ) -> Result<u64, Error> {
+    /// Reads the records of a segment just opened, up to the first that is damaged.
+    pub fn scan(&mut self, disk: &mut dyn Disk, mut each: impl FnMut(Record)) -> Result<(), Error> {
         let mut len = self.file.start;
         let mut records = self.file.read(disk, len, u32::MAX as usize - len as usize)?;
         while let Some(record) = records.next().flatten().and_then(Record::decode) {
@@ -75,14 +72,18 @@ impl Segment {
             }
             each(record);
         }
-        let mut commit = 0;
-        for record in records.flatten().filter_map(Record::decode) {
-            if let Record::State(state) = record {
-                commit = state.commit;
-            }
-        }
         self.file.len = len;
-        Ok(commit)
+        Ok(())
+    }
+
+    /// The highest commit index that can be found beyond what has been scanned.
+    pub fn commit_beyond(&self, disk: &mut dyn Disk) -> Result<u64, Error> {
+        let bodies = self.file.short_records(disk, self.file.len, MAX_STATE_BYTES)?;
+        let commits = bodies.into_iter().filter_map(|body| match Record::decode(body)? {
+            Record::State(state) => Some(state.commit),
+            Record::Entry(_) => None,
+        });
+        Ok(commits.max().unwrap_or(0))
     }
 
     pub fn put(&mut self, record: Record) {

@@ -28,8 +28,8 @@ pub struct Wal {
     /// The end of the log on disk, and the state that was written last.
     pub last: Position,
     pub state: HardState,
-    /// Recovery saw proof that it dropped committed entries.
-    pub lost_committed: bool,
+    /// The highest commit index that recovery came across, also in what it dropped.
+    pub commit_seen: u64,
 }
 
 impl Wal {
@@ -56,15 +56,16 @@ impl Wal {
             let chain = chain.get_or_insert_with(|| LogMetadata::bare(segment.previous));
             broken |= first.is_none() || !chain.holds(segment.previous);
             if broken {
+                commit_seen = commit_seen.max(segment.commit_beyond(disk)?);
                 continue;
             }
             chain.cut(segment.previous);
             wal.state = state;
-            let commit_beyond = segment.scan(disk, |record| match record {
+            segment.scan(disk, |record| match record {
                 Record::Entry(entry) => chain.push(&entry),
                 Record::State(state) => wal.state = state,
             })?;
-            commit_seen = commit_seen.max(commit_beyond);
+            commit_seen = commit_seen.max(segment.commit_beyond(disk)?);
             wal.last = chain.last();
             wal.segments.push(segment);
         }
@@ -72,7 +73,7 @@ impl Wal {
             chain.rebase(base, metadata.members_at(base.index).clone());
             *metadata = chain;
         }
-        wal.lost_committed = commit_seen > metadata.last().index;
+        wal.commit_seen = commit_seen;
         Ok(wal)
     }
 

@@ -138,6 +138,14 @@ impl Rejoin {
         ahead.map(|(id, _)| *id)
     }
 
+    /// Whether every quorum has a voter that has answered, and some answer's log reaches `committed`
+    /// and all else that is known to be. An empty log shows nothing.
+    pub fn others_hold(&self, committed: u64) -> bool {
+        let least = committed.max(self.group_state.committed.index).max(1);
+        !self.group_state.members.has_majority(|id| !self.heard.contains_key(&id))
+            && self.heard.values().any(|heard| heard.log.index >= least)
+    }
+
     /// Settles if the answers allow, without those of the voters that are `lost` for good. A
     /// settled member's floor only sinks, when the entry at the floor has left every disk.
     ///

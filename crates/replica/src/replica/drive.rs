@@ -36,6 +36,9 @@ impl Replica {
 
     fn work(&mut self, send: Outbox) -> Result<(), Error> {
         self.ask_and_answer(send);
+        if self.is_unreadable() {
+            return self.give_up_unreadable_if_safe();
+        }
         let is_behind = self.is_behind();
         if let Some(leader) = &mut self.leader {
             if leader.has_quorum(&self.config, &self.consensus, self.now) {

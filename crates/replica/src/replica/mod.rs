@@ -5,6 +5,7 @@ mod drive;
 mod receive;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -51,6 +52,7 @@ pub struct Replica {
     rejoin: Rejoin,
     election: ElectionTimer,
     leader: Option<Leader>,
+    opened_at: Duration,
     now: Duration,
     has_input: bool,
     /// Found while taking a message or reading, and returned by the next `drive`.
@@ -98,6 +100,7 @@ impl Replica {
             config,
             consensus,
             leader: None,
+            opened_at: now,
             now,
             has_input: true,
             failure: None,

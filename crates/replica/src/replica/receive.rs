@@ -30,7 +30,9 @@ impl Replica {
         }
         let round = self.rounds.current();
         match body {
-            Body::RejoinRequest if self.rejoin_requesters.len() < MAX_PEERS => {
+            Body::RejoinRequest
+                if self.rejoin_requesters.len() < MAX_PEERS && !self.is_unreadable() =>
+            {
                 _ = self.rejoin_requesters.insert(from)
             }
             Body::RejoinResponse(answer) if header.echo.nonce == round.nonce => {
@@ -75,6 +77,9 @@ impl Replica {
     }
 
     pub(super) fn conclude_rejoin(&mut self) {
+        if self.is_unreadable() {
+            return;
+        }
         let was_settled = self.rejoin.is_settled();
         self.rejoin.conclude(self.rounds.current(), &self.lost);
         if self.rejoin.is_settled() && !was_settled {

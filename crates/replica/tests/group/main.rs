@@ -1,6 +1,7 @@
 //! Whole groups, on a fake network, disks and clock.
 
 mod backlogs;
+mod bad_sectors;
 mod harness;
 mod scenarios;
 mod simulation;

@@ -171,6 +171,7 @@ impl Run {
         self.damaged.insert(id, member.opens);
         match (seed % 4, self.old_disks.get(&id)) {
             (0 | 1, Some(old)) => member.disk.roll_back(old),
+            (3, _) if seed % 16 > 8 => _ = member.disk.spoil_sector(seed / 16),
             (2 | 3, _) if seed % 8 > 2 => _ = member.disk.corrupt(seed),
             _ => member.disk.roll_back(&MemoryDisk::new()),
         }

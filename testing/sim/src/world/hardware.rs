@@ -36,7 +36,10 @@ impl Storage {
     pub fn corrupt(&mut self, rng: &mut Rng) {
         for disk in self.disks.values() {
             if rng.bool() {
-                disk.corrupt(rng.u64(..));
+                match rng.u64(..) {
+                    seed if seed % 2 == 0 => disk.corrupt(seed),
+                    seed => disk.spoil_sector(seed / 2),
+                };
             }
         }
         if let Some(map) = self.map.as_mut().filter(|_| rng.bool()) {

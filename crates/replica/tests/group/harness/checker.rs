@@ -57,7 +57,7 @@ impl Checker {
     }
 
     pub fn error(&mut self, id: MemberId, error: &Error) {
-        let expected = matches!(error, Error::Disk(_) | Error::Corrupt(_));
+        let expected = matches!(error, Error::Disk(_) | Error::Corrupt(_) | Error::Unreadable(_));
         self.require(expected, || format!("{id}: {error}"));
     }
 

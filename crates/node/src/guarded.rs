@@ -1,0 +1,103 @@
+//! Versioned JSON files that say who may use a keeper's folder. They start with a checksum of the
+//! rest, by which a flipped bit is put right. To discard such a file would let the wrong keeper or
+//! build in, and to believe it would keep the right one out.
+
+use std::fs;
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::{At, Error};
+use crate::files;
+
+const BEFORE_CHECKSUM: &str = "{\n  \"crc32\": \"";
+const HEAD_BYTES: usize = BEFORE_CHECKSUM.len() + "00000000\",".len();
+const CRC32_POLYNOMIAL: u32 = 0xedb8_8320;
+
+fn head_of(rest: &[u8]) -> String {
+    format!("{BEFORE_CHECKSUM}{:08x}\",", crc32fast::hash(rest))
+}
+
+/// Leaves alone a file that is already so, since the disk may be full.
+pub(crate) fn write(path: &Path, content: &impl Serialize) -> Result<(), Error> {
+    let rest = &files::versioned_json(path, content)?["{".len()..];
+    let bytes = (head_of(rest.as_bytes()) + rest).into_bytes();
+    if fs::read(path).is_ok_and(|old| old == bytes) { Ok(()) } else { files::replace(path, &bytes) }
+}
+
+/// Also gives the words to add to any refusal that rests on the file. One with no checksum, as from
+/// before format 5, or with more changes than one bit, is taken at its word.
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<(T, String), Error> {
+    let mut bytes = fs::read(path).at(path)?;
+    let doubt = if mend(&mut bytes).is_none() && bytes.starts_with(BEFORE_CHECKSUM.as_bytes()) {
+        format!("; but {} fails its checksum, so delete it if it is damaged", path.display())
+    } else {
+        String::new()
+    };
+    match files::unwrap_versioned(path, serde_json::from_slice(&bytes).at(path)?) {
+        Ok((content, _)) => Ok((content, doubt)),
+        Err(Error::Other(newer_format)) => Err(Error::Other(newer_format + &doubt)),
+        Err(error) => Err(error),
+    }
+}
+
+/// `None` unless the checksum holds afterwards.
+fn mend(bytes: &mut [u8]) -> Option<()> {
+    let (head, rest) = bytes.split_at_mut_checked(HEAD_BYTES)?;
+    let due = head_of(rest);
+    if head.iter().zip(due.bytes()).filter(|(is, due)| *is != due).count() <= 1 {
+        head.copy_from_slice(due.as_bytes());
+        return Some(());
+    }
+    let digits = head.strip_prefix(BEFORE_CHECKSUM.as_bytes())?.get(..8)?;
+    let stored = u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?;
+    // A CRC is linear, so what a bit does to it depends only on its distance from the end.
+    let step = |effect: &u32| Some((effect >> 1) ^ ((effect & 1) * CRC32_POLYNOMIAL));
+    let effects = std::iter::successors(Some(CRC32_POLYNOMIAL), step);
+    let difference = stored ^ crc32fast::hash(rest);
+    let (bit, _) = (0..8 * rest.len()).rev().zip(effects).find(|(_, it)| *it == difference)?;
+    rest[bit / 8] ^= 1 << (bit % 8);
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Owner {
+        keeper: String,
+    }
+
+    fn read_after(edit: impl Fn(&mut Vec<u8>)) -> Result<(String, String), Error> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let rest = &files::versioned_json(file.path(), &Owner { keeper: "keeper-2".into() })?[1..];
+        let mut bytes = (head_of(rest.as_bytes()) + rest).into_bytes();
+        edit(&mut bytes);
+        fs::write(&file, bytes).unwrap();
+        read::<Owner>(file.path()).map(|(owner, doubt)| (owner.keeper, doubt))
+    }
+
+    fn replacing(from: &str, to: &str) -> impl Fn(&mut Vec<u8>) {
+        move |bytes| *bytes = String::from_utf8_lossy(bytes).replace(from, to).into()
+    }
+
+    #[test]
+    fn every_flipped_bit_is_put_right() {
+        for bit in 0..8 * 100 {
+            let flip = |bytes: &mut Vec<u8>| {
+                bytes.get_mut(bit / 8).into_iter().for_each(|byte| *byte ^= 1 << (bit % 8))
+            };
+            assert_eq!(read_after(flip).unwrap(), ("keeper-2".into(), String::new()), "{bit}");
+        }
+    }
+
+    #[test]
+    fn another_owner_or_a_later_format_does_not_pass_for_damage() {
+        let (keeper, doubt) = read_after(replacing("keeper-2", "keeper-1")).unwrap();
+        assert!(keeper == "keeper-1" && doubt.contains("fails its checksum"), "{keeper}{doubt}");
+        let later = read_after(replacing("\"format\": ", "\"format\": 9"));
+        assert!(matches!(later, Err(Error::Other(why)) if why.contains("is in format 9")));
+    }
+}
