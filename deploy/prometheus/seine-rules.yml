@@ -247,7 +247,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The keeper {{ $labels.subject }} cannot use its disk. `seine status` gives the error.
+          summary: The keeper {{ $labels.subject }} cannot go on with a replica. `seine status` gives the error.
 
       - alert: SeineRulesOutdated
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="rules_outdated"}) == 1

@@ -1,8 +1,11 @@
 //! The cluster's records equal the reference's, however many workers share the work.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::symlink;
 use std::path::Path;
+
+use seine_cluster::Tuning;
 
 use crate::fixture::Lab;
 use crate::offline::{Dir, metadata, shared_captures};
@@ -30,6 +33,19 @@ fn on_paced_sources_that_share_their_connections() {
     let (lab, source) = (Lab::up(Dir::new(), "--workers 2"), "-r gen:rate=10k,seconds=3,taps=13");
     lab.seine(&format!("ingest {source} --pace realtime --wait")).exits(0);
     assert!(lab.equals_reference(source) > 50);
+}
+
+#[test]
+fn a_cluster_works_at_both_ends_of_every_tuning_range() {
+    let settings = serde_json::to_value(Tuning::default()).unwrap();
+    for end in [RangeInclusive::start, RangeInclusive::end] {
+        let tune = |name: &String| format!(" --tune {name}={}", end(&Tuning::allowed(name)));
+        let tuning = String::from_iter(settings.as_object().unwrap().keys().map(tune));
+        let lab = Lab::up(Dir::new(), &format!("--workers 2 --shards 8{tuning}"));
+        let source = "-r gen:rate=5k,seconds=3";
+        lab.seine(&format!("ingest {source} --wait")).exits(0);
+        assert!(lab.equals_reference(source) > 0);
+    }
 }
 
 #[test]
