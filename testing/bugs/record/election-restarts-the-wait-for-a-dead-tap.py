@@ -6,7 +6,7 @@ of the keepers as in docs/operations.md (O9). With `control`, only the ingress d
 import sys
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, follow, ingest, keepers, leader, main, must, procs, say, sig, start, tap, until, up
 from lib.small import scanners, source, verdict
 

@@ -7,7 +7,7 @@ import os
 import sys
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, cut, follow, ingest, keepers, links, main, say, status, tap, until, up
 from lib.small import scanners, source
 

@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from checker import key, whole
+from lib.checker import key, whole
 from lib.cluster import (
     LIB,
     R,

@@ -4,7 +4,7 @@ and still reaches control. It must lose its shards after 4 s (O3), and alerts mu
 
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, cut, follow, ingest, main, must, say, status, tap, until, up
 from lib.small import scanners, source
 

@@ -4,7 +4,7 @@ so it must take the shards at once (C8), and alerts must come within 15 s (B4). 
 
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, cut, follow, ingest, main, say, sig, status, tap, until, up
 from lib.small import scanners, source, verdict
 

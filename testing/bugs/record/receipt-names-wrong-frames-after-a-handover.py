@@ -6,7 +6,7 @@ None may count as `missed`, since two ingresses captured one interface (L7, L8).
 import os
 import time
 
-from checker import key, whole
+from lib.checker import key, whole
 from lib.cluster import (
     CONTROL,
     MEMORY,

@@ -7,7 +7,7 @@ import os
 import threading
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, T, follow, ingest, keepers, main, must, say, sig, start, tap, until, up
 from lib.small import compare, scanners, source
 

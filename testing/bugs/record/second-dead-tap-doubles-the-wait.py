@@ -4,7 +4,7 @@ With `control`, only west's dies."""
 
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, follow, ingest, main, say, sig, status, tap, until, up
 from lib.small import scanners
 

@@ -7,7 +7,7 @@ import os
 import sys
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import (
     CONTROL,
     T,

@@ -7,7 +7,7 @@ import random
 import threading
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, follow, ingest, main, say, sig, tap, thread, until, up
 from lib.small import compare, scanners, source
 

@@ -4,7 +4,7 @@ nodes reach everything. The node must lose its shards (O3), and alerts must come
 
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, cut, follow, ingest, keepers, main, say, status, tap, until, up
 from lib.small import scanners, source
 

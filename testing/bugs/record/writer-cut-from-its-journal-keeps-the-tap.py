@@ -5,7 +5,7 @@ No frame may be lost (L6, B1), and east's alerts must come within 15 s (L3, B4).
 import threading
 import time
 
-from checker import when
+from lib.checker import when
 from lib.cluster import CONTROL, R, cut, follow, ingest, keepers, main, say, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
