@@ -69,6 +69,8 @@ pub struct IngestOptions {
     /// For each source. By default, a share of the disk.
     pub spool_bytes: Option<u64>,
     pub spool_dir: Option<PathBuf>,
+    /// Leave the rules, zones and absences out of the receipt. All versions of the rules can be large.
+    pub omits_settings: bool,
 }
 
 #[derive(Clone, Default)]
@@ -178,6 +180,9 @@ pub fn ingest(
         client.wait_until(|status| all_saved(status, &sessions))?;
     } else if !has_files {
         client.patience = crate::Patience::silent(RECEIPT_PATIENCE);
+    }
+    if options.omits_settings {
+        return Ok(ingested);
     }
     match add_settings(&mut ingested.receipt, client) {
         Err(Error::Unreachable(_)) if !has_files => Ok(ingested),

@@ -158,6 +158,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         wait: args.wait,
         spool_bytes: args.spool,
         spool_dir: args.spool_dir,
+        omits_settings: args.receipt.is_none(),
     };
     let mut client = Client::connect(&access, patience(None))?;
 
