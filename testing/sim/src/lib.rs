@@ -19,6 +19,8 @@ mod interface;
 #[cfg(test)]
 mod large_state;
 #[cfg(test)]
+mod namesakes;
+#[cfg(test)]
 mod recovery;
 mod rules;
 mod run;

@@ -1,11 +1,14 @@
 //! The machines of a run, and the supervisor that starts their processes again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use seine_cluster::status::Standing;
-use seine_cluster::{Claim, Clocks, Keeper, Request, WorkerNode, WorkerOptions};
+use seine_cluster::{
+    Charter, Claim, Clocks, Keeper, KeeperInfo, Request, WorkerNode, WorkerOptions,
+};
 use seine_model::Role;
 
 use crate::scenario::{self, Feed, Scenario, WARM_UP};
@@ -29,7 +32,11 @@ pub enum Job {
     UnauthorizedClient,
 }
 
-impl Program for Keeper {}
+impl Program for Keeper {
+    fn has_exited(&self) -> bool {
+        self.refusal().is_some()
+    }
+}
 
 pub struct Site {
     pub world: World,
@@ -38,6 +45,8 @@ pub struct Site {
     pub jobs: Vec<Job>,
     /// No process is started before its time here.
     pub down_until: Vec<Duration>,
+    /// Of keepers whose folders were made for another cluster.
+    pub other_charters: BTreeMap<ProcessId, Charter>,
     pub slow_shard: Arc<Mutex<SlowShard>>,
 }
 
@@ -67,6 +76,7 @@ impl Site {
             record: Arc::new(Mutex::new(record)),
             jobs: Vec::new(),
             down_until: Vec::new(),
+            other_charters: BTreeMap::new(),
             slow_shard: Arc::default(),
         };
         let (at_once, never) = (Duration::ZERO, Duration::MAX);
@@ -101,7 +111,7 @@ impl Site {
         site
     }
 
-    fn add(&mut self, job: Job, name: &str, from: Duration) -> ProcessId {
+    pub fn add(&mut self, job: Job, name: &str, from: Duration) -> ProcessId {
         self.jobs.push(job);
         self.down_until.push(from);
         let role = match job {
@@ -208,7 +218,10 @@ impl Site {
         let (seeds, nonce, memory) = (env.seeds(), env.nonce, self.scenario.memory);
         let program: Box<dyn Program> = match self.jobs[id] {
             Job::Keeper(number) => {
-                let (me, charter) = (scenario::keeper(number), self.scenario.charter.clone());
+                let address = self.world.processes[id].address.clone();
+                let me = KeeperInfo { address, ..scenario::keeper(number) };
+                let charter =
+                    self.other_charters.get(&id).unwrap_or(&self.scenario.charter).clone();
                 let keeper = Keeper::new(me, charter, seeds, nonce, Box::new(self.hardware(id)));
                 Box::new(memory.into_iter().fold(keeper, Keeper::with_memory))
             }

@@ -173,6 +173,9 @@ impl StateMachine for Control {
         let now = context.now.uptime;
         match query {
             Query::Watch(watch) => {
+                if let Watcher::Keeper { me, .. } = &watch.who {
+                    leader.placer.admit(&self.map, me, context)?;
+                }
                 leader.watchers.add(caller, &watch, now);
                 match watch.who {
                     Watcher::Keeper { me: keeper, memory, disk_free_bytes, builds, time } => {
@@ -180,7 +183,6 @@ impl StateMachine for Control {
                         leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
                         leader.gauge.hear_keeper(keeper.id(), memory);
                         leader.builds.hear(keeper.id(), builds, now);
-                        leader.placer.hear(keeper, now);
                     }
                     Watcher::Worker(beat) => {
                         if let Some(load) = &beat.load {

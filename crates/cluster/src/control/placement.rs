@@ -2,19 +2,22 @@
 //! and crowded ones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Control;
 use super::disks::Disks;
-use crate::group::state_machine::Context;
+use crate::group::state_machine::{Context, Rejection};
 use crate::message::control::Command;
-use crate::message::map::{GroupId, KeeperId, KeeperInfo, Placement};
+use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, Placement};
 use crate::message::tuning::ms;
 use crate::message::watch::POLL_FOR;
 
 const PLAN_EVERY: Duration = ms(250);
 /// A keeper or a group's leader that is unheard for this long is shown as down.
 pub(super) const DOWN_AFTER: Duration = ms(2_500);
+/// Longer than the last word of a keeper that has stopped is on its way.
+const BOTH_RUN_AFTER: Duration = ms(1_000);
 /// Groups that copy their data at once, so that traffic keeps most of the disks.
 const REBUILDING_GROUPS: usize = 3;
 /// Less than one more log file of the default size.
@@ -39,18 +42,47 @@ impl Health {
     }
 }
 
+/// A keeper that has the name of one at another address. It has moved, unless both are heard.
+struct Namesake {
+    address: Address,
+    heard: Range<Duration>,
+}
+
 #[derive(Default)]
 pub(super) struct Placer {
     pub health: BTreeMap<GroupId, Health>,
     /// When a replica on each keeper last stopped, and why.
     pub stopped: BTreeMap<KeeperId, (Duration, GroupId, String)>,
     heard: BTreeMap<KeeperId, (KeeperInfo, Duration)>,
+    namesakes: BTreeMap<KeeperId, Namesake>,
     plan_at: Duration,
 }
 
 impl Placer {
-    pub fn hear(&mut self, keeper: KeeperInfo, now: Duration) {
-        self.heard.insert(keeper.id(), (keeper, now));
+    /// A keeper's address changes only once the old one has fallen silent.
+    pub fn admit(
+        &mut self,
+        map: &Map,
+        keeper: &KeeperInfo,
+        context: &Context,
+    ) -> Result<(), Rejection> {
+        let (id, now) = (keeper.id(), context.now.uptime);
+        let heard = self.heard.get(&id).map(|(known, at)| (known, *at));
+        let known = heard.or(map.keepers.get(&id).map(|known| (known, context.since)));
+        let other = known.filter(|(known, at)| *known != keeper && now - *at < DOWN_AFTER);
+        let Some((KeeperInfo { name, address }, at)) = other else {
+            self.heard.insert(id, (keeper.clone(), now));
+            return Ok(());
+        };
+        let is_it =
+            |it: &&Namesake| it.address == keeper.address && now - it.heard.end < DOWN_AFTER;
+        let since = self.namesakes.get(&id).filter(is_it).map_or(now, |it| it.heard.start);
+        self.namesakes.insert(id, Namesake { address: keeper.address.clone(), heard: since..now });
+        if at < since + BOTH_RUN_AFTER {
+            return Ok(());
+        }
+        let advice = "stop that one first, or get this one a name of its own from `seine grant`";
+        Err(Rejection(format!("the keeper {name} is already running at {address}; {advice}")))
     }
 
     pub fn is_up(&self, keeper: KeeperId, now: Duration) -> bool {

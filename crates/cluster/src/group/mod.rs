@@ -4,6 +4,7 @@ pub(crate) mod background;
 mod group_commit;
 mod open;
 mod requests;
+mod senders;
 pub(crate) mod state_machine;
 mod term;
 
@@ -11,11 +12,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use seine_model::GOLDEN_RATIO;
+use seine_model::{GOLDEN_RATIO, Role};
 use seine_replica::{Config, Disk, Replica};
 
 pub use self::background::Background;
 use self::open::Open;
+use self::senders::Senders;
 use crate::actor::vitals::Vitals;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::group::state_machine::{Rejection, StateMachine};
@@ -23,7 +25,7 @@ use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, View};
 use crate::message::memory::MemoryLimit;
 use crate::message::tuning::ms;
-use crate::message::wire::{self, CallId, Kind, Path, Port, Verb};
+use crate::message::wire::{self, CallId, Kind, Port, Verb};
 
 /// A store builds its state from so many transfer pieces of log in less time than an election takes.
 pub(crate) const QUICK_PIECES: u64 = 16;
@@ -55,8 +57,7 @@ impl ReplicaEnv {
     fn report_stop(&self, error: String, out: &mut dyn Outbox) {
         let (group, keeper) = (self.group, self.keeper);
         let body = wire::pack(&Query::Note(Note::Stopped { group, keeper, error }));
-        let call =
-            CallId { port: Port::Group(group), number: self.seed, attempt: 0, path: Path::Direct };
+        let call = CallId::single(Port::Group(group), self.seed);
         for address in self.view.map.holders(GroupId::Control) {
             let (to, kind) = (Port::Group(GroupId::Control), Kind::Request(Verb::Query, call));
             out.send(Peer::Keeper(address.clone()), wire::frame(to, kind, [body.clone()]));
@@ -78,11 +79,13 @@ pub(crate) struct Group<M: StateMachine> {
     /// `None` after a disk error, until `reopen_at`.
     open: Option<Open<M>>,
     reopen_at: Duration,
+    senders: Senders,
 }
 
 impl<M: StateMachine> Group<M> {
     pub fn new(env: ReplicaEnv, new_machine: impl Fn(&View) -> M + Send + 'static) -> Self {
-        Self { env, new_machine: Box::new(new_machine), open: None, reopen_at: Duration::ZERO }
+        let (open, reopen_at, senders) = Default::default();
+        Self { env, new_machine: Box::new(new_machine), open, reopen_at, senders }
     }
 
     fn reopen(&mut self, now: Now) -> Result<Open<M>, Rejection> {
@@ -132,8 +135,17 @@ impl<M: StateMachine> Actor for Group<M> {
     }
 
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
-        if let Input::View(view) = &input {
-            self.env.view = view.clone();
+        match &input {
+            Input::View(view) => self.env.view = view.clone(),
+            Input::Message { role: Role::Keeper, message, .. } => match message.kind {
+                Kind::Raft(route) if !self.senders.admit(&self.env, route, out) => return,
+                Kind::Replaced { run } if run == self.env.seed && self.open.is_some() => {
+                    tracing::warn!(group = %self.env.group, "a namesake has run; it will rejoin");
+                    (self.open, self.reopen_at) = (None, now.uptime + REOPEN_AFTER);
+                }
+                _ => {}
+            },
+            _ => {}
         }
         if let Some(open) = &mut self.open {
             open.handle(&self.env, now, input, out);

@@ -67,7 +67,7 @@ impl<M: StateMachine> Open<M> {
         let will_sync = self.term.is_some() && !self.replica.is_written();
         self.replica.drive(now.uptime, &mut |member, message, sealed_bytes| {
             if let Some(address) = env.view.map.address(member) {
-                let kind = Kind::Raft { from: env.keeper };
+                let kind = Kind::Raft(env.route(env.keeper, env.seed, member));
                 let frame = wire::frame(Port::Group(env.group), kind, message);
                 let to = Peer::Keeper(address.clone());
                 match sealed_bytes {

@@ -12,7 +12,9 @@ use crate::group::state_machine::{Caller, Rejection, StateMachine};
 use crate::message::map::{Address, KeeperId};
 use crate::message::survey::Inspection;
 use crate::message::tuning::ms;
-use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb, WireError};
+use crate::message::wire::{
+    self, CallId, Kind, Message, Path, Port, Response, Route, Verb, WireError,
+};
 
 /// An operator's word that keepers are lost lapses, so that it cannot excuse a later silence.
 const PRESUMED_FOR: Duration = ms(10_000);
@@ -23,7 +25,7 @@ impl<M: StateMachine> Open<M> {
             Input::View(_) => return self.observe(env),
             Input::Message {
                 role: Role::Keeper,
-                message: Message { kind: Kind::Raft { from }, body, .. },
+                message: Message { kind: Kind::Raft(Route { from, .. }), body, .. },
                 ..
             } => return self.replica.handle(now.uptime, from, body),
             Input::Message {

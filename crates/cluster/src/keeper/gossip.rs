@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::actor::{Now, Outbox, Peer};
-use crate::message::map::{Address, Charter, GroupId, KeeperId, Map};
+use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port};
 
@@ -24,8 +24,10 @@ const CALL_FOUNDERS_EVERY: Duration = ms(300);
 pub(super) const FOUND_AFTER: Duration = ms(800);
 
 pub(crate) struct Gossip {
-    me: KeeperId,
+    me: KeeperInfo,
     seeds: Vec<Address>,
+    /// Where others have heard keepers that the map has elsewhere. They are asked once.
+    pub rumours: BTreeSet<Address>,
     ask_at: Option<Duration>,
     has_asked: bool,
     /// Empty on a founder.
@@ -34,11 +36,12 @@ pub(crate) struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(me: KeeperId, charter: &Charter, seeds: Vec<Address>) -> Self {
-        let came_later = charter.founders.iter().all(|founder| founder.id() != me);
+    pub fn new(me: KeeperInfo, charter: &Charter, seeds: Vec<Address>) -> Self {
+        let came_later = charter.founders.iter().all(|founder| founder.id() != me.id());
         let founders = charter.founders.iter().filter(|_| came_later);
         let founders = founders.map(|founder| founder.address.clone()).collect();
-        Self { me, seeds, ask_at: None, has_asked: false, founders, call_at: Duration::ZERO }
+        let (rumours, ask_at, has_asked, call_at) = Default::default();
+        Self { me, seeds, rumours, ask_at, has_asked, founders, call_at }
     }
 
     pub fn control_answered(&mut self) {
@@ -50,19 +53,20 @@ impl Gossip {
         if *ask_at <= now.uptime {
             (*ask_at, self.has_asked) = (now.uptime + ASK_AFTER, true);
             let known = map.keepers.values().map(|keeper| &keeper.address).chain(&self.seeds);
-            for keeper in known.collect::<BTreeSet<_>>() {
-                out.send(Peer::Keeper(keeper.clone()), frame(map, None));
+            let rumours = std::mem::take(&mut self.rumours);
+            for keeper in known.chain(&rumours).collect::<BTreeSet<_>>() {
+                out.send(Peer::Keeper(keeper.clone()), frame(&self.me, map, None));
             }
         }
         // While control answers, its members call for all.
-        let holds_control = map.groups[&GroupId::Control].holders().any(|id| id == self.me);
+        let holds_control = map.groups[&GroupId::Control].holders().any(|id| id == self.me.id());
         if self.founders.is_empty() || !(holds_control || self.has_asked) {
             return *ask_at;
         }
         if self.call_at <= now.uptime {
             self.call_at = now.uptime + CALL_FOUNDERS_EVERY;
             for founder in &self.founders {
-                out.send(Peer::Keeper(founder.clone()), frame(map, None));
+                out.send(Peer::Keeper(founder.clone()), frame(&self.me, map, None));
             }
         }
         self.call_at.min(*ask_at)
@@ -71,19 +75,21 @@ impl Gossip {
 
 /// Returns the sender's map if that came and is newer. Only committed maps are ever handed out.
 pub(crate) fn hear(
+    me: &KeeperInfo,
     mine: &Map,
     (from, version, body): (Peer, u64, Bytes),
     out: &mut dyn Outbox,
 ) -> Option<Arc<Map>> {
     if version < mine.version {
-        out.send(from, frame(mine, Some(wire::pack(mine))));
+        out.send(from, frame(me, mine, Some(wire::pack(mine))));
     } else if version > mine.version && body.is_empty() {
-        out.send(from, frame(mine, None));
+        out.send(from, frame(me, mine, None));
     }
     let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
     (theirs.version > mine.version && theirs.may_follow(mine)).then_some(theirs)
 }
 
-fn frame(map: &Map, packed: Option<Bytes>) -> Vec<Bytes> {
-    wire::frame(Port::Node, Kind::Gossip { version: map.version }, packed)
+fn frame(me: &KeeperInfo, map: &Map, packed: Option<Bytes>) -> Vec<Bytes> {
+    let kind = Kind::Gossip { from: me.clone(), version: map.version };
+    wire::frame(Port::Node, kind, packed)
 }

@@ -1,15 +1,18 @@
 //! A keeper's own actor. It follows control and hosts the replicas that the map gives it.
 
+mod addresses;
 mod clock;
 mod gossip;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use seine_model::{ConnectionId, Role};
 use seine_rules::RuleSet;
 
+use self::addresses::Addresses;
 use self::clock::SteadyClock;
 use self::gossip::{FOUND_AFTER, Gossip};
 use crate::actor::calls::Calls;
@@ -30,6 +33,9 @@ use crate::message::survey::Inspection;
 use crate::message::watch::Watcher;
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb};
 use crate::store::{Central, Partition};
+
+/// Longer than a caller waits between two probes.
+const EACH_HINT_FOR: Duration = Duration::from_millis(250);
 
 /// What a keeper needs from the machine that it runs on.
 pub trait KeeperHost: Send {
@@ -62,6 +68,12 @@ pub struct Keeper {
     nonce: u64,
     calls: Calls<()>,
     control: Subscription,
+    addresses: Addresses,
+    /// Control's, with those addresses.
+    map: Arc<Map>,
+    /// Whether control has had it at this address since it started.
+    was_listed: bool,
+    refusal: Option<String>,
     hosted: BTreeSet<GroupId>,
     gossip: Gossip,
     clock: SteadyClock,
@@ -96,10 +108,9 @@ impl Keeper {
             (crc32fast::hash(map).to_le_bytes() == *checksum).then(|| stored::load(&saved).ok())?
         });
         let map = saved.map_or_else(|| Map::founding(&charter), |(map, _)| map);
-        let mut calls = Calls::new(Port::Node, seeds.clone(), nonce);
-        calls.set_map(map.clone().into());
-        let control = Subscription::starting_from(map);
-        let gossip = Gossip::new(me.id(), &charter, seeds);
+        let (calls, map) = (Calls::new(Port::Node, seeds.clone(), nonce), Arc::new(map));
+        let control = Subscription::starting_from(Map::clone(&map));
+        let gossip = Gossip::new(me.clone(), &charter, seeds);
         Self {
             me,
             host,
@@ -108,6 +119,10 @@ impl Keeper {
             nonce,
             calls,
             control,
+            addresses: Addresses::default(),
+            map,
+            was_listed: false,
+            refusal: None,
             hosted: BTreeSet::new(),
             gossip,
             clock: SteadyClock::default(),
@@ -120,14 +135,32 @@ impl Keeper {
         Self { memory: Some(limit), ..self }
     }
 
+    /// Why control has turned it away. It should then end.
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
+    }
+
+    /// Once its name has passed to another, its replicas may lack what that one promises.
+    fn check_name(&mut self, map: &Map, word: Word) {
+        match map.address(self.me.id()) {
+            Some(listed) if *listed == self.me.address => self.was_listed |= word == Word::Control,
+            Some(listed) if self.was_listed => {
+                self.refusal = Some(format!("the keeper at {listed} has taken over this name"));
+            }
+            _ => {}
+        }
+    }
+
+    fn save(&mut self, map: &Map) {
+        let mut saved = wire::pack_to_vec(map);
+        saved.extend(crc32fast::hash(&saved).to_le_bytes());
+        self.host.save_map(&saved);
+    }
+
     fn arrange(&mut self, view: &View, word: Word) {
         for version in view.map.rules.values().chain(&view.map.next_rules) {
             self.host.record_rules(version.number, &version.rules);
         }
-        // First, so that no restart finds a map from before a deletion.
-        let mut saved = wire::pack_to_vec(&view.map);
-        saved.extend(crc32fast::hash(&saved).to_le_bytes());
-        self.host.save_map(&saved);
         for (&group, placement) in &view.map.groups {
             if placement.holders().any(|holder| holder == self.me.id()) {
                 let needed =
@@ -144,13 +177,11 @@ impl Keeper {
     }
 
     fn describe(&self, caller: Caller, out: &mut dyn Outbox) {
-        if let Some(view) = &self.control.view {
-            let mut map = Box::new(Map::clone(&view.map));
-            // Any role may ask.
-            map.redact();
-            let seen = Inspection::Keeper(self.me.id(), map);
-            caller.respond(Response::Done, vec![wire::pack(&seen)], out);
-        }
+        let mut map = Box::new(Map::clone(&self.map));
+        // Any role may ask.
+        map.redact();
+        let seen = Inspection::Keeper(self.me.id(), map);
+        caller.respond(Response::Done, vec![wire::pack(&seen)], out);
     }
 
     fn relay_back(&self, call: CallId, mut response: Response, body: Bytes, out: &mut dyn Outbox) {
@@ -193,7 +224,7 @@ impl Actor for Keeper {
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
         match input {
             Input::Message { connection, message, .. } if message.to != Port::Node => {
-                turn_away(connection, &message, &self.me, self.control.view.as_ref(), out);
+                turn_away(now, connection, &message, &self.me, &self.map, out);
             }
             Input::Message {
                 role: Role::Keeper,
@@ -203,13 +234,19 @@ impl Actor for Keeper {
             Input::Message {
                 connection,
                 role: Role::Keeper,
-                message: Message { kind: Kind::Gossip { version }, body, .. },
+                message: Message { kind: Kind::Gossip { from, version }, body, .. },
             } => {
+                if let Some(view) = &self.control.view {
+                    self.addresses.hear(from, &view.map, now.uptime);
+                }
+                if let moved @ [_, _, ..] = &self.addresses.moved()[..] {
+                    let frame = wire::frame(Port::Node, Kind::Moved(moved.into()), []);
+                    out.send(Peer::Caller(connection), frame);
+                }
                 let heard = (Peer::Caller(connection), version, body);
                 if let Some(view) = &mut self.control.view
-                    && let Some(newer) = gossip::hear(&view.map, heard, out)
+                    && let Some(newer) = gossip::hear(&self.me, &view.map, heard, out)
                 {
-                    self.calls.set_map(newer.clone());
                     view.map = newer;
                 }
             }
@@ -218,6 +255,11 @@ impl Actor for Keeper {
                 message: Message { kind: Kind::Request(Verb::Inspect, call), .. },
                 ..
             } => self.describe(Caller { connection, call }, out),
+            Input::Message {
+                role: Role::Keeper,
+                message: Message { kind: Kind::Moved(addresses), .. },
+                ..
+            } => self.gossip.rumours.extend(addresses),
             Input::Lost(peer) => {
                 for &group in &self.hosted {
                     self.host.tell(group, Input::Lost(peer.clone()));
@@ -236,17 +278,21 @@ impl Actor for Keeper {
         let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
-            if let Err(error) = self.control.hear(answer, &mut self.calls) {
-                tracing::error!(error, "control turned this keeper away");
+            self.addresses.control_answered();
+            let answers = self.control.answers;
+            match self.control.hear(answer, &mut self.calls) {
+                Ok(_) => {}
+                Err(why) if self.control.answers == answers => self.refusal = Some(why),
+                Err(error) => tracing::error!(error, "control's log is not the one that it knew"),
             }
         }
-        let Some(view) = &mut self.control.view else { return Duration::MAX };
-        // Until control has heard of a move, its replicas would send callers to the old address.
-        if view.map.address(self.me.id()).is_some_and(|known| *known != self.me.address) {
-            std::sync::Arc::make_mut(&mut view.map).keepers.insert(self.me.id(), self.me.clone());
-            self.calls.set_map(view.map.clone());
-        }
-        let view = view.clone();
+        let Some(View { map: heard, clock }) = self.control.view.clone() else {
+            return Duration::MAX;
+        };
+        let view = View { map: self.addresses.correct(heard.clone(), &self.me, now.uptime), clock };
+        let before = std::mem::replace(&mut self.map, view.map.clone());
+        let has_moves = !Arc::ptr_eq(&before, &view.map) && before.keepers != view.map.keepers;
+        self.calls.set_map(view.map.clone());
         let found_at = *self.found_at.get_or_insert(now.uptime + FOUND_AFTER);
         let word = match () {
             _ if view.clock.index > 0 => Word::Control,
@@ -257,9 +303,12 @@ impl Actor for Keeper {
         let arranged = Some((view.map.version, word));
         let is_new = std::mem::replace(&mut self.arranged, arranged) != arranged;
         if is_new {
+            // First, so that no restart finds a map from before a deletion.
+            self.save(&heard);
+            self.check_name(&heard, word);
             self.arrange(&view, word);
         }
-        let has_orders = is_new || orders_before != Some(orders(&view));
+        let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
         for &group in &self.hosted {
             let has_news = matches!(group, GroupId::Journal(_)) && view.clock.time != time_before;
             if has_orders || has_news {
@@ -284,20 +333,19 @@ impl Actor for Keeper {
 
 /// Points a caller of a group that is not here at a keeper that has it.
 fn turn_away(
+    now: Now,
     connection: ConnectionId,
     message: &Message,
     me: &KeeperInfo,
-    view: Option<&View>,
+    map: &Map,
     out: &mut dyn Outbox,
 ) {
     if let (Port::Group(group), Kind::Request(_, call)) = (message.to, &message.kind) {
-        let hint = view.and_then(|view| {
-            let holders: Vec<_> = view.map.holders(group).collect();
-            // It has yet to start its replica, so the others may not have either.
-            (!holders.contains(&&me.address)).then_some(())?;
-            // Any one of them may be down, so take turns.
-            holders.get(view.clock.index as usize % holders.len().max(1)).copied().cloned()
-        });
+        let holders: Vec<_> = map.holders(group).collect();
+        // Any one of them may be down, so take turns.
+        let turn = now.uptime.div_duration_f64(EACH_HINT_FOR) as usize % holders.len().max(1);
+        // If it has yet to start its replica, the others may not have either.
+        let hint = holders.get(turn).filter(|_| !holders.contains(&&me.address)).copied().cloned();
         Caller { connection, call: *call }.respond(Response::NotLeader { hint }, Vec::new(), out);
     }
 }

@@ -6,7 +6,7 @@ use seine_model::{ConnectionId, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::message::map::{Address, GroupId, KeeperId};
+use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo};
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
@@ -70,6 +70,13 @@ pub(crate) struct CallId {
     pub path: Path,
 }
 
+impl CallId {
+    /// For a call that is sent once, and rests on nothing.
+    pub fn single(port: Port, number: u64) -> Self {
+        Self { port, number, attempt: 0, path: Path::Direct }
+    }
+}
+
 /// A caller that is cut off from a leader, but not from its followers, goes through one of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Path {
@@ -80,15 +87,31 @@ pub(crate) enum Path {
     For(ConnectionId, Role),
 }
 
+/// Between which replicas a frame passes. A keeper can take another's address, or another's name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub from: KeeperId,
+    /// The checksum of the sender's address.
+    pub from_address: Option<u32>,
+    /// Random, and new each time that the sender's replica opens.
+    pub run: u64,
+    pub to: KeeperId,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Kind {
-    Raft {
-        from: KeeperId,
+    Raft(Route),
+    /// Another run of the receiver has spoken since this one, which must rejoin.
+    Replaced {
+        run: u64,
     },
     Request(Verb, CallId),
     Response(CallId, Response),
+    /// The addresses of keepers that have moved, which may not know of each other.
+    Moved(Vec<Address>),
     /// The version of a keeper's map. The map follows if the receiver's is known to be older.
     Gossip {
+        from: KeeperInfo,
         version: u64,
     },
 }

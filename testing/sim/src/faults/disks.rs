@@ -142,6 +142,12 @@ impl Nemesis {
         let spare = self.add_keeper(site)?;
         let Some(id) = self.expendable(site) else { return Some(spare) };
         self.destroy(site, id);
-        Some(format!("{spare}, and {} is destroyed", site.name(id)))
+        let mut unstarted = site.all(is_keeper);
+        unstarted.retain(|&it| site.down_until[it] == site.world.now && !site.world.is_up(it));
+        let Some(heir) = unstarted.pop().filter(|_| site.world.rng.bool()) else {
+            return Some(format!("{spare}, and {} is destroyed", site.name(id)));
+        };
+        site.world.processes[heir].address = site.vacate(id);
+        Some(format!("{spare} at the address of {}, which is destroyed", site.name(id)))
     }
 }

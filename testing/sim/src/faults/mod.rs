@@ -7,8 +7,8 @@ mod taps;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seine_cluster::Request;
 use seine_cluster::status::Status;
+use seine_cluster::{Address, Request};
 use seine_model::SECOND;
 use seine_rules::RuleSet;
 
@@ -40,6 +40,7 @@ pub const FAULTS: &[Action] = &[
     Nemesis::damage_disk,
     Nemesis::destroy_keeper,
     Nemesis::all_but_one_return,
+    Nemesis::move_keeper,
     Nemesis::ambush,
     Nemesis::seal,
     Nemesis::damage_spool,
@@ -102,6 +103,12 @@ impl Site {
 
     fn name(&self, id: ProcessId) -> &str {
         &self.world.processes[id].name
+    }
+
+    /// Gives a keeper that is down a new address, and returns the old one.
+    pub fn vacate(&mut self, id: ProcessId) -> Address {
+        let address = &mut self.world.processes[id].address;
+        std::mem::replace(address, format!("{address}'").into())
     }
 
     fn is_storm(&self) -> bool {
@@ -172,6 +179,22 @@ impl Nemesis {
         }
         let who = if spared { "all keepers" } else { "all machines" };
         Some(format!("{who} lose power until {until:.3?}"))
+    }
+
+    /// Nobody here changes the seeds, so only one moves in a run, and never the last that is known.
+    fn move_keeper(&mut self, site: &mut Site) -> Option<String> {
+        let has_others = site.scenario.charter.shape.replicas > 1;
+        (has_others && site.world.processes.iter().all(|it| it.address == it.name)).then_some(())?;
+        let id = site.any(is_keeper)?;
+        let outage = if site.is_storm() && site.world.rng.bool() {
+            self.blackout(site)?
+        } else {
+            site.world.kill(id);
+            site.down_until[id] = self.soon(site);
+            "it is killed".into()
+        };
+        site.vacate(id);
+        Some(format!("{} moves to a new address: {outage}", site.name(id)))
     }
 
     fn isolate(&mut self, site: &mut Site) -> Option<String> {

@@ -41,8 +41,9 @@ pub trait Program: Actor {
 
 /// A process and its machine.
 pub struct Process {
-    /// A keeper's is also its address.
     pub name: Address,
+    /// Where a keeper listens. It may change while the process is down.
+    pub address: Address,
     pub role: Role,
     pub hardware: Option<Hardware>,
     /// The disk on which it spools a live tap.
@@ -115,6 +116,7 @@ impl World {
     pub fn add(&mut self, name: &str, role: Role) -> ProcessId {
         self.processes.push(Process {
             name: name.into(),
+            address: name.into(),
             role,
             hardware: (role == Role::Keeper).then(Hardware::default),
             spool: None,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_cluster::{Input, Message, Peer, Port};
+use seine_cluster::{Address, Input, Message, Peer, Port};
 use seine_model::{ConnectionId, Role};
 
 use super::links::{Transit, up_to};
@@ -22,6 +22,7 @@ pub(super) struct Incarnation {
 pub(super) struct Connection {
     /// The dialer and the keeper.
     ends: [Incarnation; 2],
+    dialed: Address,
     /// When the last frame reaches each end.
     arrivals: [Duration; 2],
     open: bool,
@@ -48,7 +49,10 @@ impl World {
     ) {
         let (connection, end) = match to {
             Peer::Keeper(address) => {
-                let Some(keeper) = self.find(&address) else { return };
+                let Some(keeper) = self.processes.iter().position(|it| it.address == address)
+                else {
+                    return;
+                };
                 (self.dial(from, keeper), 1)
             }
             Peer::Caller(id) => match self.connections.get(id as usize) {
@@ -73,7 +77,13 @@ impl World {
         let known = self.processes[from].dialed.get(&keeper).copied();
         known.unwrap_or_else(|| {
             let id = self.connections.len() as ConnectionId;
-            self.connections.push(Connection { ends, arrivals: [Duration::ZERO; 2], open: true });
+            let dialed = self.processes[keeper].address.clone();
+            self.connections.push(Connection {
+                ends,
+                dialed,
+                arrivals: [Duration::ZERO; 2],
+                open: true,
+            });
             self.processes[from].dialed.insert(keeper, id);
             id
         })
@@ -154,7 +164,7 @@ impl World {
                 self.put(to.process, Port::Node, Input::Lost(Peer::Caller(connection)));
             }
             None if is_there && receiver.dialed.get(&from.process) == Some(&connection) => {
-                let keeper = Peer::Keeper(sender.name.clone());
+                let keeper = Peer::Keeper(self.connections[connection as usize].dialed.clone());
                 self.processes[to.process].dialed.remove(&from.process);
                 self.put(to.process, Port::Node, Input::Lost(keeper));
             }

@@ -1,0 +1,49 @@
+//! Whose frames a replica takes.
+//!
+//! The rejoin rule takes a member's earlier run to be over. But a machine that was given up can wake
+//! beside its replacement, and would vote without what that has promised. So a run is not heard
+//! again once another has been.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::ReplicaEnv;
+use crate::actor::{Outbox, Peer};
+use crate::message::map::KeeperId;
+use crate::message::wire::{self, Kind, Port, Route};
+
+const REMEMBERED_RUNS: usize = 1_024;
+
+#[derive(Default)]
+pub(super) struct Senders {
+    latest: BTreeMap<KeeperId, u64>,
+    replaced: VecDeque<u64>,
+}
+
+impl ReplicaEnv {
+    pub(super) fn route(&self, from: KeeperId, run: u64, to: KeeperId) -> Route {
+        let map = &self.view.map;
+        let from_address = map.address(from).map(|address| crc32fast::hash(address.as_bytes()));
+        Route { from, from_address, run, to }
+    }
+}
+
+impl Senders {
+    pub fn admit(&mut self, env: &ReplicaEnv, route: Route, out: &mut dyn Outbox) -> bool {
+        let Route { from, run, .. } = route;
+        if route != env.route(from, run, env.keeper) {
+            return false;
+        } else if self.latest.get(&from) == Some(&run) {
+            return true;
+        } else if !self.replaced.contains(&run) {
+            self.replaced.extend(self.latest.insert(from, run));
+            self.replaced.drain(..self.replaced.len().saturating_sub(REMEMBERED_RUNS));
+            return true;
+        }
+        // Not back where it came from, or two that share an address would replace each other for ever.
+        if let Some(address) = env.view.map.address(from) {
+            let frame = wire::frame(Port::Group(env.group), Kind::Replaced { run }, []);
+            out.send(Peer::Keeper(address.clone()), frame);
+        }
+        false
+    }
+}
