@@ -7,19 +7,9 @@ that copy for the missing bytes, forgets the direction, and ships nothing of the
 
 control: the same, but no segment is shown twice."""
 
-import struct
-
 from lib import rig
 from lib.rig import ACK, PSH, addr
-
-
-def hello(name, size):
-    names = struct.pack(">HHHBH", 0, len(name) + 5, len(name) + 3, 0, len(name)) + name
-    extensions = struct.pack(">HH", 21, size) + bytes(size) + names
-    body = b"\3\3" + bytes(range(32)) + b"\0\0\2\x13\1\1\0" + struct.pack(">H", len(extensions)) + extensions
-    message = b"\1" + len(body).to_bytes(3, "big") + body
-    return b"\x16\3\1" + struct.pack(">H", len(message)) + message
-
+from lib.scenes import hello
 
 tmp = rig.start()
 rules = rig.write(

@@ -120,14 +120,14 @@ class Cap:
         s.frame(t, ether(ip(a, b, 17, udp(a, b, sport, dport, data)), vlan))
 
     def talk(s, t, a, b, sport, dport, lines, step=0.001, close=True, vlan=None):
-        "A whole connection. Each line is (whether the client sends it, bytes). Returns the time of its end."
+        "A whole connection. Each line is (whether the client sends it, bytes, maybe a pause before it). Returns its end."
         s.tcp(t, a, b, sport, dport, SYN, 100, vlan=vlan)
         s.tcp(t + step, b, a, dport, sport, SYN | ACK, 500, 101, vlan=vlan)
         t += 2 * step
         s.tcp(t, a, b, sport, dport, ACK, 101, 501, vlan=vlan)
         x, y = 101, 501
-        for from_client, data in lines:
-            t += step
+        for from_client, data, *pause in lines:
+            t += step + sum(pause)
             if from_client:
                 s.tcp(t, a, b, sport, dport, PSH | ACK, x, y, data, vlan=vlan)
                 x += len(data)

@@ -1,0 +1,16 @@
+#!/usr/bin/env python3
+"""A score's points fade up to 1/64 of a window late, so a threshold fires that no window has reached.
+
+A client misses 1 server at first, 23 more after 30 s, and 1 more after 60.4 s. No 60 s hold 25.
+
+control: the last comes after 62 s."""
+
+from lib.rig import CONTROL, Cap, detect, ether, start, verdict
+from lib.scenes import named, sweep
+
+cap = Cap(start(cluster=False) + "/tap.pcap")
+for time, packet in zip([0, *[30] * 23, 62 if CONTROL else 60.4], sweep(count=25), strict=True):
+    cap.frame(time, ether(packet))
+alerts = named(detect("-r", cap.close()))
+print(alerts)
+verdict(alerts)

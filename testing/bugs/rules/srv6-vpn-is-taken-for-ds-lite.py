@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+"""A private host that sweeps public servers through an SRv6 VPN is not named. Its edge router is, as if it were a DS-Lite home.
+
+The packets have a segment routing header, which DS-Lite's have not.
+
+control: the host has a public address."""
+
+import struct
+
+from lib.rig import CONTROL, Cap, addr, detect, ether, ip, start, verdict
+from lib.scenes import named, sweep
+
+ROUTING, IPV4, SEGMENT_ROUTING = 43, 4, 4
+cap, host = Cap(start(cluster=False) + "/tap.pcap"), "198.51.100.7" if CONTROL else "10.1.2.3"
+edge, segment = addr("2001:db8:1::1"), addr("2001:db8:2::100")
+header = struct.pack(">6BH", IPV4, 2, SEGMENT_ROUTING, 0, 0, 0, 0) + segment
+for nth, packet in enumerate(sweep(addr(host))):
+    cap.frame(nth / 10, ether(ip(edge, segment, ROUTING, header + packet)))
+alerts = named(detect("-r", cap.close()))
+print(alerts)
+verdict(("address_scan", f"{host} 23") not in alerts)
