@@ -1,12 +1,15 @@
 //! TLS settings, made from a credential file and made again when that file changes.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::UnixTime;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -20,10 +23,16 @@ pub const PROTOCOL: &[u8] = b"seine/2";
 /// A peer of 0.1.0 may finish its handshake, which tells who it is. It is refused after that.
 const OFFERED_PROTOCOLS: [&[u8]; 2] = [PROTOCOL, b"seine/1"];
 
+/// The last usable credential of each file, for the endpoints that a process starts later.
+static IN_USE: Mutex<BTreeMap<PathBuf, Configs>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone)]
 pub struct Configs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     role: Role,
+    /// Why its own authorities did not vouch for it when it was loaded.
+    flaw: Option<rustls::Error>,
 }
 
 impl Configs {
@@ -59,14 +68,21 @@ impl Configs {
         client.resumption = Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let verifier = verifier.build()?;
+        let flaw = verifier.verify_client_cert(&credential.chain()[0], &[], UnixTime::now()).err();
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(verifier)
             .with_single_cert(credential.chain(), credential.key())?;
         server.alpn_protocols = OFFERED_PROTOCOLS.map(Vec::from).into();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), role: credential.role() })
+        Ok(Self {
+            client: Arc::new(client),
+            server: Arc::new(server),
+            role: credential.role(),
+            flaw,
+        })
     }
 }
 
@@ -81,26 +97,39 @@ type FileVersion = (u64, u64, i64, i64);
 
 impl CredentialFile {
     pub fn open(path: &Path) -> Result<Self, Error> {
-        Ok(Self { path: path.into(), version: version_of(path), configs: Configs::load(path)? })
+        let (path, earlier) = (path.to_owned(), IN_USE.lock().get(path).cloned());
+        if let Some(configs) = earlier {
+            return Ok(Self { path, version: None, configs });
+        }
+        let (version, configs) = (version_of(&path), Configs::load(&path)?);
+        IN_USE.lock().insert(path.clone(), configs.clone());
+        Ok(Self { path, version, configs })
     }
 
-    /// The settings for a new connection. A file that has become unusable changes nothing, and
-    /// neither does one of another role, in which this process could not do its job.
+    /// The settings for a new connection. A file that has become unusable changes nothing.
     pub fn configs(&mut self) -> &Configs {
         let version = version_of(&self.path);
         if version != self.version {
             self.version = version;
-            match Configs::load(&self.path) {
-                Ok(configs) if configs.role == self.configs.role => self.configs = configs,
-                Ok(Configs { role, .. }) => tracing::warn!(
-                    "keeping the previous credential: {} now has the role {role}, not {}",
-                    self.path.display(),
-                    self.configs.role
-                ),
+            match self.renewal() {
+                Ok(configs) => {
+                    IN_USE.lock().insert(self.path.clone(), configs.clone());
+                    self.configs = configs;
+                }
                 Err(error) => tracing::warn!("keeping the previous credential: {error}"),
             }
         }
         &self.configs
+    }
+
+    /// Open connections would hide a credential that peers refuse, until the next fault.
+    fn renewal(&self) -> Result<Configs, Error> {
+        let (new, role) = (Configs::load(&self.path)?, self.configs.role);
+        match &new.flaw {
+            Some(flaw) => Err(Error::credential(&self.path, flaw)),
+            None if new.role == role => Ok(new),
+            None => Err(Error::credential(&self.path, format!("its role is not {role}"))),
+        }
     }
 }
 

@@ -111,6 +111,30 @@ fn a_replacement_of_another_role_leaves_the_old_credential_in_use() {
 }
 
 #[test]
+fn a_replacement_that_its_authority_has_not_signed_leaves_the_old_credential_in_use() {
+    let (cluster, other) = (Cluster::new(), Cluster::new());
+    let (keeper, worker) = (cluster.keeper(), cluster.client(Role::Worker));
+    let [own, foreign] =
+        [&cluster, &other].map(|of| fs::read_to_string(of.credential(Role::Keeper)).unwrap());
+    let authority_at = |file: &str| file.rfind("-----BEGIN").unwrap();
+    let unsigned = [&foreign[..authority_at(&foreign)], &own[authority_at(&own)..]].concat();
+    fs::write(cluster.credential(Role::Keeper), unsigned).unwrap();
+    worker.send_to(&keeper, "hello");
+    assert_eq!(keeper.frame().2, "hello");
+}
+
+#[test]
+fn a_process_starts_further_endpoints_though_its_credential_has_been_damaged() {
+    let cluster = Cluster::new();
+    let keeper = cluster.keeper();
+    drop(cluster.client(Role::Reader));
+    fs::write(cluster.credential(Role::Reader), "seine credential 1\n-----BEGIN").unwrap();
+    let reader = cluster.client(Role::Reader);
+    reader.send_to(&keeper, "hello");
+    assert_eq!(keeper.frame().2, "hello");
+}
+
+#[test]
 fn a_running_keeper_can_move_to_a_new_authority() {
     let (old, new) = (Cluster::new(), Cluster::new());
     let read = |cluster: &Cluster| fs::read_to_string(cluster.credential(Role::Keeper)).unwrap();
