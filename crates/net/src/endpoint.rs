@@ -55,6 +55,7 @@ pub struct Endpoint(Arc<Owner>);
 
 struct Owner {
     shared: Arc<Shared>,
+    role: Role,
     local_address: Option<SocketAddr>,
     dialed: Mutex<HashMap<String, ConnectionId>>,
     /// Disconnects when the reactor ends.
@@ -81,7 +82,7 @@ impl Endpoint {
     }
 
     fn spawn(
-        credential: CredentialFile,
+        mut credential: CredentialFile,
         greeting: Greeting,
         mut listener: Option<TcpListener>,
         deliver: Box<dyn Fn(Incoming) + Send>,
@@ -101,6 +102,7 @@ impl Endpoint {
             held: Mutex::default(),
             pool: Arc::new(Pool::new(poll.registry().try_clone()?)?),
         });
+        let role = credential.configs().role;
         let mut reactor = Reactor::new(shared.clone(), credential, listener, deliver);
         let (running, stopped) = mpsc::channel();
         let react = move || {
@@ -116,7 +118,12 @@ impl Endpoint {
         shared.pool.add(RELEASER, Duration::ZERO, Box::new(release));
         shared.pool.provide(1)?;
         let stopped = Mutex::new(stopped);
-        Ok(Self(Arc::new(Owner { shared, local_address, dialed: Mutex::default(), stopped })))
+        Ok(Self(Arc::new(Owner { shared, role, local_address, dialed: Mutex::default(), stopped })))
+    }
+
+    /// That of its credential, which no renewal changes.
+    pub fn role(&self) -> Role {
+        self.0.role
     }
 
     /// The lasting id of the connection to the keeper at `host:port`. It connects now, and again

@@ -30,7 +30,7 @@ static IN_USE: Mutex<BTreeMap<PathBuf, Configs>> = Mutex::new(BTreeMap::new());
 pub struct Configs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
-    role: Role,
+    pub role: Role,
     /// Why its own authorities did not vouch for it when it was loaded.
     flaw: Option<rustls::Error>,
 }

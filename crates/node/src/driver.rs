@@ -115,7 +115,7 @@ impl Wire {
             })?;
         let access = access.clone();
         // A command becomes an entry of a log.
-        let max_frame_bytes = max_frame_bytes(access.credential()?.role()).min(MAX_ENTRY_BYTES);
+        let max_frame_bytes = max_frame_bytes(endpoint.role()).min(MAX_ENTRY_BYTES);
         Ok(Self {
             access,
             endpoint,
