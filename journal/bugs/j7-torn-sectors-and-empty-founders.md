@@ -15,9 +15,18 @@ two is ever being written. Opening no longer cuts a file within a block, which r
 | Keep two copies at the end of the log's own file | One sync for most commits, but files would have holes and a moving end. |
 | **A file of its own** | Chosen. The log's format stays as it is. |
 
-**Cost.** A second small write and sync for each commit. COST
+**Cost.** A second small write and sync for each commit. `commit_cost`, in the dev profile on a busy machine with a shared disk, before and after in turn:
 
-**Test.** `a_torn_sector_loses_no_entry_that_was_synced`, which tears the log and the copy in turn. No real disk was made to tear. The simulator's disk
+| Entry | CPU for an entry, µs | MB/s for one replica |
+|---|---|---|
+| 300 B | 89, 133, 117 → 355, 313, 301 | |
+| 100 kB | 141, 197, 297 → 235, 386, 333 | 211, 97, 41 → 146, 33, 63 |
+| 1 MB | 669, 624, 561 → 920, 846, 869 | 407, 731, 173 → 186, 233, 221 |
+
+The rates are noisy, but a group that commits without a pause can take two to three times as long. The published figures were not measured again.
+
+**Test.** `a_torn_sector_loses_no_entry_that_was_synced`, which tears the log and the copy in turn. No real disk was made to tear. A torn sector that
+also cannot be read is not written over, since the error may pass: its replica waits for peers that have the entries. The simulator's disk
 lies above this code, and does not tear synced bytes.
 
 ## Empty founders

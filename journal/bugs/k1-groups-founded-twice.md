@@ -28,7 +28,8 @@ A cluster in which 0.4.0 has already founded a group twice is not mended. Copies
 - `presume-lost` counted empty spares toward a majority. It now counts the newest known voters.
 - A term that came again after a failed handover reused its call numbers, so a late answer could be taken for another call's. They now follow from the time.
 - A rebuild onto a full disk never ended, and used up the slots of other rebuilds; the second check of the core showed it on real processes. A keeper that
-  cannot write is now not chosen, and is replaced if it is not yet a voter.
+  cannot write is now not chosen, and is replaced if it is not yet a voter. So is one that the group's leader has never heard after 4.8 s, which the second check of the
+  operator's tools showed with a closed port. The status names it. One that answers at first and is then cut off is only found by the next leader.
 
 **Cost.** One field in the map and one command (format 5), and one more version of the map for each group at the founding. A group that has lost
 all its disks stays without a leader, where its founders used to start it empty.
@@ -36,6 +37,6 @@ all its disks stays without a leader, where its founders used to start it empty.
 **Tests.** In the replica: `founders_with_none_or_only_the_start_of_the_log_wait_for_those_who_have_it`,
 `survives_moves_after_which_the_old_copies_are_deleted` and the model, each of which also requires the loss without the record. In the simulator: `run::growth::tests`,
 and four seeds in a hundred that grow. For the leads: `keepers_that_a_group_is_only_moving_to_make_no_majority`,
-`a_term_that_comes_again_after_a_failed_handover_numbers_its_calls_anew` and `a_rebuild_onto_a_disk_that_fills_goes_to_another_keeper`. The scripts
+`a_term_that_comes_again_after_a_failed_handover_numbers_its_calls_anew` and the two `a_rebuild_onto_*`. The scripts
 `rack-outage-*`, `group-moved-*`, `outage-of-three-*` and `group-returns-*` hold. A cluster that 0.4.0 had grown, and one that it had left in the
 middle of a move during the outage, were upgraded with the log's keepers away, and lost nothing.

@@ -12,6 +12,8 @@ pub struct Status {
     pub learners: Vec<MemberId>,
     /// The members that answer, hold nearly all of the log and are not behind. Only the leader knows.
     pub caught_up: Vec<MemberId>,
+    /// The learners that have had some seconds to answer, and never have. Only the leader knows.
+    pub out_of_reach: Vec<MemberId>,
     /// Has not yet got back all that it may have held before it started.
     pub rejoining: bool,
     /// Should be able to lead soon, and has too much to load or apply first.

@@ -55,6 +55,8 @@ pub(super) struct Placer {
     pub stopped: BTreeMap<KeeperId, (Duration, GroupId, String)>,
     heard: BTreeMap<KeeperId, (KeeperInfo, Duration)>,
     namesakes: BTreeMap<KeeperId, Namesake>,
+    /// The keepers that a group has lately failed to reach when it was placed on them, and when.
+    pub unreached: BTreeMap<KeeperId, (GroupId, Duration)>,
     plan_at: Duration,
 }
 
@@ -128,12 +130,27 @@ impl Placer {
                     context.propose(&Command::Placed { group, since: placement.since });
                 }
             }
+            self.note_unreached(control, context.now.uptime);
             if let Some(command) = self.next_move(control, disks, context) {
                 context.propose(&command);
             }
         }
         // Polls give turns often enough, so it needs no wake-up of its own.
         self.plan_at + POLL_FOR
+    }
+
+    /// Such a keeper is tried again after as long as a silent one is waited for.
+    fn note_unreached(&mut self, control: &Control, now: Duration) {
+        for (&group, Health { at, replica, .. }) in &self.health {
+            self.unreached.retain(|id, (by, _)| *by != group || !replica.caught_up.contains(id));
+            for &id in &replica.out_of_reach {
+                if self.is_up(id, now) {
+                    self.unreached.insert(id, (group, *at));
+                }
+            }
+        }
+        let kept_for = ms(control.map.shape.tuning.replace_keeper_after_ms).max(DOWN_AFTER);
+        self.unreached.retain(|_, (_, at)| now - *at < kept_for);
     }
 
     fn next_move(&self, control: &Control, disks: &Disks, context: &Context) -> Option<Command> {
@@ -143,9 +160,10 @@ impl Placer {
             now - heard_at >= ms(map.shape.tuning.replace_keeper_after_ms)
         };
         let is_retired = |keeper: &KeeperId| control.retired.contains(keeper);
-        let can_write = |keeper: &KeeperId| {
+        let can_join = |keeper: &KeeperId| {
             disks.free_bytes(*keeper).is_none_or(|free| free >= FULL_BELOW_BYTES)
                 && self.last_stop(*keeper, now).is_none()
+                && !self.unreached.contains_key(keeper)
         };
         // Replicas of the same kind are spread first, since journals carry nearly all the bytes.
         let load = |keeper: &KeeperId, like: GroupId| {
@@ -164,11 +182,11 @@ impl Placer {
             let spares = map.keepers.keys().filter(|keeper| {
                 !placement.wanted.contains(keeper) && !is_dead(keeper) && self.is_up(**keeper, now)
             });
-            let spares = spares.filter(|keeper| can_write(keeper));
+            let spares = spares.filter(|keeper| can_join(keeper));
             // A retired keeper that still runs is better than a dead one, and than no other.
             let spare = spares.min_by_key(|keeper| (is_retired(keeper), load(keeper, group)))?;
             let retired = placement.wanted.iter().find(|k| is_retired(k) && !is_retired(spare));
-            let stuck = placement.wanted.iter().find(|k| !voters.contains(k) && !can_write(k));
+            let stuck = placement.wanted.iter().find(|k| !voters.contains(k) && !can_join(k));
             let gone = placement.wanted.iter().find(|keeper| is_dead(keeper)).or(stuck).or(retired);
             let all_up = placement.wanted.iter().all(|keeper| self.is_up(*keeper, now));
             let crowded = placement.wanted.iter().max_by_key(|keeper| load(keeper, group));

@@ -40,20 +40,12 @@ impl<'a> Block<'a> {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => file?,
         };
-        // No append shortens a file, so that one is an older copy.
-        if file.metadata()?.len() < self.offset + self.bytes.len() as u64 {
-            return Ok(());
-        }
         let mut found = vec![0; self.bytes.len()];
-        let is_readable = file.read_exact_at(&mut found, self.offset).is_ok();
-        if !is_readable || found != self.bytes {
+        // A file that is too short is an older one. A block that cannot be read may hold later
+        // entries, and is left to the log's recovery.
+        if file.read_exact_at(&mut found, self.offset).is_ok() && found != self.bytes {
             tracing::warn!(file = self.file, self.offset, "mending a torn block from its copy");
-            let mut mended = self.bytes.to_vec();
-            if !is_readable {
-                // The kernel would first read a page that is written in part.
-                mended.resize(mended.len().next_multiple_of(MIN_BLOCK_BYTES), 0);
-            }
-            file.write_all_at(&mended, self.offset)?;
+            file.write_all_at(self.bytes, self.offset)?;
             file.sync_data()?;
         }
         Ok(())

@@ -17,6 +17,8 @@ use crate::{
 /// For how many election timeouts a leader and its successor must have been steady before a
 /// handover by choice. It keeps a member that fails in a loop from taking the group with it.
 const STEADY_ELECTIONS: u32 = 2;
+/// For how many a newcomer may take to open its files and rejoin.
+const JOINING_ELECTIONS: u32 = 6;
 
 pub struct Leader {
     pub term: u64,
@@ -133,6 +135,13 @@ impl Leader {
             || self.followers.get(&id).is_some_and(|follower| follower.answers(config, now))
                 && progress.matched >= self.opening.max(consensus.members().index)
                 && progress.next > consensus.committed().index
+    }
+
+    pub fn has_never_answered(&self, config: &Config, now: Duration, id: MemberId) -> bool {
+        self.followers.get(&id).is_some_and(|follower| {
+            follower.heard_at.is_none()
+                && now >= follower.steady_since + config.election * JOINING_ELECTIONS
+        })
     }
 
     /// Whether a follower that answers has yet to acknowledge `index`.

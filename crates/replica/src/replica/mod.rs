@@ -294,6 +294,11 @@ impl Replica {
                     && !leader.is_behind(&self.config, *id)
             })
         };
+        let is_out_of_reach = |id: &MemberId| {
+            self.leader
+                .as_ref()
+                .is_some_and(|it| it.has_never_answered(&self.config, self.now, *id))
+        };
         let mut group_state = consensus.group_state();
         group_state.learn(self.rejoin.group_state().clone());
         Status {
@@ -302,6 +307,7 @@ impl Replica {
             voters: members.voters.iter().copied().collect(),
             learners: members.learners.iter().copied().collect(),
             caught_up: members.all().filter(caught_up).collect(),
+            out_of_reach: members.learners.iter().copied().filter(is_out_of_reach).collect(),
             rejoining: !self.rejoin.backs(consensus.store().durable()),
             is_behind: self.is_behind(),
             waiting_for: self.awaited().filter(|_| self.needs_answers()).collect(),

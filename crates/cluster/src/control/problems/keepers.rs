@@ -36,6 +36,16 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
             problems.push(Kind::ReplicaStopped.of(name, text));
         }
     }
+    for keeper in status.keepers.iter().filter(|keeper| keeper.up) {
+        if let Some((group, _)) = leader.placer.unreached.get(&keeper_id(&keeper.name)) {
+            let (name, address) = (&keeper.name, &keeper.address);
+            let text = format!(
+                "the keeper {name} is up, but has not answered {group}: check that the other \
+                 keepers can reach it at {address}"
+            );
+            problems.push(Kind::KeeperDown.of(name, text));
+        }
+    }
     if leader.gauge.disk_room != Room::Plenty {
         let text = "the keepers' disks are nearly full, which slows ingress";
         problems.push(Kind::DisksTight.of_cluster(text));

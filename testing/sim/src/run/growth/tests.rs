@@ -133,6 +133,25 @@ fn such_a_second_cluster_costs_the_first_nothing() {
 }
 
 #[test]
+fn a_rebuild_onto_a_keeper_that_nobody_can_reach_is_named_and_goes_to_another() {
+    let mut run = founded(3, 2);
+    let [dead, hidden, sound] = [2, 3, 4].map(|number| run.site.the(Job::Keeper(number)));
+    let leader = run.leader_of("control");
+    assert_ne!(leader, dead);
+    // It reaches control's leader alone, so it is up and can never rejoin.
+    let (side, others) = (Side::from_iter([hidden]), Side::from_iter([hidden, leader]).others());
+    run.site.world.links.add_fault(others, side, LinkFault::Cut, Duration::MAX);
+    run.site.world.kill(dead);
+    (run.site.down_until[dead], run.site.down_until[hidden]) = (Duration::MAX, Duration::ZERO);
+    wait(&mut run, 20);
+    assert!(run.status().problems.iter().any(|text| text.contains("keeper3 is up, but")));
+    run.site.down_until[sound] = Duration::ZERO;
+    wait(&mut run, 30);
+    let status = run.status();
+    assert!(status.groups.iter().all(|group| group.caught_up.len() == 3), "{:?}", status.groups);
+}
+
+#[test]
 fn a_rebuild_onto_a_disk_that_fills_goes_to_another_keeper() {
     let mut run = founded(3, 2);
     let [dead, filling, roomy] = [2, 3, 4].map(|number| run.site.the(Job::Keeper(number)));
