@@ -38,6 +38,8 @@ pub(super) struct ClusterTime {
 pub(super) struct ClusterClock {
     /// When each keeper's recent readings came, and what they said.
     readings: BTreeMap<KeeperId, VecDeque<(Duration, Time)>>,
+    /// An uptime of this leader's, and the packet time then, if that was ahead of the clocks.
+    led_from: Option<(Duration, Time)>,
 }
 
 impl ClusterClock {
@@ -52,20 +54,31 @@ impl ClusterClock {
     /// `None` until this leader has heard enough keepers. Packet time never goes back, so where it
     /// has run ahead of their clocks, taps go on from there, a little slower.
     pub fn read(
-        &self,
+        &mut self,
         control: &Control,
         has_no_taps: bool,
         context: &mut Context,
     ) -> Option<ClusterTime> {
-        let (clock, lead) = (self.median(control, context.now, context.since)?, control.lead);
-        let elapsed = clock.saturating_sub(lead.clock);
-        let led = lead.time.saturating_add(elapsed - elapsed / LEAD_SHRINKS);
-        let (time, reached) = (clock.max(led), reached(control));
-        if reached >= time.saturating_add(LEAST_LEAD) && context.settled && !has_no_taps {
-            context.propose(&Command::Lead(Lead { time: reached, clock }));
+        let (clock, reached) =
+            (self.median(control, context.now, context.since)?, reached(control));
+        let stored = control.lead.time_at(clock);
+        let mut time = self.carry(clock, stored, reached, context.now.uptime);
+        if reached >= time.saturating_add(LEAST_LEAD) && !has_no_taps {
+            (self.led_from, time) = (Some((context.now.uptime, reached)), reached);
+        }
+        if stored.abs_diff(time) >= LEAST_LEAD && context.settled {
+            context.propose(&Command::Lead(Lead { time, clock }));
             context.settled = false;
         }
         Some(ClusterTime { keepers: time, taps: time.max(reached) })
+    }
+
+    /// A clock that is put right must not carry the lead with it, so a leader goes by its uptime.
+    /// It takes the stored lead over only while the clocks are still behind packet time.
+    fn carry(&mut self, clock: Time, stored: Time, reached: Time, now: Duration) -> Time {
+        let inherited = if clock < reached { stored } else { 0 };
+        let (since, from) = *self.led_from.get_or_insert((now, inherited));
+        clock.max(slowed(from, (now - since).as_nanos() as Time))
     }
 
     fn median(&self, control: &Control, now: Now, since: Duration) -> Option<Time> {
@@ -92,4 +105,38 @@ fn reached(control: &Control) -> Time {
     // When the last source ends, the horizon goes on for a second.
     let horizon = control.horizon.saturating_sub(SECOND + 1);
     live.map(|(_, progress)| progress.observed()).fold(horizon, Time::max)
+}
+
+impl Lead {
+    /// If the clocks have not been set since.
+    fn time_at(self, clock: Time) -> Time {
+        clock.max(slowed(self.time, clock.saturating_sub(self.clock)))
+    }
+}
+
+fn slowed(from: Time, elapsed: Time) -> Time {
+    from.saturating_add(elapsed - elapsed / LEAD_SHRINKS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Time = 86_400 * SECOND;
+    const REACHED: Time = 100 * DAY;
+    const LEAD: Lead = Lead { time: REACHED, clock: REACHED - DAY };
+
+    fn ahead(leader: &mut ClusterClock, after_s: u64, behind: Time) -> Time {
+        let clock = REACHED + after_s * SECOND - behind;
+        leader.carry(clock, LEAD.time_at(clock), REACHED, Duration::from_secs(after_s)) - REACHED
+    }
+
+    #[test]
+    fn a_lead_does_not_grow_when_slow_clocks_are_put_right() {
+        let leader = &mut ClusterClock::default();
+        assert_eq!(ahead(leader, 25, DAY), 24 * SECOND, "an election keeps the lead");
+        assert_eq!(ahead(leader, 50, DAY / 2), 48 * SECOND);
+        assert_eq!(ahead(leader, 75, 0), 75 * SECOND);
+        assert_eq!(ahead(&mut ClusterClock::default(), 75, 0), 75 * SECOND, "a later leader");
+    }
 }
