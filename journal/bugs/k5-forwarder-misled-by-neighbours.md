@@ -16,3 +16,7 @@
 - **Why tests missed it.** Their folders held only true rotated files, and their logs no gap.
 - **Tests** in `crates/forward/tests/forward.rs`: `an_empty_rotated_file_…`, `a_gap_that_retention_left_…`, `an_export_is_not_taken_…`,
   `a_neighbour_that_cannot_be_read_…`, `early_lines_stay_…` and `a_state_of_an_earlier_release_…`. Each fails without the fix.
+
+**The check of this fix** found that a forwarder which had lost its state after a rotation wrote the whole log again, where 0.4.0 went on after
+the rotated file. With no record it cannot tell its own files from an export, so it now stops and names the `--from` that goes on after them
+(`without_its_state_it_does_not_repeat_the_rotated_files`).

@@ -13,7 +13,7 @@ use crate::edges::Mark;
 use crate::invalid;
 use crate::record::Record;
 use crate::recovery::{Present, recover};
-use crate::rotated::state_folder;
+use crate::rotated::{self, state_folder};
 
 #[derive(Debug, PartialEq)]
 pub enum Written {
@@ -31,7 +31,7 @@ pub struct EveFile {
 
 impl EveFile {
     /// `from` is where a new file starts.
-    pub fn open(path: &Path, from: u64) -> Result<Self, Error> {
+    pub fn open(path: &Path, from: Option<u64>) -> Result<Self, Error> {
         let path = std::path::absolute(path).at(path)?;
         path.file_name().ok_or_else(|| invalid(&path, "it names no file"))?;
         let folder = state_folder(&path);
@@ -42,7 +42,7 @@ impl EveFile {
         seine_files::remove_unfinished(&folder).at(&folder)?;
         let record = match state_path.exists() {
             true => files::read_versioned(&state_path)?,
-            false => Record::starting_at(from),
+            false => Record::starting_at(from.map_or_else(|| first_start(&path), Ok)?),
         };
         let present = recover(&path, &record).at(&path)?;
         let file = Self { path, state_path, present, _lock: lock };
@@ -129,5 +129,20 @@ impl EveFile {
         let now = fs::read_link(format!("/proc/self/fd/{}", self.present.file.as_raw_fd())).ok()?;
         let folder = now.parent().filter(|folder| Some(*folder) != self.path.parent())?;
         folder.to_str().map(String::from)
+    }
+}
+
+/// Where a forwarder with no record begins. Only its operator knows whether rotated files are its own.
+fn first_start(path: &Path) -> Result<u64, Error> {
+    let has_lines = fs::metadata(path).is_ok_and(|file| file.len() > 0);
+    match if has_lines { None } else { rotated::furthest_end(path).at(path)? } {
+        None => Ok(0),
+        Some(end) => Err(invalid(
+            path,
+            &format!(
+                "its state is gone, but rotated files beside it hold alerts; give --from {end} to \
+                 go on after them, or --from 0 to write them again"
+            ),
+        )),
     }
 }

@@ -158,3 +158,10 @@ pub(crate) fn copied(
     let writing = record.writing.as_ref().filter(|writing| reached == Some(writing.start));
     Ok(writing.and_then(|writing| longest_from(writing.start)).or(copy))
 }
+
+/// The offset after the last alert in any file that is named as a rotated one.
+pub(crate) fn furthest_end(path: &Path) -> io::Result<Option<u64>> {
+    let record = Record::default();
+    let files = neighbours(path, &record)?.into_iter().filter(Neighbour::is_numbered);
+    Ok(files.filter_map(|file| Some(file.edges(&record).ok()??.held?.end())).max())
+}

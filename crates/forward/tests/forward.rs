@@ -54,7 +54,7 @@ impl Logs {
     }
 
     fn open(&self) -> EveFile {
-        EveFile::open(&self.path(""), 0).unwrap()
+        EveFile::open(&self.path(""), None).unwrap()
     }
 
     fn next_rotated(&mut self) -> PathBuf {
@@ -181,6 +181,17 @@ fn a_compressed_file_says_where_to_go_on() {
     logs.scribble(0..9_001, &lines(0..9_000));
     compress(&logs.move_to(logs.dir.path()));
     assert_eq!(logs.open().next(), 9_000);
+}
+
+#[test]
+fn without_its_state_it_does_not_repeat_the_rotated_files() {
+    let logs = Logs::new();
+    catch_up(&mut logs.open(), 5);
+    compress(&logs.move_to(logs.dir.path()));
+    fs::remove_dir_all(logs.dir.path().join(".eve.json.forwarder")).unwrap();
+    let error = EveFile::open(&logs.path(""), None).err().unwrap().to_string();
+    assert!(error.contains("--from 5"), "{error}");
+    assert_eq!(EveFile::open(&logs.path(""), Some(5)).unwrap().next(), 5);
 }
 
 #[test]
@@ -353,7 +364,7 @@ fn lines_that_were_not_confirmed_are_read_from_the_disk() {
 fn a_second_forwarder_is_turned_away() {
     let logs = Logs::new();
     let _first = logs.open();
-    let error = EveFile::open(&logs.path(""), 0).err().unwrap();
+    let error = EveFile::open(&logs.path(""), None).err().unwrap();
     assert!(error.to_string().contains("another forwarder"), "{error}");
 }
 
@@ -413,7 +424,7 @@ proptest! {
     fn somebody_elses_file_is_left_alone(text in "[ -z]\\PC{0,40}(\n\\PC{0,40}){0,3}") {
         let logs = Logs::new();
         fs::write(logs.path(""), &text).unwrap();
-        prop_assert!(EveFile::open(&logs.path(""), 0).is_err());
+        prop_assert!(EveFile::open(&logs.path(""), None).is_err());
         prop_assert_eq!(logs.all(), text);
     }
 }

@@ -18,7 +18,7 @@ def body():
     time.sleep(1)
     sig("KILL", k)
     path, (env, faults) = sorted(glob.glob(data(k) + "/alert-log/*.log"))[0], faulty_disk(k)
-    open(path)  # keeps the inode's number from being used again
+    _held = open(path)  # keeps the inode's number from being used again
     if CONTROL:
         flip(path, 16384)
     else:

@@ -29,9 +29,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
 
-    /// The log offset at which to begin, the first time
-    #[arg(long, value_name = "OFFSET", default_value_t = 0)]
-    from: u64,
+    /// The log offset at which to begin, the first time [default: 0]
+    #[arg(long, value_name = "OFFSET")]
+    from: Option<u64>,
 
     /// Stop when the file holds every alert saved so far
     #[arg(long)]
