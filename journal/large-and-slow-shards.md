@@ -38,10 +38,10 @@ then neither benches that node nor lowers its weight, and balancing leaves the s
 gain little, since the store waits for the slowest. With the same burst, the shard was named and stayed on its node. With the watchdog
 taken out, the simulator's test loses the node after 1.3 s.
 
-The price is that a node which spins for ever through a fault of its own is named and not replaced.
+The price is that a node which spins for ever through a fault of its own is named and not replaced. It [now is](bugs/j4-node-that-spins.md).
 
 ## A checkpoint that cannot be read
-It is still only named. Disks and links have checksums and other copies, so this takes a bug in saving or loading, or a flipped bit
+This was replaced by [the last option](bugs/j3-checkpoints-that-do-not-load.md). It was only named. Disks and links have checksums and other copies, so this takes a bug in saving or loading, or a flipped bit
 in a worker's memory. By the time that anyone reads it, the packets that it replaced are trimmed.
 
 | Option | Why not |

@@ -68,6 +68,11 @@ impl Cursor {
         Self { place: Place { at: fields.at, clock, tuple_at: 0, head }, version, slice }
     }
 
+    /// Goes back to the first frame.
+    pub fn rewind(&mut self) {
+        *self = Self::new(std::mem::take(&mut self.slice));
+    }
+
     /// Starts loading the next frames.
     #[inline]
     pub fn prefetch(&self) {

@@ -30,6 +30,8 @@ pub enum Bug {
     SkipBacklog,
     /// A worker node saves checkpoints whose output is not yet committed.
     CheckpointEarly,
+    /// Checkpoints and images are saved with a byte too many. The cluster must survive this one.
+    SaveWrongly,
 }
 
 thread_local! {

@@ -80,7 +80,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let started = Instant::now();
     for start in (first - first % interval..=last).step_by(interval as usize) {
         for (shard, slices) in shards.iter_mut().zip(&mut slices) {
-            shard.run(slices, start..start + interval, &mut totals)?;
+            shard.run(slices, start..start + interval, &mut totals);
         }
     }
     totals.running = started.elapsed();

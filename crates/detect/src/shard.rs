@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seine_batch::{SliceError, Sum, Unpacked};
+use seine_batch::{Sum, Unpacked};
 use seine_flow::Flows;
 use seine_model::{Event, Time, prefetch_whole};
 use seine_rules::{Ignored, Local, Updates};
@@ -57,8 +57,6 @@ pub struct Layered {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ShardError {
-    #[error(transparent)]
-    Slice(#[from] SliceError),
     #[error("a shard's checkpoint has version {0}, and this build reads versions 1 to {VERSION}")]
     Version(u8),
     #[error("a shard's checkpoint is malformed")]
@@ -108,14 +106,7 @@ impl Shard {
 
     /// Skips the frames before `span`, applies those in it, and fires the timers due before its
     /// end. Later frames stay in their slices.
-    ///
-    /// After an error the span is partly applied, so the shard must be loaded again.
-    pub fn run(
-        &mut self,
-        slices: &mut Slices,
-        span: Range<Time>,
-        out: &mut impl Updates,
-    ) -> Result<(), ShardError> {
+    pub fn run(&mut self, slices: &mut Slices, span: Range<Time>, out: &mut impl Updates) {
         // The shard is cold, so each level of its pointers is asked for at once.
         prefetch_whole(self);
         self.flows.prefetch_roots();
@@ -125,22 +116,15 @@ impl Shard {
         let (config, limits) = (&detector.config, &detector.needs().limits);
         let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.queue(event, out));
         let mut start = span.start;
-        while let Some(first) = slices.skip_to(start)?.filter(|&first| first < span.end) {
+        while let Some(first) = slices.skip_to(start).filter(|&first| first < span.end) {
             let until = span.end.min(first.saturating_add(config.longest_burst().min(*pace)));
             let packets = UNPACKED.with_borrow_mut(|unpacked| {
-                let packets = slices.read(first..until, unpacked).map(|sum| {
-                    *applied += sum;
-                    flows.burst(
-                        config,
-                        (&mut unpacked.burst, &unpacked.bodies),
-                        first..until,
-                        emit,
-                    );
-                    sum.frames
-                });
+                let sum = slices.read(first..until, unpacked);
+                *applied += sum;
+                flows.burst(config, (&mut unpacked.burst, &unpacked.bodies), first..until, emit);
                 unpacked.clear();
-                packets
-            })?;
+                sum.frames
+            });
             if packets > BURST_PACKETS || until < span.end {
                 *pace = ((until - first) * BURST_PACKETS / packets.max(1)).max(1);
             }
@@ -150,7 +134,6 @@ impl Shard {
         self.rules.flush(out);
         self.blind.advance(span.end);
         self.rules.expire(span.end);
-        Ok(())
     }
 
     pub fn tally(&self) -> Tally {
@@ -216,16 +199,29 @@ impl Shard {
         out
     }
 
+    /// Fails unless what it has just saved can be loaded. Earlier layers were checked in their turn.
+    pub fn check(&self, secret: u64, saved: &Layered) -> Result<(), ShardError> {
+        let mut unread = &saved.layer[..];
+        let layers = take_layers(&mut unread)?;
+        unread.is_empty().then_some(()).ok_or(ShardError::Malformed)?;
+        Self::load_parts(self.detector.clone(), secret, &layers, &saved.rest).map(drop)
+    }
+
     pub fn load(
         detector: Arc<Detector>,
         secret: u64,
         mut bytes: &[u8],
     ) -> Result<Self, ShardError> {
-        let mut layers = Vec::new();
-        while let Some(rest) = bytes.strip_prefix(&[LAYER]) {
-            bytes = rest;
-            layers.push(take_part(&mut bytes)?);
-        }
+        let layers = take_layers(&mut bytes)?;
+        Self::load_parts(detector, secret, &layers, bytes)
+    }
+
+    fn load_parts(
+        detector: Arc<Detector>,
+        secret: u64,
+        layers: &[&[u8]],
+        mut bytes: &[u8],
+    ) -> Result<Self, ShardError> {
         let mut blind = BlindSpots::new(Grouper::key_of(secret));
         match *bytes.split_off_first().ok_or(ShardError::Malformed)? {
             1 => {}
@@ -235,7 +231,7 @@ impl Shard {
         }
         let applied = Sum { frames: take_word(&mut bytes)?, checksum: take_word(&mut bytes)? };
         let mut flows = Flows::load(take_part(&mut bytes)?, &detector.needs().limits)?;
-        flows.load_layers(&layers)?;
+        flows.load_layers(layers)?;
         let rules = Local::load(detector.program().clone(), secret, bytes)?;
         Ok(Self { detector, flows, blind, rules, applied, pace: Time::MAX })
     }
@@ -245,6 +241,15 @@ impl Shard {
 fn put_length(out: &mut [u8], start: usize) {
     let length = (out.len() - start) as u64;
     out[start - 8..start].copy_from_slice(&length.to_le_bytes());
+}
+
+fn take_layers<'a>(bytes: &mut &'a [u8]) -> Result<Vec<&'a [u8]>, ShardError> {
+    let mut layers = Vec::new();
+    while let Some(rest) = bytes.strip_prefix(&[LAYER]) {
+        *bytes = rest;
+        layers.push(take_part(bytes)?);
+    }
+    Ok(layers)
 }
 
 fn take_word(bytes: &mut &[u8]) -> Result<u64, ShardError> {

@@ -90,7 +90,7 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
     for (round, end) in ends.into_iter().enumerate() {
         let mut updates: Vec<(u64, Order, Vec<u8>)> = Vec::new();
         for (shard, slices) in shards.iter_mut().zip(&mut slices) {
-            shard.run(slices, start..end, &mut updates).unwrap();
+            shard.run(slices, start..end, &mut updates);
         }
         updates.sort_by_key(|update| update.1);
         let mut onward: Vec<(u64, Order, Vec<u8>)> = Vec::new();
@@ -160,12 +160,49 @@ fn both_change_rules_at_the_same_time() {
     assert_eq!(records(&sliced(&spec, &schedule, 5)), expected);
 }
 
+/// Damage also moves frames out of their batch's times, where only some replays would fetch them.
 #[test]
-fn a_malformed_slice_is_an_error() {
-    let mut slices = Slices::default();
-    slices.push(0, Cursor::new(Bytes::from(vec![1, 3, 0])));
-    let outcome = Shard::new(detector(&[]), SECRET).run(&mut slices, 0..1, &mut Vec::new());
-    assert!(matches!(outcome, Err(ShardError::Slice(_))));
+fn a_malformed_slice_gives_the_same_frames_wherever_a_replay_begins() {
+    let (detector, spec) = (detector(&[]), "seed=1,rate=400,seconds=1".parse::<Spec>().unwrap());
+    let mut encoder = Encoder::new(Sharder::new(SECRET, 1), detector.needs()).unwrap();
+    let (mut tap, mut source, mut batches) = (spec.tap(0), Source::default(), Vec::new());
+    let mut from = 0;
+    while let Next::Frame(frame) = tap.next().unwrap() {
+        let time = source.admit(&frame, 0).unwrap();
+        let (stamp, packet) = source.accept(&frame, time);
+        encoder.push(stamp, packet.as_ref());
+        if encoder.frames() == 50 {
+            batches.push((encoder.finish().data, std::mem::replace(&mut from, time)..time + 1));
+        }
+    }
+    let (damaged, end) = (batches[1].1.clone(), from + 1);
+    let mut faults = 0;
+    for (at, byte) in (0..batches[1].0.len()).step_by(5).flat_map(|at| [(at, 0xff), (at, 0x12)]) {
+        let whole = std::mem::replace(&mut batches[1].0[at], byte);
+        let fetch = |from| {
+            let mut slices = Slices::default();
+            for (data, times) in batches.iter().filter(|(_, times)| times.end > from) {
+                slices.push_within(0, Cursor::new(data.clone().into()), times.clone());
+            }
+            slices
+        };
+        let middle = damaged.start.midpoint(damaged.end);
+        let outcomes = [end, damaged.start, middle, damaged.end].map(|pause| {
+            let (mut shard, mut fault) = (Shard::new(detector.clone(), SECRET), None);
+            for span in [0..pause, pause..end] {
+                let mut slices = fetch(span.start);
+                shard.run(&mut slices, span, &mut Vec::new());
+                fault = fault.max(slices.last_fault());
+            }
+            (shard.tally().packets, shard.tally().checksum, fault)
+        });
+        assert_eq!(outcomes, [outcomes[0]; 4], "byte {at}");
+        let ((packets, _, fault), all) = (outcomes[0], 50 * batches.len() as u64);
+        assert!(packets >= all - 50 && fault.is_none_or(|time| time == damaged.start));
+        faults += usize::from(fault.is_some());
+        batches[1].0[at] = whole;
+    }
+    assert!(faults > 10, "{faults}");
 }
 
 #[test]
@@ -191,7 +228,7 @@ fn a_checkpoint_with_the_largest_count_runs_on() {
     let count = saved.windows(24).position(|bytes| bytes == head.as_flattened()).unwrap();
     saved[count..count + 8].fill(0xff);
     let mut shard = Shard::load(detector, SECRET, &saved).unwrap();
-    shard.run(&mut journal.slices[0], 0..journal.last_time + 1, &mut Vec::new()).unwrap();
+    shard.run(&mut journal.slices[0], 0..journal.last_time + 1, &mut Vec::new());
     assert_eq!(shard.tally().packets, journal.frames - 1);
 }
 

@@ -129,8 +129,8 @@ pub fn slice_of(frames: &[Vec<u8>]) -> Vec<u8> {
 pub fn run_shard(shard: &mut Shard, slice: &[u8], end: Time) -> Option<Vec<(u64, Order, Vec<u8>)>> {
     let (mut slices, mut updates) = (Slices::default(), Vec::new());
     slices.push(0, Cursor::new(Bytes::copy_from_slice(slice)));
-    shard.run(&mut slices, 0..end, &mut updates).ok()?;
-    Some(updates)
+    shard.run(&mut slices, 0..end, &mut updates);
+    slices.last_fault().is_none().then_some(updates)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Wrong frames from peers whose role allows them. The alerts may then be wrong too, so the usual
 //! promises are not checked.
 
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -25,13 +26,31 @@ fn field<const ONE_IN: u32>(_: Role, frame: &[u8], rng: &mut Rng) -> Option<Vec<
     let field = rng.usize(..starts.len());
     let (start, end) = (starts[field], starts.get(field + 1).copied().unwrap_or(frame.len()));
     let bits = pick(rng, &[1, 2, 7, 16, 32, 64]);
-    let mut number = if rng.bool() { u64::MAX } else { rng.u64(..) } >> (64 - bits);
+    let number = if rng.bool() { u64::MAX } else { rng.u64(..) } >> (64 - bits);
+    Some(replace(frame, start..end, number))
+}
+
+/// Sums overflow only next to the limits, and long fields are times and counts. The header is spared,
+/// so that the frame arrives.
+fn extreme<const ONE_IN: u32>(_: Role, frame: &[u8], rng: &mut Rng) -> Option<Vec<u8>> {
+    (rng.u32(..ONE_IN) == 0).then_some(())?;
+    let fields = frame
+        .split_inclusive(|byte| *byte < 0x80)
+        .scan(0, |end, field| Some(std::mem::replace(end, *end + field.len())..*end));
+    let (only_long, most) = (rng.bool(), pick(rng, &[60, 300]));
+    let fields = fields.skip(10).take(most).filter(|field| !only_long || field.len() > 2);
+    let field = rng.choice(Vec::from_iter(fields))?;
+    let number = pick(rng, &[u64::MAX, u64::MAX, u64::MAX - 1, 1 << 63, u32::MAX.into(), 0]);
+    Some(replace(frame, field, number))
+}
+
+fn replace(frame: &[u8], Range { start, end }: Range<usize>, mut number: u64) -> Vec<u8> {
     let mut garbled = frame[..start].to_vec();
     while number >= 0x80 {
         garbled.push(number as u8 | 0x80);
         number >>= 7;
     }
-    Some([&garbled[..], &[number as u8], &frame[end..]].concat())
+    [&garbled[..], &[number as u8], &frame[end..]].concat()
 }
 
 /// A batch's slices are at its end.
@@ -43,16 +62,21 @@ fn slice(role: Role, frame: &[u8], rng: &mut Rng) -> Option<Vec<u8>> {
 
 #[test]
 fn no_garbled_frame_makes_a_node_panic() {
+    assert_no_panic([field::<10>, field::<50>, field::<300>]);
+}
+
+#[test]
+fn no_extreme_number_makes_a_node_overflow() {
+    assert_no_panic([extreme::<10>, extreme::<50>, extreme::<300>]);
+}
+
+fn assert_no_panic(garbles: [Garble; 3]) {
     let panics = |seed| {
         let mut run = Run::of_seed(seed);
-        let garbles: [Garble; 3] = [field::<10>, field::<50>, field::<300>];
         run.site.world.garble = pick(&mut run.site.world.rng, &garbles);
         let end = run.site.scenario.traffic_end();
         let play = || while run.wait_until(end, |_| None).is_err() && !run.spins() {};
-        // The release build has no overflow checks. There, an absurd figure gives another.
-        catch_unwind(AssertUnwindSafe(play)).is_err_and(|panic| {
-            !panic.downcast_ref::<&str>().is_some_and(|why| why.ends_with("with overflow"))
-        })
+        catch_unwind(AssertUnwindSafe(play)).is_err()
     };
     assert_eq!(failing(150, panics), [0; 0]);
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use seine_cluster::Bug;
 use seine_cluster::status::ProblemKind;
 
 use crate::run::Run;
@@ -101,7 +102,7 @@ fn a_round_of_checkpoints_ends_though_each_new_leader_calls_another() {
 
 #[test]
 fn a_slow_shard_is_named_and_stays_where_it_is_even_through_an_election() {
-    for turn in [200, 3_000, 60_000].map(Duration::from_millis) {
+    for turn in [200, 3_000, 7_000].map(Duration::from_millis) {
         let mut run = start(|scenario| scenario.fault_level = FaultLevel::Storm);
         hold_until(&mut run, 2, |_| true);
         let owner = owners(&run).into_iter().find(|(_, shard)| *shard == 7).unwrap();
@@ -119,6 +120,79 @@ fn a_slow_shard_is_named_and_stays_where_it_is_even_through_an_election() {
         run.play().unwrap();
         crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
     }
+}
+
+/// Lets shard 7 hold up its owner until so far into the traffic, from 2 s on. Gives that owner.
+fn spin_until(run: &mut Run, seconds: u64) -> String {
+    hold_until(run, 2, |_| true);
+    let until = WARM_UP + Duration::from_secs(seconds);
+    *run.site.slow_shard.lock() = SlowShard { shard: 7, turn: until, until };
+    owner_of_7(run).unwrap()
+}
+
+fn owner_of_7(run: &Run) -> Option<String> {
+    owners(run).into_iter().find(|(_, shard)| *shard == 7).map(|(node, _)| node)
+}
+
+fn subjects(run: &Run, kind: ProblemKind) -> Vec<String> {
+    let problems = run.status().named_problems.into_iter();
+    problems.filter(|problem| problem.kind == kind).map(|problem| problem.subject).collect()
+}
+
+#[test]
+fn a_node_that_spins_is_replaced_and_stays_out_through_an_election() {
+    let mut run = start(|scenario| scenario.fault_level = FaultLevel::Storm);
+    let first = spin_until(&mut run, 40);
+    hold_until(&mut run, 3, |_| true);
+    *run.site.slow_shard.lock() = SlowShard::default();
+    hold_until(&mut run, 14, |_| true);
+    assert!(run.status().lag_ms < 1_000, "{:?}", run.status().problems);
+    run.site.world.kill(run.leader_of("control"));
+    hold_until(&mut run, 19, |run| owners(run).iter().all(|(node, _)| *node != first));
+    assert_eq!(subjects(&run, ProblemKind::WorkerNodeStuck), [first]);
+    hold_until(&mut run, 41, |_| true);
+    run.play().unwrap();
+    crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+}
+
+#[test]
+fn a_shard_that_spins_anywhere_moves_once_and_is_named_even_through_an_election() {
+    let mut run = start(|scenario| scenario.fault_level = FaultLevel::Storm);
+    let first = spin_until(&mut run, 40);
+    hold_until(&mut run, 12, |_| true);
+    let second = owner_of_7(&run).filter(|second| *second != first).unwrap();
+    let stays = |run: &Run| owner_of_7(run).as_ref() == Some(&second);
+    hold_until(&mut run, 25, stays);
+    run.site.world.kill(run.leader_of("control"));
+    hold_until(&mut run, 39, stays);
+    assert_eq!(subjects(&run, ProblemKind::ShardSlow), ["7"]);
+    run.play().unwrap();
+    crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+}
+
+#[test]
+fn checkpoints_and_images_that_do_not_load_never_replace_good_ones() {
+    let mut run = start(|scenario| {
+        let tuning = &mut scenario.charter.shape.tuning;
+        (tuning.checkpoint_after_ms, tuning.snapshot_after_bytes) = (1_000, 1_000);
+        scenario.fault_level = FaultLevel::Storm;
+    });
+    hold_until(&mut run, 3, |_| true);
+    Bug::SaveWrongly.during(|| {
+        hold_until(&mut run, 12, |_| true);
+        let status = run.status();
+        assert!(status.lag_ms < 1_000, "{:?}", status.problems);
+        for kind in [ProblemKind::WorkerNodeFailing, ProblemKind::ReplicaStopped] {
+            assert!(!subjects(&run, kind).is_empty(), "{:?}", status.problems);
+        }
+        lose_a_worker_node(&mut run);
+        run.site.world.kill(run.leader_of("partition-0"));
+        hold_until(&mut run, 15, |_| true);
+    });
+    let trimmed = run.status().trimmed_ns;
+    run.play().unwrap();
+    assert!(run.status().trimmed_ns > trimmed);
+    crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use seine_model::ConnectionId;
 
 use super::pool::Pool;
-use super::quarantine::Quarantine;
+use super::quarantine::{Quarantine, Spinning};
 use super::stragglers::{Effort, Stragglers};
 use super::{Control, balance};
 use crate::group::state_machine::Context;
@@ -32,6 +32,8 @@ pub(super) struct HeardNode {
     pub cores: f32,
     /// Since when its heartbeats have named the same slow shard, or none.
     pub slow_since: Duration,
+    /// When it last sent its load, which it does only between its turns.
+    pub turned_at: Option<Duration>,
     connection: ConnectionId,
     /// When it was last owed a heartbeat; `None` while its watch is held.
     silent_since: Option<Duration>,
@@ -41,7 +43,8 @@ pub(super) struct HeardNode {
 pub(super) struct Scheduler {
     pub heard: BTreeMap<NodeId, HeardNode>,
     lost: Vec<NodeId>,
-    pub quarantine: Quarantine,
+    quarantine: Quarantine,
+    spinning: Spinning,
     stragglers: Stragglers,
     pub packets_per_s: BTreeMap<ShardId, u32>,
     /// Moves that balance needs, and those of them whose old owner is taking its checkpoint.
@@ -74,7 +77,9 @@ impl Scheduler {
         {
             self.plan_at = now;
         }
+        let mut turned_at = known.and_then(|known| known.turned_at);
         if let Some(load) = beat.load.take() {
+            turned_at = Some(now);
             (busy, cores) = (load.busy, load.cores);
             // A replay goes many times as fast as the traffic, and would pass for a hot shard.
             if !self.is_replaying(now) {
@@ -84,7 +89,7 @@ impl Scheduler {
         self.lost.retain(|lost| *lost != beat.id);
         self.heard.insert(
             beat.id,
-            HeardNode { beat, busy, cores, slow_since, connection, silent_since: None },
+            HeardNode { beat, busy, cores, slow_since, turned_at, connection, silent_since: None },
         );
     }
 
@@ -93,6 +98,10 @@ impl Scheduler {
             self.lost.push(id);
             self.plan_at = Duration::ZERO;
         }
+    }
+
+    pub fn keeps_out(&self, node: NodeId) -> bool {
+        self.quarantine.holds(node) || self.spinning.holds(node)
     }
 
     /// Changes whenever some node's assignment does.
@@ -105,8 +114,7 @@ impl Scheduler {
         if self.assignments.0 != Some(self.revision(control)) {
             self.assignments = (Some(self.revision(control)), self.all_assignments(&control.pool));
         }
-        let outside =
-            Assignment { is_undecided: !self.quarantine.holds(node), ..Default::default() };
+        let outside = Assignment { is_undecided: !self.keeps_out(node), ..Default::default() };
         self.assignments.1.get(&node).cloned().unwrap_or(outside)
     }
 
@@ -237,10 +245,11 @@ impl Scheduler {
         all_groups_led: bool,
         now: Duration,
     ) -> bool {
+        self.spinning.review(&self.heard, &control.pool, control.horizon, now);
         let owners = &control.pool.owners;
         let working: BTreeSet<_> = owners.iter().flatten().collect();
         let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
-        // A slow shard would hold up any other node as well.
+        // A slow shard would hold up any other node as well, and a node that spins is seen to above.
         let answerable = beats.clone().filter(|beat| all_groups_led && beat.slow_shard.is_none());
         let times = answerable.map(|beat| (beat.id, beat.time));
         self.quarantine.review(now, &times.collect::<Vec<_>>());
@@ -272,7 +281,7 @@ impl Scheduler {
             let (name, capacity, draining) = (beat.name.clone(), beat.capacity, beat.draining);
             nodes.insert(*id, Node { name, capacity, draining, workers });
         }
-        nodes.retain(|id, _| !self.quarantine.holds(*id));
+        nodes.retain(|id, _| !self.keeps_out(*id));
         pool.allot(&mut nodes);
         nodes
     }

@@ -144,6 +144,7 @@ impl<M: StateMachine> Open<M> {
                         caller.respond(Response::Done, vec![answer], out);
                         return Ok(());
                     }
+                    self.machine.inspect(&env.view.map.shape, &command, &bulk)?;
                     // A leader that is handing over drops proposals, and any drops one that was
                     // changed on its way. The caller's probe finds out.
                     if let Some(index) = self.replica.propose_sealed(body, M::seal(&command)) {

@@ -15,7 +15,7 @@ use crate::actor::calls::Calls;
 use crate::actor::{Now, Outbox, Peer};
 use crate::group::{Background, is_near};
 use crate::message::control::{Note, Query};
-use crate::message::map::{GroupId, View};
+use crate::message::map::{GroupId, KeeperId, Shape, View};
 use crate::message::stored::{self, Stored};
 use crate::message::wire::{self, CallId, Response, WireError};
 
@@ -42,6 +42,11 @@ pub(crate) trait StateMachine: Send + 'static {
 
     /// The leader's reason to refuse a command. An entry of the log has to keep its effect.
     fn screen(&self, _: &Self::Command) -> Result<(), Rejection> {
+        Ok(())
+    }
+
+    /// Refuses a command before it is proposed. Only the leader does this, so it may be costly.
+    fn inspect(&self, _: &Shape, _: &Self::Command, _bulk: &Bytes) -> Result<(), Rejection> {
         Ok(())
     }
 
@@ -181,6 +186,8 @@ pub(crate) enum LeaderTag {
 pub(crate) struct Context<'a> {
     pub now: Now,
     pub view: &'a View,
+    /// Whose replica it is.
+    pub seat: (GroupId, KeeperId),
     /// When this leader's term began.
     pub since: Duration,
     /// Whether all that this leader has proposed is applied.

@@ -59,6 +59,7 @@ impl<M: StateMachine> Term<M> {
         let context = Context {
             now,
             view: &env.view,
+            seat: (env.group, env.keeper),
             since: self.since,
             forwarded: &self.forwarded,
             settled: self.proposed <= applied,

@@ -27,6 +27,7 @@ struct Stored {
     promised: Time,
     /// See [`Ledger::reach`].
     last: Time,
+    times: Range<Time>,
     key: Option<SealKey>,
     slices: Box<[(ShardId, u32)]>,
     blind_spots: Vec<BlindSpot>,
@@ -64,6 +65,7 @@ impl BatchIndex {
         index: u64,
         ledger: &Ledger,
         (key, slices): (Option<SealKey>, Box<[(ShardId, u32)]>),
+        times: Range<Time>,
         blind_spots: Vec<BlindSpot>,
     ) {
         self.entries.insert(index, self.first + self.batches.len() as u64);
@@ -72,6 +74,7 @@ impl BatchIndex {
             promised: ledger.progress.promised,
             last: ledger.reach().unwrap_or(0),
             bytes: slices.iter().map(|(_, len)| *len as usize).sum(),
+            times,
             key,
             slices,
             blind_spots,
@@ -92,14 +95,36 @@ impl BatchIndex {
         let Stored { promised, last, key, ref slices, ref blind_spots, .. } = self.batches[place];
         let last_before = place.checked_sub(1).map(|it| self.batches[it].last).or(self.trimmed);
         let (slices, blind_spots) = (slices.clone(), blind_spots.clone());
-        Box::new(Requeued { source, number, promised, last, last_before, key, slices, blind_spots })
+        let times = self.batches[place].times.clone();
+        Box::new(Requeued {
+            source,
+            number,
+            promised,
+            last,
+            last_before,
+            times,
+            key,
+            slices,
+            blind_spots,
+        })
     }
 
     /// Notes that a batch has been copied to this entry.
     pub fn requeue(&mut self, index: u64, copy: Requeued, bytes: usize) {
-        let Requeued { number, promised, last, last_before, key, slices, blind_spots, .. } = copy;
-        let batch =
-            Stored { index, promised, last, key, slices, blind_spots, bytes, pulled_bytes: 0 };
+        let Requeued {
+            number, promised, last, last_before, times, key, slices, blind_spots, ..
+        } = copy;
+        let batch = Stored {
+            index,
+            promised,
+            last,
+            times,
+            key,
+            slices,
+            blind_spots,
+            bytes,
+            pulled_bytes: 0,
+        };
         let old_index = match number.checked_sub(self.first) {
             Some(place) => {
                 let known = self.batches.get_mut(place as usize);
@@ -202,7 +227,7 @@ pub(super) fn serve(
             let mut slices = Vec::new();
             let runs = select(batch, pull, &mut slices);
             if !runs.is_empty() {
-                let listed = PulledBatch { key: batch.key, slices };
+                let listed = PulledBatch { key: batch.key, slices, times: batch.times.clone() };
                 sent += packed_bytes(&listed);
                 pulled.batches.push(listed);
                 let data = context.read_tail(batch.index, batch.bytes)?;
@@ -248,7 +273,7 @@ mod tests {
         let (mut whole, mut ledger) = (BatchIndex::default(), Ledger::default());
         for time in 0..4 {
             (ledger.progress.last, ledger.progress.stored) = (Some(time), time + 1);
-            whole.add(10 + time, &ledger, (None, [(0, 3)].into()), Vec::new());
+            whole.add(10 + time, &ledger, (None, [(0, 3)].into()), 0..0, Vec::new());
         }
         for order in [&[1, 2, 3][..], &[3, 2, 1], &[2, 1, 3, 2], &[1, 1, 3, 2]] {
             let mut restored = BatchIndex::after(&ledger);
@@ -271,7 +296,7 @@ mod tests {
         for time in 0..4 {
             let mut ledger = Ledger::default();
             ledger.progress.last = Some(time);
-            batch_index.add(10 + time, &ledger, (None, [(0, 3), (1, 4)].into()), Vec::new());
+            batch_index.add(10 + time, &ledger, (None, [(0, 3), (1, 4)].into()), 0..0, Vec::new());
         }
         batch_index.trim(1);
         for (number, bytes, oldest) in

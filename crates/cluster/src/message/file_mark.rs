@@ -10,6 +10,7 @@ use super::nh::{BLOCK_BYTES, nh};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileMark {
     /// The number of its last frame. Numbers run on through the files of a directory.
+    #[serde(deserialize_with = "super::number::bounded")]
     pub frames: u64,
     /// How many of those frames came before this file.
     #[serde(default)]

@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use seine_detect::BlindSpot;
-use seine_encryption::SealKey;
+use seine_encryption::{Opener, SealKey};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, Standing};
 use crate::message::map::{ShardId, SourceId};
+use crate::message::wire::{self, WireError};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -32,6 +34,7 @@ pub(crate) struct Requeued {
     pub last: Time,
     /// The `last` of the batch before it.
     pub last_before: Option<Time>,
+    pub times: Range<Time>,
     pub key: Option<SealKey>,
     pub slices: Box<[(ShardId, u32)]>,
     pub blind_spots: Vec<BlindSpot>,
@@ -97,10 +100,31 @@ pub(crate) struct PulledBatch {
     /// If its slices are sealed.
     pub key: Option<SealKey>,
     pub slices: Vec<(ShardId, u32)>,
+    /// Where its frames must lie. Whether a worker got any others in time would be chance.
+    pub times: Range<Time>,
 }
 
 impl PulledBatch {
     pub fn bytes(&self) -> usize {
         self.slices.iter().map(|(_, len)| *len as usize).sum()
+    }
+
+    /// Takes its slices from the start of `data`. A sealed one that does not open is `None`.
+    pub fn open(&self, data: &mut Bytes) -> Result<Vec<Option<Bytes>>, WireError> {
+        let mut own = wire::take(data, self.bytes())?;
+        let Some(opener) = self.key.as_ref().map(Opener::new) else {
+            return Ok(self
+                .slices
+                .iter()
+                .map(|&(_, len)| Some(own.split_to(len as usize)))
+                .collect());
+        };
+        let (mut plain, mut rest) = (Vec::with_capacity(own.len()), &own[..]);
+        let places = Vec::from_iter(self.slices.iter().map(|&(shard, len)| {
+            let (piece, from) = (rest.split_off(..len as usize)?, plain.len());
+            opener.open(shard.into(), piece, &mut plain).then_some(from..plain.len())
+        }));
+        let plain = Bytes::from(plain);
+        Ok(places.into_iter().map(|place| Some(plain.slice(place?))).collect())
     }
 }

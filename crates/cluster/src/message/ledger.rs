@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use crate::message::file_mark::FileMark;
 use crate::message::map::{ShardId, SourceId};
+use crate::message::number::bounded;
 use crate::message::tap::{TapBatch, TapMark};
 use crate::message::wire::{WireError, take};
 
@@ -73,7 +74,7 @@ impl Batch {
         Some(self.tap.as_ref()?.mark.until.max(self.promised).max(self.last.unwrap_or(0)))
     }
 
-    /// Of each slice it checks only the start. To read them all would cost as much as a worker.
+    /// Of each slice it checks only the start, since every replica does this at every replay.
     fn is_sound(&self, mut slices: Bytes) -> bool {
         let all_bytes = slices.len();
         let starts_well = |&(_, len): &(ShardId, u32)| {
@@ -129,9 +130,14 @@ impl RefusedRun {
     pub fn join(self, runs: &mut VecDeque<Self>) {
         let kind = |run: &Self| (run.reason, run.share.as_ref().map(|share| share.groups));
         match runs.back_mut() {
-            Some(last) if last.first + last.frames == self.first && kind(last) == kind(&self) => {
-                last.frames += self.frames;
-                last.share.iter_mut().for_each(|share| share.count += self.count());
+            Some(last)
+                if last.first.checked_add(last.frames) == Some(self.first)
+                    && kind(last) == kind(&self) =>
+            {
+                last.frames = last.frames.saturating_add(self.frames);
+                last.share
+                    .iter_mut()
+                    .for_each(|share| share.count = share.count.saturating_add(self.count()));
             }
             _ => runs.push_back(self),
         }
@@ -212,16 +218,20 @@ impl Totals {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub session: u64,
+    #[serde(deserialize_with = "bounded")]
     pub next_batch: u64,
     pub standing: Standing,
+    #[serde(deserialize_with = "bounded")]
     pub promised: Time,
+    #[serde(deserialize_with = "bounded")]
     pub last: Option<Time>,
     /// Batches with accepted frames or blind spots.
+    #[serde(deserialize_with = "bounded")]
     pub stored: u64,
     pub rules: u32,
     pub totals: Totals,
     /// See [`Self::observed`]. Format 1 has 0.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "bounded")]
     observed: Time,
     #[serde(default)]
     pub blind_spans: VecDeque<BlindSpan>,
@@ -293,6 +303,12 @@ impl Ledger {
                 && batch.promised >= self.progress.promised;
             return if sound { Ok(None) } else { Err(WireError::Malformed) };
         }))
+    }
+
+    /// Where the frames of the next batch must lie.
+    pub fn times_of(&self, batch: &Batch) -> std::ops::Range<Time> {
+        let from = self.progress.promised.max(self.progress.last.unwrap_or(0));
+        from..batch.last.map_or(0, |last| last.saturating_add(1))
     }
 
     /// The last time of which a stored batch tells.
@@ -368,7 +384,7 @@ impl Ledger {
         let File { mark, totals, refusals, blind_spans, blind_spots, group_key, .. } = &self.file;
         let range = |run: &RefusedRun| RefusedRange {
             first: run.first,
-            last: run.first + run.frames - 1,
+            last: run.first.saturating_add(run.frames.saturating_sub(1)),
             reason: run.reason,
             share: run.share.as_deref().copied(),
         };
@@ -376,7 +392,7 @@ impl Ledger {
             name: String::new(),
             offered: mark.frames,
             accepted: totals.accepted,
-            refused: totals.refused.values().sum(),
+            refused: totals.refused.values().copied().fold(0, u64::saturating_add),
             refusals: refusals.iter().map(range).collect(),
             promised_ns: self.progress.promised,
             checksum: totals.checksum,

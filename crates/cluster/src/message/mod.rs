@@ -11,6 +11,7 @@ pub(crate) mod ledger;
 pub(crate) mod map;
 pub(crate) mod memory;
 mod nh;
+mod number;
 pub(crate) mod problem;
 pub(crate) mod search;
 pub(crate) mod size;

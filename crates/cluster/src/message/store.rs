@@ -31,6 +31,19 @@ impl Report {
     pub fn new(spans: Vec<Span>) -> Self {
         Self { spans, names_cells: true }
     }
+
+    /// Whether all of its updates can be told apart, and lie in their spans.
+    pub fn is_readable(&self, mut updates: &[u8]) -> bool {
+        let mut runs =
+            self.spans.iter().flat_map(|span| span.inputs.iter().map(move |it| (span, it.1)));
+        self.names_cells
+            && runs.all(|(span, len)| {
+                let Some(mut run) = updates.split_off(..len as usize) else { return false };
+                let read = || (!run.is_empty()).then(|| read_update(&mut run, span.from));
+                std::iter::from_fn(read)
+                    .all(|it| it.is_some_and(|(_, order, _)| order < span.end()))
+            })
+    }
 }
 
 /// An image is one cell's saved state.

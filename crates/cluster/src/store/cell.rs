@@ -125,7 +125,7 @@ impl<T: Tier> Cell<T> {
             let next_rules = rules.programs.range(self.time + 1..until).next();
             let end = self.pending.stop(next_rules.map_or(until, |(from, _)| *from), STEP_UPDATES);
             self.pending.drain(end, |updates| {
-                self.updates += updates.len() as u64;
+                self.updates = self.updates.saturating_add(updates.len() as u64);
                 if let Err(error) = tier.apply(updates, out) {
                     tracing::error!(%error, "a worker sent an update that the rules do not know");
                     self.skipped = updates.last().map(|(order, _)| order.moment.time);

@@ -54,7 +54,7 @@ impl Pending {
     /// `until`, or the first new time after `most` updates if that is sooner.
     pub fn stop(&self, until: Time, most: usize) -> Time {
         let last = self.updates.get(self.done.saturating_add(most));
-        last.map_or(until, |last| until.min(last.order.moment.time + 1))
+        last.map_or(until, |last| until.min(last.order.moment.time.saturating_add(1)))
     }
 
     /// Takes out the updates before `until`, in order.

@@ -11,6 +11,7 @@ use super::meter::Meter;
 use super::reports::Reports;
 use super::slot::Slot;
 use super::stagger::Stagger;
+use super::unloadable::Unloadable;
 use super::{Slots, WorkerTag};
 use crate::actor::Now;
 use crate::actor::calls::Calls;
@@ -44,6 +45,16 @@ struct Upload {
 }
 
 impl Upload {
+    /// Returns their bytes.
+    fn add(&mut self, parts: [Vec<(Piece, Bytes)>; 2]) -> usize {
+        let bytes = parts.iter().flatten().map(|(piece, _)| piece.len).sum();
+        for (unsent, pieces) in self.unsent.iter_mut().zip(parts) {
+            self.pieces += pieces.len();
+            unsent.extend(pieces);
+        }
+        bytes
+    }
+
     fn left(&self) -> usize {
         self.unsent.iter().map(VecDeque::len).sum()
     }
@@ -84,6 +95,7 @@ pub(super) struct Checkpointer {
     next_at: Duration,
     /// The laps before which no turn is taken.
     gathers_until: f64,
+    pub unloadable: Unloadable,
 }
 
 impl Checkpointer {
@@ -137,7 +149,8 @@ impl Checkpointer {
         for slot in slots.values_mut() {
             let first = || self.stagger.first(slot.id, slot.checkpointed, period, clock);
             let turn = *slot.turn.get_or_insert_with(first);
-            let is_called = (slot.checkpointed + 1..=slot.time).contains(&clock.checkpoint_from);
+            let is_called =
+                (slot.checkpointed.saturating_add(1)..=slot.time).contains(&clock.checkpoint_from);
             let overdue = self.stagger.overdue(turn, slot.time).filter(|_| has_gathered);
             let overdue = overdue.or(is_called.then_some(1.0));
             if slot.must_hand_over() || self.next_at <= now.uptime && overdue.is_some() {
@@ -145,6 +158,7 @@ impl Checkpointer {
             }
         }
         due.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        let mut failed = Vec::new();
         for (overdue, slot) in due {
             if slot.must_hand_over() || bytes < BATCH_BYTES {
                 (taken, is_late) = (taken + 1.0, is_late || overdue > HURRY_AFTER_LAPS);
@@ -154,18 +168,23 @@ impl Checkpointer {
                     slot.layers.forget();
                 }
                 let at = (slot.id, slot.time);
-                let parts = meter.time_shard(at.0, || slot.layers.add(&mut slot.shard, at, most));
-                let upload = self.batch.entry(shape.vault_of(slot.id)).or_default();
-                for (unsent, pieces) in upload.unsent.iter_mut().zip(parts) {
-                    bytes += pieces.iter().map(|(piece, _)| piece.len).sum::<usize>();
-                    upload.pieces += pieces.len();
-                    unsent.extend(pieces);
+                let take = || slot.layers.add(&mut slot.shard, at, shape.secret, most);
+                match meter.time_shard(at.0, take) {
+                    Ok(parts) => {
+                        self.unloadable.clear(at.0);
+                        bytes += self.batch.entry(shape.vault_of(at.0)).or_default().add(parts);
+                    }
+                    Err(error) => failed.push((at.0, error)),
                 }
                 is_cut = !has_time();
                 if is_cut {
                     break;
                 }
             }
+        }
+        for (shard, error) in failed {
+            self.unloadable.record(shard, error, slots);
+            self.next_at = now.uptime + BATCH_EVERY;
         }
         if bytes > 0 {
             let (start, laps) = (self.stagger.laps, LONGEST_SENDING.min(SENT_OVER * taken / own));

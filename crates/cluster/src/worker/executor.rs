@@ -58,8 +58,8 @@ pub(super) fn run_shards(
     let has_time = meter.time_round();
     let run = |slot: &mut Slot| {
         let before = slot.tally.packets;
-        meter.time_shard(slot.id, || slot.run(round)).map_err(|error| error.to_string())?;
-        (meter.clocks.applied)(slot.id, slot.tally.packets - before);
+        meter.time_shard(slot.id, || slot.run(round));
+        (meter.clocks.applied)(slot.id, slot.tally.packets.wrapping_sub(before));
         Ok(())
     };
     let Some(executor) = executor else {

@@ -5,12 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_batch::{Cursor, Record, SliceError};
+use seine_batch::Cursor;
 use seine_detect::Loss;
 use seine_model::Time;
 
 use super::fetch_progress::{Arrival, FetchProgress};
-use super::unseal::open_slices;
 use super::{Slots, WorkerTag};
 use crate::actor::calls::Calls;
 use crate::message::journal::{Pull, PulledBatch, PulledSource, Query};
@@ -49,17 +48,9 @@ pub(super) struct Feed {
     lanes: Vec<SourceId>,
     trips: BTreeMap<u16, Trips>,
     next_arrival: Arrival,
-    /// A slice has turned out malformed, so each is read once before it is used. To stop at it
-    /// again at every replay would stop the cluster.
-    pub validates_slices: bool,
 }
 
 impl Feed {
-    /// Forgets what was fetched, once all shards have been dropped.
-    pub fn reset(&mut self) {
-        *self = Self { validates_slices: self.validates_slices, ..Self::default() };
-    }
-
     /// Makes room for a shard that has just been loaded.
     pub fn admit(&mut self) -> Arrival {
         let arrival = self.next_arrival;
@@ -136,11 +127,13 @@ impl Feed {
         &mut self,
         journal: u16,
         sources: Vec<PulledSource>,
-        data: Bytes,
+        mut data: Bytes,
         slots: &mut Slots,
     ) -> Result<(), WireError> {
-        let (trips, opened) =
-            (self.trips.entry(journal).or_default(), open_slices(&sources, data)?);
+        let (trips, mut opened) = (self.trips.entry(journal).or_default(), Vec::new());
+        for batch in sources.iter().flat_map(|source| &source.batches) {
+            opened.extend(batch.open(&mut data)?);
+        }
         trips.is_wary = !trips.is_wary && opened.iter().any(Option::is_none);
         if trips.is_wary {
             tracing::warn!(journal, "a sealed slice does not open; pulling it again within TLS");
@@ -157,23 +150,20 @@ impl Feed {
                 self.lanes.push(source);
             }
             let lane = self.lanes.iter().position(|fed| *fed == source).unwrap_or(0);
-            let listed = batches.iter().flat_map(|batch| &batch.slices);
-            for (&(shard, _), slice) in listed.zip(&mut opened) {
+            let listed = batches
+                .iter()
+                .flat_map(|it| it.slices.iter().map(|(shard, _)| (*shard, &it.times)));
+            for ((shard, times), slice) in listed.zip(&mut opened) {
                 let Some(slot) =
                     slots.get_mut(&shard).filter(|slot| asked_for.contains(&slot.arrival))
                 else {
                     continue;
                 };
-                let is_sound = |slice: &Cursor| {
-                    !self.validates_slices
-                        || read_through(slice.clone()) != Err(SliceError::Malformed)
-                };
-                if let Some(slice) = slice.map(Cursor::new).filter(is_sound) {
-                    slot.slices.push(lane as u16, slice);
-                } else {
-                    tracing::error!(source, shard, "leaving out a malformed slice from ingress");
-                    let skipped = &mut slot.output.skipped;
-                    skipped.slice_ns = skipped.slice_ns.max(Some(promised));
+                match slice {
+                    Some(it) => {
+                        slot.slices.push_within(lane as u16, Cursor::new(it), times.clone())
+                    }
+                    None => slot.slices.note_fault(times.start),
                 }
             }
             let progress = self.sources.entry(source).or_default();
@@ -182,11 +172,4 @@ impl Feed {
         }
         Ok(())
     }
-}
-
-fn read_through(mut slice: Cursor) -> Result<(), SliceError> {
-    while !slice.is_empty() {
-        slice.read(&mut Record::default())?;
-    }
-    Ok(())
 }

@@ -12,7 +12,7 @@ mod meter;
 mod reports;
 mod slot;
 mod stagger;
-mod unseal;
+mod unloadable;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -268,24 +268,25 @@ impl WorkerNode {
             let spot = absence.blind_spot().within(&(from..to))?;
             Some(Loss { source: Some(map.source_named(&absence.source)?.0), spot })
         });
+        let joined = ranking.iter().map(|id| Some((*id, map.sources.get(id)?.joined)));
         let round = Round {
             to,
             ranks: self.feed.ranks(ranking),
             rules: rules.number,
             detector: self.detector(view, rules)?,
             losses: losses.collect(),
-            ranking: ranking.iter().map(|id| (*id, map.sources[id].joined)).collect(),
+            ranking: joined.collect::<Option<_>>().ok_or(WireError::Malformed)?,
         };
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let (workers, bytes) = (self.assignment.workers, self.feed.bytes_before(to));
         let is_shared = executor::is_worth_sharing(workers, bytes, self.meter.busy);
         due.sort_by_key(|slot| slot.time);
-        let packets = |due: &[&mut Slot]| due.iter().map(|slot| slot.tally.packets).sum::<u64>();
+        let packets =
+            |due: &[&mut Slot]| due.iter().map(|it| it.tally.packets).fold(0, u64::wrapping_add);
         let (planned, before) = (due.len(), packets(&due));
         let threads = self.executor.as_mut().filter(|_| is_shared);
-        let ran = executor::run_shards(threads, workers, &mut due, &round, &self.meter);
-        ran.inspect_err(|_| self.feed.validates_slices = true).map_err(Rejection)?;
-        let packets = packets(&due) - before;
+        executor::run_shards(threads, workers, &mut due, &round, &self.meter).map_err(Rejection)?;
+        let packets = packets(&due).wrapping_sub(before);
         due.retain(|slot| slot.time == to);
         self.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);
         self.reports.add(&mut due, to, (rules_from, &rules.rules), &map.shape);
@@ -350,7 +351,10 @@ impl WorkerNode {
         let load = self.meter.measure(now.uptime, &mut self.slots);
         let beat = Heartbeat {
             busy: self.meter.busy,
-            fault: self.fault.lasting(),
+            fault: self
+                .fault
+                .lasting()
+                .or_else(|| self.checkpointer.unloadable.lasting(&self.slots)),
             state_bytes: self.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
             slow_shard: self.meter.slow_shard,
             ..self.told.clone()
@@ -368,8 +372,7 @@ impl WorkerNode {
         self.fault.record(error, self.time().filter(|_| self.is_loaded()));
         self.calls.cancel(|_| true);
         self.slots.clear();
-        self.feed.reset();
-        (self.loader, self.reports, self.checkpointer) = Default::default();
+        (self.loader, self.feed, self.reports, self.checkpointer) = Default::default();
         self.resting_until = now.uptime + RETRY_AFTER;
     }
 }

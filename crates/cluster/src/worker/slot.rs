@@ -112,7 +112,7 @@ impl Slot {
         })
     }
 
-    pub fn run(&mut self, round: &Round) -> Result<(), ShardError> {
+    pub fn run(&mut self, round: &Round) {
         if self.rules != round.rules {
             self.rules = round.rules;
             self.shard.set_detector(round.detector.clone());
@@ -127,10 +127,14 @@ impl Slot {
         });
         self.shard.add_losses(losses, &round.ranking, &span);
         self.losses.retain(|loss| loss.spot.until_ns > round.to);
-        self.shard.run(&mut self.slices, span, &mut self.output)?;
+        self.shard.run(&mut self.slices, span, &mut self.output);
+        if self.slices.last_fault() > self.output.skipped.slice_ns {
+            self.output.skipped.slice_ns = self.slices.last_fault();
+            let (shard, time) = (self.id, self.slices.last_fault());
+            tracing::error!(shard, time, "leaving out the rest of a malformed slice from ingress");
+        }
         self.time = round.to;
         self.tally = Tally { skipped: self.output.skipped, ..tally(&self.shard) };
-        Ok(())
     }
 
     /// Whether a move waits for its checkpoint.
@@ -140,7 +144,8 @@ impl Slot {
 
     /// The packets applied since the last call.
     pub fn take_recent_packets(&mut self) -> u64 {
-        self.tally.packets - std::mem::replace(&mut self.packets_measured, self.tally.packets)
+        let before = std::mem::replace(&mut self.packets_measured, self.tally.packets);
+        self.tally.packets.wrapping_sub(before)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Times the work on each shard, and speaks for a node that is held up in one. Such a node would
-//! otherwise be taken for dead, and the shard would go on to stall one node after another.
+//! otherwise be taken for dead, and the shard would go on to stall one node after another. These
+//! heartbeats have no load, by which control knows a node that spins.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;

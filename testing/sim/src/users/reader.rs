@@ -31,7 +31,7 @@ impl AlertPrinter {
     }
 
     fn see(&mut self, now: Now, saved: SavedAlert) -> Result<(), String> {
-        let expected = std::mem::replace(&mut self.next, saved.offset + 1);
+        let expected = std::mem::replace(&mut self.next, saved.offset.saturating_add(1));
         let mut record = self.env.record.lock();
         if saved.offset < expected {
             return Err(format!("{} came again, in place of {expected}", saved.offset));

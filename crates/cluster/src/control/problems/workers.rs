@@ -30,13 +30,14 @@ pub(super) fn find(
         );
         problems.push(Kind::WorkerNodeDown.of(name, text));
     }
-    for (_, heard) in scheduler.heard.iter().filter(|(id, _)| scheduler.quarantine.holds(**id)) {
+    for (_, heard) in scheduler.heard.iter().filter(|(id, _)| scheduler.keeps_out(**id)) {
         let name = &heard.beat.name;
         let text = format!("the worker node {name} did not advance, and gets no shards for now");
         problems.push(Kind::WorkerNodeStuck.of(name, text));
     }
     let is_behind = u128::from(status.lag_ms) > BEHIND_AFTER.as_millis() || misses_pace(leader);
-    let lasting = scheduler.heard.values().filter(|heard| now - heard.slow_since >= BEHIND_AFTER);
+    let working = scheduler.heard.values().filter(|heard| !scheduler.keeps_out(heard.beat.id));
+    let lasting = working.filter(|heard| now - heard.slow_since >= BEHIND_AFTER);
     for beat in lasting.filter(|_| is_behind).map(|heard| &heard.beat) {
         let (name, Some(shard)) = (&beat.name, beat.slow_shard) else { continue };
         let text = format!(
@@ -48,7 +49,8 @@ pub(super) fn find(
     for beat in scheduler.heard.values().map(|heard| &heard.beat) {
         let (name, Some(error)) = (&beat.name, &beat.fault) else { continue };
         let text = format!(
-            "the worker node {name} fails at its shards again and again, so all alerts wait: {error}"
+            "the worker node {name} fails at its shards again and again, which stops all alerts \
+             if it lasts: {error}"
         );
         problems.push(Kind::WorkerNodeFailing.of(name, text));
     }

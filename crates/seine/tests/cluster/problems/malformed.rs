@@ -73,7 +73,7 @@ fn stays_until_acknowledged(lab: &Lab, subject: &str) {
 }
 
 #[test]
-fn a_slice_that_is_skipped_stays_named_through_a_restart() {
+fn a_files_malformed_batch_is_refused_and_the_file_can_be_read_again() {
     let one_pair = (0..20).fold(Capture::ethernet(), |capture, at| capture.syn(at, 1));
     let lab = Lab::up(Dir::new().with("a", one_pair.0), "--workers 1");
     let access = Access::open(&lab.cluster.dir).unwrap();
@@ -87,10 +87,29 @@ fn a_slice_that_is_skipped_stays_named_through_a_restart() {
     let options = IngressOptions { seeds, nonce, shed: false, spool_bytes: 0, more: false };
     let mut ingress = Ingress::new(tap, sessions[0], options);
     ingress.start(Pace::Max);
-    // The journal checks only how a slice starts.
     let damage: Damage = |_, slice| slice.rchunks_mut(40).next().unwrap().fill(0xff);
-    run(Faulty(ingress, damage), &access, |ingress| matches!(ingress.phase(), Phase::Done { .. }));
-    stays_until_acknowledged(&lab, "slices");
+    let is_refused = |ingress: &Ingress| matches!(ingress.phase(), Phase::Failed(why) if why.to_string().contains("malformed"));
+    run(Faulty(ingress, damage), &access, is_refused);
+    assert_eq!(lab.status()["packets"]["accepted"], 0);
+    lab.seine("ingest -r a --wait").exits(0);
+    assert_eq!(lab.status()["packets"]["applied"], 20);
+    all_is_well(&lab);
+}
+
+#[test]
+fn a_report_that_cannot_be_read_is_refused_and_made_again() {
+    let lab = Lab::up(Dir::new().with("a", Capture::scan(30).0), "--workers 1");
+    let sound = lab.nodes("worker").remove(0);
+    let (worker, access) = replace_worker(&lab);
+    let damage: Damage = |group, updates| {
+        if let GroupId::Partition(_) = group {
+            updates.fill(0xff);
+        }
+    };
+    run(Faulty(worker, damage), &access, |_| named(&lab.status(), "worker_node_failing").is_some());
+    lab.cluster.start(&sound).unwrap();
+    until("the scan's alert", || lab.status()["alerts"].as_u64() > Some(0));
+    assert!(named(&lab.status(), "skipped_malformed").is_none());
 }
 
 #[test]

@@ -1,0 +1,46 @@
+//! A leader reads a batch as the workers will, so that one which they could not read is not accepted.
+
+use bytes::Bytes;
+use seine_batch::{Cursor, Sum, Unpacked};
+
+use crate::group::state_machine::Rejection;
+use crate::message::journal::PulledBatch;
+use crate::message::ledger::{Batch, Ledger};
+use crate::message::map::Shape;
+
+pub(super) fn inspect(
+    ledger: Option<&Ledger>,
+    shape: &Shape,
+    batch: &Batch,
+    slices: &Bytes,
+) -> Result<(), Rejection> {
+    // A batch that is repeated or fenced gets its verdict, and lies before the ledger's time.
+    let is_new = |it: &&Ledger| {
+        it.progress.session == batch.session && it.progress.next_batch <= batch.number
+    };
+    let Some(times) = ledger.filter(is_new).map(|it| it.times_of(batch)) else { return Ok(()) };
+    let listed =
+        PulledBatch { key: batch.seal.map(|it| it.key), slices: batch.slices.clone(), times };
+    let stated = Sum { frames: batch.accepted, checksum: batch.checksum };
+    let is_sound = batch.slices.iter().all(|(shard, _)| *shard < shape.shards)
+        && sum_of(&listed, slices.clone()) == Some(stated);
+    // One that was changed on its way is dropped, and so is sent again.
+    if is_sound || batch.seal.is_some_and(|seal| !seal.is_intact(slices)) {
+        return Ok(());
+    }
+    Err(Rejection(
+        "a batch of packets is malformed: check the memory of the ingress's machine".into(),
+    ))
+}
+
+fn sum_of(batch: &PulledBatch, mut data: Bytes) -> Option<Sum> {
+    let (mut unpacked, mut sum) = (Unpacked::default(), Sum::default());
+    for slice in batch.open(&mut data).ok()? {
+        let mut cursor = Cursor::new(slice?);
+        cursor.peek().ok()?.filter(|first| batch.times.contains(&first.time))?;
+        sum += unpacked.read(&mut cursor, 0, batch.times.end).ok()?;
+        cursor.is_empty().then_some(())?;
+        unpacked.clear();
+    }
+    Some(sum)
+}
