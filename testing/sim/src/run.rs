@@ -31,7 +31,8 @@ impl Run {
         let mut rng = Rng::with_seed(seed);
         let draw = match seed % 100 {
             25 => Scenario::draw_overloaded,
-            13 | 33 | 53 | 73 => Scenario::draw_growing,
+            // The first 500 seeds are a fixed workload, so new kinds come after them.
+            ..20 if seed >= 500 && (seed / 100).is_multiple_of(5) => Scenario::draw_growing,
             _ => Scenario::draw,
         };
         Self::new(Site::new(draw(&mut rng), rng))

@@ -4,7 +4,8 @@ use rayon::prelude::*;
 use seine_cluster::Bug;
 use seine_sim::{Outcome, Promise, simulate};
 
-const SEEDS: u64 = 500;
+/// The last 20 grow.
+const SEEDS: u64 = 520;
 
 #[test]
 fn every_promise_is_kept_through_every_fault() {
