@@ -17,18 +17,22 @@ before(async () => {
 after(() => browser?.close());
 
 /** Makes tests of the page at `url()`. Each also fails on any error or blocked resource in it. */
-export const testsAt = (url) => (name, body, prepare) =>
-  test(name, async (context) => {
-    const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-    context.after(() => page.close());
-    const errors = [];
-    page.on("pageerror", (error) => errors.push(error.message));
-    page.on("console", (line) => /Security Policy/.test(line.text()) && errors.push(line.text()));
-    await prepare?.(page);
-    await page.goto(url());
-    await body(page, (selector, hasText) => page.locator(selector, { hasText }).first().waitFor());
-    assert.deepEqual(errors, []);
-  });
+export const testsAt =
+  (url, options = {}) =>
+  (name, body, prepare) =>
+    test(name, options, async (context) => {
+      const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+      context.after(() => page.close());
+      const errors = [];
+      page.on("pageerror", (error) => errors.push(error.message));
+      page.on("console", (line) => /Security Policy/.test(line.text()) && errors.push(line.text()));
+      await prepare?.(page);
+      await page.goto(url());
+      await body(page, (selector, hasText) =>
+        page.locator(selector, { hasText }).first().waitFor(),
+      );
+      assert.deepEqual(errors, []);
+    });
 
 export const offsets = (page) =>
   page.$$eval("#alert-rows tr", (rows) => rows.map((row) => Number(row.dataset.offset)));
