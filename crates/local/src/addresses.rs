@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 use seine_net::Role;
 use seine_node::{Error, random};
 
-use crate::process::POLL;
 use crate::{Local, Node};
 
 /// A killed keeper lets go of its locks and of its socket one after the other.
 const CLOSED_WITHIN: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// No other `seine` picks this address while the result lives. `None` if another holds it.
 pub fn reserve(address: &str) -> Option<UnixListener> {
@@ -43,20 +43,25 @@ impl Local {
         keepers.retain(|node| node.role == Role::Keeper);
         let began = Instant::now();
         while keepers.iter().all(|keeper| self.has_stopped(keeper))
-            && let Some(taken) = keepers.iter().find(|it| TcpStream::connect(&it.address).is_ok())
+            && let Some(taken) = keepers.iter().find(|it| is_listening(&it.address))
             && !keepers.iter().any(is_data_in_use)
         {
             if began.elapsed() > CLOSED_WITHIN {
                 let (dir, Node { name, address, .. }) = (self.access.dir.display(), taken);
                 return Err(Error::Other(format!(
-                    "the cluster in {dir} is down, but {address}, the address of its {name}, is in \
-                     use; if the folder is a copy or has one, stop the other with `seine down`"
+                    "{name} has stopped, but its address {address} is in use; if {dir} is a copy or \
+                     has one, stop the other with `seine down`"
                 )));
             }
-            thread::sleep(POLL);
+            thread::sleep(LOOK_EVERY);
         }
         Ok(())
     }
+}
+
+/// A listener that takes no connections must not hold the command.
+fn is_listening(address: &str) -> bool {
+    address.parse().is_ok_and(|address| TcpStream::connect_timeout(&address, LOOK_EVERY).is_ok())
 }
 
 /// A keeper that was started by hand may not have entered the roster.
