@@ -3,10 +3,12 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
+use seine_cluster::status::ProblemKind;
 use seine_model::Role;
 
 use crate::run::Run;
@@ -83,6 +85,7 @@ fn assert_no_panic(garbles: [Garble; 3]) {
 
 #[test]
 fn a_malformed_batch_does_not_stop_the_cluster() {
+    let names_a_slice = AtomicBool::new(false);
     let stops = |seed| {
         let mut run = Run::of_seed(seed);
         if run.site.scenario.is_short_of_memory() {
@@ -96,7 +99,12 @@ fn a_malformed_batch_does_not_stop_the_cluster() {
         let horizon = status(&run).map_or(0, |status| status.horizon_ns);
         let passed = |run: &Run| status(run).filter(|status| status.saved_ns >= horizon).map(drop);
         let mut waits = (0..100).map(|_| run.wait_until(end + Duration::from_secs(30), passed));
-        waits.find_map(Result::ok) != Some(true)
+        let stops = waits.find_map(Result::ok) != Some(true);
+        let problems = status(&run).into_iter().flat_map(|status| status.named_problems);
+        let mut skips = problems.filter(|problem| problem.kind == ProblemKind::SkippedMalformed);
+        names_a_slice.fetch_or(skips.any(|problem| problem.subject == "slices"), Ordering::Relaxed);
+        stops
     };
     assert_eq!(failing(40, stops), [0; 0]);
+    assert!(names_a_slice.into_inner(), "no tap's faulty slice was named");
 }

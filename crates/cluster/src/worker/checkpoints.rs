@@ -37,8 +37,9 @@ const LONGEST_SENDING: f64 = 1.0 / 32.0;
 #[derive(Default)]
 struct Upload {
     /// The layers, and the rest. They share a message only if it holds all, since a load reads whole
-    /// messages, and wants only the layers of older ones.
-    unsent: [VecDeque<(Piece, Bytes)>; 2],
+    /// messages, and wants only the layers of older ones. Each has a checksum, since it may wait
+    /// for seconds between its trial and its seal.
+    unsent: [VecDeque<(Piece, Bytes, u32)>; 2],
     sending: Vec<Piece>,
     /// How many pieces it began with.
     pieces: usize,
@@ -50,7 +51,9 @@ impl Upload {
         let bytes = parts.iter().flatten().map(|(piece, _)| piece.len).sum();
         for (unsent, pieces) in self.unsent.iter_mut().zip(parts) {
             self.pieces += pieces.len();
-            unsent.extend(pieces);
+            unsent.extend(
+                pieces.into_iter().map(|(piece, it)| (piece, it.clone(), crc32fast::hash(&it))),
+            );
         }
         bytes
     }
@@ -60,7 +63,7 @@ impl Upload {
     }
 
     fn join_if_within(&mut self, most: usize) {
-        if self.unsent.iter().flatten().map(|(piece, _)| piece.len).sum::<usize>() <= most {
+        if self.unsent.iter().flatten().map(|(piece, ..)| piece.len).sum::<usize>() <= most {
             let [layers, rest] = &mut self.unsent;
             layers.append(rest);
         }
@@ -71,15 +74,21 @@ impl Upload {
         self.sending.is_empty() && sent as f64 <= share * self.pieces as f64
     }
 
-    fn next_message(&mut self, most: usize) -> (Vec<Bytes>, Option<Seal>) {
+    /// After damage it gives up all that is left. The vault then refuses whatever builds on that.
+    fn next_message(&mut self, most: usize) -> Option<(Vec<Bytes>, Option<Seal>)> {
         let (mut body, mut bytes) = (Vec::new(), 0);
         let unsent = &mut self.unsent[usize::from(self.unsent[0].is_empty())];
-        while let Some((piece, bulk)) = unsent.pop_front_if(|(piece, _)| piece.fits(bytes, most)) {
+        while let Some((piece, bulk, sum)) = unsent.pop_front_if(|it| it.0.fits(bytes, most)) {
+            if crc32fast::hash(&bulk) != sum {
+                tracing::error!(shard = piece.shard, "a checkpoint was damaged in memory");
+                *self = Self::default();
+                return None;
+            }
             bytes += piece.len;
             self.sending.push(piece);
             body.push(bulk);
         }
-        Deposit::pack(self.sending.clone(), body)
+        Some(Deposit::pack(self.sending.clone(), body))
     }
 }
 
@@ -128,7 +137,7 @@ impl Checkpointer {
                 _ => (1.0, tuning.message_bytes()),
             };
             for (&vault, upload) in self.batch.iter_mut().filter(|(_, up)| up.is_due(share)) {
-                let (body, seal) = upload.next_message(most);
+                let Some((body, seal)) = upload.next_message(most) else { continue };
                 calls.sealed_command(
                     GroupId::Vault(vault),
                     body,
@@ -136,6 +145,7 @@ impl Checkpointer {
                     WorkerTag::Checkpoint { vault },
                 );
             }
+            self.batch.retain(|_, upload| upload.pieces > 0);
         }
     }
 
@@ -217,4 +227,14 @@ impl Checkpointer {
     pub fn due(&self, now: Now) -> Duration {
         if now.uptime < self.next_at { self.next_at } else { Duration::MAX }
     }
+}
+
+#[test]
+fn a_checkpoint_that_is_damaged_while_it_waits_is_never_finished() {
+    let mut upload = Upload::default();
+    upload.add([Vec::new(), Piece::cut((0, 5), None, &["abcdef".into()], 2)]);
+    assert!(upload.next_message(2).is_some());
+    upload.unsent[1][0].1 = "ce".into();
+    assert!(upload.next_message(2).is_none());
+    assert_eq!((upload.left(), upload.pieces), (0, 0));
 }
