@@ -23,4 +23,13 @@ gave every wild stamp a next frame.
 **Not covered.** Two or more wild stamps in a row that rise, on sound frames, are a sparse trace for all that the input shows. So is a one-frame
 capture from the past, given to a cluster with no time yet.
 
+**The check of this fix** found three more faults.
+- `--sort` believed two wild neighbours that fall, which plain reading refuses. Such a pair now bears nothing out.
+- An only frame was refused from 60 s after the present on, which took in made-up captures of next week, the console's tests among them. The
+  margin is now a year. The verdict at that edge still depends on the wall clock (`lone-frame-depends-on-the-wall-clock.py`). Without the
+  rule, one stamp could move a new cluster's time for good, which is worse.
+- Still open: with `--more`, a last frame that was refused is not tried again once the file has grown, and after one gap, files of one frame
+  are all refused (`quiet-files-last-frame-is-lost-for-good.py`). Leaving the frame unread mends the first, but would lose it uncounted if the
+  next run is given another file. The source has to keep the doubted frame in its state.
+
 **Tests.** `crates/capture/tests/capture/stamps.rs`, and `ingest::neither_a_wild_stamp_nor_a_second_file_header_moves_the_clusters_time` on real processes.

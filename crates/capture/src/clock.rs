@@ -11,6 +11,8 @@ use crate::Frame;
 const MAX_STEP_BACK: Time = SECOND;
 /// A frame further ahead than this is believed only if the next frame bears it out.
 const MAX_JUMP: Time = 60 * SECOND;
+/// Made-up traces and wrong clocks are often days ahead. A wild stamp is mostly decades ahead.
+const MAX_AHEAD_OF_PRESENT: Time = 365 * 86_400 * SECOND;
 
 /// Why a frame was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ pub(crate) fn is_jump(from: Time, to: Time) -> bool {
 #[cold]
 pub(crate) fn no_next(time: Time) -> Time {
     let present = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Time;
-    if is_jump(present, time) { present } else { Frame::NO_NEXT }
+    if time.saturating_sub(present) > MAX_AHEAD_OF_PRESENT { present } else { Frame::NO_NEXT }
 }
 
 /// The `next_time` of an input's last frame. The one before bears it out, even if that was late.

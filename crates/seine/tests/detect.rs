@@ -39,12 +39,11 @@ fn the_end_of_input_fires_the_last_seconds_timers() {
 
 #[test]
 fn sources_of_equal_time_merge_by_name() {
-    let begun = || Capture::new().frame(0, b"no IP");
     // Only a reset that follows its SYN fails the attempt at once.
     let dir = Dir::new()
         .with("failed.seine", "rule failed { on attempt_failed { alert client } }")
-        .with("syn.pcap", begun().syn(2 * SECOND_US, 25).0)
-        .with("reset.pcap", begun().reset(2 * SECOND_US, 25).0);
+        .with("syn.pcap", Capture::new().syn(2 * SECOND_US, 25).0)
+        .with("reset.pcap", Capture::new().reset(2 * SECOND_US, 25).0);
     let time = |sources: &str| {
         let run = dir.seine(&format!("detect --rules failed.seine {sources}"));
         run.exits(0).records()[0]["timestamp"].clone()

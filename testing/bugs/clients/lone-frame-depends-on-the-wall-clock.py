@@ -13,7 +13,7 @@ def body():
     open(T + "/r.seine", "w").write("rule any { on flow_started { alert client } }")
     flags = [
         "-r",
-        pcap("one.pcap", scan(time.time() + (-100 if CONTROL else 62), 1, hosts=1)),
+        pcap("one.pcap", scan(time.time() + (-100 if CONTROL else 365 * 86400 + 2), 1, hosts=1)),
         "--rules",
         T + "/r.seine",
     ]

@@ -43,7 +43,9 @@ fn a_jump_at_the_end_or_before_damage_or_a_cut_is_refused() {
 
 #[test]
 fn a_sources_only_frame_is_held_against_the_present_and_the_time_at_which_it_joined() {
+    let next_week = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 7 * 86_400;
     for (second, joined, verdict) in [
+        (next_week, 0, Ok(next_week)),
         (YEAR, 0, Ok(YEAR)),
         (AFTER_THE_PRESENT, 0, Err(Future)),
         (160, 100, Ok(160)),
@@ -79,6 +81,12 @@ fn wild_stamps_that_sorting_brings_together_do_not_bear_each_other_out() {
     let seconds = [2 * YEAR, 900, 901, YEAR, 2, YEAR, 1, 950, 3, AFTER_THE_PRESENT];
     let verdicts = verdicts(vec![sorted(file(&seconds)).unwrap()], 0);
     assert_eq!(verdicts, [&[1, 2, 3, 900, 901, 950].map(Ok)[..], &[Err(Future); 4]].concat());
+}
+
+#[test]
+fn sorting_does_not_believe_wild_neighbours_that_fall() {
+    let verdicts = verdicts(vec![sorted(file(&[1, 2, 2 * YEAR, YEAR, 3])).unwrap()], 0);
+    assert_eq!(verdicts, [Ok(1), Ok(2), Ok(3), Err(Future), Err(Future)]);
 }
 
 #[test]
