@@ -158,7 +158,8 @@ fn a_request_or_an_answer_that_is_too_large_fails_its_call() {
     assert!(calls.poll_answer().unwrap().1.body().unwrap_err().contains("over the limit"));
 
     log.call(Role::Keeper, Path::Direct, Verb::Query, offer).unwrap();
-    let search = pack(&alert_log::Query::Search(crate::Search::all_from(0).into()));
+    let search =
+        pack(&alert_log::Query::Search(crate::message::search::Search::all_from(0).into()));
     let answer = log.call(Role::Reader, Path::Direct, Verb::Query, search);
     assert!(answer.unwrap_err().contains("over the limit"));
 }
@@ -184,7 +185,12 @@ fn a_reader_learns_no_secret_and_no_nonce() {
         let map = wire::unpack::<News>(&news).unwrap().0.map.unwrap();
         Some((map.shape.secret, map.shape.password_key, map.sources[&0].writer))
     };
-    let ingress = || Watcher::Ingress(Session { source: 0, number: 0 }, None, None);
+    let ingress = || Watcher::Ingress {
+        session: Session { source: 0, number: 0 },
+        schedule: None,
+        undecoded_percent: None,
+        is_pressed: false,
+    };
     assert_eq!(watch(Role::Ingress, ingress()), Some((7, Some([5, 6]), 9)));
     assert_eq!(watch(Role::Reader, Watcher::Reader), Some((0, None, 0)));
     assert_eq!(watch(Role::Reader, ingress()), None);
@@ -212,7 +218,11 @@ fn rules_are_refused_before_the_map_outgrows_a_frame() {
     control.apply(1, register(), Bytes::new()).unwrap();
     let mut progress = Progress::default();
     (progress.session, progress.promised, progress.rules) = (1, 9, u32::MAX);
-    let advance = |trim| control::Command::Advance { progress: vec![(0, progress.clone())], trim };
+    let advance = |trim| control::Command::Advance {
+        progress: vec![(0, progress.clone())],
+        trim,
+        limit: None,
+    };
     for command in [advance(0), set(70)] {
         control.apply(2, command, Bytes::new()).unwrap();
     }
@@ -288,7 +298,7 @@ fn a_damaged_snapshot_is_an_error_or_harmless() {
         || Control::new(&charter()),
         |control, _| {
             let rules = control::Command::Request(Request::SetRules(charter().rules));
-            let advance = control::Command::Advance { progress: Vec::new(), trim: 1 };
+            let advance = control::Command::Advance { progress: Vec::new(), trim: 1, limit: None };
             for command in [register(), rules, advance, control::Command::Target(2)] {
                 let _ = control.apply(9, command, Bytes::new());
             }

@@ -128,7 +128,7 @@ impl Access {
     /// Only the founder's folder and those of keepers have it.
     pub fn charter(&self) -> Result<Charter, Error> {
         let (charter, format): (Charter, _) = files::read_with_format(&self.dir.join(CHARTER))?;
-        Ok(if format == 1 { charter.of_format_1() } else { charter })
+        Ok(charter.of_format(format))
     }
 
     /// Writes a folder for another node or client. Over an earlier one, it renews the credential,

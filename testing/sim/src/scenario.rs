@@ -285,7 +285,9 @@ fn tuning(fault_level: FaultLevel, rng: &mut Rng) -> Tuning {
         shrink_after_ms: 1_000,
         replace_keeper_after_ms: pick(rng, &[3_000, 5_000]),
         leave_source_after_ms: match fault_level {
-            FaultLevel::Storm => pick(rng, &[1_000, 3_000, usual.leave_source_after_ms]),
+            FaultLevel::Storm => {
+                pick(rng, &[Some(1_000), Some(3_000), usual.leave_source_after_ms])
+            }
             _ => usual.leave_source_after_ms,
         },
         ..usual

@@ -207,7 +207,14 @@ impl Site {
         // While a tap has traffic, each of its machines keeps an ingress running.
         let is_on_air = self.scenario.sources[source].feed == Feed::Live
             && self.world.now < self.scenario.end_of(source);
+        // An ingress that lacks frames waits for the machine that may hold them.
+        let awaits_other_machine =
+            record.status.iter().flat_map(|(_, it)| &it.named_problems).any(|it| {
+                it.subject == self.scenario.sources[source].name
+                    && it.text.contains("may hold its next frames")
+            });
         is_on_air
+            || awaits_other_machine
             || record.has_registered
                 && record.sources[source].finished_at.is_none_or(is_open_again)
                 && self.running(|job| job == Job::Feeder(source)).is_empty()

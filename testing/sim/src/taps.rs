@@ -1,5 +1,7 @@
 //! Faults of live taps that last longer than those of a seed.
 
+mod waiting;
+
 use std::time::Duration;
 
 use seine_cluster::status::Standing;
@@ -14,12 +16,20 @@ use crate::scenario::{FaultLevel, Feed, Scenario, Source, WARM_UP};
 use crate::site::{Job, Site};
 use crate::traffic::{Repeats, add_repeats, both_halves};
 use crate::users::TapRecord;
-use crate::world::{LinkFault, Side};
+use crate::world::{LinkFault, ProcessId, Side};
 
 const FAULT_AT: Duration = WARM_UP.saturating_add(Duration::from_secs(2));
 
 /// The first few runs with 20 s of traffic on two live taps that have no standby, at the fault's start.
 fn runs() -> impl Iterator<Item = Run> {
+    runs_with(|_| {})
+}
+
+fn leave_after_13_s(scenario: &mut Scenario) {
+    scenario.charter.shape.tuning.leave_source_after_ms = Some(13_000);
+}
+
+fn runs_with(adjust: fn(&mut Scenario)) -> impl Iterator<Item = Run> {
     let suits = |scenario: &Scenario| {
         let is_lone_tap = |source: &Source| {
             source.feed == Feed::Live
@@ -29,7 +39,8 @@ fn runs() -> impl Iterator<Item = Run> {
         };
         scenario.sources.len() == 2 && scenario.sources.iter().all(is_lone_tap)
     };
-    Scenario::all_long_and_calm(suits).take(3).map(|(mut scenario, rng)| {
+    Scenario::all_long_and_calm(suits).take(3).map(move |(mut scenario, rng)| {
+        adjust(&mut scenario);
         scenario.fault_level = FaultLevel::OneFault;
         let mut run = Run::new(Site::new(scenario, rng));
         run.wait_until(FAULT_AT, |_| None).unwrap();
@@ -38,8 +49,11 @@ fn runs() -> impl Iterator<Item = Run> {
 }
 
 fn cut_off(run: &mut Run, is_it: impl Fn(Job) -> bool, seconds: u64) {
-    let (side, until) =
-        (Side::from_iter(run.site.all(is_it)), FAULT_AT + Duration::from_secs(seconds));
+    cut(run, run.site.all(is_it), FAULT_AT + Duration::from_secs(seconds));
+}
+
+fn cut(run: &mut Run, processes: impl IntoIterator<Item = ProcessId>, until: Duration) {
+    let side = Side::from_iter(processes);
     run.site.world.links.add_fault(side, side.others(), LinkFault::Cut, until);
     run.site.world.links.add_fault(side.others(), side, LinkFault::Cut, until);
 }
@@ -55,7 +69,8 @@ pub fn outcome(mut run: Run) -> (Option<check::Promise>, u64) {
 
 #[test]
 fn a_tap_that_is_cut_off_or_paused_for_twelve_seconds_is_whole_and_in_time() {
-    for (mut cut, mut paused) in runs().zip(runs()) {
+    let both = || runs().chain(runs_with(leave_after_13_s));
+    for (mut cut, mut paused) in both().zip(both()) {
         cut_off(&mut cut, |job| job == Job::Feeder(0), 12);
         let tap = paused.site.the(Job::Feeder(0));
         paused.site.world.processes[tap].paused_until = FAULT_AT + Duration::from_secs(12);
@@ -65,7 +80,7 @@ fn a_tap_that_is_cut_off_or_paused_for_twelve_seconds_is_whole_and_in_time() {
 
 #[test]
 fn others_go_on_in_time_without_a_tap_that_stays_away_and_its_late_frames_are_counted() {
-    for mut run in runs() {
+    for mut run in runs_with(leave_after_13_s) {
         cut_off(&mut run, |job| job == Job::Feeder(0), 17);
         run.wait_until(FAULT_AT + Duration::from_millis(13_900), |_| None).unwrap();
         let status = run.status();
@@ -102,7 +117,7 @@ fn taps_are_whole_through_an_outage_of_any_length() {
         |job| matches!(job, Job::Worker(_)),
         |job| matches!(job, Job::Keeper(_)),
     ];
-    for (mut run, away) in runs().zip(outages) {
+    for (mut run, away) in runs().zip(outages).chain(runs_with(leave_after_13_s).zip(outages)) {
         cut_off(&mut run, away, 45);
         // Only the delay breaks a promise, and it is checked last.
         assert_eq!(outcome(run).0, Some(check::Promise::OnTime));

@@ -1,5 +1,7 @@
 //! Schedules the times in which silence is no evidence, because a live tap is missing.
 
+use std::time::Duration;
+
 use seine_detect::{Absence, Reach};
 use seine_model::Time;
 
@@ -7,6 +9,9 @@ use super::Control;
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::SourceId;
 use crate::message::tap::LONGEST_ABSENCE;
+
+/// How long a tap that was stopped on purpose is expected back.
+pub(super) const RESTARTS_WITHIN: Duration = Duration::from_secs(13);
 
 /// Absences that no replay can need, and that are still listed for receipts.
 const LISTED: usize = 1_024;
@@ -16,7 +21,12 @@ const OPEN_ENDED: Time = i64::MAX as Time;
 
 impl Control {
     /// Takes news of a source, before time goes on without it.
-    pub(super) fn begin_absence(&mut self, source: SourceId, progress: &Progress) {
+    pub(super) fn begin_absence(
+        &mut self,
+        source: SourceId,
+        progress: &Progress,
+        restart: Duration,
+    ) {
         let info = self.map.sources.get(&source).filter(|_| progress.standing.is_sealed());
         let Some(info) = info else { return };
         let is_one_way = progress.is_one_way == Some(true);
@@ -29,7 +39,7 @@ impl Control {
             Absence { source: info.name.clone(), from_ns, until_ns, reach }
         };
         let others_go_on = other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
-        let restart = self.map.shape.tuning.leave_source_after_ms.saturating_mul(1_000_000);
+        let restart = restart.as_nanos().try_into().unwrap_or(Time::MAX);
         let mut begun = Vec::from_iter(match progress.standing {
             // A file that did not end by itself may have carried the taps' answers.
             Standing::Ended if !info.live => {
@@ -99,7 +109,7 @@ mod tests {
         let mut progress = control.progress[&source].clone();
         (progress.promised, progress.standing) = (second * SECOND, standing);
         (progress.next_batch, progress.is_one_way) = (progress.next_batch + 1, Some(one_way));
-        control.advance(vec![(source, progress)], 0);
+        control.advance(vec![(source, progress)], 0, Some(Time::MAX));
     }
 
     const NEVER: Time = OPEN_ENDED / SECOND;
@@ -143,13 +153,22 @@ mod tests {
     }
 
     #[test]
+    fn the_wait_for_an_unheard_tap_is_not_the_blind_time_after_a_stop() {
+        fn stop_east(control: &mut Control) {
+            control.edit_map().shape.tuning.leave_source_after_ms = Some(3_600_000);
+            hear(control, 0, 120, Standing::Ended, true);
+        }
+        assert_eq!(absences(Standing::Open, true, stop_east)[0], (120, 133, Reach::Everyone));
+    }
+
+    #[test]
     fn a_file_is_missed_for_handshakes_only_if_it_was_ended_from_outside() {
         fn end_a_file(control: &mut Control, own_batches: u64) {
             let sources = vec![Claim { name: "file".into(), live: false, after_session: None }];
             control.grant(Request::Register { sources, writer: 9 }).unwrap();
             let mut progress = control.progress[&2].clone();
             (progress.standing, progress.next_batch) = (Standing::Ended, own_batches);
-            control.advance(vec![(2, progress)], 0);
+            control.advance(vec![(2, progress)], 0, Some(Time::MAX));
         }
         let missed = [(100, 700, Reach::Handshakes)];
         assert_eq!(absences(Standing::Open, false, |control| end_a_file(control, 0)), missed);

@@ -8,6 +8,7 @@ mod builds;
 mod clock;
 mod delay;
 mod disks;
+mod hold;
 mod placement;
 mod pool;
 mod pressure;
@@ -126,7 +127,7 @@ impl StateMachine for Control {
                 role == Role::Keeper
             }
             Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
-            Query::Watch(Watch { who: Watcher::Ingress(..) | Watcher::Tap(_), .. }) => {
+            Query::Watch(Watch { who: Watcher::Ingress { .. } | Watcher::Tap(_), .. }) => {
                 matches!(role, Role::Ingress | Role::Operator)
             }
             Query::Watch(Watch { who: Watcher::Reader, .. })
@@ -149,7 +150,7 @@ impl StateMachine for Control {
         self.index = index;
         match command {
             Command::Request(request) => return Ok(pack(&self.grant(request)?)),
-            Command::Advance { progress, trim } => self.advance(progress, trim),
+            Command::Advance { progress, trim, limit } => self.advance(progress, trim, limit),
             Command::Pool(change) => self.pool.apply(change, index)?,
             Command::Lead(lead) => self.lead = lead,
             Command::Target(workers) => self.pool.aim_at(workers),
@@ -190,9 +191,9 @@ impl StateMachine for Control {
                         }
                         leader.scheduler.hear(beat, caller.connection, now)
                     }
-                    Watcher::Ingress(session, schedule, undecoded_percent) => {
+                    Watcher::Ingress { session, schedule, undecoded_percent, is_pressed } => {
                         leader.activity.hear_undecoded(session.source, undecoded_percent, now);
-                        leader.sources.hear_writer(self, session, schedule, now)
+                        leader.sources.hear_writer(self, session, schedule, is_pressed, now)
                     }
                     Watcher::Tap(report) => {
                         for (&source, _) in
@@ -244,13 +245,15 @@ impl StateMachine for Control {
         let now = context.now.uptime;
         gauge.read(self, sources, scheduler, now);
         let all_led = placer.are_all_groups_led(self, now);
-        let review_at = unheard.review(self, sources, all_led, context);
+        let review_at = unheard.review(self, sources, &gauge.pressure, all_led, context);
         let bulletin = Bulletin { pressure: &gauge.pressure, time, unheard: &unheard.due };
         let told_at = watchers.answer(self, sources, scheduler, &bulletin, context);
         if !context.settled {
             return told_at.min(status_at);
         }
-        let due = sources.plan(self, gauge.disk_room, context).min(status_at).min(review_at);
+        let present = time.map_or(context.now.wall, |time| time.taps);
+        let due =
+            sources.plan(self, gauge.disk_room, present, context).min(status_at).min(review_at);
         let due =
             due.min(scaler.plan(self, (sources, scheduler, &gauge.pressure), all_led, context));
         let due =

@@ -50,7 +50,9 @@ impl Scaler {
                 memory_workers: memory_workers(scheduler),
                 backlog: lacks_workers(pressure) && pressure.lag >= BACKLOG_FROM,
                 moving: scheduler.is_recovering(control, now),
-                troubled: !all_groups_led || pressure.lag >= 2 * BACKLOG_FROM,
+                troubled: !all_groups_led
+                    || pressure.lag >= 2 * BACKLOG_FROM
+                    || is_traffic_spooled(control, sources, now),
             };
             let wanted = self.sizer.target(demand, target, size, &control.map.shape.tuning);
             if wanted != target {
@@ -73,6 +75,16 @@ impl Scaler {
         });
         rates.sum()
     }
+}
+
+/// Frames that wait at a tap are in no rate and no lag, and will all come at once.
+fn is_traffic_spooled(control: &Control, sources: &SourceTracker, now: Duration) -> bool {
+    let usual = ms(control.map.shape.tuning.batch_ms) + 2 * BACKLOG_FROM;
+    let mut taps = control.map.sources.iter().filter(|(_, info)| info.live);
+    taps.any(|(&tap, _)| {
+        !sources.latest(control, tap).standing.is_sealed()
+            && sources.health(control, tap, now).is_none_or(|health| health.spooled_for >= usual)
+    })
 }
 
 /// No number of workers helps with a hot shard.

@@ -6,14 +6,15 @@ use std::time::Duration;
 use seine_model::Time;
 
 use super::disks::Room;
+use super::hold::Hold;
 use super::state::merged_time;
-use super::taps::Taps;
+use super::taps::{Candidates, Taps};
 use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, Saved};
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{Clock, Pressure, Session, SourceId};
-use crate::message::tap::{CaptureId, TapNews};
+use crate::message::tap::{CaptureId, TapHealth, TapNews};
 use crate::message::tuning::ms;
 use crate::message::watch::Schedule;
 
@@ -33,8 +34,9 @@ pub(super) struct SourceTracker {
     pub saved: Saved,
     pub has_heard_saved: bool,
     heard: BTreeMap<SourceId, Progress>,
-    /// When each file's ingress was last heard, and its schedule then.
-    writers: BTreeMap<SourceId, (Duration, Option<Schedule>)>,
+    /// When each file's ingress was last heard, its schedule then, and whether it was pressed.
+    writers: BTreeMap<SourceId, (Duration, Option<Schedule>, bool)>,
+    hold: Hold,
     pub taps: Taps,
     /// Each source's session, and when its journal was first heard to have it.
     opened: BTreeMap<SourceId, (u64, Duration)>,
@@ -72,16 +74,17 @@ impl SourceTracker {
         control: &Control,
         session: Session,
         schedule: Option<Schedule>,
+        is_pressed: bool,
         now: Duration,
     ) {
         if control.map.sources.get(&session.source).is_some_and(|s| s.session == session.number) {
-            self.writers.insert(session.source, (now, schedule));
+            self.writers.insert(session.source, (now, schedule, is_pressed));
         }
     }
 
     /// Where a paced source should be by now, unless its ingress has gone.
     pub fn schedule(&self, source: SourceId, now: Duration) -> Option<Schedule> {
-        let &(at, schedule) = self.writers.get(&source)?;
+        let &(at, schedule, _) = self.writers.get(&source)?;
         let Schedule { start, due } = schedule.filter(|_| now - at < UNATTENDED_AFTER)?;
         Some(Schedule { start, due: due.saturating_add((now - at).as_nanos() as Time) })
     }
@@ -123,10 +126,36 @@ impl SourceTracker {
     }
 
     pub fn is_attended(&self, control: &Control, source: SourceId, context: &Context) -> bool {
-        let (info, now) = (&control.map.sources[&source], context.now.uptime);
-        let heard_at = self.writers.get(&source).map_or(context.since, |(at, _)| *at);
-        now - heard_at < UNATTENDED_AFTER
-            || info.live && self.taps.of(&info.name).is_some_and(|taps| taps.is_attended(now))
+        let now = context.now.uptime;
+        let heard_at = self.writers.get(&source).map_or(context.since, |(at, ..)| *at);
+        now - heard_at < UNATTENDED_AFTER || self.is_heard(control, source, now)
+    }
+
+    fn candidates(&self, control: &Control, source: SourceId) -> Option<&Candidates> {
+        let info = &control.map.sources[&source];
+        self.taps.of(&info.name).filter(|_| info.live)
+    }
+
+    /// Whether it is a tap, and this leader hears one of its ingresses.
+    pub fn is_heard(&self, control: &Control, source: SourceId, now: Duration) -> bool {
+        self.candidates(control, source).is_some_and(|taps| taps.is_attended(now))
+    }
+
+    /// Whether no ingress that may hold this tap's next frames is heard.
+    pub fn is_away(&self, control: &Control, source: SourceId, now: Duration) -> bool {
+        let progress = self.latest(control, source);
+        self.candidates(control, source).is_none_or(|taps| taps.are_away(progress, now))
+    }
+
+    pub fn health(&self, control: &Control, source: SourceId, now: Duration) -> Option<TapHealth> {
+        Some(self.candidates(control, source)?.health(self.latest(control, source), now)?.0)
+    }
+
+    /// Whether it will lose frames unless time goes on soon.
+    pub fn is_pressed(&self, control: &Control, source: SourceId, now: Duration) -> bool {
+        let file = self.writers.get(&source).filter(|(at, ..)| now - *at < UNATTENDED_AFTER);
+        file.is_some_and(|&(.., is_pressed)| is_pressed)
+            || self.health(control, source, now).is_some_and(|health| health.is_pressed)
     }
 
     /// What to tell one of a tap's ingresses.
@@ -143,8 +172,9 @@ impl SourceTracker {
             Some((&(session, at), progress)) if session == progress.session => at,
             _ => now,
         };
-        let news = self.taps.of(name).map(|taps| taps.news(capture, progress, opened_at, now));
-        news.unwrap_or_default()
+        let is_patient = control.map.shape.tuning.leave_source_after_ms.is_none();
+        let news = |taps: &Candidates| taps.news(capture, progress, opened_at, is_patient, now);
+        self.taps.of(name).map(news).unwrap_or_default()
     }
 
     pub fn clock(&self, control: &Control, pressure: Pressure) -> Clock {
@@ -161,7 +191,14 @@ impl SourceTracker {
         }
     }
 
-    pub fn plan(&mut self, control: &Control, disk_room: Room, context: &mut Context) -> Duration {
+    /// `present` is the time of a frame that is captured now.
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        disk_room: Room,
+        present: Time,
+        context: &mut Context,
+    ) -> Duration {
         let now = context.now.uptime;
         let timed = self.steps.back().map_or(self.saved.until, |(horizon, _)| *horizon);
         if timed < control.horizon && self.steps.len() < TIMED_STEPS {
@@ -173,13 +210,17 @@ impl SourceTracker {
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
         let oldest = self.vaults.values().map(|(oldest, _)| *oldest).min().filter(|_| all_vaults);
         let trim = oldest.unwrap_or(0).min(control.horizon);
-        let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
-        if trim <= control.trim && news.clone().next().is_none() {
-            self.news_since = None;
-            return Duration::MAX;
-        }
-        let horizon =
+        let mut hold = std::mem::take(&mut self.hold);
+        let limit = hold.limit(control, self, present, context);
+        self.hold = hold;
+        let merged =
             merged_time(control.progress.keys().map(|&source| self.latest(control, source)));
+        let horizon = merged.min(limit);
+        let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
+        if trim <= control.trim && horizon <= control.horizon && news.clone().next().is_none() {
+            self.news_since = None;
+            return if control.horizon < merged { now + STEP_EVERY } else { Duration::MAX };
+        }
         let closing = news.clone().any(|(_, heard)| heard.standing != Standing::Open);
         let step_every = STEP_EVERY + STEP_PER_NODE * control.pool.nodes.len() as u32;
         let is_worth_a_round = closing || self.is_full_step(control, horizon, now);
@@ -190,7 +231,7 @@ impl SourceTracker {
             return due;
         }
         let progress = news.map(|(source, heard)| (*source, heard.clone())).collect();
-        context.propose(&Command::Advance { progress, trim });
+        context.propose(&Command::Advance { progress, trim, limit: Some(limit) });
         (self.stepped_at, self.news_since) = (now, None);
         Duration::MAX
     }

@@ -9,6 +9,7 @@ use seine_replica::GroupState;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+use super::absences::RESTARTS_WITHIN;
 use super::pool::Pool;
 use crate::group::state_machine::Rejection;
 use crate::message::control::{Claim, Reply, Request};
@@ -230,14 +231,22 @@ impl Control {
         })
     }
 
-    pub(super) fn advance(&mut self, heard: Vec<(SourceId, Progress)>, trim: Time) {
+    pub(super) fn advance(
+        &mut self,
+        heard: Vec<(SourceId, Progress)>,
+        trim: Time,
+        limit: Option<Time>,
+    ) {
+        // A command of an earlier format keeps the effect that it had.
+        let restart = limit.map_or(self.map.shape.tuning.patience(), |_| RESTARTS_WITHIN);
         for (source, progress) in heard {
             if self.is_news(source, &progress) {
-                self.begin_absence(source, &progress);
+                self.begin_absence(source, &progress, restart);
                 self.progress.insert(source, progress);
             }
         }
-        self.horizon = self.horizon.max(merged_time(self.progress.values()));
+        let merged = merged_time(self.progress.values());
+        self.horizon = self.horizon.max(merged.min(limit.unwrap_or(Time::MAX)));
         self.schedule_rules();
         if trim > self.trim {
             self.trim = trim;

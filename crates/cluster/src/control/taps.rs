@@ -17,7 +17,7 @@ use crate::message::tuning::ms;
 /// An ingress that is unheard for this long is passed over.
 const HEARD_WITHIN: Duration = ms(2_000);
 /// Going on after a gap gives its frames up. So others that hold them get time to be heard, and
-/// a writer that may only be cut off gets longer.
+/// a writer that may only be cut off gets longer, where it is not waited for without end.
 const GAP_AFTER: Duration = ms(1_200);
 const GAP_PAST_SILENT_WRITER_AFTER: Duration = ms(11_000);
 /// The part of that which must pass under one leader, since the silence may have been control's.
@@ -52,6 +52,10 @@ impl Candidate {
     fn resumes_at(&self, time: Time) -> Option<Time> {
         let held = self.report.spans.iter().filter(|span| time < span.end).map(|span| span.start);
         Some(held.chain(self.report.capturing_since).min()?.max(time))
+    }
+
+    fn has_gap(&self, resumes_at: Time, settled: Time) -> bool {
+        resumes_at.max(self.report.link_up_since) > settled && settled > 0
     }
 
     /// How long ago the settled frames end, at least.
@@ -143,6 +147,27 @@ impl Candidates {
         self.present(now).find(|candidate| candidate.report.session == Some(source.session))
     }
 
+    fn last_writer(&self, source: &Progress) -> Option<&Candidate> {
+        self.by_capture.values().find(|it| it.report.session == Some(source.session))
+    }
+
+    /// Whether the writer is unheard, and may only be cut off.
+    fn is_writer_silent(&self, source: &Progress, now: Duration) -> bool {
+        let has_left = |it: &Candidate| it.report.leaving && it.connection.is_none();
+        self.writer(source, now).is_none()
+            && !self.last_writer(source).is_some_and(has_left)
+            && self.dead_session != Some(source.session)
+    }
+
+    /// Whether none is heard, or only ones that lack frames which a silent writer may hold.
+    pub fn are_away(&self, source: &Progress, now: Duration) -> bool {
+        let settled = source.observed();
+        let has_gap =
+            |it: &Candidate| it.has_gap(it.resumes_at(settled).unwrap_or(Time::MAX), settled);
+        !self.is_attended(now)
+            || self.is_writer_silent(source, now) && self.present(now).all(has_gap)
+    }
+
     /// What the writer says of itself, and the largest recent error of its clock.
     pub fn health(&self, source: &Progress, now: Duration) -> Option<(TapHealth, i64)> {
         let shown = self.writer(source, now).or(self.present(now).next())?;
@@ -159,11 +184,13 @@ impl Candidates {
     }
 
     /// `source` is `None` until it has been registered, and `opened_at` is when its session was.
+    /// A patient cluster gives up no frames that a silent writer may hold.
     pub fn news(
         &self,
         capture: CaptureId,
         source: Option<&Progress>,
         opened_at: Duration,
+        is_patient: bool,
         now: Duration,
     ) -> TapNews {
         let since = self.by_capture.get(&capture).and_then(|me| me.report.capturing_since);
@@ -176,7 +203,7 @@ impl Candidates {
             settled_until: source.map(|source| source.observed()),
             holds_time: source.is_some_and(|source| !source.standing.is_sealed()),
             has_ended: source.is_some_and(|source| source.standing == Standing::Ended),
-            chosen: self.choose(source, opened_at, now) == Some(capture),
+            chosen: self.choose(source, opened_at, is_patient, now) == Some(capture),
             relieved_by: relief.map(|writer| match writer.standby {
                 true => Successor::Standby,
                 false if since.is_some() && writer.capturing_since > since => Successor::Newer,
@@ -190,6 +217,7 @@ impl Candidates {
         &self,
         source: Option<&Progress>,
         opened_at: Duration,
+        is_patient: bool,
         now: Duration,
     ) -> Option<CaptureId> {
         let settled = source.map_or(0, |source| source.observed());
@@ -199,9 +227,7 @@ impl Candidates {
             Some(source) => source.standing != Standing::Ended || !is_writer(candidate),
             None => !candidate.report.standby,
         };
-        let is_its =
-            |other: &&Candidate| source.is_some_and(|it| other.report.session == Some(it.session));
-        let last_writer = self.by_capture.values().find(is_its);
+        let last_writer = source.and_then(|source| self.last_writer(source));
         // Another copy of the mirror may be earlier or later, and no frame tells which until then.
         let overlaps = |candidate: &Candidate| {
             last_writer.is_none_or(|it| {
@@ -231,15 +257,13 @@ impl Candidates {
         let Some(source) = source.filter(|source| !source.standing.is_sealed()) else {
             return Some(best.report.capture);
         };
-        let has_gap = resumes_at.0.max(best.report.link_up_since) > settled && settled > 0;
-        let has_left = last_writer.is_some_and(|it| it.report.leaving && it.connection.is_none());
-        let writer_is_silent =
-            writer.is_none() && !has_left && self.dead_session != Some(source.session);
+        let has_gap = best.has_gap(resumes_at.0, settled);
         let last_heard = last_writer.map_or(opened_at, |it| it.heard_at);
         // After a cut of both, the writer may only be a little slower to return.
         let is_long_gone =
             last_writer.is_none() && best.unsettled_for(settled) >= GAP_PAST_SILENT_WRITER_AFTER;
-        let (heard_for, silent_for) = match (has_gap, writer_is_silent) {
+        let (heard_for, silent_for) = match (has_gap, self.is_writer_silent(source, now)) {
+            (true, true) if is_patient && !best.report.health.is_pressed => return None,
             (true, true) if is_long_gone => (HEARD_WITHIN, GAP_UNDER_NEW_LEADER_AFTER),
             (true, true) => (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER),
             (true, false) => (GAP_AFTER, Duration::ZERO),

@@ -1,31 +1,38 @@
 //! Decides when time goes on without a source.
 //!
-//! A source that is left behind loses the frames that it holds, so that happens only for the sake
-//! of another source that waits. A lone tap, or all taps together, are waited for without end.
+//! A tap that is left behind loses the frames that it holds, and nothing tells a cut from a crash.
+//! So it is waited for until that would cost another source frames, unless the cluster is tuned to
+//! go on. A lone tap, or all taps together, are always waited for.
 //! A file is ended only for the sake of a live tap, and only if it has no frames to offer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
-use seine_model::Time;
 
 use super::Control;
 use super::sources::SourceTracker;
 use crate::group::state_machine::Context;
 use crate::message::ledger::{Progress, Standing};
-use crate::message::map::{SourceId, SourceInfo, Unheard};
+use crate::message::map::{Pressure, SourceId, SourceInfo, Unheard};
 use crate::message::tuning::ms;
 
 const REVIEW_EVERY: Duration = ms(50);
 /// Time for the next file's ingest to follow the last at once, within the delay of healthy alerts.
 const NEXT_FILE_WITHIN: Duration = ms(300);
+/// A silence that a leader has not timed itself counts for this much at most, beyond what the other
+/// taps had gained by then. The rest may have been an outage, which the source needs time to leave.
+const UNTIMED_WAIT: Duration = ms(3_000);
+/// A new leader hears every ingress within this time.
+const LEAST_TIMED_WAIT: Duration = ms(1_000);
 
 #[derive(Default)]
 pub(super) struct UnheardSources {
     pub due: Vec<Unheard>,
     /// Where each source that keeps others waiting stands, and since when it has.
     awaited: BTreeMap<SourceId, (Unheard, Duration)>,
+    /// Where each stood when this leader began, and how far it was then behind the furthest tap.
+    inherited: Option<BTreeMap<SourceId, (Unheard, Duration)>>,
     review_at: Duration,
 }
 
@@ -34,20 +41,29 @@ impl UnheardSources {
         &mut self,
         control: &Control,
         sources: &SourceTracker,
+        pressure: &Pressure,
         all_groups_led: bool,
         context: &Context,
     ) -> Duration {
         let now = context.now.uptime;
         if now >= self.review_at {
             self.review_at = now + REVIEW_EVERY;
-            // Without a leader for its journal, a source can say nothing.
-            let furthest =
-                if all_groups_led { furthest_waiting(control, sources, context) } else { 0 };
-            self.time(control, sources, furthest, context);
+            // Without a leader for its journal, a source can say nothing. And while the cluster has
+            // work left, nobody waits for a source.
+            let is_idle = all_groups_led && sources.saved.until >= control.horizon;
+            self.time(control, sources, is_idle, context);
+            // State expires only as time goes on, so a full memory refuses frames until it does.
+            let is_pressed = |&other: &SourceId| sources.is_pressed(control, other, now);
+            self.due.retain(|Unheard { source, next_batch, .. }| {
+                next_batch.is_none()
+                    || control.map.shape.tuning.leave_source_after_ms.is_some()
+                    || pressure.memory_is_full
+                    || control.map.sources.keys().filter(|id| *id != source).any(is_pressed)
+            });
         }
         // Sources are a batch apart all the time, which is worth no wake-up.
         let is_long = |(stands, since): &(Unheard, Duration)| {
-            stands.next_batch.is_none() || now - *since >= ms(1_000)
+            stands.next_batch.is_none() || now - *since >= LEAST_TIMED_WAIT
         };
         if self.awaited.values().any(is_long) { self.review_at } else { Duration::MAX }
     }
@@ -56,47 +72,74 @@ impl UnheardSources {
         &mut self,
         control: &Control,
         sources: &SourceTracker,
-        furthest: Time,
+        is_idle: bool,
         context: &Context,
     ) {
         let (now, earlier) = (context.now.uptime, std::mem::take(&mut self.awaited));
-        let patience = ms(control.map.shape.tuning.leave_source_after_ms);
+        let tuning = &control.map.shape.tuning;
+        let inherited = self.inherited.get_or_insert_with(|| committed_waits(control));
         self.due.clear();
-        let taps = control.map.sources.iter().filter(|(_, info)| info.live);
-        let taps = taps.filter(|(tap, _)| sources.is_attended(control, **tap, context));
-        let furthest_tap = taps.map(|(&tap, _)| sources.latest(control, tap).promised).max();
+        let taps = control.map.sources.keys().filter(|&&tap| sources.is_heard(control, tap, now));
+        let furthest_tap = taps.map(|&tap| sources.latest(control, tap).promised).max();
+        let files = control.map.sources.iter().filter(|(_, info)| !info.live);
+        let files = files.map(|(&file, _)| sources.latest(control, file).end());
+        let furthest = files.chain(furthest_tap).max().unwrap_or(0);
         for (&source, info) in &control.map.sources {
             let progress = sources.latest(control, source);
+            let is_heard = sources.is_heard(control, source, now);
             let is_awaited = match info.live {
-                true => progress.standing == Standing::Open,
+                // It may only be waiting for a journal, or for credit unless all before it is saved.
+                true if is_heard && (!is_idle || progress.promised > sources.saved.until) => false,
+                true => progress.standing == Standing::Open && progress.promised < furthest,
                 false => {
-                    let is_idle = progress.standing == Standing::Waiting
+                    let has_no_frames = progress.standing == Standing::Waiting
                         || !sources.is_attended(control, source, context)
                         || is_outside_time(progress, info);
-                    is_idle
+                    has_no_frames
                         && !progress.standing.is_sealed()
                         && Some(progress.promised) < furthest_tap
                 }
             };
-            if !is_awaited || progress.promised >= furthest {
+            if !is_awaited {
                 continue;
             }
-            let next_batch = info.live.then_some(progress.next_batch);
-            let stands = Unheard { source, session: progress.session, next_batch };
-            let still = earlier.get(&source).filter(|(stood, _)| *stood == stands);
-            let since = still.map_or(now, |(_, since)| *since);
-            let is_due = match info.live && sources.is_attended(control, source, context) {
-                false if progress.standing == Standing::Waiting => now - since >= NEXT_FILE_WITHIN,
-                // A file that is still being read may yet reach the present.
-                false => now - since >= patience,
-                // It may only be waiting for credit, unless all before it is saved.
-                true if progress.promised > sources.saved.until => continue,
-                true => now - since >= 2 * patience,
+            let stands = standing(control, source, progress);
+            let recall = |waits: &BTreeMap<SourceId, (Unheard, Duration)>| {
+                waits.get(&source).filter(|(stood, _)| *stood == stands).map(|(_, span)| *span)
             };
+            let since = recall(&earlier).unwrap_or(now);
             self.awaited.insert(source, (stands, since));
-            self.due.extend(is_due.then_some(stands));
+            // Packet time outlasts an election. The others were free to be one batch ahead.
+            let behind = Duration::from_nanos(furthest - progress.promised);
+            let untimed =
+                recall(inherited).unwrap_or_default() + UNTIMED_WAIT * u32::from(!is_heard);
+            let timed = now - since;
+            let waited = behind.saturating_sub(ms(tuning.batch_ms)).clamp(timed, timed + untimed);
+            let is_due = match progress.standing {
+                Standing::Waiting => timed >= NEXT_FILE_WITHIN,
+                _ => {
+                    timed >= LEAST_TIMED_WAIT
+                        && waited >= tuning.patience() * (1 + u32::from(is_heard))
+                }
+            };
+            self.due.extend((is_due && is_idle).then_some(stands));
         }
     }
+}
+
+fn standing(control: &Control, source: SourceId, progress: &Progress) -> Unheard {
+    let next_batch = control.map.sources[&source].live.then_some(progress.next_batch);
+    Unheard { source, session: progress.session, next_batch }
+}
+
+fn committed_waits(control: &Control) -> BTreeMap<SourceId, (Unheard, Duration)> {
+    let taps = control.progress.iter().filter(|(id, _)| control.map.sources[id].live);
+    let furthest = taps.map(|(_, tap)| tap.promised).max().unwrap_or(0);
+    let wait = |(&source, progress): (&SourceId, &Progress)| {
+        let behind = Duration::from_nanos(furthest.saturating_sub(progress.promised));
+        (source, (standing(control, source, progress), behind))
+    };
+    control.progress.iter().map(wait).collect()
 }
 
 /// Whether a file stands where its session began, because its frames are too old or too new.
@@ -105,17 +148,4 @@ fn is_outside_time(progress: &Progress, info: &SourceInfo) -> bool {
     progress.promised <= info.start
         && progress.last < Some(info.start)
         && [Refusal::Late, Refusal::Future].iter().any(has_refused)
-}
-
-/// The latest time to which a source would go, if the cluster has nothing else to do.
-fn furthest_waiting(control: &Control, sources: &SourceTracker, context: &Context) -> Time {
-    let waits_for = |(&source, info): (&SourceId, &SourceInfo)| {
-        let progress = sources.latest(control, source);
-        match info.live {
-            true => sources.is_attended(control, source, context).then_some(progress.promised),
-            false => Some(progress.end()),
-        }
-    };
-    let has_caught_up = sources.saved.until >= control.horizon;
-    control.map.sources.iter().filter(|_| has_caught_up).filter_map(waits_for).max().unwrap_or(0)
 }

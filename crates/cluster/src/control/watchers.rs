@@ -56,7 +56,7 @@ impl Watchers {
     pub fn add(&mut self, caller: Caller, watch: &Watch, now: Duration) {
         let interest = match &watch.who {
             Watcher::Keeper { .. } | Watcher::Reader => Interest::Map,
-            Watcher::Ingress(..) => Interest::Saved,
+            Watcher::Ingress { .. } => Interest::Saved,
             Watcher::Tap(TapReport { source, capture, session, knows_time, .. }) => Interest::Tap {
                 source: source.clone(),
                 capture: *capture,

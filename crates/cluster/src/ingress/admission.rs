@@ -13,6 +13,7 @@ use super::ration::Ration;
 use super::shedding::{Position, Shedder};
 use crate::actor::Now;
 use crate::message::map::View;
+use crate::message::tap::FAR;
 use crate::message::tuning::ms;
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
@@ -236,6 +237,9 @@ pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
 fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
     let Applicant { intake, outgoing, spooled, read_frames, .. } = *source;
     let pressure = &view.clock.pressure;
+    // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
+    let is_ahead = outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(FAR);
+    let spooled_wait = if is_ahead { Duration::ZERO } else { spooled.waited };
     Position {
         sample: Sample {
             at: now.uptime,
@@ -245,7 +249,7 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
             read_frames,
         },
         unsaved_frames: outgoing.unsaved_frames() + spooled.frames + intake.frames(),
-        lag: outgoing.waited(now).max(spooled.waited).saturating_add(pressure.lag),
+        lag: outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag),
         batch: ms(view.map.shape.tuning.batch_ms),
         hot_shards: &pressure.hot_shards,
         is_saturated: pressure.saturated,

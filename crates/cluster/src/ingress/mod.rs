@@ -312,6 +312,14 @@ impl Ingress {
         self.cut_at = now.uptime;
     }
 
+    fn is_pressed(&self) -> bool {
+        let (Some((_, outgoing)), Some(view)) = (&self.writing, &self.control.view) else {
+            return false;
+        };
+        let room = self.options.spool_bytes.min(view.map.shape.tuning.live_credit_bytes);
+        self.options.shed && outgoing.unsaved_bytes() >= room / 2
+    }
+
     fn step(&mut self, now: Now) -> Result<Duration, IngressError> {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             self.take_answer(now, tag, answer)?;
@@ -323,11 +331,12 @@ impl Ingress {
         }
         if !self.calls.any(|tag| *tag == IngressTag::Watch) {
             let schedule = self.pace.and_then(|pace| pace.schedule(now));
-            let who = Watcher::Ingress(
-                self.session,
-                schedule.filter(|_| !self.reading.is_dry),
-                undecoded,
-            );
+            let who = Watcher::Ingress {
+                session: self.session,
+                schedule: schedule.filter(|_| !self.reading.is_dry),
+                undecoded_percent: undecoded,
+                is_pressed: self.is_pressed(),
+            };
             self.control.watch(who, &mut self.calls, IngressTag::Watch);
         }
         self.control.view.clone().map_or(Ok(Duration::MAX), |view| self.work(now, &view))

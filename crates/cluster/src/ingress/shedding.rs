@@ -60,6 +60,8 @@ pub(super) struct Shedder {
     hot_shards: Vec<ShardId>,
     budget: Option<Budget>,
     slowest: Option<Slowest>,
+    /// In this backlog. Control no longer sees one once the others are loading its shards.
+    has_had_straggler: bool,
 }
 
 /// The slowest recent save rate of one backlog.
@@ -102,6 +104,7 @@ impl Shedder {
         let at = position.sample.at;
         let Some(rates) = self.backlog.rates(self.sheds == Sheds::Nothing, at) else {
             (self.sheds, self.hot_shards, self.slowest) = Default::default();
+            self.has_had_straggler = false;
             return None;
         };
         if !position.is_saturated && position.lag < QUEUED_FROM.mul_f64(rates.pace.min(1.0)) {
@@ -119,8 +122,10 @@ impl Shedder {
         // While no frame is saved, a short lag may still be one fault's stall.
         let loses_ground = rates.loses_ground() && (saved > 0.0 || position.lag >= QUEUED_FROM);
         // Control moves a straggler's shards in that time, and its rate then says nothing.
-        let awaits_relief = position.has_straggler && position.lag < QUEUED_FROM;
-        if loses_ground && wait >= TOO_LATE.as_secs_f64() && !awaits_relief {
+        self.has_had_straggler |= position.has_straggler;
+        let awaits_relief = self.has_had_straggler && position.lag < AIM;
+        let loses_ground = loses_ground && !awaits_relief;
+        if loses_ground && wait >= TOO_LATE.as_secs_f64() {
             self.sheds = Sheds::Anything;
         } else if loses_ground && wait >= AIM.as_secs_f64() && !self.hot_shards.is_empty() {
             self.sheds = self.sheds.max(Sheds::Elephants);

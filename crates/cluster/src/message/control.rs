@@ -74,6 +74,9 @@ pub(crate) enum Command {
     Advance {
         progress: Vec<(SourceId, Progress)>,
         trim: Time,
+        /// The horizon goes no further. Formats up to 4 have none.
+        #[serde(default)]
+        limit: Option<Time>,
     },
     Pool(Change),
     Keeper(KeeperInfo),

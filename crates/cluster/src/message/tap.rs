@@ -10,6 +10,12 @@ use serde::{Deserialize, Serialize};
 /// A tap that has been away for longer is taken to be gone, and silence counts again.
 pub(crate) const LONGEST_ABSENCE: Time = 600 * SECOND;
 
+/// Time can stand for this long with alerts still within the recovery limit.
+pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(13);
+
+/// The taps that an outage has kept away return within this time of each other.
+pub(crate) const TAPS_RETURN_WITHIN: Duration = Duration::from_secs(2);
+
 /// A journal takes no batch of a live source that ends further after the keepers' time.
 pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
 
@@ -170,6 +176,8 @@ pub(crate) struct TapHealth {
     pub spool_bytes: u64,
     pub spool_limit_bytes: u64,
     pub spool_fails: bool,
+    /// Half of the room for its waiting frames is used, on the disk or else in memory.
+    pub is_pressed: bool,
     /// The age of the oldest frames that wait to be sent.
     pub spooled_for: Duration,
 }

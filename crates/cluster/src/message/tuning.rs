@@ -4,6 +4,8 @@ use std::time::Duration;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::message::tap::LONGEST_STALL;
+
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 /// A live tap's batch can be several times this, and must fit in a frame.
@@ -45,9 +47,11 @@ pub struct Tuning {
     pub shrink_after_ms: u64,
     pub suspect_worker_after_ms: u64,
     pub replace_keeper_after_ms: u64,
-    /// How long other sources wait for a live one that is not heard. It covers a cut of 12 s and
-    /// the return from it, and keeps their alerts within the recovery limit.
-    pub leave_source_after_ms: u64,
+    /// How long other sources wait for a tap that is not heard. With 13,000, their alerts keep the
+    /// recovery limit though that tap is dead. It is off because a tap that was only cut off then
+    /// loses its frames, and any tap's attacks can go unnamed. Set it where taps have no standby,
+    /// nobody is on call, and a late alert is useless. See `journal/waiting-for-taps.md`.
+    pub leave_source_after_ms: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -68,7 +72,7 @@ impl Default for Tuning {
             shrink_after_ms: 10_000,
             suspect_worker_after_ms: 1_500,
             replace_keeper_after_ms: 60_000,
-            leave_source_after_ms: 13_000,
+            leave_source_after_ms: None,
         }
     }
 }
@@ -110,6 +114,11 @@ impl Tuning {
 
     pub(crate) fn checkpoint_period(&self) -> Duration {
         ms(self.checkpoint_after_ms.max(1))
+    }
+
+    /// The least that time waits for a source that is not heard.
+    pub fn patience(&self) -> Duration {
+        self.leave_source_after_ms.map_or(LONGEST_STALL, ms)
     }
 
     pub(crate) fn full_batch_bytes(&self) -> usize {

@@ -38,8 +38,15 @@ pub(crate) enum Watcher {
         time: Time,
     },
     Worker(Heartbeat),
-    /// Of a file or a pipe. The last is as [`TapReport::undecoded_percent`].
-    Ingress(Session, Option<Schedule>, Option<u8>),
+    /// Of a file or a pipe.
+    Ingress {
+        session: Session,
+        schedule: Option<Schedule>,
+        /// As [`TapReport::undecoded_percent`].
+        undecoded_percent: Option<u8>,
+        /// It sheds, and has used half of the room for its waiting frames.
+        is_pressed: bool,
+    },
     Tap(TapReport),
     Reader,
 }

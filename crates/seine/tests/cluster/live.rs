@@ -24,7 +24,10 @@ fn standing<'a>(status: &'a Value, name: &str) -> &'a Value {
 }
 
 fn idle_and_dead_taps_do_not_hold_time_back() {
-    let lab = Lab::up(Dir::new(), "--workers 2 --set address_scan.threshold=9");
+    let lab = Lab::up(
+        Dir::new(),
+        "--workers 2 --set address_scan.threshold=9 --tune leave_source_after_ms=13000",
+    );
     lab.seine("ingest -i absent").exits(1).says("absent");
     let mut live = lab.spawn("ingest -i lo -i idle --receipt receipt.json --wait");
     let mut dying = lab.spawn("ingest -i dead");

@@ -86,6 +86,19 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     alerts_are_on_time(scenario, record)
 }
 
+/// The reference is given all that the wires of live taps carried, and no receipt.
+#[cfg(test)]
+pub fn alerts_are_those_of_the_wires(
+    scenario: &Scenario,
+    record: &Record,
+) -> Result<(), Violation> {
+    let wires = scenario.sources.iter().map(|tap| (tap.name.clone(), tap.files[0].clone()));
+    let schedule = record.rules.as_ref().expect("the run has been audited");
+    let (alerts, _) = reference(wires.collect(), Receipt::default(), schedule);
+    assert!(!alerts.is_empty());
+    alerts_equal_the_references(record, alerts)
+}
+
 fn refusals_are_counted(accounts: &[Account], status: &Status) -> Result<(), Violation> {
     let mut by_reason = BTreeMap::new();
     for Account { counted: receipt, .. } in accounts {

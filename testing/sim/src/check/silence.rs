@@ -99,7 +99,7 @@ impl Wire {
 
 /// When a tap was stopped, sealed, between two writers, or long out of touch, by the run's own record.
 fn times_away(scenario: &Scenario, ingested: &Ingested) -> Vec<Range<Time>> {
-    let patience = scenario.charter.shape.tuning.leave_source_after_ms * 1_000_000;
+    let patience = scenario.charter.shape.tuning.patience().as_nanos() as Time;
     // Packet time stood at the end of the last batch, however much later its writer heard of that.
     let batches = &ingested.tap.batches;
     let unheard = ingested.heard.windows(2).filter_map(|two| {

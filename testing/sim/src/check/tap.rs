@@ -92,13 +92,13 @@ pub(super) fn accepted_frames(
 
     if scenario.fault_level != FaultLevel::Storm {
         let tolerance = if record.clocks_were_set { CLOCK_ERROR } else { 0 };
-        // Time goes on without a source that was ended, for at least a second.
+        // Time goes on without a source that was ended, but only for another one.
         let passed = tap.pauses.iter().map(|&(from, until)| {
-            let until = until.unwrap_or(0).max(from + SECOND + 1);
+            let until = until.unwrap_or(from);
             due_in(from.saturating_sub(delay + tolerance)..until + tolerance)
         });
         let is_only_late = receipt.refusals.iter().all(|range| range.reason == Refusal::Late);
-        let passed = if tap.was_deserted { passed.sum() } else { 0 };
+        let passed = if tap.was_deserted && scenario.sources.len() > 1 { passed.sum() } else { 0 };
         let is_excused = is_only_late && *refused <= passed
             || receipt.refusals.iter().all(|range| range.reason == Refusal::Overload)
                 && is_shed_in_overload(&receipt, record);

@@ -141,7 +141,7 @@ impl Feeder {
         };
         let is_mid_file = ingested.promised < fed_until && files.iter().any(is_inside);
         let patience = match is_mid_file && self.env.scenario.fault_level != FaultLevel::Storm {
-            true => self.env.scenario.charter.shape.tuning.leave_source_after_ms * 1_000_000,
+            true => self.env.scenario.charter.shape.tuning.patience().as_nanos() as Time,
             false => NEXT_FILE_WITHIN,
         };
         if fed_until + patience <= self.env.true_wall(now) {

@@ -32,7 +32,11 @@ pub(super) fn find(
             && open > 1
             && leader.sources.unstarted_for(control, id, now) > START_WITHIN;
         let unstarted = || (Kind::SourceBehind, "has not begun, and holds time back".into());
-        let absence = absence(source, status, furthest, held_back);
+        // An ingress that has just started does not yet know which frames it holds.
+        let is_away = source.live
+            && (!source.attended
+                || held_back > BEHIND_AFTER && leader.sources.is_away(control, id, now));
+        let absence = absence(source, is_away, status, furthest, held_back);
         let mut found = Vec::from_iter(absence.or(is_unstarted.then(unstarted)));
         found.extend(leader.activity.of(id).into_iter().flat_map(|seen| losses(source, seen, now)));
         found.extend(ingress_faults(source));
@@ -46,6 +50,7 @@ pub(super) fn find(
 /// Why the source does not move on with the clock or the others, of which one is at `furthest`.
 fn absence(
     source: &Source,
+    is_away: bool,
     status: &Status,
     furthest: Time,
     held_back: Duration,
@@ -63,9 +68,16 @@ fn absence(
              scan: bring it back, or `seine seal` it",
         ),
         Standing::LeftBehind => (Kind::SourceLost, "went unheard and is left behind"),
-        Standing::Open if !source.attended && source.live => {
-            (Kind::SourceLost, "has lost its ingress, which has stopped or is cut off")
-        }
+        Standing::Open if is_away && source.attended => (
+            Kind::SourceLost,
+            "has lost the ingress that may hold its next frames, and all alerts wait for that one: \
+             bring it back, or `seine seal` the source to go on with its new ingress",
+        ),
+        Standing::Open if is_away => (
+            Kind::SourceLost,
+            "has lost its ingress, which has stopped or is cut off, and all alerts wait for it: \
+             bring it back, or `seine seal` it",
+        ),
         Standing::Open if !source.attended && holds_time => (
             Kind::SourceLost,
             "has lost its ingress and holds time back: run its ingest again, or `seine seal` it",

@@ -127,6 +127,13 @@ impl TapIngress {
             );
             self.cut.get_or_insert(Cut { message, mid_frame: false });
         }
-        self.spool.unlock_if_empty(self.id);
+        // While the source is open under its session, the lock tells a successor not to wait for it.
+        let has_ended = self.writer.as_ref().is_some_and(|it| it.outgoing.is_finished());
+        self.spool.unlock_dead(|_| !has_ended);
+        if has_ended
+            || self.session.is_none() && !self.calls.any(|tag| *tag == IngressTag::Register)
+        {
+            self.spool.unlock_if_empty(self.id);
+        }
     }
 }

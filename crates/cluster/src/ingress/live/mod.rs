@@ -159,7 +159,7 @@ impl TapIngress {
         let spool = Spool::open(disk, keys, id, options.spool_bytes);
         let mut spool = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
         let saved = spool.saved_map();
-        let (frames, now) = open().inspect_err(|_| spool.unlock_if_empty(id))?;
+        let (frames, now) = open().inspect_err(|_| _ = spool.unlock_if_empty(id))?;
         let mut known_rules = BTreeMap::from([(0, Arc::new(RuleSet::builtin()))]);
         known_rules.extend(saved.iter().flat_map(Map::all_rules));
         let mut calls = Calls::new(Port::Node, options.seeds.clone(), options.nonce);

@@ -15,19 +15,21 @@ use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
-use crate::message::tap::{FAR, NEAR, TapHealth, TapReport};
+use crate::message::tap::{CaptureId, FAR, NEAR, TAPS_RETURN_WITHIN, TapHealth, TapReport};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
 
 /// A claim's nonce is its capture's id with a count in the low bits.
 const CLAIM_BITS: u32 = u16::BITS;
-/// Taps that were all started in an outage return within this time of each other.
-const TAPS_RETURN_WITHIN: Duration = ms(2_000);
 /// A fence that shows this soon after a silence was raised during it.
 const FENCED_IN_SILENCE_WITHIN: Duration = ms(1_000);
 /// A batch that was ahead of the keepers' time is sent again after this.
 const AHEAD_WAITS: Duration = ms(100);
+
+fn has_claimed(capture: CaptureId, nonce: u64) -> bool {
+    capture >> CLAIM_BITS == nonce >> CLAIM_BITS
+}
 
 impl TapIngress {
     pub(super) fn watch(&mut self, now: Now) {
@@ -45,8 +47,7 @@ impl TapIngress {
         let (time_now, knows_time) = (self.clock.time_at(now.uptime), self.clock.is_calibrated());
         let offers = knows_time && self.spool.is_listed();
         let source = self.control.view.as_ref().and_then(|view| self.source_in(view));
-        let is_dead =
-            |writer: u64| self.spool.has_adopted(|id| id >> CLAIM_BITS == writer >> CLAIM_BITS);
+        let is_dead = |writer: u64| self.spool.has_adopted(|id| has_claimed(id, writer));
         let runs =
             self.spool.runs().iter().filter(|run| recorder.is_none() || run.capture != self.id);
         let oldest = self.spool.oldest_after(self.settled.0).unwrap_or(time_now);
@@ -71,6 +72,7 @@ impl TapIngress {
                 spool_bytes: self.spool.bytes,
                 spool_limit_bytes: self.spool.limit_bytes,
                 spool_fails: self.spool.write_error.is_some(),
+                is_pressed: self.spool.is_half_full(),
                 spooled_for: Duration::from_nanos(time_now.saturating_sub(oldest)),
             },
         };
@@ -153,6 +155,9 @@ impl TapIngress {
             self.known_rules.extend(view.map.all_rules());
             self.spool.save_map(&view.map);
         }
+        // Until another has the session, a dead writer's lock is the only proof of its death.
+        let writer = self.source_in(&view).map(|(_, info)| info.writer);
+        self.spool.unlock_dead(|id| writer.is_some_and(|writer| has_claimed(id, writer)));
         match self.news.settled_until {
             Some(until) => self.settle(now, until),
             // A standby of a source that has had no writer yet has nothing to go on from.

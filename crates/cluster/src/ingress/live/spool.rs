@@ -97,6 +97,8 @@ pub(super) struct Spool {
     runs: Vec<Run>,
     /// The dead captures that this process has taken over, with or without chunks.
     adopted: BTreeSet<CaptureId>,
+    /// Those whose locks are still in the folder.
+    dead_locks: BTreeSet<CaptureId>,
     /// Their segments that are yet to be listed. The next is last.
     unlisted: Vec<String>,
     /// The segment that takes this process's chunks, and its length.
@@ -125,6 +127,7 @@ impl Spool {
             limit_bytes,
             runs: Vec::new(),
             adopted: BTreeSet::new(),
+            dead_locks: BTreeSet::new(),
             unlisted: Vec::new(),
             open: None,
             dating: None,
@@ -171,7 +174,7 @@ impl Spool {
             self.unlisted.extend(names);
             self.unlisted.sort_by(|a, b| b.cmp(a));
             self.adopted.insert(capture);
-            self.unlock_if_empty(capture);
+            self.dead_locks.insert(capture);
         }
         Ok(())
     }
@@ -201,7 +204,6 @@ impl Spool {
                 tracing::error!(%error, name, "cannot read a spool file; its frames count as missed");
             }
         }
-        self.unlock_if_empty(capture);
     }
 
     pub fn push(&mut self, chunk: Chunk) {
@@ -217,7 +219,7 @@ impl Spool {
 
     fn file(&mut self, capture: CaptureId, mut entry: Entry) {
         if self.dating.as_ref().is_some_and(|it| !entry.date(it, capture == self.own)) {
-            return self.release(capture, entry);
+            return self.release(entry);
         }
         let number = entry.outline.number;
         let goes_on = |run: &&mut Run| run.capture == capture && run.numbers().end == number;
@@ -240,8 +242,16 @@ impl Spool {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= self.limit_bytes
-            || self.write_error.is_some() && self.memory_bytes >= UNWRITTEN_BYTES
+        self.fills_one_part_in(1)
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.fills_one_part_in(2)
+    }
+
+    fn fills_one_part_in(&self, parts: u64) -> bool {
+        self.bytes >= self.limit_bytes / parts
+            || self.write_error.is_some() && self.memory_bytes >= UNWRITTEN_BYTES / parts
     }
 
     /// The accepted frames that would outlive this process, and those that would not.
@@ -293,7 +303,7 @@ impl Spool {
         let lost = entries.pop_front().expect("it was just read");
         self.runs.push(Run { capture, entries });
         self.runs.retain(|run| !run.entries.is_empty());
-        self.release(capture, lost);
+        self.release(lost);
     }
 
     /// Moves this process's chunks that end after this time to the disk.
@@ -351,14 +361,14 @@ impl Spool {
         for Run { capture, entries } in &mut self.runs {
             while let Some(entry) = entries.pop_front_if(|entry| is_spent(*capture, &entry.outline))
             {
-                spent.push((*capture, entry));
+                spent.push(entry);
             }
         }
         self.runs.retain(|run| !run.entries.is_empty());
-        spent.into_iter().for_each(|(capture, entry)| self.release(capture, entry));
+        spent.into_iter().for_each(|entry| self.release(entry));
     }
 
-    fn release(&mut self, capture: CaptureId, entry: Entry) {
+    fn release(&mut self, entry: Entry) {
         self.bytes -= entry.bytes();
         match entry.place {
             Place::Memory(chunk) => self.memory_bytes -= chunk.bytes(),
@@ -366,9 +376,6 @@ impl Spool {
         }
         if self.open.as_ref().is_some_and(|(segment, _)| Arc::strong_count(segment) == 1) {
             self.close_segment();
-        }
-        if capture != self.own {
-            self.unlock_if_empty(capture);
         }
     }
 
@@ -385,12 +392,22 @@ impl Spool {
     }
 
     /// A lock without segments says only that its process ran, which the next has no use for.
-    pub fn unlock_if_empty(&mut self, capture: CaptureId) {
+    /// Says whether it did.
+    pub fn unlock_if_empty(&mut self, capture: CaptureId) -> bool {
         let is_its = |name: &String| segment::capture_of(name) == Some(capture);
-        if !self.runs.iter().any(|run| run.capture == capture) && !self.unlisted.iter().any(is_its)
-        {
+        let is_empty = !self.runs.iter().any(|run| run.capture == capture)
+            && !self.unlisted.iter().any(is_its);
+        if is_empty {
             self.remove_file(&segment::lock_name(capture));
         }
+        is_empty
+    }
+
+    /// Removes the locks of adopted captures that have no chunks left.
+    pub fn unlock_dead(&mut self, is_kept: impl Fn(CaptureId) -> bool) {
+        let mut locks = std::mem::take(&mut self.dead_locks);
+        locks.retain(|&capture| is_kept(capture) || !self.unlock_if_empty(capture));
+        self.dead_locks = locks;
     }
 
     fn remove_file(&mut self, name: &str) {

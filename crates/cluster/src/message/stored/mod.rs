@@ -82,10 +82,14 @@ pub(crate) fn by_name<T: DeserializeOwned>(old: &impl Serialize) -> Result<T, Wi
 }
 
 impl map::Charter {
-    /// Converts one that was read from a file of format 1, as the maps that it founded are.
-    pub fn of_format_1(mut self) -> Self {
-        let tuning = &mut self.shape.tuning;
-        tuning.leave_source_after_ms = v1::leave_source_after_ms(tuning.leave_source_after_ms);
+    /// Converts one that was read from a file of this format, as the maps that it founded are.
+    pub fn of_format(mut self, format: u32) -> Self {
+        let patience = &mut self.shape.tuning.leave_source_after_ms;
+        *patience = match format {
+            1 => patience.and_then(v1::leave_source_after_ms),
+            2..=4 => patience.and_then(v2::leave_source_after_ms),
+            _ => *patience,
+        };
         self
     }
 }
@@ -207,6 +211,24 @@ mod tests {
             );
             Ok(unconverted)
         });
+    }
+
+    #[test]
+    fn only_the_earlier_defaults_for_leaving_a_tap_become_waiting() {
+        let cases =
+            [(1, 5_000, None), (1, 13_000, None), (4, 13_000, None), (4, 5_000, Some(5_000))];
+        for (format, stored, expected) in cases.into_iter().chain([(5, 13_000, Some(13_000))]) {
+            let (mut shape, rules) = (map::Shape::smallest(), Default::default());
+            shape.tuning.leave_source_after_ms = Some(stored);
+            let frozen = match format {
+                1 => by_name(&by_name::<v1::Tuning>(&shape.tuning).unwrap()).unwrap(),
+                4 => by_name(&by_name::<v2::Tuning>(&shape.tuning).unwrap()).unwrap(),
+                _ => shape.tuning.clone(),
+            };
+            let charter = map::Charter { id: 1, shape, founders: Vec::new(), rules, workers: None };
+            assert_eq!(charter.of_format(format).shape.tuning, frozen);
+            assert_eq!(frozen.leave_source_after_ms, expected);
+        }
     }
 
     #[test]

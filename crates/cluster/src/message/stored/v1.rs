@@ -80,13 +80,13 @@ shapes! {
     struct RuleSet { files: Vec<(String, String)>, settings: Vec<(String, String)> }
 }
 
-/// A cluster that had the default gets the present one, since that is a promise to its taps.
-pub(super) fn leave_source_after_ms(stored: u64) -> u64 {
-    if stored == 5_000 { 13_000 } else { stored }
+/// A cluster that had a default gets the present one, since that is a promise to its taps.
+pub(super) fn leave_source_after_ms(stored: u64) -> Option<u64> {
+    super::v2::leave_source_after_ms(stored).filter(|&tuned| tuned != 5_000)
 }
 
 fn convert_leave_source_after_ms<S: Serializer>(stored: &u64, out: S) -> Result<S::Ok, S::Error> {
-    out.serialize_u64(leave_source_after_ms(*stored))
+    leave_source_after_ms(*stored).serialize(out)
 }
 
 // Journals.

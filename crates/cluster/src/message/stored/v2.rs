@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 #[cfg(test)]
 pub(crate) use super::v1::Checkpoint;
@@ -62,12 +62,23 @@ shapes! {
         pull_bytes: u64, checkpoint_after_bytes: u64, checkpoint_after_ms: u64,
         snapshot_after_bytes: u64, journal_cache_bytes: u64, log_file_bytes: u64,
         transfer_piece_bytes: u64, worker_packets_per_s: u64, shrink_after_ms: u64,
-        suspect_worker_after_ms: u64, replace_keeper_after_ms: u64, leave_source_after_ms: u64,
+        suspect_worker_after_ms: u64, replace_keeper_after_ms: u64,
+        #[serde(serialize_with = "convert_leave_source_after_ms")]
+        leave_source_after_ms: u64,
     }
     struct RulesVersion { number: u32, rules: RuleSet }
     struct RuleSet {
         files: Vec<(String, String)>, settings: Vec<(String, String)>, zoneless_keys: bool,
     }
+}
+
+/// A cluster that had the default of formats 2 to 4 gets the present one, and waits for its taps.
+pub(super) fn leave_source_after_ms(stored: u64) -> Option<u64> {
+    (stored != 13_000).then_some(stored)
+}
+
+fn convert_leave_source_after_ms<S: Serializer>(stored: &u64, out: S) -> Result<S::Ok, S::Error> {
+    leave_source_after_ms(*stored).serialize(out)
 }
 
 // Journals.

@@ -8,14 +8,21 @@ use super::outages::cut_off;
 use super::{Case, Outcome, light, usual};
 use crate::error::At;
 use crate::taps::judge::Expected;
-use crate::taps::network;
+use crate::taps::network::{self, set_cut};
 use crate::taps::rig::{EAST, Rig, WEST};
 use crate::{Process, Signal, unix_now};
 
 pub const CASES: &[Case] = &[
     Case {
+        name: "source-lost",
+        about: "One ingress is cut off for long, and all alerts wait for its frames",
+        full: usual(60),
+        short: light(20),
+        play: source_lost,
+    },
+    Case {
         name: "source-late",
-        about: "One ingress is cut off until it is left behind, and its frames are refused as late",
+        about: "One ingress is cut off until a tuned cluster leaves it behind, and its frames are refused as late",
         full: usual(30),
         short: light(18),
         play: source_late,
@@ -64,8 +71,19 @@ pub const CASES: &[Case] = &[
     },
 ];
 
-fn source_late(rig: &mut Rig) -> Outcome {
+fn source_lost(rig: &mut Rig) -> Outcome {
     rig.begin()?;
+    rig.outage("cut off", |rig| {
+        rig.expect_alerted_problem("source_lost", &["west", "`seine seal`"], |_| {
+            set_cut(WEST, true)
+        })?;
+        cut_off(rig, &[WEST])
+    })?;
+    Ok(Expected::Whole)
+}
+
+fn source_late(rig: &mut Rig) -> Outcome {
+    rig.begin_with(&["--tune", "leave_source_after_ms=13000"], &[])?;
     let spared = rig.frames_seen()?;
     rig.sleep(1.0)?;
     rig.expect_alerted_problem("source_late", &["west", "late"], |rig| {

@@ -1,0 +1,98 @@
+//! Holds the horizon back for the frames of taps that have yet to register.
+//!
+//! A session starts at the horizon, and its earlier frames are late. So time does not leap at the
+//! end of an outage, in which a tap may have started, nor ahead of the clock when the last one ends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seine_model::{SECOND, Time};
+
+use super::sources::SourceTracker;
+use super::{Control, Leader};
+use crate::group::state_machine::Context;
+use crate::message::ledger::Progress;
+use crate::message::map::SourceId;
+use crate::message::tap::{LONGEST_STALL, TAPS_RETURN_WITHIN};
+
+/// A tap that control has not heard for this long beyond its batch has been through an outage.
+const OUTAGE_FROM: Time = SECOND * 4 / 5;
+/// The promised delay of a recovery. An outage that has kept within it is not drawn out beyond it.
+const RECOVERY_LIMIT: Time = 15 * SECOND;
+/// From its first frame to its session, for an ingress that can reach control.
+const REGISTERS_WITHIN: Time = SECOND / 2;
+
+#[derive(Default)]
+pub(super) struct Hold {
+    /// How far each open tap had come when it was missed.
+    away: BTreeMap<SourceId, Time>,
+    /// The same for those that have just returned, and when they did.
+    returns: Vec<(Time, Duration)>,
+    /// Where the last source ended, and when that was heard.
+    end: Option<(Time, Duration)>,
+}
+
+impl Hold {
+    /// The latest time to which the horizon may go. `present` is that of a frame captured now.
+    pub fn limit(
+        &mut self,
+        control: &Control,
+        sources: &SourceTracker,
+        present: Time,
+        context: &Context,
+    ) -> Time {
+        self.note_returns(control, sources, context);
+        let now = context.now.uptime;
+        let least = OUTAGE_FROM + control.map.shape.tuning.batch_ms * 1_000_000;
+        // A new leader may learn the time only after the return, so this is worked out each time.
+        let outages = self.returns.iter().map(|&(observed, at)| {
+            present.saturating_sub(nanos(now - at)).saturating_sub(observed)
+        });
+        let after_outage = match outages.max().unwrap_or(0) {
+            outage if outage < least => Time::MAX,
+            outage if outage < RECOVERY_LIMIT => present.saturating_sub(nanos(LONGEST_STALL)),
+            _ => 0,
+        };
+        after_outage.min(self.after_end(control, sources, now))
+    }
+
+    fn note_returns(&mut self, control: &Control, sources: &SourceTracker, context: &Context) {
+        let now = context.now.uptime;
+        for (&source, known) in &control.progress {
+            let is_open_tap = control.map.sources[&source].live && !known.standing.is_sealed();
+            if is_open_tap && known.next_batch > 0 && sources.is_away(control, source, now) {
+                self.away.entry(source).or_insert(known.observed());
+            }
+        }
+        self.away.retain(|&source, &mut observed| {
+            let latest = sources.latest(control, source);
+            let is_sealed = latest.standing.is_sealed();
+            // A seal may be what another of its ingresses has waited for.
+            let is_back =
+                latest.observed() > observed || is_sealed && sources.is_heard(control, source, now);
+            self.returns.extend(is_back.then_some((observed, now)));
+            !is_back && !is_sealed
+        });
+        // No tap registers until its leader knows the time.
+        let informed_at = context.since + Leader::INFORMED_AFTER;
+        self.returns.retain(|&(_, at)| now < at.max(informed_at) + TAPS_RETURN_WITHIN);
+    }
+
+    /// Timers run on for a second after the last source, and after a tap that second is yet to come.
+    fn after_end(&mut self, control: &Control, sources: &SourceTracker, now: Duration) -> Time {
+        let latest =
+            control.map.sources.iter().map(|(&id, it)| (it.live, sources.latest(control, id)));
+        if !latest.clone().all(|(_, progress)| progress.standing.is_sealed()) {
+            self.end = None;
+            return Time::MAX;
+        }
+        let passed = |(live, it): (bool, &Progress)| if live { it.promised } else { it.end() };
+        let passed = latest.map(passed).fold(control.horizon, Time::max);
+        let (end, at) = *self.end.get_or_insert((passed, now));
+        passed.max(end.saturating_add(nanos(now - at).saturating_sub(REGISTERS_WITHIN)))
+    }
+}
+
+fn nanos(span: Duration) -> Time {
+    span.as_nanos() as Time
+}

@@ -1,0 +1,243 @@
+//! Time waits for the frames of a tap that is away, or that has yet to register.
+
+use std::time::Duration;
+
+use seine_cluster::status::Standing;
+use seine_cluster::{PoolSize, Request};
+use seine_detect::SourceReceipt;
+use seine_model::SECOND;
+
+use super::{FAULT_AT, cut_off, outcome};
+use crate::check::{self, Promise};
+use crate::run::Run;
+use crate::scenario::{FaultLevel, Feed, Scenario};
+use crate::site::{Job, Site};
+use crate::traffic::capture;
+
+/// Taps that carry halves of the same conversations for so many seconds, at the fault's start.
+fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
+    let suits = |it: &Scenario| {
+        it.sources.len() == count as usize
+            && it.charter.founders.len() == 3
+            && it.sources.iter().all(|source| source.feed == Feed::Live)
+    };
+    let (mut scenario, mut rng) = Scenario::all_long_and_calm(suits).next().unwrap();
+    let trace = &mut scenario.trace;
+    (trace.seconds, trace.rate, trace.asymmetric) = (seconds as f64, 50, 0.5);
+    for (tap, source) in (0..).zip(&mut scenario.sources) {
+        let frames = capture(trace.tap(tap), |time| time, false, &mut rng);
+        source.files = vec![frames.iter().map(|frame| frame.at(frame.due())).collect()];
+        (source.has_standby, source.has_repeats, source.mirror_delays) = (false, false, [0, 0]);
+    }
+    (scenario.fault_level, scenario.charter.shape.retain_alerts) = (FaultLevel::OneFault, None);
+    adjust(&mut scenario);
+    let mut run = Run::new(Site::new(scenario, rng));
+    after(&mut run, 0.0);
+    run
+}
+
+/// Runs until so many seconds after the fault's start.
+fn after(run: &mut Run, seconds: f64) {
+    run.wait_until(FAULT_AT + Duration::from_secs_f64(seconds), |_| None).unwrap();
+}
+
+fn kill(run: &mut Run, job: Job, back_at: Duration) {
+    let id = run.site.the(job);
+    run.site.world.kill(id);
+    run.site.down_until[id] = back_at;
+}
+
+/// The age of the saved alerts, in whole seconds.
+fn stall(run: &Run) -> u64 {
+    run.site.world.wall().saturating_sub(run.status().saved_ns) / SECOND
+}
+
+/// Each tap's receipt, from a run that breaks no promise but those of delay and of whole taps.
+fn receipts(run: Run) -> Vec<SourceReceipt> {
+    let record = run.site.record.clone();
+    let broken = outcome(run).0;
+    assert!(matches!(broken, None | Some(Promise::OnTime | Promise::Whole)), "{broken:?}");
+    record.lock().sources.iter().filter_map(|source| source.tap.receipt.clone()).collect()
+}
+
+#[track_caller]
+fn assert_is_whole(receipt: &SourceReceipt) {
+    assert_eq!((receipt.refused, &receipt.blind_spans[..]), (0, &[][..]), "{}", receipt.name);
+}
+
+#[track_caller]
+fn assert_names_the_first_tap_and_the_seal(run: &Run) {
+    let (problems, name) = (run.status().problems, &run.site.scenario.sources[0].name);
+    let is_it = |text: &String| text.contains(name) && text.contains("`seine seal`");
+    assert!(problems.iter().any(is_it), "{problems:?}");
+}
+
+#[test]
+fn a_cut_of_any_length_costs_no_frame_and_no_alert_though_a_keeper_is_lost() {
+    for seconds in [20, 60, 300] {
+        let mut run = taps(2, seconds + 15, |_| {});
+        cut_off(&mut run, |job| job == Job::Feeder(0), seconds);
+        after(&mut run, 8.0);
+        let leader = run.site.jobs[run.leader_of("control")];
+        kill(&mut run, leader, Duration::MAX);
+        after(&mut run, seconds as f64 - 1.0);
+        assert_names_the_first_tap_and_the_seal(&run);
+        let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
+        assert_eq!(outcome(run).0, Some(Promise::OnTime));
+        check::alerts_are_those_of_the_wires(&scenario, &record.lock()).unwrap();
+    }
+}
+
+#[test]
+fn a_crashed_ingress_that_is_restarted_and_a_dead_machine_with_a_standby_keep_the_delay() {
+    for (has_standby, back_at) in
+        [(false, FAULT_AT + Duration::from_secs(5)), (true, Duration::MAX)]
+    {
+        let mut run = taps(2, 30, |it| it.sources[0].has_standby = has_standby);
+        after(&mut run, 3.0);
+        let writer = run.site.the(Job::Feeder(0));
+        run.site.world.cut_power(writer);
+        run.site.down_until[writer] = back_at;
+        assert_eq!(outcome(run).0, None);
+    }
+}
+
+#[test]
+fn the_proof_of_a_crash_outlives_a_successor_that_never_reached_the_cluster() {
+    let mut run = taps(2, 30, |_| {});
+    cut_off(&mut run, |job| job == Job::Feeder(0), 5);
+    for second in [0.0, 2.0] {
+        after(&mut run, second);
+        kill(&mut run, Job::Feeder(0), FAULT_AT + Duration::from_secs_f64(second + 1.0));
+    }
+    after(&mut run, 12.0);
+    assert_eq!(stall(&run), 0);
+}
+
+fn seal_the_first_tap(run: &mut Run) {
+    let mut record = run.site.record.lock();
+    record.sources[0].was_sealed = true;
+    record.requests.push_back(Request::Seal { source: run.site.scenario.sources[0].name.clone() });
+}
+
+#[test]
+#[should_panic(expected = "alerts wait for a dead tap")]
+fn known_issue_a_dead_tap_with_no_standby_holds_all_alerts_until_it_is_sealed() {
+    let mut run = taps(2, 30, |_| {});
+    kill(&mut run, Job::Feeder(0), Duration::MAX);
+    after(&mut run, 20.0);
+    let stalled = stall(&run);
+    seal_the_first_tap(&mut run);
+    after(&mut run, 21.0);
+    assert_eq!(stall(&run), 0);
+    assert!(stalled < 15, "alerts wait for a dead tap");
+}
+
+/// The first tap's writer is cut off, and an ingress starts on its other machine.
+fn second_ingress_beside_a_cut(seconds: u64) -> Run {
+    let mut run = taps(2, 45, |_| {});
+    let (writer, until) = (run.site.the(Job::Feeder(0)), FAULT_AT + Duration::from_secs(seconds));
+    super::cut(&mut run, [writer], until);
+    after(&mut run, 3.0);
+    run.site.start(writer + 1);
+    after(&mut run, 29.0);
+    assert_names_the_first_tap_and_the_seal(&run);
+    run
+}
+
+#[test]
+fn a_second_ingress_with_a_gap_waits_for_the_writer() {
+    receipts(second_ingress_beside_a_cut(30)).iter().for_each(assert_is_whole);
+}
+
+#[test]
+fn a_second_ingress_loses_none_of_its_own_frames_when_the_writer_is_given_up() {
+    let mut run = second_ingress_beside_a_cut(40);
+    seal_the_first_tap(&mut run);
+    after(&mut run, 35.0);
+    assert_eq!((stall(&run), run.status().packets.refused), (0, 0));
+}
+
+#[test]
+fn a_tap_is_left_behind_before_another_source_loses_a_frame() {
+    for feed in [Feed::Live, Feed::Shedding] {
+        let mut run = taps(2, 100, |it| {
+            it.charter.shape.tuning.live_credit_bytes =
+                if feed == Feed::Live { 5_000 } else { 200_000 };
+            let other = &mut it.sources[1];
+            (other.feed, other.spool_bytes) = (feed, 600_000);
+        });
+        cut_off(&mut run, |job| job == Job::Feeder(0), 95);
+        let is_left = |run: &Run| {
+            run.status().sources.iter().find(|it| it.standing == Standing::LeftBehind).map(drop)
+        };
+        assert!(run.wait_until(FAULT_AT + Duration::from_secs(90), is_left).unwrap(), "{feed:?}");
+        let waited = (run.site.world.now - FAULT_AT).as_secs_f64();
+        after(&mut run, waited + 15.0);
+        assert!(waited > 16.0, "{feed:?}: {waited}");
+        assert_eq!((stall(&run), run.status().packets.refused), (0, 0), "{feed:?}");
+    }
+}
+
+#[test]
+fn a_pool_does_not_shrink_while_its_traffic_waits_in_a_spool() {
+    let mut run = taps(1, 30, |it| {
+        it.charter.workers = Some(PoolSize { min: 1, max: 12 });
+        let tuning = &mut it.charter.shape.tuning;
+        (tuning.worker_packets_per_s, tuning.shrink_after_ms) = (10, 10_000);
+    });
+    let wanted = run.status().workers_wanted;
+    cut_off(&mut run, |job| job == Job::Feeder(0), 25);
+    after(&mut run, 24.0);
+    assert!(wanted > 4 && run.status().workers_wanted >= wanted, "{wanted}");
+}
+
+#[test]
+fn the_tuned_wait_starts_again_neither_at_an_election_nor_for_a_second_tap() {
+    for election_at in [None, Some(0.5), Some(5.0), Some(9.0)] {
+        let mut run = taps(3, 30, super::leave_after_13_s);
+        kill(&mut run, Job::Feeder(0), Duration::MAX);
+        after(&mut run, 0.5);
+        match election_at {
+            None => kill(&mut run, Job::Feeder(1), Duration::MAX),
+            Some(second) => {
+                after(&mut run, second);
+                let leader = run.site.jobs[run.leader_of("control")];
+                kill(&mut run, leader, Duration::MAX);
+            }
+        }
+        after(&mut run, 12.5);
+        assert!(stall(&run) >= 12, "{election_at:?}");
+        after(&mut run, 14.5);
+        assert_eq!(stall(&run), 0, "{election_at:?}");
+    }
+}
+
+#[test]
+fn a_tap_that_starts_in_an_outage_loses_no_frame_though_it_returns_last() {
+    let outages: [fn(Job) -> bool; 2] =
+        [|job| job == Job::Feeder(0), |job| matches!(job, Job::Keeper(_))];
+    for (away, seconds) in outages.into_iter().flat_map(|away| [(away, 4), (away, 9), (away, 20)]) {
+        let mut run = taps(2, 30, |it| {
+            it.charter.rules = seine_rules::RuleSet::builtin();
+            it.sources[1].joins_at = Some(FAULT_AT + Duration::from_secs(1));
+        });
+        cut_off(&mut run, away, seconds);
+        cut_off(&mut run, |job| job == Job::Feeder(1), seconds + 1);
+        receipts(run).iter().for_each(assert_is_whole);
+    }
+}
+
+#[test]
+fn the_only_tap_has_no_frame_refused_after_a_restart() {
+    for down_ms in [0, 300, 900] {
+        let mut run = taps(1, 15, |_| {});
+        let tap = run.site.the(Job::Feeder(0));
+        run.site.down_until[tap] = Duration::MAX;
+        run.site.world.stop(tap);
+        let has_exited = |run: &Run| (!run.site.world.is_up(tap)).then_some(());
+        assert!(run.wait_until(FAULT_AT * 2, has_exited).unwrap());
+        run.site.down_until[tap] = run.site.world.now + Duration::from_millis(down_ms);
+        assert_eq!(receipts(run)[0].refused, 0, "{down_ms}");
+    }
+}
