@@ -19,6 +19,8 @@ use crate::files;
 const ADDRESSES: &str = "cluster.json";
 const CREDENTIAL: &str = "credential.pem";
 const CHARTER: &str = "charter.json";
+/// What makes a folder a cluster's, beside its addresses.
+const PARTS: [&str; 3] = [Authority::FILE_NAME, CREDENTIAL, CHARTER];
 
 #[derive(Serialize, Deserialize)]
 struct Addresses {
@@ -42,17 +44,20 @@ pub fn found(dir: &Path, charter: &Charter) -> Result<Access, Error> {
     }
     refuse_remains(dir)?;
     make_private(dir)?;
-    Authority::create()?.save(dir)?;
-    files::write_versioned(&dir.join(CHARTER), charter)?;
-    let seeds = charter.founders.iter().map(|keeper| keeper.address.clone()).collect();
-    Access::new(dir, seeds).grant(Role::Operator, "operator", dir)
+    let write_parts = || {
+        Authority::create()?.save(dir)?;
+        files::write_versioned(&dir.join(CHARTER), charter)?;
+        let seeds = charter.founders.iter().map(|keeper| keeper.address.clone()).collect();
+        Access::new(dir, seeds).grant(Role::Operator, "operator", dir)
+    };
+    // Nobody has used these yet, and they would bar the next try.
+    write_parts().inspect_err(|_| PARTS.iter().for_each(|name| _ = fs::remove_file(dir.join(name))))
 }
 
 /// For a folder with no addresses. Every credential and storage key comes from the authority, so
 /// nothing may advise or make a new cluster over it.
 fn refuse_remains(dir: &Path) -> Result<(), Error> {
-    let mut parts = [Authority::FILE_NAME, CREDENTIAL, CHARTER].into_iter();
-    parts.find(|name| dir.join(name).exists()).map_or(Ok(()), |name| {
+    PARTS.iter().find(|name| dir.join(name).exists()).map_or(Ok(()), |name| {
         Err(Error::Other(format!(
             "{} holds a cluster's {name}, but has lost its {ADDRESSES}; copy that from any other \
              folder of the cluster, or choose another folder for a new one",
