@@ -23,6 +23,8 @@ const LEAST_DEFAULT_BYTES: u64 = 64 << 20;
 pub(crate) struct SpoolFolder {
     path: PathBuf,
     locks: HashMap<String, File>,
+    /// How long the files that this process appends to must be.
+    lengths: HashMap<String, u64>,
     /// The files to sync go to a thread, since the tap must be read meanwhile.
     syncer: Option<(Sender<PathBuf>, JoinHandle<()>)>,
 }
@@ -30,7 +32,8 @@ pub(crate) struct SpoolFolder {
 impl SpoolFolder {
     pub fn open(root: &Path, source: &str) -> Result<Self, Error> {
         let path = root.join(folder_name(source));
-        let mut folder = Self { path: path.clone(), locks: HashMap::new(), syncer: None };
+        let (locks, lengths) = Default::default();
+        let mut folder = Self { path: path.clone(), locks, lengths, syncer: None };
         for made in make_private_unsynced(&path)? {
             folder.sync_soon(made.into()).at(made)?;
         }
@@ -58,6 +61,8 @@ impl SpoolFolder {
     }
 
     fn create(&self, name: &str) -> io::Result<File> {
+        // It may have been deleted to make room.
+        make_private_unsynced(&self.path).map_err(io::Error::other)?;
         File::options().create(true).append(true).mode(0o600).open(self.path.join(name))
     }
 
@@ -119,7 +124,13 @@ impl SpoolDisk for SpoolFolder {
     }
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.create(name)?.write_all(bytes)?;
+        let mut file = self.create(name)?;
+        let length = file.metadata()?.len();
+        if self.lengths.remove(name).is_some_and(|left| left != length) {
+            return Err(io::Error::other(format!("{name} was deleted or changed")));
+        }
+        file.write_all(bytes)?;
+        self.lengths.insert(name.into(), length + bytes.len() as u64);
         self.sync_soon(self.path.join(name))
     }
 
@@ -134,10 +145,15 @@ impl SpoolDisk for SpoolFolder {
     fn remove(&mut self, name: &str) -> io::Result<()> {
         let removed = fs::remove_file(self.path.join(name));
         self.locks.remove(name);
+        self.lengths.remove(name);
         removed
     }
 
     fn try_lock(&mut self, name: &str) -> io::Result<bool> {
+        // The first try may have been answered too late.
+        if self.locks.contains_key(name) {
+            return Ok(true);
+        }
         let file = match File::open(self.path.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => match self.create_locked(name)
             {
@@ -184,6 +200,18 @@ mod tests {
             }
             assert!(starts.join().unwrap());
         });
+    }
+
+    #[test]
+    fn a_file_that_was_deleted_takes_no_bytes_at_the_wrong_place() {
+        let root = tempfile::tempdir().unwrap();
+        let mut folder = SpoolFolder::open(root.path(), "eth1").unwrap();
+        folder.append("first", b"header").unwrap();
+        fs::remove_dir_all(folder.path()).unwrap();
+        assert!(folder.append("first", b"chunk").is_err());
+        folder.append("second", b"header").unwrap();
+        folder.append("second", b", chunk").unwrap();
+        assert_eq!(folder.read("second", 0, 99).unwrap(), b"header, chunk");
     }
 
     #[test]

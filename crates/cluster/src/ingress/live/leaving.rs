@@ -114,6 +114,7 @@ impl TapIngress {
             let chunks = recorder.finish(&self.clock, now.uptime);
             chunks.into_iter().for_each(|chunk| self.spool.push(chunk));
         }
+        self.spool.wait_for_disk();
         let settled = if self.clock.is_calibrated() { self.settled.0 } else { 0 };
         self.spool.discard(|_, chunk| is_relieved || chunk.is_calibrated && chunk.until <= settled);
         self.spool.write_after(0);

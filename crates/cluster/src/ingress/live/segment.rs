@@ -5,6 +5,7 @@
 //! `CAPTURE-CHUNK.spool`, in hexadecimal, after its first chunk.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use seine_encryption::{FileCipher, Header, Keyring};
@@ -19,6 +20,8 @@ use crate::message::tap::CaptureId;
 const FORMAT: u8 = 4;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
+/// An outline is a few numbers, so its length tells it from other bytes.
+const MAX_OUTLINE_BYTES: usize = 255;
 
 /// One source's folder, which all its ingresses on a machine share.
 pub trait SpoolDisk: Send {
@@ -27,8 +30,8 @@ pub trait SpoolDisk: Send {
     /// Reads `len` bytes, or as many as there are.
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>>;
 
-    /// Creates the file if need be. It must not wait for the disk: the bytes outlive this process
-    /// at once, and a loss of power soon.
+    /// Creates the file if need be, and fails if it is not as the last append left it. It must not
+    /// wait for a sync: the bytes outlive this process at once, and a loss of power soon.
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
 
     /// Writes a small file in one step.
@@ -38,6 +41,9 @@ pub trait SpoolDisk: Send {
 
     /// Creates and locks a file until it is removed or this process ends. False if another has it.
     fn try_lock(&mut self, name: &str) -> io::Result<bool>;
+
+    /// While a tap is being read, anything but a read fails rather than wait for a disk that hangs.
+    fn set_urgent(&mut self, _is_urgent: bool) {}
 }
 
 /// A record, with its shapes in formats 1 to 3. It is converted as [`stored`] says.
@@ -62,6 +68,8 @@ impl Spooled for Chunk {
 pub(super) struct Segment {
     pub name: String,
     cipher: FileCipher,
+    /// A part of it could not be read, so it is left for the operator.
+    is_harmed: AtomicBool,
 }
 
 /// Where a chunk's whole is in its segment.
@@ -96,32 +104,67 @@ impl Segment {
         let name = format!("{capture:016x}-{first_chunk:016x}.spool");
         let cipher = keys.create_file(&name);
         let header = cipher.header().to_bytes().to_vec();
-        (Self { name, cipher }, header)
+        (Self { name, cipher, is_harmed: false.into() }, header)
     }
 
-    /// Lists the chunks up to the first that is torn or damaged. `None` if it has no header.
+    /// Lists the chunks whose outlines are sound. `None` if it is too short to have a header.
     pub fn open(
         disk: &mut dyn SpoolDisk,
         keys: &Keyring,
         name: String,
     ) -> io::Result<Option<(Self, Contents)>> {
-        let Some(header) = Header::parse(&disk.read(&name, 0, Header::BYTES)?) else {
+        let header = disk.read(&name, 0, Header::BYTES)?;
+        if header.len() < Header::BYTES {
             return Ok(None);
-        };
+        }
+        let header = Header::parse(&header).ok_or_else(damaged)?;
         let cipher = keys.open_file(&name, header).map_err(io::Error::other)?;
-        let (segment, mut chunks) = (Self { name, cipher }, Vec::new());
-        let mut end = Header::BYTES as u64;
-        while let Some(head) = segment.extent_at(disk, end)?
-            && let Some(whole) = segment.extent_at(disk, head.offset + head.len as u64)?
-        {
-            match segment.read(disk, head) {
-                Ok(outline) => chunks.push((outline, whole)),
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => break,
-                Err(error) => return Err(error),
+        let (segment, mut chunks) = (Self { name, cipher, is_harmed: false.into() }, Vec::new());
+        let mut next = Some(Header::BYTES as u64);
+        while let Some(at) = next {
+            let chunk = segment.chunk_at(disk, at)?;
+            next = match chunk {
+                Some((_, whole)) => Some(whole.offset + whole.len as u64),
+                None => segment.outline_after(disk, at)?,
+            };
+            chunks.extend(chunk);
+        }
+        if segment.is_harmed() {
+            if chunks.is_empty() {
+                return Err(damaged());
             }
-            end = whole.offset + whole.len as u64;
+            tracing::error!(segment.name, "a spool file is damaged; some frames count as missed");
         }
         Ok(Some((segment, chunks)))
+    }
+
+    /// `None` if it is torn or damaged.
+    fn chunk_at(&self, disk: &mut dyn SpoolDisk, at: u64) -> io::Result<Option<(Outline, Extent)>> {
+        let Some(head) = self.extent_at(disk, at)? else { return Ok(None) };
+        let whole = self.extent_at(disk, head.offset + head.len as u64)?;
+        match self.read(disk, head) {
+            Ok(outline) => Ok(whole.map(|whole| (outline, whole))),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Where the next sound outline is, beyond a chunk that is not. A record decrypts only in its
+    /// own place, so no other bytes can pass for one.
+    fn outline_after(&self, disk: &mut dyn SpoolDisk, at: u64) -> io::Result<Option<u64>> {
+        let rest = disk.read(&self.name, at, MAX_RECORD_BYTES)?;
+        let is_outline = |&start: &usize| {
+            let Some((length, after)) = rest[start..].split_first_chunk() else { return false };
+            let (offset, len) = (at + (start + LENGTH_BYTES) as u64, u32::from_le_bytes(*length));
+            let len = len as usize;
+            (1..=MAX_OUTLINE_BYTES.min(after.len())).contains(&len)
+                && self.decode::<Outline>(Extent { offset, len }, after[..len].to_vec()).is_ok()
+        };
+        let found = (1..rest.len()).find(is_outline);
+        // A crash only cuts the last chunk short.
+        let is_torn = rest.len() <= LENGTH_BYTES + MAX_OUTLINE_BYTES || is_outline(&0);
+        self.is_harmed.fetch_or(found.is_some() || !is_torn, Relaxed);
+        Ok(found.map(|start| at + start as u64))
     }
 
     /// `None` unless the file holds the record to its last byte.
@@ -154,8 +197,17 @@ impl Segment {
         extent
     }
 
+    pub fn is_harmed(&self) -> bool {
+        self.is_harmed.load(Relaxed)
+    }
+
     pub fn read<T: Spooled>(&self, disk: &mut dyn SpoolDisk, at: Extent) -> io::Result<T> {
-        let mut record = disk.read(&self.name, at.offset, at.len)?;
+        let record = disk.read(&self.name, at.offset, at.len);
+        let value = record.and_then(|record| self.decode(at, record));
+        value.inspect_err(|_| self.is_harmed.store(true, Relaxed))
+    }
+
+    fn decode<T: Spooled>(&self, at: Extent, mut record: Vec<u8>) -> io::Result<T> {
         match &*self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)? {
             [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
             [1, packed @ ..] => convert::<T::V1, T>(packed),

@@ -137,7 +137,13 @@ impl Spool {
             has_sibling: false,
         };
         spool.adopt()?;
+        spool.disk.set_urgent(true);
         Ok(spool)
+    }
+
+    /// Once the tap is no longer read, a slow disk is better than lost frames.
+    pub fn wait_for_disk(&mut self) {
+        self.disk.set_urgent(false);
     }
 
     pub fn saved_map(&mut self) -> Option<Map> {
@@ -386,7 +392,7 @@ impl Spool {
     }
 
     fn let_go(&mut self, segment: Arc<Segment>) {
-        if let Some(unused) = Arc::into_inner(segment) {
+        if let Some(unused) = Arc::into_inner(segment).filter(|it| !it.is_harmed()) {
             self.remove_file(&unused.name);
         }
     }

@@ -119,10 +119,12 @@ impl Writer {
             return Ok(None);
         }
         self.sought = Some((run.0, run.1.end));
-        match self.load(held.spool, &run) {
-            Some(chunks) => self.splice(Window { chunks, span: run.1, grows }, held),
-            None => Ok(None),
-        }
+        let Some(chunks) = self.load(held.spool, &run) else {
+            // The spool has given up chunks, so the next look is at another run.
+            self.sought = Some((run.0, 0));
+            return Ok(None);
+        };
+        self.splice(Window { chunks, span: run.1, grows }, held)
     }
 
     /// Whether it has yet to find its place in a capture.
@@ -143,8 +145,9 @@ impl Writer {
         let until = self.until.max(spans.peek()?.1.start) + OVERLAP;
         let near = spans.skip_while(|it| it.1.end <= from).take_while(|it| it.1.start < until);
         let numbers = Vec::from_iter(near.map(|(number, _)| number));
-        let chunks = numbers.into_iter().map(|number| spool.load(run.0, number));
-        chunks.collect::<Option<Vec<_>>>().filter(|chunks| !chunks.is_empty())
+        // All are tried, so that the spool gives up a harmed stretch in few looks.
+        let chunks = Vec::from_iter(numbers.into_iter().map(|number| spool.load(run.0, number)));
+        chunks.into_iter().collect::<Option<Vec<_>>>().filter(|chunks| !chunks.is_empty())
     }
 
     /// Goes over to another capture.
