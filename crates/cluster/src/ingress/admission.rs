@@ -22,8 +22,8 @@ const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
 const PACED_CREDITS: u64 = 8;
-/// While memory is full, a file is refused this far at a time, and then the state gets this long
-/// to expire. Otherwise the whole file would be gone before the first flow had.
+/// While memory is full, a file or a spool is refused this far at a time, and a file then gives the
+/// state this long to expire. Otherwise all of it would be gone before the first flow had.
 const EXPIRY_STEP: Time = SECOND;
 const EXPIRY_WAIT: Duration = ms(1_000);
 /// A shedding file with no schedule waits for a cluster that is less behind than this.
@@ -229,7 +229,10 @@ fn credit_bytes(view: &View, paced: bool) -> u64 {
 /// Whether a live tap's next chunk may leave its spool.
 pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
     let credit = credit_bytes(view, true).min(view.map.shape.tuning.live_credit_bytes);
+    let is_ahead =
+        outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP);
     outgoing.keeps_up()
+        && !(is_ahead && view.clock.pressure.memory_is_full)
         && outgoing.unsaved_bytes() < credit
         && !(outgoing.is_closed() || view.clock.pressure.disks_are_full)
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use seine_cluster::status::Standing;
-use seine_cluster::{PoolSize, Request};
+use seine_cluster::{MemoryLimit, PoolSize, Request};
 use seine_detect::SourceReceipt;
 use seine_model::SECOND;
+use seine_rules::RuleSet;
 
 use super::{FAULT_AT, cut_off, outcome};
 use crate::check::{self, Promise};
@@ -16,6 +17,10 @@ use crate::traffic::capture;
 
 /// Taps that carry halves of the same conversations for so many seconds, at the fault's start.
 fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
+    busy_taps(count, seconds, 50, adjust)
+}
+
+fn busy_taps(count: u32, seconds: u64, rate: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
     let suits = |it: &Scenario| {
         it.sources.len() == count as usize
             && it.charter.founders.len() == 3
@@ -23,7 +28,7 @@ fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
     };
     let (mut scenario, mut rng) = Scenario::all_long_and_calm(suits).next().unwrap();
     let trace = &mut scenario.trace;
-    (trace.seconds, trace.rate, trace.asymmetric) = (seconds as f64, 50, 0.5);
+    (trace.seconds, trace.rate, trace.asymmetric) = (seconds as f64, rate, 0.5);
     for (tap, source) in (0..).zip(&mut scenario.sources) {
         let frames = capture(trace.tap(tap), |time| time, false, &mut rng);
         source.files = vec![frames.iter().map(|frame| frame.at(frame.due())).collect()];
@@ -180,6 +185,25 @@ fn a_tap_is_left_behind_before_another_source_loses_a_frame() {
 }
 
 #[test]
+fn a_backlog_takes_no_more_memory_than_its_traffic_would_have() {
+    let fullest = [0, 40].map(|seconds| {
+        let mut run = busy_taps(2, 50, 2_000, |it| {
+            it.charter.rules = RuleSet::builtin();
+            it.memory = Some(MemoryLimit { bytes: 16 << 20, shared: false });
+        });
+        cut_off(&mut run, |job| job == Job::Feeder(0), seconds);
+        let share = |tenth| {
+            after(&mut run, f64::from(tenth) / 10.0);
+            run.status().memory.map_or(0, |it| 100 * it.state_bytes / it.state_limit_bytes)
+        };
+        let fullest = (0..500).map(share).max().unwrap();
+        receipts(run);
+        fullest
+    });
+    assert!(fullest[0] >= 100 && fullest[1] <= fullest[0] * 3 / 2, "{fullest:?}");
+}
+
+#[test]
 fn a_pool_does_not_shrink_while_its_traffic_waits_in_a_spool() {
     let mut run = taps(1, 30, |it| {
         it.charter.workers = Some(PoolSize { min: 1, max: 12 });
@@ -219,7 +243,7 @@ fn a_tap_that_starts_in_an_outage_loses_no_frame_though_it_returns_last() {
         [|job| job == Job::Feeder(0), |job| matches!(job, Job::Keeper(_))];
     for (away, seconds) in outages.into_iter().flat_map(|away| [(away, 4), (away, 9), (away, 20)]) {
         let mut run = taps(2, 30, |it| {
-            it.charter.rules = seine_rules::RuleSet::builtin();
+            it.charter.rules = RuleSet::builtin();
             it.sources[1].joins_at = Some(FAULT_AT + Duration::from_secs(1));
         });
         cut_off(&mut run, away, seconds);

@@ -164,15 +164,25 @@ impl Chunk {
         let hashes = hashes.flatten().collect();
         let mut chunk = chunks.into_iter().reduce(Self::followed_by).expect("there is a chunk");
         let late = fates.iter().filter(|fate| matches!(fate, Fate::Late)).count();
-        chunk.keep(times.clone().flatten().count() as u64, late as u64);
+        chunk.keep(times.clone().flatten().count() as u64, (late as u64, Refusal::Late));
         chunk.batch.last = times.clone().flatten().next_back();
         let encoded = frames.encode(times.clone());
         (chunk.batch.slices, chunk.batch.checksum) = (encoded.slices, encoded.checksum);
         Ok(Self { first: times.flatten().next(), slices: encoded.data.into(), hashes, ..chunk })
     }
 
-    pub fn refuse_all_as_late(mut self) -> Self {
-        self.keep(0, self.batch.accepted);
+    pub fn refuse_all_as_late(self) -> Self {
+        self.refuse_all(Refusal::Late)
+    }
+
+    pub fn refuse_all_for_memory(mut self) -> Self {
+        let Some((first, last)) = self.first.zip(self.batch.last) else { return self };
+        self.batch.blind_spots.push(BlindSpot::of_all(first..last + 1));
+        self.refuse_all(Refusal::NoMemory)
+    }
+
+    fn refuse_all(mut self, reason: Refusal) -> Self {
+        self.keep(0, (self.batch.accepted, reason));
         let batch = Batch { last: None, checksum: 0, slices: Vec::new(), ..self.batch };
         Self { batch, first: None, slices: Bytes::new(), hashes: Bytes::new(), ..self }
     }
@@ -189,13 +199,12 @@ impl Chunk {
 
     /// Says how many frames stay accepted. Which ones a share refused is not recorded, so all
     /// refusals are then numbered first.
-    fn keep(&mut self, kept: u64, late: u64) {
+    fn keep(&mut self, kept: u64, refused: (u64, Refusal)) {
         if kept < std::mem::replace(&mut self.batch.accepted, kept) {
             let own = self.batch.refusals.iter().map(|run| (run.count(), run.reason));
+            let all = (refused.0 > 0).then_some(refused).into_iter().chain(own);
             let (mut runs, mut refused) = (VecDeque::new(), 0);
-            for (frames, reason) in
-                (late > 0).then_some((late, Refusal::Late)).into_iter().chain(own)
-            {
+            for (frames, reason) in all {
                 RefusedRun::whole(refused + 1, frames, reason).join(&mut runs);
                 refused += frames;
             }
