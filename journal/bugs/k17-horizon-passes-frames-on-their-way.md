@@ -1,0 +1,18 @@
+# K17: the horizon passed frames that were on their way
+**Found by** the checks of live taps and of the record. A tap that started in an outage had its whole spool refused as `late` if it returned half a second after
+another. And after `systemctl restart` of the only ingress, 654 frames of its first 0.8 s were refused.
+
+**Cause.** A session starts at the horizon. After an outage the first tap's backlog took the horizon to the present at once. When the last source ended, the horizon
+leapt a second past its last frame for the timers, which for a tap is ahead of the clock.
+
+**Fix.** Each step of the horizon carries a limit (`control/hold.rs`). It stands for 2 s after an unheard tap returns, and passes that last second half a second
+behind the clock. A hold in the ingress would not do: a journal can take the backlog while control still has no leader.
+
+**Cost.** Alerts after a cut, a crash of an ingress or a lost leader of control come 2 s later, or up to 3.2 s under a new leader. The last alerts after the last
+tap's end take up to 1.5 s longer.
+
+**What remains.** Control cannot wait for a tap of which it has never heard. One that returns over 2 s after the others still loses the frames that time has passed.
+The hold does not draw an outage of under 15 s out beyond 13 s, so after one of 11 to 15 s a tap that started in its first seconds can lose those.
+
+**Tests.** `a_tap_that_starts_in_an_outage_loses_no_frame_though_it_returns_last` and `the_only_tap_has_no_frame_refused_after_a_restart`. The simulator's checker
+excused `late` frames for a second after any end, and now does so only where another source moves time on.
