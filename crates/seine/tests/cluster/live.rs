@@ -37,6 +37,10 @@ fn idle_and_dead_taps_do_not_hold_time_back() {
     sweep(&lab, 1);
 
     dying.signal(Signal::STOP).unwrap();
+    // On a busy machine, its threads can send one more batch before the signal stops them.
+    lab.status_when("its silence", |status| {
+        status["sources"].as_array().unwrap().iter().any(|source| source["attended"] == false)
+    });
     sweep(&lab, 2);
     assert_eq!(standing(&lab.status(), "dead"), "left_behind");
     dying.signal(Signal::CONT).unwrap();
