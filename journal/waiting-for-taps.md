@@ -22,7 +22,7 @@ tap that was only cut off. It suits taps with no standby and nobody on call. For
 | A successor deleted the dead writer's lock at once. If it died too before it reached control, the proof was gone. | The lock stays until another process has the session. |
 | The pool shrank. | See [K41](bugs/k41-pool-shrinks-while-taps-wait.md). |
 | A tap that had spent its credit beyond the horizon took its wait for overload. | That wait is no longer part of its lag. This was found by reading, and has no test of its own. |
-| Spooled frames were admitted at capture, so a backlog could pass `--memory`. | While memory is full, chunks are refused as they leave the spool, a second at a time. After a cut of 40 s the simulator's fullest node is at 116% of its limit for state, against 100% with no cut. The rest is the least credit of 64 KiB, which at a limit of 4 MiB makes it 205%. |
+| Spooled frames were admitted at capture, so a backlog could pass `--memory`. | While memory is full, chunks are refused as they leave the spool, a second at a time. After a cut of 40 s the simulator's fullest node is at 116% of its limit for state, against 255% before and 100% with no cut. The rest is the least credit of 64 KiB, which at a limit of 4 MiB makes it 205%. |
 
 Two of 600 seeds then never converged. In both, the machine that held the next frames was never started again, so waiting was right. The simulated operator now
 brings it back when the status asks for that.
