@@ -31,7 +31,7 @@ impl Run {
         let mut rng = Rng::with_seed(seed);
         let draw = match seed % 100 {
             25 => Scenario::draw_overloaded,
-            // The first 500 seeds are a fixed workload, so new kinds come after them.
+            // New kinds come after the first 500 seeds, so that those keep theirs.
             ..20 if seed >= 500 && (seed / 100).is_multiple_of(5) => Scenario::draw_growing,
             _ => Scenario::draw,
         };

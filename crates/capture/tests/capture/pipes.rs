@@ -3,6 +3,7 @@
 use std::ffi::CString;
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::AsRawFd;
 
 use seine_capture::{Frames, Next, open};
 use seine_model::SECOND;
@@ -18,6 +19,16 @@ fn pipe() -> (Box<dyn Frames>, File) {
     let mut frames = open(&path).unwrap();
     assert_eq!(frames.next().unwrap(), Next::Idle, "a pipe with no writer yet has not ended");
     (frames, File::create(&path).unwrap())
+}
+
+/// Returns once the pipe has no writer. A program that another test is starting has a copy of
+/// every open file for a moment.
+fn close(writer: File) {
+    let watcher = File::open(format!("/proc/self/fd/{}", writer.as_raw_fd())).unwrap();
+    drop(writer);
+    let mut hang_up = libc::pollfd { fd: watcher.as_raw_fd(), events: 0, revents: 0 };
+    // SAFETY: it is given one entry.
+    assert_eq!(unsafe { libc::poll(&raw mut hang_up, 1, 30_000) }, 1);
 }
 
 /// The seconds of each frame that is ready, and of its `next_time`.
@@ -43,7 +54,7 @@ fn only_a_first_or_jumping_frame_waits_for_the_next() {
     // The frame before this one is refused, so this one jumps too.
     assert_eq!(send(500), [(9000, Some(500))]);
     assert_eq!(send(12), [(500, Some(12)), (12, None)]);
-    drop(writer);
+    close(writer);
     assert_eq!(frames.next().unwrap(), Next::End);
 }
 
@@ -57,7 +68,7 @@ fn a_pipe_may_stall_anywhere_in_any_format() {
             writer.write_all(chunk).unwrap();
             read.extend(until_idle(&mut *frames));
         }
-        drop(writer);
+        close(writer);
         read.extend(until_idle(&mut *frames));
         assert_eq!(read.iter().map(|(second, _)| *second).collect::<Vec<_>>(), [1, 2, 3]);
     }

@@ -1,0 +1,85 @@
+#!/usr/bin/env python3
+"""Founded on k1 to k3. k4 and k5 are added, and k2 and k3 removed, so all data is on k1, k4 and k5. After a power loss the founders come back with empty disks (one
+copy in three), take traffic and restart twice before k4 and k5 return. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
+At the end the founders are emptied again, so that only what k4 and k5 hold is read. With `control` k4 and k5 start first."""
+
+import shutil
+import time
+
+from lib.ops import (
+    CONTROL,
+    D,
+    S,
+    T,
+    alerts,
+    cli,
+    end,
+    init,
+    keeper,
+    key,
+    main,
+    must,
+    parse,
+    ready,
+    say,
+    scans_file,
+    sh,
+    status,
+    verdict,
+    worker,
+)
+
+FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
+
+
+def body():
+    init(3, "--journals", 1, "--partitions", 1)
+    for k in LATER:
+        must(sh(S, "grant", "--dir", D, "keeper", k, "--out", f"{D}/access/{k}"))
+    [keeper(k) for k in FOUNDERS]
+    worker("w1")
+    ready()
+    must(cli("ingest", "-r", "a=" + scans_file("a", 1, 20, 1.7e9), "--wait"))
+    [keeper(k) for k in LATER]
+    time.sleep(1)
+    [must(cli("keepers", "remove", k)) for k in ("k2", "k3")]
+    must(cli("keepers", "wait"))
+    before = alerts()
+    say(len(before), "alerts;", {g["name"]: g["members"] for g in status()["groups"]})
+    end(*FOUNDERS, *LATER, "w1")
+    [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
+    [keeper(k) for k in LATER * CONTROL + FOUNDERS]
+    worker("w1")
+    ready()
+    for i in range(8):  # Enough for a snapshot of the alert log.
+        must(cli("ingest", "-r", "b=" + scans_file(f"b{i}", 2 + i, 3000, 1.7e9 + 1000 * (i + 1)), "--wait"))
+    for _ in range(2):  # Each raises the terms.
+        end(*FOUNDERS)
+        [keeper(k) for k in FOUNDERS]
+        must(cli("keepers", "wait"))
+    CONTROL or [keeper(k) for k in LATER]
+    time.sleep(8)
+    shown = parse(cli("alerts", t=5).stdout)
+    say("all five run:", len(shown), "alerts;", verdict())
+    is_spoiled = set(map(key, before)) - set(map(key, shown)) or "replica_stopped" in verdict()
+    end(*FOUNDERS, *LATER)
+    [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
+    [keeper(k) for k in LATER]
+    time.sleep(1)
+    [keeper(k) for k in FOUNDERS]
+    time.sleep(2)
+    r = cli("alerts")
+    if r.returncode:
+        say(verdict())
+        return "the alert log cannot be read, even once the second cluster's data is deleted"
+    after = parse(r.stdout)
+    lost = set(map(key, before)) - set(map(key, after))
+    say(len(after), "alerts are on the disks of k4 and k5;", verdict())
+    if lost:
+        return f"{len(lost)} of {len(before)} saved alerts are gone from the intact disks of k4 and k5"
+    if cli("keepers", "wait", t=10).returncode:
+        return "a group stays without a leader"
+    return is_spoiled and "the first cluster was stopped, or hid its alerts, until the second's data was deleted"
+
+
+main(body)
