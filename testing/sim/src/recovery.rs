@@ -122,6 +122,21 @@ fn a_slow_shard_is_named_and_stays_where_it_is_even_through_an_election() {
     }
 }
 
+#[test]
+fn a_starved_node_gets_no_shards_in_return_for_a_hot_one() {
+    let suits = |it: &Scenario| it.worker_nodes.len() == 2 && it.charter.workers.is_none();
+    for (mut scenario, rng) in Scenario::all_long_and_calm(suits).take(8) {
+        scenario.fault_level = FaultLevel::Storm;
+        let mut run = Run::new(Site::new(scenario, rng));
+        hold_until(&mut run, 2, |_| true);
+        let id = run.site.the(Job::Worker(0));
+        run.site.world.processes[id].starved = (Duration::from_millis(600), Duration::MAX);
+        let own = |run: &Run| owners(run).iter().filter(|(node, _)| node == "worker0").count();
+        let before = own(&run);
+        hold_until(&mut run, 12, |run| own(run) <= before);
+    }
+}
+
 /// Lets shard 7 hold up its owner until so far into the traffic, from 2 s on. Gives that owner.
 fn spin_until(run: &mut Run, seconds: u64) -> String {
     hold_until(run, 2, |_| true);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use seine_model::ConnectionId;
 
 use super::pool::Pool;
+use super::pressure::SATURATED;
 use super::quarantine::{Quarantine, Spinning};
 use super::stragglers::{Effort, Stragglers};
 use super::{Control, balance};
@@ -210,6 +211,9 @@ impl Scheduler {
                 let keeps_working = weights.get(&beat.id).is_some_and(|weight| *weight > 0.0);
                 self.planned
                     .retain(|(shard, _)| !(keeps_working && beat.slow_shard == Some(*shard)));
+                // It may be slow whatever it has, so it gets nothing in return for a hot shard.
+                let is_full = is_strained && beat.busy >= SATURATED;
+                self.planned.retain(|(_, to)| !(is_full && *to == beat.id));
             }
             self.balanced_for = nodes.clone();
         }
@@ -254,6 +258,14 @@ impl Scheduler {
         let times = answerable.map(|beat| (beat.id, beat.time));
         self.quarantine.review(now, &times.collect::<Vec<_>>());
         let hot = || pressure.hot_shards.iter().filter_map(|&shard| owners[usize::from(shard)]);
+        // A hot shard is no excuse for a node that has less than its share of the load all the same.
+        let costs = self.costs(&control.pool);
+        let per_worker = costs.iter().sum::<f64>() / f64::from(control.pool.workers());
+        let has_more_than_its_share = |id: NodeId| {
+            let own = costs.iter().zip(owners).filter(|(_, owner)| **owner == Some(id));
+            let workers = control.pool.nodes.get(&id).map_or(0, |node| node.workers);
+            own.map(|(cost, _)| cost).sum::<f64>() > per_worker * f64::from(workers)
+        };
         let is_steady = !self.is_recovering(control, now);
         // Balance goes by packets, so it would move a shard that is slow with few of them.
         let is_weighed = |shard| pressure.hot_shards.contains(&shard);
@@ -262,7 +274,8 @@ impl Scheduler {
                 Effort {
                     node: beat.id,
                     busy: beat.busy,
-                    has_hot_shard: hot().any(|owner| owner == beat.id),
+                    has_hot_shard: hot().any(|owner| owner == beat.id)
+                        && has_more_than_its_share(beat.id),
                 }
             });
         self.stragglers.review(now, &efforts.collect::<Vec<_>>())

@@ -208,13 +208,14 @@ pub(super) fn serve(
         let (batches, blind_spots) = Default::default();
         let mut pulled =
             PulledSource { source: *source, next_batch, promised: 0, batches, blind_spots };
-        let (mut sent, mut walked, mut least) = (0, 0, None);
+        // The node's limit is for slices. Their lists take only the message's room.
+        let (mut sent, mut lists, mut walked, mut least) = (0, 0, 0, None);
         let read_until =
             context.replica.reread_bytes() + disk_bytes(context) / pull.sources.len() as u64;
         while pulled.next_batch < wanted.end
             && pulled.promised < pull.until
             && (sent < pull.bytes as usize || Some(pulled.promised) < least)
-            && sent < room
+            && sent + lists < room
             && walked < WALK_BYTES
             && context.replica.reread_bytes() <= read_until
             && let Some(batch) =
@@ -223,12 +224,12 @@ pub(super) fn serve(
             least.get_or_insert(batch.promised.saturating_add(pull.least_span));
             pulled.promised = batch.promised;
             pulled.blind_spots.extend(&batch.blind_spots);
-            sent += size_of_val(&batch.blind_spots[..]);
+            lists += size_of_val(&batch.blind_spots[..]);
             let mut slices = Vec::new();
             let runs = select(batch, pull, &mut slices);
             if !runs.is_empty() {
                 let listed = PulledBatch { key: batch.key, slices, times: batch.times.clone() };
-                sent += packed_bytes(&listed);
+                lists += packed_bytes(&listed);
                 pulled.batches.push(listed);
                 let data = context.read_tail(batch.index, batch.bytes)?;
                 let bytes = runs.iter().map(Range::len).sum::<usize>();
@@ -238,7 +239,7 @@ pub(super) fn serve(
             }
             pulled.next_batch += 1;
         }
-        room = room.saturating_sub(sent);
+        room = room.saturating_sub(sent + lists);
         sources.push(pulled);
     }
     Ok((Pulled::Sources(sources), parts))
