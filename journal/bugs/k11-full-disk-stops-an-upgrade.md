@@ -5,6 +5,7 @@
 
 **Cause.** A failure to raise the format of `identity.json` was fatal, though a replica answers the rejoin without writing.
 
-**Fix.** The failure is logged, and the keeper tries again whenever it saves the map. Until then an earlier release is not stopped by that file, but still by the format of each entry.
+**Fix.** The failure is logged, and the keeper tries again several times a second. The first fix tried again only at a change of the map, so 0.4.0 could start on newer data (`operator/full-disk-leaves-new-data-unmarked.py`).
+It also missed that the files of 0.1.0, or of an older key, are rewritten at a start (`operator/full-disk-stops-an-upgrade-from-0.1.0.py`). A replica with no room for that now opens, answers, and fails at its first write.
 
-**Cost.** None. **Test.** `keeper::tests::a_folder_that_takes_no_write_is_marked_later`, and the script.
+**Cost.** None. **Test.** `keeper::tests::a_folder_that_takes_no_write_is_marked_later`, `an_outdated_log_opens_on_a_full_disk_and_takes_entries_once_there_is_room`, and the scripts.

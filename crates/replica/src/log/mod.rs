@@ -11,7 +11,7 @@ mod snapshot;
 mod v1;
 mod wal;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use bytes::Bytes;
 use entry_cache::EntryCache;
@@ -49,6 +49,9 @@ pub struct LogStore {
     saving: Option<SnapshotWriter>,
     /// Files in which the disk could not read all. While there are any, nothing may be written.
     unreadable: BTreeSet<String>,
+    /// The disk was too full to rewrite its outdated files. It takes no entry, but the others need to
+    /// hear how long its log is.
+    awaits_room: bool,
     /// A moving average.
     sync_time: Duration,
     #[cfg(feature = "planted-bugs")]
@@ -69,12 +72,16 @@ impl LogStore {
             "encrypting a replica's files with the newest key"
         );
         let Self { mut disk, wal, snapshot, .. } = store;
-        for file in wal.files().chain(snapshot.iter().map(|snapshot| &snapshot.file)) {
-            if file.is_outdated(&*disk) {
-                file.rewrite(&mut *disk)?;
-            }
-        }
-        Self::recover(config, disk)
+        let mut files = wal.files().chain(snapshot.iter().map(|snapshot| &snapshot.file));
+        let rewrite = |file: &RecordFile| {
+            if file.is_outdated(&*disk) { file.rewrite(&mut *disk) } else { Ok(()) }
+        };
+        let awaits_room = match files.try_for_each(rewrite) {
+            Err(Error::Disk(error)) if error.kind() == io::ErrorKind::StorageFull => true,
+            rewritten => rewritten.map(|()| false)?,
+        };
+        let (store, data) = Self::recover(config, disk)?;
+        Ok((Self { awaits_room, ..store }, data))
     }
 
     fn recover(config: &Config, mut disk: Box<dyn Disk>) -> Result<(Self, Option<Bytes>), Error> {
@@ -113,6 +120,7 @@ impl LogStore {
             snapshot,
             saving: None,
             unreadable,
+            awaits_room: false,
             sync_time: Duration::ZERO,
             #[cfg(feature = "planted-bugs")]
             sync_late: config.acknowledge_before_sync,
@@ -200,7 +208,12 @@ impl LogStore {
         Ok(())
     }
 
+    fn check_room(&self) -> io::Result<()> {
+        if self.awaits_room { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
     fn write(&mut self, state: HardState) -> Result<(), Error> {
+        self.check_room()?;
         let previous = self.position(self.written);
         let entries = self.newest.from(self.written + 1).cloned();
         self.wal.write(&mut *self.disk, previous, entries, state)?;
@@ -278,6 +291,7 @@ impl LogStore {
     /// its data is returned. All entries must have been flushed.
     pub fn save_some(&mut self, step_bytes: usize) -> Result<Option<Bytes>, Error> {
         let Some(mut saving) = self.saving.take() else { return Ok(None) };
+        self.check_room()?;
         if !saving.step(&mut *self.disk, step_bytes)? {
             self.saving = Some(saving);
             return Ok(None);
@@ -295,5 +309,19 @@ impl LogStore {
             old.remove(&mut *self.disk)?;
         }
         Ok(Some(saving.data))
+    }
+}
+
+#[test]
+fn an_outdated_log_opens_on_a_full_disk_and_takes_entries_once_there_is_room() {
+    let (mut disk, config) = (crate::MemoryDisk::new(), Config::new(1, vec![1, 2, 3], 0));
+    let state = HardState { term: 3, vote: 0, commit: 0 };
+    let opening = [vec![1], crate::encoding::serialize(&(Position::default(), state))].concat();
+    disk.append(&FileName::new(segment::KIND, 1).text, &[&v1::record(1, &opening)]).unwrap();
+    for limit in [Some(disk.used_bytes()), None] {
+        disk.set_limit(limit);
+        let (mut store, _) = LogStore::open(&config, Box::new(disk.clone())).unwrap();
+        assert_eq!(store.state(), state);
+        assert_eq!(store.flush(HardState { term: 4, ..state }).is_ok(), limit.is_none());
     }
 }
