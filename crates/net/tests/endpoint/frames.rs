@@ -43,6 +43,20 @@ fn the_largest_frame_passes_and_a_larger_one_is_dropped() {
 }
 
 #[test]
+fn a_keepers_largest_frame_passes_and_a_workers_larger_one_never_arrives() {
+    let cluster = Cluster::new();
+    let (receiver, keeper, worker) =
+        (cluster.keeper(), cluster.keeper(), cluster.client(Role::Worker));
+    let largest_of = |role| vec![pattern(1, 1 << 20); seine_net::max_frame_bytes(role) >> 20];
+    let dialed = worker.endpoint.dial(&receiver.address());
+    worker.endpoint.send(dialed, [largest_of(Role::Worker), vec![Bytes::from("!")]].concat());
+    assert!(matches!(receiver.next(), seine_net::Incoming::Closed { .. }));
+    let largest = largest_of(Role::Keeper);
+    keeper.endpoint.send(keeper.endpoint.dial(&receiver.address()), largest.clone());
+    assert!(receiver.frame().2.chunks(1 << 20).eq(largest.iter().map(|part| &part[..])));
+}
+
+#[test]
 fn concurrent_senders_keep_their_own_order() {
     let cluster = Cluster::new();
     let (keeper, worker) = (cluster.keeper(), cluster.client(Role::Worker));
