@@ -1,4 +1,5 @@
 # Knowing a file again
+The search for an overlap that is described here was replaced: see [K24](bugs/k24-frames-count-twice.md).
 
 ## The problem
 A ledger knew a whole input by one digest of about 60 bytes of each frame. Two wrong answers followed.

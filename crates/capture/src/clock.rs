@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Frame;
 
 /// A frame at most this far behind its source's latest time takes that time.
-const MAX_STEP_BACK: Time = SECOND;
+pub const MAX_STEP_BACK: Time = SECOND;
 /// A frame further ahead than this is believed only if the next frame bears it out.
 const MAX_JUMP: Time = 60 * SECOND;
 /// Made-up traces and wrong clocks are often days ahead. A wild stamp is mostly decades ahead.

@@ -15,13 +15,22 @@ pub enum Next<'a> {
 /// Takes a burst of frames, which it may change, and says how many of the first it has read.
 pub type Borrower<'a> = &'a mut dyn FnMut(&mut [Frame]) -> usize;
 
+/// One capture of an input that may hold several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Part {
+    /// How many files of a directory follow its own.
+    pub later_files: usize,
+    /// How many captures come before it in its file, as `cat` joins them.
+    pub joined_after: u32,
+}
+
 /// The frames of one tap, in the order of capture.
 pub trait Frames: Send {
     /// After an error, a file or pipe gives [`Next::End`].
     fn next(&mut self) -> Result<Next<'_>, ReadError>;
 
     /// Shows the next frames, as far as they are in memory, and returns how many were read. The
-    /// rest stay unread. There are at most `most`, and all are of one file.
+    /// rest stay unread. There are at most `most`, and all are of one part.
     fn lend(&mut self, _most: usize, _borrower: Borrower) -> usize {
         0
     }
@@ -34,10 +43,10 @@ pub trait Frames: Send {
         &[]
     }
 
-    /// How many files of a directory follow the one that the next frame is from. It changes only
-    /// when [`Self::next`] gives the last frame of a file.
-    fn later_files(&self) -> usize {
-        0
+    /// The part that the next frame is from. It changes with the call that gives a part's last
+    /// frame, or with one that gives none.
+    fn part(&self) -> Part {
+        Part::default()
     }
 
     /// `None` unless it is a live capture. It takes a few system calls.
@@ -55,7 +64,7 @@ pub trait Frames: Send {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Offered<S> {
     Stopped(S),
-    /// As many frames as were asked for, or all that were left of one file.
+    /// As many frames as were asked for, or all that were left of one part.
     Enough,
     Idle,
     End,
@@ -76,8 +85,8 @@ pub fn offer_bursts<S>(
     mut most: usize,
     mut take: impl FnMut(&mut [Frame]) -> Option<(usize, S)>,
 ) -> Result<Offered<S>, ReadError> {
-    let later_files = frames.later_files();
-    while most > 0 && frames.later_files() == later_files {
+    let part = frames.part();
+    while most > 0 && frames.part() == part {
         let mut stop = None;
         let mut read = frames.lend(most, &mut |burst| {
             stop = take(burst);

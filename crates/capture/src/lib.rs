@@ -12,10 +12,10 @@ mod sorted;
 mod source;
 mod wait;
 
-pub use clock::{Clock, Refusal};
+pub use clock::{Clock, MAX_STEP_BACK, Refusal};
 pub use counts::{Counts, mostly_undecoded};
 pub use error::{Fault, ReadError, ResumeError};
-pub use frames::{Borrower, Frames, Next, Offered, lend, offer, offer_bursts};
+pub use frames::{Borrower, Frames, Next, Offered, Part, lend, offer, offer_bursts};
 pub use live::{Counters, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, open_live};
 pub use read::{allow_mapping, open};
 pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};

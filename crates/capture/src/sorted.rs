@@ -1,5 +1,6 @@
 //! A capture's frames in order of time.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 
@@ -7,17 +8,23 @@ use memmap2::Mmap;
 use seine_model::Time;
 
 use crate::clock::{at_end, is_jump, no_next};
-use crate::{Borrower, Frame, Frames, Next, ReadError, lend};
+use crate::{Borrower, Frame, Frames, Next, Part, ReadError, lend};
 
 /// A frame's captured length, its length on the wire, and its link type.
 const HEADER_BYTES: usize = 10;
 
 /// Reads `frames` to their end, into a file without a name. Frames of one time keep their order.
+/// A frame that several parts hold is taken from the first.
 pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
     let (mut copy, mut places, mut end) = (BufWriter::new(tempfile::tempfile()?), Vec::new(), 0);
     // The latest time that a frame and the one after it in the input have both reached.
     let (mut borne_out, mut previous) = (0, None);
+    // Where each part but the first begins in the copy.
+    let (mut part, mut starts) = (frames.part(), Vec::new());
     let error = loop {
+        if std::mem::replace(&mut part, frames.part()) != part {
+            starts.push(end);
+        }
         match frames.next() {
             Ok(Next::Frame(Frame { time, link, data, wire_len, next_time })) => {
                 if let Some((before, witness)) = previous.replace((time, next_time))
@@ -27,8 +34,8 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
                     borne_out = borne_out.max(time.min(before));
                 }
                 let lengths = [data.len() as u32, wire_len].map(u32::to_le_bytes);
-                for part in [lengths.as_flattened(), &link.to_le_bytes(), data] {
-                    copy.write_all(part)?;
+                for bytes in [lengths.as_flattened(), &link.to_le_bytes(), data] {
+                    copy.write_all(bytes)?;
                 }
                 places.push((time, end));
                 end += HEADER_BYTES + data.len();
@@ -39,17 +46,60 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
         }
     };
     places.sort_unstable();
-    let is_wild = |two: &[(Time, usize)]| two[1].0 > borne_out && is_jump(two[0].0, two[1].0);
-    let wild_from = places.windows(2).position(is_wild).map_or(places.len(), |before| before + 1);
     let copy: File = copy.into_inner()?;
     // SAFETY: the file has no name, and this was its only writer.
     let copy = unsafe { Mmap::map(&copy) }?;
-    Ok(Box::new(Sorted { copy, places, wild_from, given: 0, error }))
+    let part_of = |at: usize| starts.partition_point(|&start| start <= at);
+    let mut borders = Vec::new();
+    if !starts.is_empty() {
+        drop_repeats(&mut places, &copy, part_of);
+        let mut has_begun = vec![false; starts.len() + 1];
+        let begins =
+            |&nth: &usize| !std::mem::replace(&mut has_begun[part_of(places[nth].1)], true);
+        borders.extend((0..places.len()).filter(begins));
+    }
+    let is_wild = |two: &[(Time, usize)]| two[1].0 > borne_out && is_jump(two[0].0, two[1].0);
+    let wild_from = places.windows(2).position(is_wild).map_or(places.len(), |before| before + 1);
+    Ok(Box::new(Sorted { copy, places, borders, wild_from, given: 0, error }))
+}
+
+/// A part may hold a frame twice, as a mirror gave it. That is no repeat.
+fn drop_repeats(places: &mut Vec<(Time, usize)>, copy: &[u8], part_of: impl Fn(usize) -> usize) {
+    const DROPPED: usize = usize::MAX;
+    for tied in places.chunk_by_mut(|a, b| a.0 == b.0) {
+        if part_of(tied[0].1) != part_of(tied[tied.len() - 1].1) {
+            let mut first_parts = HashMap::new();
+            for (_, at) in tied {
+                let Some(Frame { link, data, wire_len, .. }) = copied_frame(copy, (0, *at)) else {
+                    continue;
+                };
+                if *first_parts.entry((link, wire_len, data)).or_insert(part_of(*at))
+                    != part_of(*at)
+                {
+                    *at = DROPPED;
+                }
+            }
+        }
+    }
+    places.retain(|&(_, at)| at != DROPPED);
+}
+
+fn copied_frame(copy: &[u8], (time, at): (Time, usize)) -> Option<Frame<'_>> {
+    let (&[a, b, c, d, e, f, g, h, i, j], rest) = copy[at..].split_first_chunk::<HEADER_BYTES>()?;
+    Some(Frame {
+        time,
+        link: u16::from_le_bytes([i, j]),
+        data: &rest[..u32::from_le_bytes([a, b, c, d]) as usize],
+        wire_len: u32::from_le_bytes([e, f, g, h]),
+        next_time: None,
+    })
 }
 
 struct Sorted {
     copy: Mmap,
     places: Vec<(Time, usize)>,
+    /// The place of each part's earliest frame. Parts that do not overlap thus stay as they were.
+    borders: Vec<usize>,
     /// Sorting gathers wild stamps at the end, where they must not bear each other out.
     wild_from: usize,
     given: usize,
@@ -59,21 +109,17 @@ struct Sorted {
 
 impl Sorted {
     fn frame(&self, nth: usize) -> Option<Frame<'_>> {
-        let &(time, at) = self.places.get(nth)?;
-        let (&[a, b, c, d, e, f, g, h, i, j], rest) =
-            self.copy[at..].split_first_chunk::<HEADER_BYTES>()?;
+        let frame @ Frame { time, .. } = copied_frame(&self.copy, *self.places.get(nth)?)?;
         let next_time = match self.places.get(nth + 1) {
             _ if nth >= self.wild_from => no_next(time),
             Some(next) => next.0,
             None => at_end(nth.checked_sub(1).map(|before| self.places[before].0), time),
         };
-        Some(Frame {
-            time,
-            link: u16::from_le_bytes([i, j]),
-            data: &rest[..u32::from_le_bytes([a, b, c, d]) as usize],
-            wire_len: u32::from_le_bytes([e, f, g, h]),
-            next_time: Some(next_time),
-        })
+        Some(Frame { next_time: Some(next_time), ..frame })
+    }
+
+    fn later_borders(&self) -> &[usize] {
+        &self.borders[self.borders.partition_point(|&border| border <= self.given)..]
     }
 }
 
@@ -87,9 +133,14 @@ impl Frames for Sorted {
     }
 
     fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        let most = self.later_borders().first().map_or(most, |next| most.min(next - self.given));
         let read = lend((self.given..).take(most).map_while(|nth| self.frame(nth)), borrower);
         self.given += read;
         read
+    }
+
+    fn part(&self) -> Part {
+        Part { later_files: self.later_borders().len(), joined_after: 0 }
     }
 
     fn buffer(&self) -> &[u8] {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fastrand::Rng;
-use seine_capture::{Borrower, Frame, Frames, Next, ReadError, lend};
+use seine_capture::{Borrower, Frame, Frames, Next, Part, ReadError, lend};
 use seine_model::{SECOND, Time, proto, tcp};
 
 use crate::scenario::pick;
@@ -98,7 +98,7 @@ pub fn add_repeats(frames: &mut Vec<Captured>, span: Range<Time>, repeats: Repea
 }
 
 /// How many frames a capture program writes to each of its rotated files.
-const ROTATED_FRAMES: usize = 200;
+pub const ROTATED_FRAMES: usize = 200;
 
 /// A file, or a directory of rotated files.
 #[derive(Clone)]
@@ -137,9 +137,12 @@ impl Frames for File {
         read
     }
 
-    fn later_files(&self) -> usize {
+    fn part(&self) -> Part {
         let last_file = self.frames.len().saturating_sub(1) / self.frames_per_file;
-        last_file.saturating_sub(self.read / self.frames_per_file)
+        Part {
+            later_files: last_file.saturating_sub(self.read / self.frames_per_file),
+            joined_after: 0,
+        }
     }
 }
 

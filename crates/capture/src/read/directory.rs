@@ -37,7 +37,44 @@ pub fn captures(directory: &Path) -> Result<Vec<PathBuf>, ReadError> {
         plain.is_none_or(|plain| ![*plain, Time::MAX].contains(start))
     });
     captures.sort_by_key(|&(start, _)| start);
-    Ok(captures.into_iter().map(|(_, path)| path).collect())
+    Ok(without_copies(captures.into_iter().map(|(_, path)| path)))
+}
+
+/// Of files that begin with all the frames of another, keeps the longest in the place of the first.
+fn without_copies(paths: impl Iterator<Item = PathBuf>) -> Vec<PathBuf> {
+    let (mut kept, mut by_first_frame) = (Vec::<PathBuf>::new(), HashMap::<_, Vec<usize>>::new());
+    'paths: for path in paths {
+        if let Some(first) = frames(&path).next() {
+            let alike = by_first_frame.entry(first).or_default();
+            for &place in alike.iter() {
+                let (mut theirs, mut ours) = (frames(&kept[place]), frames(&path));
+                loop {
+                    match (theirs.next(), ours.next()) {
+                        (_, None) => continue 'paths,
+                        (None, _) => {
+                            kept[place] = path;
+                            continue 'paths;
+                        }
+                        (theirs, ours) if theirs != ours => break,
+                        _ => {}
+                    }
+                }
+            }
+            alike.push(kept.len());
+        }
+        kept.push(path);
+    }
+    kept
+}
+
+/// Up to the file's end or its first fault.
+fn frames(path: &Path) -> impl Iterator<Item = (Time, u16, u32, Vec<u8>)> + use<> {
+    let mut file = open_listed(path).ok();
+    std::iter::from_fn(move || {
+        let file = file.as_mut()?;
+        let Ok(Step::Record(record)) = file.step() else { return None };
+        Some((record.time, record.link, record.wire_len, record.data(file.buffer()).to_vec()))
+    })
 }
 
 /// Opens a file of a directory, which may have been compressed since it was listed.
@@ -53,12 +90,20 @@ fn uncompressed_name(path: &Path) -> Option<PathBuf> {
     SUFFIXES.contains(&path.extension()?.to_str()?).then(|| path.with_extension(""))
 }
 
-/// Leaves out empty files: a capture program creates its next file before it writes to it.
+/// Leaves out empty files: a capture program creates its next file before it writes to it. Also
+/// links to its other files, which may point elsewhere by the time that they are read.
 fn visible_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
+    let (mut paths, real) = (Vec::new(), directory.canonicalize()?);
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        if !entry.file_name().as_bytes().starts_with(b".") {
+        let is_hidden =
+            |path: &Path| path.file_name().is_some_and(|name| name.as_bytes().starts_with(b"."));
+        let is_second_name = entry.file_type()?.is_symlink()
+            && entry
+                .path()
+                .canonicalize()
+                .is_ok_and(|to| to.parent() == Some(&real) && !is_hidden(&to));
+        if !is_hidden(&entry.path()) && !is_second_name {
             let metadata = fs::metadata(entry.path())?;
             paths.extend((metadata.is_file() && metadata.len() > 0).then(|| entry.path()));
         }

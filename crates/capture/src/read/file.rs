@@ -17,6 +17,9 @@ pub struct CaptureFile {
     input: Input,
     format: Format,
     is_cut: bool,
+    /// How many captures with frames have ended, and whether the present one has any.
+    joined_after: u32,
+    has_frames: bool,
     pub is_pipe: bool,
 }
 
@@ -41,6 +44,8 @@ impl CaptureFile {
             input: Input::new(raw, mapper),
             format: Format::Unknown,
             is_cut: false,
+            joined_after: 0,
+            has_frames: false,
             is_pipe,
         };
         while !is_pipe && matches!(file.format, Format::Unknown) {
@@ -66,7 +71,8 @@ impl CaptureFile {
                 && let Parsed::Frame { record, bytes } =
                     pcap.assume_usual().parse(in_memory.unread())
             {
-                records.push(Record { data_at: in_memory.take(bytes) + record.data_at, ..record });
+                let data_at = in_memory.take(bytes) + record.data_at;
+                records.push(Record { data_at, joined_after: self.joined_after, ..record });
             }
         }
         while records.len() < most
@@ -105,9 +111,15 @@ impl CaptureFile {
             match parsed {
                 Parsed::Frame { record, bytes } => {
                     let data_at = self.input.take(bytes) + record.data_at;
-                    return Ok(Some(Record { data_at, ..record }));
+                    self.has_frames = true;
+                    return Ok(Some(Record { data_at, joined_after: self.joined_after, ..record }));
                 }
-                Parsed::Other { bytes } => self.input.take(bytes),
+                Parsed::Other { bytes } => {
+                    if Pcapng::recognise(self.input.unread()).is_some() {
+                        self.end_capture();
+                    }
+                    self.input.take(bytes)
+                }
                 Parsed::NextCapture if self.begin_capture() == Some(true) => continue,
                 Parsed::NextCapture | Parsed::Incomplete => return Ok(None),
                 Parsed::Damaged(_) if self.input.compression().is_some() => {
@@ -150,9 +162,15 @@ impl CaptureFile {
         self.begin_capture().map(drop).ok_or(Fault::NotCapture)
     }
 
+    fn end_capture(&mut self) {
+        let had_frames = std::mem::take(&mut self.has_frames);
+        self.joined_after = self.joined_after.wrapping_add(had_frames.into());
+    }
+
     /// Takes up the format of the capture that begins here, if any. Says whether enough has come.
     #[cold]
     fn begin_capture(&mut self) -> Option<bool> {
+        self.end_capture();
         let start = self.input.unread();
         if let Some(pcapng) = Pcapng::recognise(start) {
             self.format = Format::Pcapng(pcapng);

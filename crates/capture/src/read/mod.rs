@@ -11,10 +11,10 @@ mod record;
 
 use std::path::{Path, PathBuf};
 
-use seine_model::{BURST, Time};
+use seine_model::BURST;
 
 use crate::clock::{Clock, at_end};
-use crate::{Borrower, Frames, Next, ReadError, lend};
+use crate::{Borrower, Frames, Next, Part, ReadError, lend};
 use file::{CaptureFile, Step};
 pub use mapped::allow_mapping;
 use record::Record;
@@ -34,7 +34,7 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
         file: Some(file),
         later_files,
         ahead: Vec::new(),
-        given_time: None,
+        given: None,
         held: None,
         held_data: Vec::new(),
         owes_idle: false,
@@ -50,8 +50,8 @@ struct FileFrames {
     later_files: Vec<PathBuf>,
     /// The next frames to give, while they are in the file's buffer.
     ahead: Vec<Record>,
-    /// The stamp of the last frame that was given.
-    given_time: Option<Time>,
+    /// The last frame that was given.
+    given: Option<Record>,
     /// The next frame to give, once it was copied to `held_data` so that the buffer could refill.
     held: Option<Record>,
     held_data: Vec<u8>,
@@ -74,6 +74,7 @@ impl Frames for FileFrames {
     fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
         self.look_ahead(most.min(BURST));
         let (buffer, pairs) = (self.buffer(), self.ahead.windows(2).take(most));
+        let pairs = pairs.take_while(|two| two[0].joined_after == self.ahead[0].joined_after);
         let frame =
             |two: &[Record]| two[0].frame(two[0].data(buffer), Some(two[0].witness(&two[1])));
         let read = lend(pairs.map(frame), borrower);
@@ -85,8 +86,10 @@ impl Frames for FileFrames {
         self.file.as_ref().map_or(&[], CaptureFile::buffer)
     }
 
-    fn later_files(&self) -> usize {
-        self.later_files.len()
+    fn part(&self) -> Part {
+        let next = self.held.or(self.ahead.first().copied()).or(self.given);
+        let joined_after = next.map_or(0, |next| next.joined_after);
+        Part { later_files: self.later_files.len(), joined_after }
     }
 }
 
@@ -104,7 +107,7 @@ impl FileFrames {
             pairs.for_each(|two| two[0].pass(Some(two[0].witness(&two[1])), &mut self.pipe_clock));
         }
         let last = self.ahead.drain(..frames).next_back();
-        self.given_time = last.map(|last| last.time).or(self.given_time);
+        self.given = last.or(self.given);
     }
 
     #[cold]
@@ -118,6 +121,11 @@ impl FileFrames {
                 self.held = Some(record);
             }
             match (self.step(), self.held) {
+                // A pipe's last frame was given before its capture was known to have ended.
+                (Step::Record(first), None) if first.joined_after != self.part().joined_after => {
+                    self.ahead.push(first);
+                    return Ok(Next::Idle);
+                }
                 (Step::Record(following), _) => self.ahead.push(following),
                 (Step::Idle, Some(held))
                     if self.pipe_clock.is_some_and(|clock| !clock.doubts(held.time)) =>
@@ -131,9 +139,12 @@ impl FileFrames {
             if let Some(record) = self.held.take() {
                 let next_time = match self.ahead.first() {
                     Some(next) => Some(record.witness(next)),
-                    None => self.file.is_none().then(|| at_end(self.given_time, record.time)),
+                    None => self
+                        .file
+                        .is_none()
+                        .then(|| at_end(self.given.map(|it| it.time), record.time)),
                 };
-                self.given_time = Some(record.time);
+                self.given = Some(record);
                 record.pass(next_time, &mut self.pipe_clock);
                 return Ok(Next::Frame(record.frame(&self.held_data, next_time)));
             }

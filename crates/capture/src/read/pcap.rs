@@ -67,7 +67,7 @@ impl Pcap {
         let time = u64::from(word(0)) * SECOND + u64::from(word(4)) * self.tick_ns;
         let (link, data_at) = (self.link, self.header_bytes);
         Parsed::Frame {
-            record: Record { time, link, wire_len: word(12), data_at, data_len },
+            record: Record { time, link, wire_len: word(12), data_at, data_len, joined_after: 0 },
             bytes,
         }
     }

@@ -114,7 +114,7 @@ impl Pcapng {
             let &Interface { link, snap_len, .. } = self.interfaces.first()?;
             let wire_len = word(8)?;
             let data_len = wire_len.min(snap_len).min(block.len() as u32 - 12);
-            Record { time: self.last_time, link, wire_len, data_at: 12, data_len }
+            Record { time: self.last_time, link, wire_len, data_at: 12, data_len, joined_after: 0 }
         } else {
             let id = match kind {
                 OBSOLETE_PACKET => self.order.u16(block, 8)?.into(),
@@ -123,7 +123,14 @@ impl Pcapng {
             let interface = self.interfaces.get(id as usize)?;
             let time = interface.time(u64::from(word(12)?) << 32 | u64::from(word(16)?));
             let link = interface.link;
-            Record { time, link, wire_len: word(24)?, data_at: 28, data_len: word(20)? }
+            Record {
+                time,
+                link,
+                wire_len: word(24)?,
+                data_at: 28,
+                data_len: word(20)?,
+                joined_after: 0,
+            }
         };
         (record.data_at + record.data_len as usize <= block.len()).then_some(record)
     }

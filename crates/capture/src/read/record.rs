@@ -16,6 +16,8 @@ pub struct Record {
     pub wire_len: u32,
     pub data_at: usize,
     pub data_len: u32,
+    /// See [`crate::Part::joined_after`]. Only its file knows it.
+    pub joined_after: u32,
 }
 
 impl Record {

@@ -302,13 +302,21 @@ impl Ingress {
         let close = if self.options.more { Close::More } else { Close::End };
         // A file that is interrupted stays unfinished, for a later run to resume.
         let close = (ended && !self.stopping).then_some(close);
-        let starts_file = !self.file_begun && self.first_batch.is_none();
+        let starts_file = self.recognition == Some(Recognition::New) && self.first_batch.is_none();
+        let last_second = self.reading.last_second(intake, ended);
         let (batch, slices) = intake.cut(promise);
         self.is_busy = batch.accepted >= BUSY_FROM_FRAMES;
         let ended_files = std::mem::take(&mut self.reading.ended_files);
-        let batch = Batch { file: self.reading.mark, starts_file, ended_files, close, ..batch };
+        let batch = Batch {
+            file: self.reading.mark,
+            starts_file,
+            ended_files,
+            close,
+            last_second,
+            ..batch
+        };
         let number = outgoing.push(now, batch, slices, ended);
-        self.first_batch.get_or_insert(number);
+        self.first_batch = self.first_batch.or(starts_file.then_some(number));
         self.cut_at = now.uptime;
     }
 

@@ -21,9 +21,6 @@ pub(crate) struct FileMark {
     /// `None` in the marks of 0.1.0, whose digests are of another kind.
     #[serde(default)]
     pub last_digest: Option<u64>,
-    /// 16 bits of the digest of each of its last four frames, or 0 where that is not known.
-    #[serde(default)]
-    pub tail: u64,
 }
 
 impl FileMark {
@@ -36,23 +33,22 @@ impl FileMark {
         self.frames.saturating_sub(self.frames_before)
     }
 
+    /// Returns the frame's digest.
     #[inline(always)]
-    pub fn add(&mut self, frame: &Frame) {
+    pub fn add(&mut self, frame: &Frame) -> u64 {
         let digest = frame_digest(frame);
+        self.add_digest(digest);
+        digest
+    }
+
+    #[inline(always)]
+    pub fn add_digest(&mut self, digest: u64) {
         if self.frames == self.frames_before {
             self.first_digest = digest;
         }
         self.digest = mix(self.digest, digest);
         self.last_digest = Some(digest);
-        self.tail = self.tail << 16 | digest >> 48;
         self.frames += 1;
-    }
-
-    /// Whether both end in the same frames, as far back as both remember.
-    pub fn ends_like(&self, other: &Self) -> bool {
-        let parts = |mark: &Self| [0, 16, 32, 48].map(|shift| (mark.tail >> shift) as u16);
-        self.last_digest == other.last_digest
-            && parts(self).into_iter().zip(parts(other)).all(|(a, b)| a == b || a.min(b) == 0)
     }
 }
 
@@ -82,7 +78,9 @@ mod tests {
 
     fn digest(frames: &[Frame]) -> u64 {
         let mut mark = FileMark::default();
-        frames.iter().for_each(|frame| mark.add(frame));
+        for frame in frames {
+            mark.add(frame);
+        }
         mark.digest
     }
 

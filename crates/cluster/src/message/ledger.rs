@@ -1,5 +1,7 @@
 //! A journal's account of one source: what was accepted and refused, and where to resume.
 
+pub(crate) mod last_second;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use seine_encryption::Seal;
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
+use self::last_second::{LastSecond, Tail};
 pub(crate) use crate::message::file_mark::FileMark;
 use crate::message::map::{ShardId, SourceId};
 use crate::message::number::bounded;
@@ -66,6 +69,9 @@ pub(crate) struct Batch {
     /// The key of its groups of pairs. Format 1 has none, and its refusals blinded nothing.
     #[serde(default)]
     pub group_key: Option<u64>,
+    /// Only where a file begins or a run ends. Within a file, reading that again restores it.
+    #[serde(default)]
+    pub last_second: Option<Box<LastSecond>>,
 }
 
 impl Batch {
@@ -255,6 +261,9 @@ pub(crate) struct Ledger {
     /// The newest sample of its tap showed both sides. Without a sample, that is not known.
     #[serde(default)]
     pub is_two_way: bool,
+    /// `None` until a batch has brought one.
+    #[serde(default)]
+    last_second: Option<Box<LastSecond>>,
 }
 
 /// The source's newest file or pipe, or all captures of its tap.
@@ -316,6 +325,14 @@ impl Ledger {
         self.progress.last.max(self.last_blind)
     }
 
+    pub fn last_second(&self) -> LastSecond {
+        self.last_second.as_deref().cloned().unwrap_or_else(|| {
+            let mut unknown = LastSecond::default();
+            unknown.own = Tail::unknown(self.progress.last);
+            unknown
+        })
+    }
+
     /// Returns the batch's blind spots.
     pub fn record(&mut self, batch: Batch, bytes: usize) -> Vec<BlindSpot> {
         let spots = super::blind_spots::of(&batch, self);
@@ -360,6 +377,11 @@ impl Ledger {
             batch.tap.as_ref().map(|tap| tap.is_one_way.map_or(self.is_two_way, |one| !one));
         self.is_two_way = sampled.unwrap_or(false);
         self.tap = batch.tap.map(|tap| tap.mark);
+        match (batch.last_second, &mut self.last_second) {
+            (Some(new), _) => self.last_second = Some(new),
+            (None, Some(old)) if batch.last.is_some() => old.own = Tail::unknown(batch.last),
+            (None, _) => {}
+        }
         for (key, value) in batch.carry {
             match value {
                 Some(value) => self.carry.insert(key, value),

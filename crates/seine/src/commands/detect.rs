@@ -191,8 +191,8 @@ fn explain(&Refused { reason, frames, first_frame, by_receipt, .. }: &Refused) -
 pub fn explain_refusal(reason: Refusal, frames: u64, first_frame: u64) -> String {
     let why = match reason {
         Refusal::OutOfOrder => {
-            "it is stamped over 1 s before an earlier frame. \
-             Add --sort, or give each tap its own -r"
+            "it is stamped over 1 s before an earlier frame, or lies in what an earlier file has \
+             covered. If it is no repeat, add --sort, or give each tap its own -r"
         }
         Refusal::Future => {
             "its stamp jumps over 60 s ahead and no later frame bears that out, or it lies after \

@@ -117,11 +117,17 @@ fn a_file_that_differs_in_any_byte_is_another_file() {
         Capture::new().syn(0, 1).frame(1, &data).syn(2, 2).0
     };
     let lab = Lab::up(Dir::new(), POOL);
-    for (changed, accepted) in [(None, 3), (None, 3), (Some(0), 6), (Some(150), 9), (Some(151), 12)]
-    {
+    // Only the frame in the middle is new each time.
+    for (changed, exit, counts) in [
+        (None, 0, [3, 0]),
+        (None, 0, [3, 0]),
+        (Some(0), 3, [4, 2]),
+        (Some(150), 3, [5, 4]),
+        (Some(151), 3, [6, 6]),
+    ] {
         fs::write(lab.path("tap"), file(changed)).unwrap();
-        lab.seine("ingest -r tap --more --wait").exits(0);
-        assert_eq!(offered(&lab), [accepted, 0]);
+        lab.seine("ingest -r tap --more --wait").exits(exit);
+        assert_eq!(offered(&lab), counts);
     }
 }
 
@@ -139,11 +145,98 @@ fn a_capture_that_was_cut_up_anew_does_not_count_twice() {
 }
 
 #[test]
-fn an_early_frame_and_a_copy_of_the_last_one_make_no_overlap() {
+fn an_early_frame_counts_and_a_copy_of_the_last_one_does_not() {
     let first = Capture::new().syn(1_000, 1).syn(2_000, 2).syn(3_000, 3);
     let next = Capture::new().syn(2_999, 9).syn(3_000, 3).syn(4_000, 4);
     let lab = Lab::up(Dir::new().with("first", first.0).with("next", next.0), POOL);
     lab.seine("ingest -r tap=first --more").exits(0);
-    lab.seine("ingest -r tap=next --more --wait").exits(0);
-    assert_eq!(offered(&lab), [6, 0]);
+    lab.seine("ingest -r tap=next --more --wait").exits(3);
+    assert_eq!(offered(&lab), [5, 1]);
+}
+
+#[test]
+fn a_file_under_several_names_is_read_once() {
+    let lab = Lab::up(Dir::new(), POOL);
+    let (start, whole) = (frames(0..10), frames(0..20));
+    fill_ring(&lab, &[("a", start), ("b", whole.clone()), ("c.gz", whole), ("d", frames(20..30))]);
+    std::os::unix::fs::symlink("d", lab.path("ring/latest")).unwrap();
+    lab.dir.seine("detect -r ring --summary summary.json").exits(0);
+    assert_eq!(lab.dir.json("summary.json")["frames"], 30);
+    lab.seine("ingest -r ring --wait").exits(0);
+    assert_eq!(offered(&lab), [30, 0]);
+}
+
+#[test]
+fn sorting_keeps_a_rings_files_known() {
+    let lab = Lab::up(Dir::new(), POOL);
+    for first in [0, 10, 20] {
+        fill_ring(&lab, &[("1", frames(first..first + 10)), ("2", frames(first + 10..first + 20))]);
+        lab.seine("ingest -r ring --sort --more --wait").exits(0);
+        assert_eq!(offered(&lab), [u64::from(first) + 20, 0]);
+    }
+}
+
+#[test]
+fn a_run_that_accepts_nothing_does_not_bar_the_growing_file() {
+    let today = |hosts: u8| {
+        (0..hosts).fold(Capture::new(), |file, n| file.syn(9 * SECOND_US + u64::from(n), n)).0
+    };
+    let lab = Lab::up(Dir::new(), POOL);
+    for (file, exit, accepted) in [
+        (today(10), 0, 10),
+        (today(0), 0, 10),
+        (today(20), 0, 20),
+        (frames(0..5), 3, 20),
+        (frames(5..9), 3, 20),
+        (today(20), 0, 20),
+        (today(30), 0, 30),
+        (today(40), 0, 40),
+    ] {
+        fs::write(lab.path("tap"), file).unwrap();
+        lab.seine("ingest -r tap --more --wait").exits(exit);
+        assert_eq!(offered(&lab)[0], accepted);
+    }
+}
+
+/// The model is a count: each step shows some new frames, among any that were shown before.
+#[test]
+fn however_files_come_each_distinct_frame_is_accepted_once() {
+    // Neighbours are swapped, so a file can begin a little before the last one's end.
+    let capture = |numbers: &Range<u64>| {
+        numbers.clone().fold(Capture::new(), |file, n| file.syn((n ^ 1) * 1_000, n as u8)).0
+    };
+    let (lab, mut shown) = (Lab::up(Dir::new(), POOL), 0);
+    let (rng, mut files) = (&mut fastrand::Rng::with_seed(1), Vec::<Range<u64>>::new());
+    for step in 0..40 {
+        for _ in 0..rng.u8(1..=2) {
+            let until = shown + rng.u64(1..30);
+            match (files.last_mut(), rng.u8(..3)) {
+                (Some(last), 0) => last.end = until,
+                (Some(last), 1) => {
+                    let overlap = rng.u64(last.start..last.end);
+                    files.push(overlap..until);
+                }
+                _ => files.push(shown..until),
+            }
+            shown = until;
+        }
+        files.drain(..rng.usize(..=files.len().saturating_sub(3)));
+        let mut named: Vec<_> = (files.iter().enumerate())
+            .map(|(nth, file)| (format!("{nth}{}", ["", ".gz"][rng.usize(..2)]), capture(file)))
+            .collect();
+        if rng.bool() {
+            named.push(("copy".into(), capture(&files[rng.usize(..files.len())])));
+        }
+        let named: Vec<_> = named.iter().map(|(name, file)| (&name[..], file.clone())).collect();
+        fill_ring(&lab, &named);
+        fs::write(lab.path("joined"), files.iter().flat_map(capture).collect::<Vec<_>>()).unwrap();
+        let input = ["ring", "joined", "ring --sort", "joined --sort"][rng.usize(..4)];
+        let line = format!("ingest -r tap={input} --more");
+        if rng.u8(..3) == 0 {
+            let _killed = lab.spawn(&line);
+            std::thread::sleep(std::time::Duration::from_millis(rng.u64(..60)));
+        }
+        let run = lab.seine(&format!("{line} --wait"));
+        assert_eq!(offered(&lab)[0], shown, "step {step}, {input} of {files:?}: {}", run.stderr);
+    }
 }

@@ -1,5 +1,6 @@
 //! Joins a source's receipts into one, and holds it against the frames that were offered.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use seine_capture::{Refusal, Zones};
@@ -8,7 +9,7 @@ use seine_model::Time;
 
 use super::{Promise, Violation, tap};
 use crate::scenario::{Feed, Scenario, Source};
-use crate::traffic::Captured;
+use crate::traffic::{Captured, ROTATED_FRAMES};
 use crate::users::{Ingested, Record};
 
 /// A source's name and frames.
@@ -32,11 +33,11 @@ impl Account {
             let (frames, counted) = tap::accepted_frames(scenario, record, (source, ingested))?;
             let receipt = SourceReceipt { refusals: Vec::new(), ..counted.clone() };
             let account = Self { frames: frames.into(), receipt, counted };
-            return account.recount(|_, _| false).map(|()| account);
+            return account.recount(&[], |_, _| false).map(|()| account);
         }
         let (name, promised_ns) = (source.name.clone(), ingested.promised);
         let mut whole = SourceReceipt { name, promised_ns, ..SourceReceipt::default() };
-        let mut frames = Vec::new();
+        let (mut frames, mut file_starts) = (Vec::new(), Vec::new());
         // The receipt of a run that overlaps the one before covers that too.
         let joined = [source.files[..ingested.files.len()].concat().into()];
         let (files, receipts) = match (source.rotates, ingested.files.last()) {
@@ -63,6 +64,8 @@ impl Account {
             whole.refused += receipt.refused;
             whole.checksum = whole.checksum.wrapping_add(receipt.checksum);
             whole.promised_ns = whole.promised_ns.max(receipt.promised_ns);
+            let step = if source.rotates { ROTATED_FRAMES } else { usize::MAX };
+            file_starts.extend((before + 1..=whole.offered).step_by(step));
             frames.extend_from_slice(offered);
         }
         let account = Self { frames: frames.into(), receipt: whole.clone(), counted: whole };
@@ -70,7 +73,7 @@ impl Account {
         // Beside a live tap, time goes on without a file source that no ingress feeds.
         let has_tap = scenario.sources.iter().any(|other| other.feed == Feed::Live);
         let may_be_passed = has_tap && ingested.idle_from.is_some();
-        account.recount(|reason, has_begun| match reason {
+        account.recount(&file_starts, |reason, has_begun| match reason {
             Refusal::Overload => may_shed,
             Refusal::Late => {
                 may_shed
@@ -98,10 +101,16 @@ impl Account {
     }
 
     /// Works out from the frames alone which can be refused, and the checksum of the others.
-    fn recount(&self, has_cause: impl Fn(Refusal, bool) -> bool) -> Result<(), Violation> {
+    /// A frame that was accepted from an earlier file must be refused.
+    fn recount(
+        &self,
+        file_starts: &[u64],
+        has_cause: impl Fn(Refusal, bool) -> bool,
+    ) -> Result<(), Violation> {
         let (mut source, mut checksum) = (seine_capture::Source::new(Zones::default()), 0u64);
         let grouper = Grouper::new(self.receipt.group_key.unwrap_or(0));
         let mut ranges = self.receipt.refusals.iter().peekable();
+        let (mut earlier, mut own) = (BTreeSet::new(), Vec::new());
         for (number, captured) in (1..).zip(self.frames.iter()) {
             while ranges.next_if(|range| range.last < number).is_some() {}
             let frame = captured.frame();
@@ -110,8 +119,17 @@ impl Account {
                 range.first <= number && range.share.is_none_or(|share| share.groups.has(group))
             };
             let listed = ranges.peek().filter(is_listed).map(|range| range.reason);
-            match (source.admit(&frame, 0), listed) {
+            if file_starts.binary_search(&number).is_ok() {
+                earlier.extend(own.drain(..));
+            }
+            let is_repeat = earlier.contains(&(frame.time, frame.data));
+            let due = source.admit(&frame, 0);
+            match (
+                due.and_then(|time| if is_repeat { Err(Refusal::OutOfOrder) } else { Ok(time) }),
+                listed,
+            ) {
                 (Ok(time), None) => {
+                    own.push((frame.time, frame.data));
                     let (stamp, packet) = source.accept(&frame, time);
                     checksum = checksum.wrapping_add(seine_batch::checksum(stamp, packet.as_ref()));
                 }

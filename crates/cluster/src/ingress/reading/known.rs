@@ -3,12 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use seine_capture::Frame;
+use seine_capture::{Frame, MAX_STEP_BACK};
 use seine_model::Time;
 
 use super::v1;
 use crate::message::file_mark::{FileMark, frame_digest};
 use crate::message::ledger::Ledger;
+use crate::message::ledger::last_second::Tail;
 
 /// The journal's files as they were when this run began.
 #[derive(Default)]
@@ -24,6 +25,10 @@ pub(super) struct KnownFiles {
     /// How far its time has come, with the frames that it refused as overload.
     pub passed: Time,
     pub last_met: Option<FileMark>,
+    /// Whether that has a frame at the source's latest time.
+    pub has_met_latest: bool,
+    /// The end of the newest file, once that has been read again.
+    pub newest_tail: Option<Tail>,
 }
 
 impl KnownFiles {
@@ -41,7 +46,7 @@ impl KnownFiles {
             is_unfinished: has_frames && !ledger.file.finished,
             last_time: ledger.progress.last.unwrap_or(0),
             passed: ledger.progress.promised.max(ledger.progress.last.unwrap_or(0)),
-            last_met: None,
+            ..Self::default()
         }
     }
 
@@ -51,8 +56,8 @@ impl KnownFiles {
     }
 
     /// The same, for a file of which some frames have been read.
-    pub fn compare_after(&self, read: FileMark) -> Option<Comparison> {
-        self.comparison(read, &[read.first_digest])
+    pub fn compare_after(&self, read: FileMark, tail: Tail) -> Option<Comparison> {
+        Some(Comparison { tail, ..self.comparison(read, &[read.first_digest])? })
     }
 
     fn comparison(&self, read: FileMark, first_digests: &[u64]) -> Option<Comparison> {
@@ -66,6 +71,9 @@ impl KnownFiles {
             read,
             v1_digest,
             times: [0; 2],
+            last_time: self.last_time,
+            has_latest: false,
+            tail: Tail::default(),
         })
     }
 
@@ -77,7 +85,16 @@ impl KnownFiles {
         known.copied().map(|known| self.meet(known)).is_some()
     }
 
-    pub fn meet(&mut self, mark: FileMark) {
+    /// Meets the file that a comparison has found.
+    pub fn meet_compared(&mut self, mark: FileMark, comparison: Comparison) {
+        if self.newest == Some(mark) {
+            self.newest_tail = Some(comparison.tail);
+        }
+        self.meet(mark);
+        self.has_met_latest = comparison.has_latest;
+    }
+
+    fn meet(&mut self, mark: FileMark) {
         if let Some(alike) = self.unmet.get_mut(&mark.first_digest)
             && let Some(place) = alike.iter().position(|known| *known == mark)
         {
@@ -97,6 +114,10 @@ pub(super) struct Comparison {
     v1_digest: Option<u64>,
     /// Those of the last two frames read, since one may be far in the future.
     pub times: [Time; 2],
+    /// See [`KnownFiles::last_time`].
+    last_time: Time,
+    has_latest: bool,
+    tail: Tail,
 }
 
 pub(super) enum Likeness {
@@ -108,7 +129,11 @@ impl Comparison {
     /// Returns `None` until it can tell.
     #[inline]
     pub fn add(&mut self, frame: &Frame) -> Option<Likeness> {
-        self.read.add(frame);
+        let digest = self.read.add(frame);
+        if self.last_time.checked_sub(frame.time).is_some_and(|age| age <= MAX_STEP_BACK) {
+            self.tail.add(frame.time, digest);
+            self.has_latest |= frame.time == self.last_time;
+        }
         self.v1_digest = self.v1_digest.map(|digest| v1::fold(digest, frame));
         self.times = [self.times[1], frame.time];
         while let Some(known) =

@@ -4,7 +4,7 @@ mod known;
 mod resuming;
 mod v1;
 
-use seine_capture::{Frame, Frames, Offered, ReadError, offer_bursts};
+use seine_capture::{Frame, Frames, Offered, Part, ReadError, Refusal, offer_bursts};
 use seine_model::Time;
 
 use self::known::KnownFiles;
@@ -12,7 +12,8 @@ use self::resuming::Place;
 pub(super) use self::resuming::Recognition;
 use super::admission::Permit;
 use super::intake::Intake;
-use crate::message::file_mark::FileMark;
+use crate::message::file_mark::{FileMark, frame_digest};
+use crate::message::ledger::last_second::{LastSecond, Tail};
 
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 16_384;
@@ -81,7 +82,7 @@ pub struct Reading {
     pub(super) is_dry: bool,
     /// How many frames of the input have been passed over, accepted or refused.
     pub(super) taken: u64,
-    later_files: usize,
+    part: Part,
     /// What `taken` was when the present file began.
     file_began_at: u64,
     known: KnownFiles,
@@ -90,6 +91,9 @@ pub struct Reading {
     pub(super) mark: FileMark,
     /// The marks of the files that have ended since the last batch.
     pub(super) ended_files: Vec<FileMark>,
+    last_second: LastSecond,
+    /// Since the last batch.
+    has_begun_file: bool,
     pub(super) bytes: u64,
     pub(super) cut: Option<Cut>,
 }
@@ -98,7 +102,7 @@ impl From<Tap> for Reading {
     fn from(Tap { name, frames, reopen }: Tap) -> Self {
         Self {
             name,
-            later_files: frames.later_files(),
+            part: frames.part(),
             frames,
             reopen,
             held: None,
@@ -107,9 +111,11 @@ impl From<Tap> for Reading {
             taken: 0,
             file_began_at: 0,
             known: KnownFiles::default(),
-            place: Place::Waiting(Vec::new()),
+            place: Place::Waiting(Vec::new(), Tail::default()),
             mark: FileMark::default(),
             ended_files: Vec::new(),
+            last_second: LastSecond::default(),
+            has_begun_file: false,
             bytes: 0,
             cut: None,
         }
@@ -142,8 +148,8 @@ impl Reading {
         }
         if self.ended {
             return Stop::Ended;
-        } else if self.later_files != self.frames.later_files() {
-            (self.later_files, self.file_began_at) = (self.frames.later_files(), self.taken);
+        } else if self.part != self.frames.part() {
+            (self.part, self.file_began_at) = (self.frames.part(), self.taken);
             return Stop::Yielded;
         }
         let offered = offer_bursts(&mut *self.frames, FRAMES_AT_ONCE, |burst| {
@@ -175,29 +181,49 @@ impl Reading {
         if !self.is_at_new_frames(intake) {
             return Stop::Yielded;
         }
-        self.each_burst(|burst, mark| {
+        let mut last_second = std::mem::take(&mut self.last_second);
+        let stop = self.each_burst(|burst, mark| {
             // The frames to accept gather at the front.
             let (mut clock, mut accepted, mut early) = (intake.clock(), 0, None);
             for place in 0..burst.len() {
                 let frame = burst[place];
+                let digest = frame_digest(&frame);
                 match intake.admit_after(&clock, &frame) {
+                    Ok(_) if last_second.may_repeat(frame.time, digest) => {
+                        intake.refuse(mark.frames + 1, 1, Refusal::OutOfOrder)
+                    }
                     Ok(time) if time >= permit.gate => {
                         early = Some((place, (Stop::Gate, false)));
                         break;
                     }
                     Ok(time) if permit.takes(intake, &frame, mark.frames + 1, time) => {
                         clock.stamp(time);
+                        last_second.own.add(frame.time, digest);
                         burst[accepted] = Frame { time, ..frame };
                         accepted += 1;
                     }
                     Ok(_) => {}
                     Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
                 }
-                mark.add(&frame);
+                mark.add_digest(digest);
             }
             intake.accept(&burst[..accepted], &[]);
             let is_full = intake.bytes() >= permit.batch_bytes;
             early.or(is_full.then_some((burst.len() - 1, (Stop::Full, true))))
+        });
+        self.last_second = last_second;
+        stop
+    }
+
+    /// For the next batch, if the journal needs it there.
+    pub(super) fn last_second(
+        &mut self,
+        intake: &Intake,
+        ends_run: bool,
+    ) -> Option<Box<LastSecond>> {
+        (std::mem::take(&mut self.has_begun_file) || ends_run).then(|| {
+            self.last_second.forget_before(intake.clock().latest());
+            Box::new(self.last_second.clone())
         })
     }
 
