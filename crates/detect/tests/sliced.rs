@@ -91,6 +91,7 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
         let mut updates: Vec<(u64, Order, Vec<u8>)> = Vec::new();
         for (shard, slices) in shards.iter_mut().zip(&mut slices) {
             shard.run(slices, start..end, &mut updates);
+            assert_eq!(slices.last_fault(), None);
         }
         updates.sort_by_key(|update| update.1);
         let mut onward: Vec<(u64, Order, Vec<u8>)> = Vec::new();
@@ -229,6 +230,7 @@ fn a_checkpoint_with_the_largest_count_runs_on() {
     saved[count..count + 8].fill(0xff);
     let mut shard = Shard::load(detector, SECRET, &saved).unwrap();
     shard.run(&mut journal.slices[0], 0..journal.last_time + 1, &mut Vec::new());
+    assert_eq!(journal.slices[0].last_fault(), None);
     assert_eq!(shard.tally().packets, journal.frames - 1);
 }
 

@@ -90,6 +90,7 @@ fn compare_on(packets: &[Packet], slice_frames: usize, rng: &mut fastrand::Rng) 
         let (mut got, mut expected) = (Vec::new(), Vec::<(u64, Order, Vec<u8>)>::new());
         shard.set_detector(detector.clone());
         shard.run(&mut slices, start..end, &mut got);
+        assert_eq!(slices.last_fault(), None);
 
         let config = Config::new(detector.needs()).unwrap();
         let emit = &mut |event: &Event| rules.event(event, &mut expected);
@@ -160,5 +161,6 @@ fn a_rule_on_packets_sees_every_repeat() {
     let packets: Vec<_> = (0..100).map(packet).collect();
     let (mut slices, mut updates) = (slices(&packets, &detector, usize::MAX), Vec::new());
     Shard::new(detector, 1).run(&mut slices, 0..MS, &mut updates);
+    assert_eq!(slices.last_fault(), None);
     assert_eq!(updates.len(), packets.len());
 }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use seine_cluster::status::ProblemKind;
+use seine_cluster::status::{ProblemKind, Status};
 use seine_model::Role;
 
 use crate::run::Run;
 use crate::scenario::pick;
+use crate::site::Job;
 use crate::world::Garble;
 
 fn failing(usual_seeds: u64, fails: impl Fn(u64) -> bool + Sync) -> Vec<u64> {
@@ -100,11 +101,28 @@ fn a_malformed_batch_does_not_stop_the_cluster() {
         let passed = |run: &Run| status(run).filter(|status| status.saved_ns >= horizon).map(drop);
         let mut waits = (0..100).map(|_| run.wait_until(end + Duration::from_secs(30), passed));
         let stops = waits.find_map(Result::ok) != Some(true);
-        let problems = status(&run).into_iter().flat_map(|status| status.named_problems);
-        let mut skips = problems.filter(|problem| problem.kind == ProblemKind::SkippedMalformed);
-        names_a_slice.fetch_or(skips.any(|problem| problem.subject == "slices"), Ordering::Relaxed);
+        if !stops && status(&run).as_ref().is_some_and(names_slices) {
+            assert!(names_slices(&status_after_a_restart(&mut run)), "seed {seed}");
+            names_a_slice.store(true, Ordering::Relaxed);
+        }
         stops
     };
     assert_eq!(failing(40, stops), [0; 0]);
     assert!(names_a_slice.into_inner(), "no tap's faulty slice was named");
+}
+
+fn names_slices(status: &Status) -> bool {
+    let mut problems = status.named_problems.iter();
+    problems.any(|it| it.kind == ProblemKind::SkippedMalformed && it.subject == "slices")
+}
+
+/// Of all keepers and worker nodes.
+fn status_after_a_restart(run: &mut Run) -> Status {
+    let nodes = run.site.running(|job| matches!(job, Job::Keeper(_) | Job::Worker(_)));
+    nodes.into_iter().for_each(|id| run.site.world.kill(id));
+    let back_at = run.site.world.now + Duration::from_secs(10);
+    let fresh = |run: &Run| run.site.record.lock().status.clone().filter(|(at, _)| *at > back_at);
+    let until = back_at + Duration::from_secs(30);
+    (0..100).find_map(|_| run.wait_until(until, |run| fresh(run).map(drop)).ok());
+    fresh(run).expect("the cluster is back").1
 }

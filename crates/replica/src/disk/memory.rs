@@ -27,6 +27,7 @@ struct State {
     sync_time: Duration,
     operations_until_failure: Option<u64>,
     syncs: u64,
+    has_met_bad_sector: bool,
 }
 
 #[derive(Clone, Default)]
@@ -142,6 +143,11 @@ impl MemoryDisk {
         self.state().used_bytes()
     }
 
+    /// Whether a read has ever failed at one.
+    pub fn has_met_bad_sector(&self) -> bool {
+        self.state().has_met_bad_sector
+    }
+
     pub fn syncs(&self) -> u64 {
         self.state().syncs
     }
@@ -184,6 +190,7 @@ impl Disk for MemoryDisk {
         let [start, end] = [offset as usize, offset as usize + len].map(|at| at.min(data.len()));
         let sectors = start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
         if start < end && bad_sector.is_some_and(|bad| sectors.contains(&bad)) {
+            state.has_met_bad_sector = true;
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         Ok(Bytes::copy_from_slice(&data[start..end]))

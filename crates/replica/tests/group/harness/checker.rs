@@ -56,8 +56,9 @@ impl Checker {
         self.require(first == (id, run), || format!("term {term} has two leaders"));
     }
 
-    pub fn error(&mut self, id: MemberId, error: &Error) {
-        let expected = matches!(error, Error::Disk(_) | Error::Corrupt(_) | Error::Unreadable(_));
+    pub fn error(&mut self, id: MemberId, error: &Error, has_met_bad_sector: bool) {
+        let expected = matches!(error, Error::Disk(_) | Error::Corrupt(_))
+            || has_met_bad_sector && matches!(error, Error::Unreadable(_));
         self.require(expected, || format!("{id}: {error}"));
     }
 

@@ -203,7 +203,7 @@ impl Group {
         let awake = self.members.iter().filter(|(_, member)| member.asleep_until <= self.now);
         for id in awake.map(|(&id, _)| id).collect::<Vec<_>>() {
             if let Err(error) = self.serve(id) {
-                self.checker.error(id, &error);
+                self.checker.error(id, &error, self.members[&id].disk.has_met_bad_sector());
                 self.member(id).errors.push(error);
                 self.stop(id, REOPEN_AFTER);
             }
