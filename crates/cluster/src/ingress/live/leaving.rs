@@ -74,7 +74,7 @@ impl TapIngress {
         let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
         let gives_up = is_stuck && (has_successor || !self.options.patient);
         let recorded = self.recorder.as_ref().map_or(time_now, |recorder| recorder.cut_until());
-        let is_level = self.writer.is_some() && self.settled.0 + SECOND >= recorded;
+        let is_level = self.writer.is_some() && self.settled.0.saturating_add(SECOND) >= recorded;
         let ends = match leaving {
             Leaving::Displaced => false,
             Leaving::HandingOver => gives_up && self.spool.has_sibling,
