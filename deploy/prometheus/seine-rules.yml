@@ -236,6 +236,13 @@ groups:
         annotations:
           summary: The keeper {{ $labels.keeper }} is down.
 
+      - alert: SeineKeeperDoubled
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="keeper_doubled"}) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: A second keeper named {{ $labels.subject }} keeps starting. `seine status` says where.
+
       - alert: SeineDiskFull
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="disk_full"}) == 1
         labels: { severity: critical }

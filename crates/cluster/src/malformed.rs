@@ -102,7 +102,7 @@ impl<M: StateMachine> LoneReplica<M> {
     }
 
     fn send(&mut self, number: u64, role: Role, path: Path, verb: Verb, body: Bytes) {
-        let call = CallId { port: Port::Node, number, attempt: 0, path };
+        let call = CallId { path, ..CallId::single(Port::Node, number) };
         let message = Message { to: Port::Node, kind: Kind::Request(verb, call), body };
         let input = Input::Message { connection: 1, role, message };
         self.group.handle(self.now, input, &mut self.answer);

@@ -22,6 +22,8 @@ mod large_state;
 mod namesakes;
 #[cfg(test)]
 mod recovery;
+#[cfg(test)]
+mod restores;
 mod rules;
 mod run;
 #[cfg(test)]

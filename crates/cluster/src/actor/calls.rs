@@ -10,6 +10,7 @@ use seine_model::{GOLDEN_RATIO, Role};
 use serde::de::DeserializeOwned;
 
 use crate::actor::{Input, Now, Outbox, Peer};
+use crate::message::history::Moment;
 use crate::message::map::{Address, GroupId, Map};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb};
@@ -67,6 +68,8 @@ impl Answer {
 /// applied more than once, so every command is idempotent.
 pub(crate) struct Calls<T> {
     pub port: Port,
+    /// Goes with each call.
+    pub heard: Option<Moment>,
     seeds: Vec<Address>,
     map: Option<Arc<Map>>,
     leaders: BTreeMap<GroupId, Address>,
@@ -82,6 +85,7 @@ impl<T> Calls<T> {
     pub fn new(port: Port, seeds: Vec<Address>, nonce: u64) -> Self {
         Self {
             port,
+            heard: None,
             seeds,
             map: None,
             leaders: BTreeMap::new(),
@@ -146,6 +150,10 @@ impl<T> Calls<T> {
     pub fn any(&self, is_it: impl Fn(&T) -> bool) -> bool {
         let answered = self.answers.iter().map(|(tag, _)| tag);
         self.open.values().map(|call| &call.tag).chain(answered).any(is_it)
+    }
+
+    pub fn awaits(&self, message: &Message) -> bool {
+        matches!(message.kind, Kind::Response(id, _) if self.open.contains_key(&id.number))
     }
 
     pub fn cancel(&mut self, is_it: impl Fn(&T) -> bool) {
@@ -233,7 +241,8 @@ impl<T> Calls<T> {
                 } else {
                     Path::Direct
                 };
-                let id = CallId { port: self.port, number, attempt: call.attempt, path };
+                let (port, heard) = (self.port, self.heard);
+                let id = CallId { port, number, attempt: call.attempt, path, heard };
                 let to = Port::Group(call.group);
                 if call.sent_to.is_some() {
                     for keeper in candidates.collect::<BTreeSet<_>>() {

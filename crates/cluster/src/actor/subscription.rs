@@ -9,6 +9,17 @@ use crate::message::tap::TapNews;
 use crate::message::watch::{Assignment, News, Watch, Watcher};
 use crate::message::wire::pack;
 
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum NewsError {
+    #[error("{0}")]
+    Refused(String),
+    #[error("control sent no usable map")]
+    Unusable,
+    /// The view is then the new log's. The node must drop its open calls and all that it has learnt.
+    #[error("the cluster was restored from a copy, or founded anew")]
+    SteppedBack,
+}
+
 #[derive(Default)]
 pub(crate) struct Subscription {
     pub view: Option<View>,
@@ -18,15 +29,18 @@ pub(crate) struct Subscription {
     /// Whether the map has a live source.
     pub has_taps: bool,
     seen: u64,
+    /// Its data binds it to one cluster.
+    is_keeper: bool,
 }
 
 impl Subscription {
-    pub fn starting_from(map: Map) -> Self {
-        Self { view: Some(View { map: Arc::new(map), clock: Clock::default() }), ..Self::default() }
+    pub fn of_keeper(map: Map) -> Self {
+        let view = View { map: Arc::new(map), clock: Clock::default() };
+        Self { view: Some(view), is_keeper: true, ..Self::default() }
     }
 
     pub fn watch<T>(&self, who: Watcher, calls: &mut Calls<T>, tag: T) {
-        let map_version = self.view.as_ref().map(|view| view.map.version);
+        let map_version = self.view.as_ref().map(|view| view.map.moment());
         let watch = Watch { who, map_version, seen: self.seen };
         calls.query(GroupId::Control, pack(&Query::Watch(watch)), tag);
     }
@@ -36,27 +50,34 @@ impl Subscription {
         &mut self,
         answer: Answer,
         calls: &mut Calls<T>,
-    ) -> Result<Option<Assignment>, String> {
-        let news: News = answer.value()?;
+    ) -> Result<Option<Assignment>, NewsError> {
+        let news: News = answer.value().map_err(NewsError::Refused)?;
         self.seen = news.mark;
         self.answers += 1;
         let known = self.view.as_ref();
-        if known.is_some_and(|view| news.clock.index < view.clock.index.max(view.map.version)) {
+        let has_taps = news.map.as_ref().map(|map| map.sources.values().any(|source| source.live));
+        let map = news.map.or(known.map(|view| view.map.clone())).ok_or(NewsError::Unusable)?;
+        let view = View { map, clock: news.clock };
+        let is_stale = |known: &View| {
+            view.clock.index < known.moment().index && known.map.history.holds(view.moment())
+        };
+        if known.is_some_and(is_stale) {
             return Ok(None);
         }
-        let is_sound = |map: &Map| map.may_follow(known.map_or(map, |view| &view.map));
-        let has_taps = news.map.as_ref().map(|map| map.sources.values().any(|source| source.live));
-        let map = match news.map {
-            Some(map) => Some(map).filter(|map| is_sound(map)),
-            None => known.map(|view| view.map.clone()),
+        let goes_on = known.is_none_or(|known| view.map.history.holds(known.moment()));
+        let is_usable = match known {
+            Some(known) if self.is_keeper => view.map.may_replace(&known.map),
+            Some(known) if goes_on => view.map.may_follow(&known.map),
+            _ => view.map.is_sound(),
         };
-        let map =
-            map.filter(|map| news.clock.batches.keys().all(|id| map.sources.contains_key(id)));
-        let map = map.ok_or("control sent no usable map")?;
-        calls.set_map(map.clone());
-        self.view = Some(View { map, clock: news.clock });
+        if !is_usable || !view.clock.batches.keys().all(|id| view.map.sources.contains_key(id)) {
+            return Err(NewsError::Unusable);
+        }
+        calls.set_map(view.map.clone());
+        calls.heard = Some(view.moment());
+        self.view = Some(view);
         (self.tap, self.has_taps) = (news.tap, has_taps.unwrap_or(self.has_taps));
-        Ok(Some(news.assignment))
+        if goes_on { Ok(Some(news.assignment)) } else { Err(NewsError::SteppedBack) }
     }
 
     pub fn keepers(&self) -> Vec<Address> {

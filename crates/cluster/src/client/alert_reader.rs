@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::actor::calls::Calls;
-use crate::actor::subscription::Subscription;
+use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::alert_log::{Append, Page, Query};
 use crate::message::map::{Address, GroupId};
@@ -75,7 +75,11 @@ impl AlertReader {
     fn take_answers(&mut self) -> Result<(), String> {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             match tag {
-                ReaderTag::Watch => drop(self.control.hear(answer, &mut self.calls)?),
+                ReaderTag::Watch => match self.control.hear(answer, &mut self.calls) {
+                    // The alert log itself shows whether it has lost anything that was read.
+                    Ok(_) | Err(NewsError::SteppedBack) => {}
+                    Err(error) => return Err(error.to_string()),
+                },
                 ReaderTag::Length => {
                     let length = answer.value()?;
                     if self.has_seen_beyond(length) {

@@ -5,10 +5,12 @@ use std::time::Duration;
 use seine_detect::ScheduledRules;
 
 use crate::actor::calls::Calls;
+use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::client::survey::{Survey, Surveyor};
 use crate::message::control::{Command, Query, Reply, Request};
 use crate::message::map::{Address, GroupId};
+use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
 
 /// Asks control one thing at a time.
@@ -20,12 +22,14 @@ pub struct Operator {
     /// Of a schedule that is still coming.
     first_rules: Vec<ScheduledRules>,
     reply: Option<Result<Reply, String>>,
+    watch: Option<Box<(Calls<()>, Subscription)>>,
 }
 
 impl Operator {
     pub fn new(seeds: Vec<Address>, nonce: u64) -> Self {
         let calls = Calls::new(Port::Node, seeds, nonce);
-        Self { calls, next_survey: u64::MAX, surveyor: None, first_rules: Vec::new(), reply: None }
+        let (surveyor, first_rules, reply, watch) = Default::default();
+        Self { calls, next_survey: u64::MAX, surveyor, first_rules, reply, watch }
     }
 
     pub fn seeds(&self) -> &[Address] {
@@ -41,6 +45,26 @@ impl Operator {
     pub fn start_survey(&mut self, lost: &[String]) {
         self.next_survey -= 1;
         self.surveyor = Some(Surveyor::new(self.seeds().to_vec(), self.next_survey, lost).into());
+    }
+
+    /// For a long wait for something that a restore would undo. The next reply is then an error.
+    pub fn watch_for_restore(&mut self, nonce: u64) {
+        let calls = Calls::new(self.calls.port, self.seeds().to_vec(), nonce);
+        self.watch = Some(Box::new((calls, Subscription::default())));
+    }
+
+    fn keep_watch(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        let Some((calls, control)) = self.watch.as_deref_mut() else { return Duration::MAX };
+        if let Some(((), answer)) = calls.poll_answer()
+            && let Err(error @ NewsError::SteppedBack) = control.hear(answer, calls)
+        {
+            self.cancel();
+            self.reply = Some(Err(error.to_string()));
+            return now.uptime;
+        } else if !calls.any(|()| true) {
+            control.watch(Watcher::Reader, calls, ());
+        }
+        calls.drive(now, out)
     }
 
     pub fn stop_survey(&mut self) {
@@ -107,12 +131,19 @@ impl Actor for Operator {
         if let Some(surveyor) = &mut self.surveyor {
             surveyor.handle(now, &input);
         }
-        self.calls.handle(now, input);
+        match (&mut self.watch, &input) {
+            (Some(watch), Input::Message { message, .. }) if watch.0.awaits(message) => {
+                watch.0.handle(now, input)
+            }
+            _ => self.calls.handle(now, input),
+        }
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         self.take_answer();
         let inspections = self.surveyor.as_mut().map(|surveyor| surveyor.drive(now, out));
-        self.calls.drive(now, out).min(inspections.unwrap_or(Duration::MAX))
+        self.keep_watch(now, out)
+            .min(self.calls.drive(now, out))
+            .min(inspections.unwrap_or(Duration::MAX))
     }
 }

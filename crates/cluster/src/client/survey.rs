@@ -12,7 +12,7 @@ use crate::actor::{Input, Now, Outbox, Peer};
 use crate::message::map::{Address, GroupId, KeeperId, Map, keeper_id};
 use crate::message::survey::Inspection;
 use crate::message::tuning::ms;
-use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb};
+use crate::message::wire::{self, CallId, Kind, Message, Port, Response, Verb};
 
 const INSPECT_EVERY: Duration = ms(250);
 /// An older answer no longer shows that its sender is up.
@@ -106,7 +106,7 @@ impl Surveyor {
         if now.uptime < self.due {
             return self.due;
         }
-        let call = CallId { port: Port::Node, number: self.number, attempt: 0, path: Path::Direct };
+        let call = CallId::single(Port::Node, self.number);
         let mut inspect = |address: &Address, port| {
             let frame =
                 wire::frame(port, Kind::Request(Verb::Inspect, call), [wire::pack(&self.lost)]);

@@ -147,8 +147,9 @@ impl StateMachine for Control {
     }
 
     fn apply(&mut self, index: u64, command: Command, _: Bytes) -> Result<Bytes, Rejection> {
-        self.index = index;
+        let last_index = std::mem::replace(&mut self.index, index);
         match command {
+            Command::Era { name, snapshot } => self.begin_era(name, snapshot, last_index)?,
             Command::Request(request) => return Ok(pack(&self.grant(request)?)),
             Command::Advance { progress, trim, limit } => self.advance(progress, trim, limit),
             Command::Pool(change) => self.pool.apply(change, index)?,
@@ -174,12 +175,14 @@ impl StateMachine for Control {
         let now = context.now.uptime;
         match query {
             Query::Watch(watch) => {
-                if let Watcher::Keeper { me, .. } = &watch.who {
-                    leader.placer.admit(&self.map, me, context)?;
+                if let Watcher::Keeper { cluster, me, .. } = &watch.who {
+                    leader.placer.admit(&self.map, *cluster, me, context)?;
                 }
                 leader.watchers.add(caller, &watch, now);
                 match watch.who {
-                    Watcher::Keeper { me: keeper, memory, disk_free_bytes, builds, time } => {
+                    Watcher::Keeper {
+                        me: keeper, memory, disk_free_bytes, builds, time, ..
+                    } => {
                         leader.clock.hear(keeper.id(), time, now);
                         leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
                         leader.gauge.hear_keeper(keeper.id(), memory);
@@ -236,6 +239,14 @@ impl StateMachine for Control {
     }
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
+        // Until then, nobody could tell this log from one that a restore has replaced.
+        if !self.map.history.has_era(context.run) {
+            if context.settled {
+                let snapshot = self.map.history.is_empty().then(|| self.snapshot().into());
+                context.propose(&Command::Era { name: context.run, snapshot });
+            }
+            return Duration::MAX;
+        }
         leader.activity.read(self, &leader.sources, context.now.uptime);
         let time = leader.clock.read(self, leader.sources.taps.is_empty(), context);
         let present = time.map_or(self.horizon, |time| time.taps);

@@ -9,7 +9,7 @@ use super::Control;
 use super::disks::Disks;
 use crate::group::state_machine::{Context, Rejection};
 use crate::message::control::Command;
-use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, Placement};
+use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo, Map, Placement};
 use crate::message::tuning::ms;
 use crate::message::watch::POLL_FOR;
 
@@ -57,6 +57,8 @@ pub(super) struct Placer {
     namesakes: BTreeMap<KeeperId, Namesake>,
     /// The keepers that a group has lately failed to reach when it was placed on them, and when.
     pub unreached: BTreeMap<KeeperId, (GroupId, Duration)>,
+    /// When a second keeper of each name was last turned away, and its address.
+    doubled: BTreeMap<KeeperId, (Duration, Address)>,
     plan_at: Duration,
 }
 
@@ -65,10 +67,16 @@ impl Placer {
     pub fn admit(
         &mut self,
         map: &Map,
+        cluster: ClusterId,
         keeper: &KeeperInfo,
         context: &Context,
     ) -> Result<(), Rejection> {
         let (id, now) = (keeper.id(), context.now.uptime);
+        if cluster != 0 && ![0, cluster].contains(&map.cluster()) {
+            let why =
+                "this keeper's data is another cluster's; to join this one, empty its data folder";
+            return Err(Rejection(why.into()));
+        }
         let heard = self.heard.get(&id).map(|(known, at)| (known, *at));
         let known = heard.or(map.keepers.get(&id).map(|known| (known, context.since)));
         let other = known.filter(|(known, at)| *known != keeper && now - *at < DOWN_AFTER);
@@ -83,8 +91,15 @@ impl Placer {
         if at < since + BOTH_RUN_AFTER {
             return Ok(());
         }
+        self.doubled.insert(id, (now, keeper.address.clone()));
         let advice = "stop that one first, or get this one a name of its own from `seine grant`";
         Err(Rejection(format!("the keeper {name} is already running at {address}; {advice}")))
+    }
+
+    /// Where a second keeper of this name has lately been turned away.
+    pub fn double_of(&self, keeper: KeeperId, now: Duration) -> Option<&Address> {
+        let lately = self.doubled.get(&keeper).filter(|(at, _)| now - *at < STOP_SHOWS_FOR);
+        lately.map(|(_, address)| address)
     }
 
     pub fn is_up(&self, keeper: KeeperId, now: Duration) -> bool {

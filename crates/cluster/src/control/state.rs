@@ -20,7 +20,9 @@ use crate::message::map::{
 };
 use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::store::Skipped;
+use crate::message::stored;
 use crate::message::tap::Lead;
+use crate::message::wire::WireError;
 
 const MAX_SOURCES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 255;
@@ -65,9 +67,28 @@ impl Control {
     /// Whether a snapshot has all that the code takes for granted.
     pub(super) fn may_follow(&self, earlier: &Self) -> bool {
         self.map.may_follow(&earlier.map)
-            && self.pool.owners.len() == earlier.pool.owners.len()
+            && self.pool.owners.len() == usize::from(self.map.shape.shards)
             && self.pool.size.is_none_or(PoolSize::is_sound)
             && self.progress.keys().eq(self.map.sources.keys())
+    }
+
+    /// A snapshot from before another entry would undo that. The leader then tries again.
+    pub(super) fn begin_era(
+        &mut self,
+        name: u64,
+        snapshot: Option<Vec<u8>>,
+        last_index: u64,
+    ) -> Result<(), WireError> {
+        if self.map.history.is_empty() {
+            let (agreed, _): (Self, _) = stored::load(&snapshot.unwrap_or_default().into())?;
+            if agreed.index != last_index || !agreed.may_follow(&agreed) {
+                return Err(WireError::Malformed);
+            }
+            *self = Self { index: self.index, ..agreed };
+        }
+        let index = self.index;
+        self.edit_map().history.begin(name, index);
+        Ok(())
     }
 
     pub(super) fn edit_map(&mut self) -> &mut Map {

@@ -9,6 +9,7 @@ use super::scheduler::Scheduler;
 use super::sources::SourceTracker;
 use crate::actor::EARLY;
 use crate::group::state_machine::{Caller, Context};
+use crate::message::history::Moment;
 use crate::message::map::{Clock, Pressure, Unheard};
 use crate::message::tap::{CaptureId, TapNews, TapReport, TimeReading};
 use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Watch, Watcher};
@@ -41,7 +42,7 @@ impl Interest {
 struct LongPoll {
     caller: Caller,
     interest: Interest,
-    map_version: Option<u64>,
+    map_version: Option<Moment>,
     seen: u64,
     since: Duration,
     /// Whether [`Watchers::answer`] has looked at it.
@@ -86,7 +87,7 @@ impl Watchers {
         &Bulletin { pressure, time, unheard }: &Bulletin,
         context: &mut Context,
     ) -> Duration {
-        let (now, version) = (context.now.uptime, control.map.version);
+        let (now, version) = (context.now.uptime, control.map.moment());
         let map_mark = mark((version, control.trim, unheard, time.is_some()));
         let is_full = [pressure.memory_is_full, pressure.disks_are_full];
         let saved_mark = mark((version, sources.saved.until, is_full, time.is_some()));

@@ -136,7 +136,11 @@ impl<M: StateMachine> Actor for Group<M> {
 
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
         match &input {
-            Input::View(view) => self.env.view = view.clone(),
+            Input::View(view) => {
+                // Its machine was made for a charter that is not the cluster's.
+                self.open.take_if(|_| view.map.shape != self.env.view.map.shape);
+                self.env.view = view.clone();
+            }
             Input::Message { role: Role::Keeper, message, .. } => match message.kind {
                 Kind::Raft(route) if !self.senders.admit(&self.env, route, out) => return,
                 Kind::Replaced { run } if run == self.env.seed && self.open.is_some() => {

@@ -36,7 +36,12 @@ pub(super) struct Open<M: StateMachine> {
 impl<M: StateMachine> Open<M> {
     pub fn observe(&mut self, env: &ReplicaEnv) {
         let placement = &env.view.map.groups[&env.group];
-        self.replica.want_members(&placement.wanted);
+        let mut wanted = placement.wanted.clone();
+        // The first era goes by its leader's charter, and a later keeper may have got another.
+        if env.group == GroupId::Control && env.view.map.history.is_empty() {
+            wanted.sort_by_key(|keeper| !placement.founders.contains(keeper));
+        }
+        self.replica.want_members(&wanted);
         match &placement.reached {
             Some(reached) => self.replica.recall(reached.clone(), &[]),
             // A map from before format 5 says only that the group has moved, and who may hold it.

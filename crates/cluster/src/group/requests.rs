@@ -9,7 +9,7 @@ use super::ReplicaEnv;
 use super::open::Open;
 use crate::actor::{Input, Now, Outbox, Peer};
 use crate::group::state_machine::{Caller, Rejection, StateMachine};
-use crate::message::map::{Address, KeeperId};
+use crate::message::map::{Address, GroupId, KeeperId};
 use crate::message::survey::Inspection;
 use crate::message::tuning::ms;
 use crate::message::wire::{
@@ -120,6 +120,11 @@ impl<M: StateMachine> Open<M> {
         };
         if term.waiting.holds(caller) {
             return;
+        }
+        // The caller is of a log that was lost, or has heard of a new era first. Control will say.
+        let asks_control = env.group == GroupId::Control && verb != Verb::Command;
+        if !asks_control && caller.call.heard.is_some_and(|heard| !env.view.vouches_for(heard)) {
+            return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
         }
         let forbidden = || forbidden(role);
         let taken = match verb {

@@ -23,7 +23,7 @@ impl ReplicaEnv {
     pub(super) fn route(&self, from: KeeperId, run: u64, to: KeeperId) -> Route {
         let map = &self.view.map;
         let from_address = map.address(from).map(|address| crc32fast::hash(address.as_bytes()));
-        Route { from, from_address, run, to }
+        Route { cluster: map.cluster(), from, from_address, run, to }
     }
 }
 

@@ -190,6 +190,8 @@ pub(crate) struct Context<'a> {
     pub seat: (GroupId, KeeperId),
     /// When this leader's term began.
     pub since: Duration,
+    /// Random, and new each time that the replica opens.
+    pub run: u64,
     /// Whether all that this leader has proposed is applied.
     pub settled: bool,
     pub(crate) forwarded: &'a Bytes,

@@ -61,6 +61,7 @@ impl<M: StateMachine> Term<M> {
             view: &env.view,
             seat: (env.group, env.keeper),
             since: self.since,
+            run: env.seed,
             forwarded: &self.forwarded,
             settled: self.proposed <= applied,
             proposed: &mut self.proposed,

@@ -86,6 +86,10 @@ impl Intake {
         Ok(())
     }
 
+    pub fn forget_rules(&mut self) {
+        self.rules.clear();
+    }
+
     pub fn rules(&self) -> &[u32] {
         &self.rules
     }

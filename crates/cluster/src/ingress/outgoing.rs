@@ -7,7 +7,7 @@ use bytes::Bytes;
 use seine_encryption::Seal;
 use seine_model::Time;
 
-use super::IngressTag;
+use super::{IngressError, IngressTag};
 use crate::actor::Now;
 use crate::actor::calls::Calls;
 use crate::message::journal::Command;
@@ -31,6 +31,8 @@ pub(super) struct Outgoing {
     unsettled: VecDeque<Unsettled>,
     /// How many of `unsettled` are on their way.
     sent: usize,
+    /// The batch that was last sent again with all before it confirmed.
+    resent_first: Option<u64>,
     /// The promise, size and frames of each batch whose alerts are not yet saved. A source that holds
     /// time back gets all its credit again, so admission cannot deadlock.
     unsaved: VecDeque<(Time, u64, u64)>,
@@ -47,6 +49,7 @@ impl Outgoing {
             ledger,
             unsettled: VecDeque::new(),
             sent: 0,
+            resent_first: None,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
             unsaved_frames: 0,
@@ -133,7 +136,20 @@ impl Outgoing {
 
     pub fn send_again(&mut self, calls: &mut Calls<IngressTag>) {
         calls.cancel(|tag| matches!(tag, IngressTag::Append(_)));
-        self.sent = 0;
+        (self.sent, self.resent_first) = (0, Some(self.ledger.progress.next_batch));
+    }
+
+    /// The journal lacks a batch before this one: one that was overtaken, or one that it confirmed.
+    pub fn fill_in_before(
+        &mut self,
+        number: u64,
+        calls: &mut Calls<IngressTag>,
+    ) -> Result<(), IngressError> {
+        if self.resent_first == Some(number) {
+            return Err(IngressError::SteppedBack);
+        }
+        self.send_again(calls);
+        Ok(())
     }
 
     /// The journal takes batches in order, so it has all up to this one.

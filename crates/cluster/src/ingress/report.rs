@@ -7,6 +7,7 @@ use seine_model::Time;
 
 use super::reading::{Cut, Recognition};
 use super::{Ingress, Pace};
+use crate::actor::subscription::NewsError;
 use crate::actor::{Actor, Now};
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, Session};
@@ -51,10 +52,24 @@ pub enum IngressError {
     Repeated,
     #[error("the keepers' clocks were set back; start this ingress again to date its frames anew")]
     Ahead,
+    #[error(
+        "the cluster has lost what it took from this ingress: it was restored from a copy, or \
+         founded anew; start this ingress again to go on from what the cluster has"
+    )]
+    SteppedBack,
     #[error("stopped before any frame was offered")]
     NeverStarted,
     #[error("{0}")]
     Other(String),
+}
+
+impl From<NewsError> for IngressError {
+    fn from(error: NewsError) -> Self {
+        match error {
+            NewsError::SteppedBack => Self::SteppedBack,
+            other => Self::Other(other.to_string()),
+        }
+    }
 }
 
 impl From<String> for IngressError {

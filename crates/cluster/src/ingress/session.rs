@@ -28,7 +28,8 @@ impl Ingress {
                     outgoing.accept_through(number);
                     self.file_begun |= self.first_batch.is_some_and(|first| first <= number);
                 }
-                Verdict::TooEarly | Verdict::Ahead => outgoing.send_again(&mut self.calls),
+                Verdict::TooEarly => outgoing.fill_in_before(number, &mut self.calls)?,
+                Verdict::Ahead => outgoing.send_again(&mut self.calls),
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
                 Verdict::Fenced => return Err(IngressError::Fenced),
             },

@@ -86,10 +86,13 @@ pub(crate) fn hear(
         out.send(from, frame(me, mine, None));
     }
     let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
-    (theirs.version > mine.version && theirs.may_follow(mine)).then_some(theirs)
+    // Versions of two logs do not compare, but one that has forgotten a move was founded again.
+    let goes_on = theirs.history.holds(mine.moment()) || !mine.may_follow(&theirs);
+    let is_newer = theirs.version > mine.version && goes_on;
+    (is_newer && theirs.may_replace(mine)).then_some(theirs)
 }
 
 fn frame(me: &KeeperInfo, map: &Map, packed: Option<Bytes>) -> Vec<Bytes> {
-    let kind = Kind::Gossip { from: me.clone(), version: map.version };
+    let kind = Kind::Gossip { cluster: map.cluster(), from: me.clone(), version: map.version };
     wire::frame(Port::Node, kind, packed)
 }

@@ -16,7 +16,7 @@ use self::addresses::Addresses;
 use self::clock::SteadyClock;
 use self::gossip::{FOUND_AFTER, Gossip};
 use crate::actor::calls::Calls;
-use crate::actor::subscription::Subscription;
+use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::vitals::Vitals;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::alert_log::AlertLog;
@@ -25,6 +25,7 @@ use crate::control::Control;
 use crate::group::state_machine::Caller;
 use crate::group::{Background, DiskOpener, Group, ReplicaEnv};
 use crate::journal::Journal;
+use crate::message::history::Moment;
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
@@ -80,7 +81,7 @@ pub struct Keeper {
     /// When it stops listening for a cluster that exists already.
     found_at: Option<Duration>,
     /// The version of the map that `hosted` follows, and where that came from.
-    arranged: Option<(u64, Word)>,
+    arranged: Option<(Moment, Word)>,
 }
 
 /// What a keeper's map rests on.
@@ -109,7 +110,7 @@ impl Keeper {
         });
         let map = saved.map_or_else(|| Map::founding(&charter), |(map, _)| map);
         let (calls, map) = (Calls::new(Port::Node, seeds.clone(), nonce), Arc::new(map));
-        let control = Subscription::starting_from(Map::clone(&map));
+        let control = Subscription::of_keeper(Map::clone(&map));
         let gossip = Gossip::new(me.clone(), &charter, seeds);
         Self {
             me,
@@ -201,7 +202,13 @@ impl Keeper {
         match group {
             GroupId::Control => {
                 let charter = self.charter.clone();
-                Box::new(Group::new(env, move |_| Control::new(&charter)))
+                Box::new(Group::new(env, move |view| {
+                    // The log's first era replaces all that the charter gives, but no snapshot of
+                    // another shape would be taken.
+                    let is_settled = !view.map.history.is_empty();
+                    let shape = if is_settled { &view.map.shape } else { &charter.shape }.clone();
+                    Control::new(&Charter { shape, ..charter.clone() })
+                }))
             }
             GroupId::AlertLog => Box::new(Group::new(env, |view| AlertLog::new(&view.map.shape))),
             GroupId::Central => Box::new(Group::new(env, |view| Central::new(&view.map.shape))),
@@ -234,9 +241,11 @@ impl Actor for Keeper {
             Input::Message {
                 connection,
                 role: Role::Keeper,
-                message: Message { kind: Kind::Gossip { from, version }, body, .. },
+                message: Message { kind: Kind::Gossip { cluster, from, version }, body, .. },
             } => {
-                if let Some(view) = &self.control.view {
+                if let Some(view) = &self.control.view
+                    && cluster == view.map.cluster()
+                {
                     self.addresses.hear(from, &view.map, now.uptime);
                 }
                 if let moved @ [_, _, ..] = &self.addresses.moved()[..] {
@@ -279,11 +288,10 @@ impl Actor for Keeper {
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
             self.addresses.control_answered();
-            let answers = self.control.answers;
             match self.control.hear(answer, &mut self.calls) {
                 Ok(_) => {}
-                Err(why) if self.control.answers == answers => self.refusal = Some(why),
-                Err(error) => tracing::error!(error, "control's log is not the one that it knew"),
+                Err(NewsError::Refused(why)) => self.refusal = Some(why),
+                Err(error) => tracing::error!(%error, "control's log is not the one that it knew"),
             }
         }
         let Some(View { map: heard, clock }) = self.control.view.clone() else {
@@ -300,7 +308,7 @@ impl Actor for Keeper {
             _ if now.uptime >= found_at => Word::Unopposed,
             _ => Word::Charter,
         };
-        let arranged = Some((view.map.version, word));
+        let arranged = Some((view.map.moment(), word));
         let is_new = std::mem::replace(&mut self.arranged, arranged) != arranged;
         if is_new {
             // First, so that no restart finds a map from before a deletion.
@@ -318,6 +326,7 @@ impl Actor for Keeper {
         if !self.calls.any(|()| true) {
             let (me, memory) = (self.me.clone(), self.memory);
             let who = Watcher::Keeper {
+                cluster: view.map.cluster(),
                 me,
                 memory,
                 disk_free_bytes: self.host.free_bytes(),

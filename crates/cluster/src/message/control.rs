@@ -97,6 +97,11 @@ pub(crate) enum Command {
         group: GroupId,
         state: seine_replica::GroupState,
     },
+    /// The first brings the leader's snapshot, so that no replica goes by a charter of its own.
+    Era {
+        name: u64,
+        snapshot: Option<Vec<u8>>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

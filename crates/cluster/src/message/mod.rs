@@ -6,6 +6,7 @@ mod blind_spots;
 pub(crate) mod checkpoint;
 pub(crate) mod control;
 pub(crate) mod file_mark;
+pub(crate) mod history;
 pub(crate) mod journal;
 pub(crate) mod ledger;
 pub(crate) mod map;

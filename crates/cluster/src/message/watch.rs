@@ -7,7 +7,8 @@ use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::message::map::{Clock, KeeperInfo, Map, Session, ShardId};
+use crate::message::history::Moment;
+use crate::message::map::{Clock, ClusterId, KeeperInfo, Map, Session, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
 use crate::message::tap::{TapNews, TapReport};
@@ -22,7 +23,7 @@ pub(crate) type NodeId = u64;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Watch {
     pub who: Watcher,
-    pub map_version: Option<u64>,
+    pub map_version: Option<Moment>,
     /// The `mark` of the last news.
     pub seen: u64,
 }
@@ -30,6 +31,7 @@ pub(crate) struct Watch {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Watcher {
     Keeper {
+        cluster: ClusterId,
         me: KeeperInfo,
         memory: Option<MemoryLimit>,
         disk_free_bytes: Option<u64>,

@@ -6,7 +6,8 @@ use seine_model::{ConnectionId, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo};
+use crate::message::history::Moment;
+use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo};
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
@@ -68,12 +69,14 @@ pub(crate) struct CallId {
     pub number: u64,
     pub attempt: u32,
     pub path: Path,
+    /// What the caller has heard of control's log, if its work rests on that.
+    pub heard: Option<Moment>,
 }
 
 impl CallId {
     /// For a call that is sent once, and rests on nothing.
     pub fn single(port: Port, number: u64) -> Self {
-        Self { port, number, attempt: 0, path: Path::Direct }
+        Self { port, number, attempt: 0, path: Path::Direct, heard: None }
     }
 }
 
@@ -90,6 +93,7 @@ pub(crate) enum Path {
 /// Between which replicas a frame passes. A keeper can take another's address, or another's name.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Route {
+    pub cluster: ClusterId,
     pub from: KeeperId,
     /// The checksum of the sender's address.
     pub from_address: Option<u32>,
@@ -111,6 +115,7 @@ pub(crate) enum Kind {
     Moved(Vec<Address>),
     /// The version of a keeper's map. The map follows if the receiver's is known to be older.
     Gossip {
+        cluster: ClusterId,
         from: KeeperInfo,
         version: u64,
     },

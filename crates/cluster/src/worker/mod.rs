@@ -33,7 +33,7 @@ use self::reports::Reports;
 use self::slot::{Round, Slot};
 pub use self::watchdog::Watchdog;
 use crate::actor::calls::{Answer, Calls};
-use crate::actor::subscription::Subscription;
+use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::vitals::{Vitals, WorkerVitals};
 use crate::actor::{Actor, Executor, Input, Now, Outbox};
 use crate::group::state_machine::Rejection;
@@ -137,14 +137,18 @@ impl WorkerNode {
 
     fn take_answer(&mut self, tag: WorkerTag, answer: Answer) -> Result<(), Rejection> {
         match tag {
-            WorkerTag::Watch => {
-                if let Some(assignment) =
-                    self.control.hear(answer, &mut self.calls).map_err(Rejection)?
-                    && !assignment.is_undecided
-                {
-                    self.take_assignment(assignment);
+            WorkerTag::Watch => match self.control.hear(answer, &mut self.calls) {
+                Ok(Some(assignment)) if !assignment.is_undecided => {
+                    self.take_assignment(assignment)
                 }
-            }
+                Ok(_) => {}
+                Err(error @ NewsError::SteppedBack) => {
+                    // Each of these goes by a number that the new log may use again.
+                    (self.assignment, self.detectors, self.told.settled_at) = Default::default();
+                    Err(error)?
+                }
+                Err(error) => Err(error)?,
+            },
             WorkerTag::Load { .. } => self.take_pieces(answer.read().map_err(Rejection)?)?,
             WorkerTag::Pull { journal } => match answer.read().map_err(Rejection)? {
                 (Pulled::Sources(sources), slices) => {

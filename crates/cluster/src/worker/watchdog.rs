@@ -10,7 +10,7 @@ use crate::message::control::Query;
 use crate::message::map::{GroupId, Map, ShardId};
 use crate::message::tuning::ms;
 use crate::message::watch::{Heartbeat, Watch, Watcher};
-use crate::message::wire::{self, CallId, Kind, Path, Port, Verb};
+use crate::message::wire::{self, CallId, Kind, Port, Verb};
 
 /// A heartbeat is late once one shard has been worked on for this long.
 const STALLED_AFTER: Duration = ms(300);
@@ -74,8 +74,8 @@ impl Watchdog {
         *beats += 1;
         let beat = Heartbeat { slow_shard: Some(shard), released: Vec::new(), ..beat.clone() };
         let number = beat.id.wrapping_add(*beats);
-        let call = CallId { port: Port::Node, number, attempt: 0, path: Path::Direct };
-        let watch = Watch { who: Watcher::Worker(beat), map_version: Some(map.version), seen: 0 };
+        let call = CallId::single(Port::Node, number);
+        let watch = Watch { who: Watcher::Worker(beat), map_version: Some(map.moment()), seen: 0 };
         let (to, body) = (Port::Group(GroupId::Control), wire::pack(&Query::Watch(watch)));
         for keeper in map.holders(GroupId::Control) {
             let frame = wire::frame(to, Kind::Request(Verb::Query, call), [body.clone()]);

@@ -177,6 +177,7 @@ pub fn ingest(
         posts.into_iter().for_each(Post::leave_relieved);
     }
     if options.wait && ingested.failures.is_empty() && !is_interrupted && !has_handed_over {
+        client.operator().watch_for_restore(random());
         client.wait_until(|status| all_saved(status, &sessions))?;
     } else if !has_files {
         client.patience = crate::Patience::silent(RECEIPT_PATIENCE);

@@ -13,6 +13,7 @@ mod encryption;
 mod exact;
 mod faults;
 mod http;
+mod identity;
 mod ingest;
 mod live;
 mod operate;

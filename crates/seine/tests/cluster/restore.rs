@@ -57,3 +57,18 @@ fn readers_stop_at_a_restored_log_whether_it_is_shorter_or_longer_than_what_they
     assert_eq!(get(&api(&format!("from={from}&mark={mark}")), &[]).code, 409);
     assert!(hold_the_lost_log());
 }
+
+#[test]
+fn an_ingest_that_waits_for_alerts_which_a_restore_has_undone_says_so() {
+    let lab = Lab::new(Dir::new());
+    lab.seine(&format!("init --keeper a={} --shards 8", seine_local::free_address())).exits(0);
+    let keeper = || lab.spawn("node --dir cluster/access/a --data data");
+    let first = keeper();
+    let ingest = lab.spawn("ingest -r gen:rate=100,seconds=1 --wait");
+    lab.status_when("its end", |status| status["sources"][0]["standing"] == "ended");
+    until("its wait for a worker node", || ingest.stderr().contains("no worker"));
+    drop(first);
+    shell(&lab, "rm -r data");
+    let _second = keeper();
+    finish(ingest).exits(1).says("founded anew");
+}

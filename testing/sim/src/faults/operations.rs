@@ -49,7 +49,14 @@ impl Nemesis {
         let id =
             site.all(is_keeper).into_iter().find(|&id| site.down_until[id] == Duration::MAX)?;
         site.down_until[id] = site.world.now;
-        Some(format!("{} is added", site.name(id)))
+        if site.world.rng.bool() {
+            return Some(format!("{} is added", site.name(id)));
+        }
+        let (mut other, rng) = (site.scenario.charter.clone(), &mut site.world.rng);
+        (other.id, other.rules, other.shape.secret) = (2, rules::draw(rng), rng.u64(..));
+        (other.shape.shards, other.shape.journals) = (pick(rng, &[8, 13]), rng.u16(1..=2));
+        site.other_charters.insert(id, other);
+        Some(format!("{} is added with another cluster's charter", site.name(id)))
     }
 
     /// Control turns this down unless there are keepers enough.

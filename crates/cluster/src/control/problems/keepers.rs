@@ -23,6 +23,10 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
     }
     for keeper in status.keepers.iter().filter(|keeper| keeper.replicas > 0) {
         let name = &keeper.name;
+        if let Some(address) = leader.placer.double_of(keeper_id(name), now) {
+            let text = format!("a second keeper named {name} is started at {address}: stop it");
+            problems.push(Kind::KeeperDoubled.of(name, text));
+        }
         if !keeper.up {
             problems.push(Kind::KeeperDown.of(name, format!("the keeper {name} is down")));
         } else if let Some(free) = keeper.disk_free_bytes.filter(|free| *free < FULL_BELOW_BYTES) {

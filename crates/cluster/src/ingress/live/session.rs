@@ -115,7 +115,7 @@ impl TapIngress {
                     let observed = progress.observed();
                     self.settle(now, observed);
                 }
-                Verdict::TooEarly => writer.outgoing.send_again(&mut self.calls),
+                Verdict::TooEarly => writer.outgoing.fill_in_before(number, &mut self.calls)?,
                 Verdict::Ahead => {
                     writer.outgoing.send_again(&mut self.calls);
                     self.hold_until = now.uptime + AHEAD_WAITS;
@@ -144,14 +144,18 @@ impl TapIngress {
         let shift =
             view.clock.time.and_then(|time| self.clock.hear(time, self.asked_at, self.input_at));
         let is_new = self.followed.replace(view.map.version) != Some(view.map.version);
+        // The spool's settings may be from before a restore, with other rules under these numbers.
+        let is_unknown = |(number, rules)| self.known_rules.get(&number) != Some(&rules);
+        let has_new_rules = is_new && view.map.all_rules().any(is_unknown);
         if let Some(recorder) = &mut self.recorder
             && (is_new || shift.is_some())
         {
+            if has_new_rules {
+                recorder.forget_rules();
+            }
             recorder.follow(&view.map, shift)?;
         }
-        if is_new
-            && (view.map.all_rules()).any(|(number, _)| !self.known_rules.contains_key(&number))
-        {
+        if has_new_rules {
             self.known_rules.extend(view.map.all_rules());
             self.spool.save_map(&view.map);
         }
