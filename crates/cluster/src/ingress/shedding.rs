@@ -22,6 +22,8 @@ const TOO_LATE: Duration = ms(10_000);
 const AIM: Duration = ms(5_500);
 /// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
 const QUEUED_FROM: Duration = ms(4_000);
+/// Control relieves only a straggler that lasts. In an overload of all nodes, one is idle now and then.
+const STRAGGLES_FOR: Duration = ms(1_000);
 /// The slowest recent rate is at least half of the present one, and doubles in this time.
 const FORGOTTEN_IN: Duration = ms(15_000);
 /// Taken on top, so that a quiet source loses nothing to a loud one.
@@ -62,6 +64,7 @@ pub(super) struct Shedder {
     slowest: Option<Slowest>,
     /// In this backlog. Control no longer sees one once the others are loading its shards.
     has_had_straggler: bool,
+    straggles_since: Option<Duration>,
 }
 
 /// The slowest recent save rate of one backlog.
@@ -91,6 +94,10 @@ impl Shedder {
 
     /// `None` unless there is overload.
     pub fn budget(&mut self, position: &Position) -> Option<&Budget> {
+        let (at, since) = (position.sample.at, self.straggles_since);
+        self.straggles_since = position.has_straggler.then(|| since.unwrap_or(at));
+        self.has_had_straggler |=
+            self.straggles_since.is_some_and(|since| at - since >= STRAGGLES_FOR);
         let has_saved = self.backlog.add(position.sample, position.lag);
         if self.backlog.is_in_outage(position.sample.at) {
             (self.sheds, self.budget) = (Sheds::Nothing, None);
@@ -122,8 +129,8 @@ impl Shedder {
         // While no frame is saved, a short lag may still be one fault's stall.
         let loses_ground = rates.loses_ground() && (saved > 0.0 || position.lag >= QUEUED_FROM);
         // Control moves a straggler's shards in that time, and its rate then says nothing.
-        self.has_had_straggler |= position.has_straggler;
-        let awaits_relief = self.has_had_straggler && position.lag < AIM;
+        let awaits_relief =
+            (self.has_had_straggler || position.has_straggler) && position.lag < AIM;
         let loses_ground = loses_ground && !awaits_relief;
         if loses_ground && wait >= TOO_LATE.as_secs_f64() {
             self.sheds = Sheds::Anything;
