@@ -114,7 +114,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The source {{ $labels.source }} has no ingress.
+          summary: The source {{ $labels.source }} has lost its ingress, and alerts may be waiting for it. Bring it back, or end it with `seine seal {{ $labels.source }}`.
 
       - alert: SeineSourceBehind
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="source_behind"}) == 1
