@@ -22,7 +22,7 @@ pub use client::{Alerts, Client, Patience, problems};
 pub use driver::{Driver, random};
 pub use error::{At, Error};
 pub use ingest::{
-    IngestEvent, IngestOptions, Ingested, Interface, Schedule, Signals, Sources, ingest,
+    IngestEvent, IngestOptions, Ingested, Interface, Roster, Schedule, Signals, Sources, ingest,
 };
 pub use keeper::run_keeper;
 pub use layouts::check_layouts;

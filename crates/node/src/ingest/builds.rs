@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use super::spool::folder_name;
 use crate::access::make_private_unsynced;
-use crate::{At, Error, files, program};
+use crate::{Error, files, program};
 
 /// Each ingress holds a shared lock on a file that is named after its source and its build.
 /// Standbys have files of their own, since only a standby replaces a standby.
@@ -20,9 +20,7 @@ impl CapturingBuilds {
         let role = if is_standby { ".standby-builds" } else { ".builds" };
         let folder = spools.join(role).join(folder_name(source));
         make_private_unsynced(&folder)?;
-        let path = folder.join(folder_name(program::build()));
-        let own = files::open_lock(&path)?;
-        own.lock_shared().at(&path)?;
+        let own = files::open_lock(&folder.join(folder_name(program::build())))?;
         Ok(Self { folder, own: vec![own] })
     }
 
@@ -30,7 +28,22 @@ impl CapturingBuilds {
         self.own.extend(other.own);
     }
 
+    /// From then on, an ingress of another build may leave the source to this one.
+    pub fn show(&self) {
+        // Unseen, it only keeps the other running.
+        self.own.iter().for_each(|file| _ = file.lock_shared());
+    }
+
     pub fn contains(&self, build: &str) -> bool {
         File::open(self.folder.join(folder_name(build))).is_ok_and(|file| file.try_lock().is_err())
     }
+}
+
+#[test]
+fn a_build_shows_only_when_told_to() {
+    let spools = tempfile::tempdir().unwrap();
+    let [old, new] = [(); 2].map(|()| CapturingBuilds::join(spools.path(), "east", false).unwrap());
+    assert!(!old.contains(program::build()));
+    new.show();
+    assert!(old.contains(program::build()));
 }

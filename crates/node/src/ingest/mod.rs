@@ -6,6 +6,9 @@ mod lines;
 mod relief;
 mod spool;
 mod spool_place;
+mod spool_thread;
+mod succession;
+mod tap;
 mod threads;
 
 use std::path::PathBuf;
@@ -13,21 +16,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use seine_capture::Frames;
+use parking_lot::Mutex;
 use seine_cluster::status::{Standing, Status};
-use seine_cluster::{Cut, IngressError, Phase, Session, SpoolDisk, Tap, TapIngress, TapOptions};
+use seine_cluster::{Cut, IngressError, Phase, Session, Tap};
 use seine_detect::Receipt;
-use seine_encryption::Keyring;
 use seine_model::Time;
 use seine_rules::RuleSet;
 
-use self::builds::CapturingBuilds;
-use self::relief::Post;
-use self::spool::SpoolFolder;
-use self::spool_place::{MovedSpool, default_root, former_root};
-use self::threads::Threads;
-use crate::driver::{machine, now, random};
-use crate::thread_pool::tap_threads;
+pub use self::succession::Roster;
+pub use self::tap::Interface;
+use self::tap::LiveTap;
+use self::threads::{Ended, Threads};
+use crate::driver::random;
 use crate::{Access, Client, Error};
 
 const STANDING_BY: &str = "standing by until the sources' present ingress goes quiet";
@@ -42,13 +42,6 @@ pub enum Schedule {
     Realtime,
     /// A frame stamped `trace_start` is due at `wall_start`, so that several machines keep step.
     At { wall_start: Time, trace_start: Time },
-}
-
-/// A live tap, not yet opened.
-pub struct Interface {
-    pub source: String,
-    pub name: String,
-    pub open: Box<dyn FnOnce() -> Result<Box<dyn Frames>, String>>,
 }
 
 #[derive(Default)]
@@ -77,8 +70,8 @@ pub struct IngestOptions {
 pub struct Signals {
     /// Ends live sources, and interrupts files so that a later run resumes them.
     pub stop: Arc<AtomicBool>,
-    /// A successor captures beside this process, which ends once it is not needed.
-    pub hand_over: Arc<AtomicBool>,
+    /// What a successor captures beside this process, which ends once it is not needed.
+    pub successor: Arc<Mutex<Option<Arc<Roster>>>>,
     /// Set for the caller, while a tap needs a successor of the build that is now installed.
     pub superseded: Arc<AtomicBool>,
 }
@@ -103,6 +96,8 @@ pub struct Ingested {
     pub failures: Vec<(String, IngressError)>,
     /// Taps that stopped while the cluster was away, and the frames that wait in their spools.
     pub spooled: Vec<(String, u64)>,
+    /// Whether a file has refused frames, or a tap has refused some in this run.
+    pub has_refused: bool,
 }
 
 pub fn ingest(
@@ -113,43 +108,30 @@ pub fn ingest(
     signals: &Signals,
     on_event: &mut dyn FnMut(IngestEvent),
 ) -> Result<Ingested, Error> {
-    let (mut threads, taps, has_files) =
-        (Threads::new(signals.clone()), interfaces.len(), !files.is_empty());
-    // A slow disk must not start one tap long after another, so all folders come first.
-    let prepare = |tap: &Interface| TapFolders::open(tap, taps, access, options);
-    let prepared = interfaces.iter().map(prepare).collect::<Result<Vec<_>, _>>()?;
-    let mut posts = Vec::new();
-    for (Interface { source, open, .. }, folders) in interfaces.into_iter().zip(prepared) {
-        let TapFolders { spool, spool_bytes, keys, builds, post } = folders;
-        if post.was_relieved {
-            tracing::warn!(
-                "{source}: a newer ingress has just taken over, so this one is a standby"
-            );
-        }
-        let standby = options.standby || post.was_relieved;
-        let (seeds, patient) = (access.seeds.clone(), options.wait);
-        posts.push(post);
-        let options = TapOptions {
-            source,
-            seeds,
-            nonce: random(),
-            standby,
-            patient,
-            spool_bytes,
-            machine: machine(),
-            threads: tap_threads(),
-        };
-        let tap = TapIngress::new(options, (spool, keys), || Ok((open()?, now())));
-        threads.spawn(Box::new(tap.map_err(Error::Other)?), Some(builds), access)?;
+    let (count, has_files) = (interfaces.len(), !files.is_empty());
+    let taps = interfaces.into_iter().map(|it| LiveTap::new(it, count, access, options));
+    let taps = taps.collect::<Result<Vec<_>, _>>()?;
+    let mut threads = Threads::new(access, signals.clone());
+    for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, access)?) {
+        threads.spawn(ingress, Some((tap, watch)))?;
     }
     on_event(IngestEvent::Capturing);
-    for ingress in files::open(client, files, options, &signals.stop)? {
-        threads.spawn(Box::new(ingress), None, access)?;
+    let (mut ingested, mut sessions) = (Ingested::default(), Vec::new());
+    let names = Vec::from_iter(files.iter().map(|file| file.name.clone()));
+    match files::open(client, files, options, &signals.stop) {
+        Ok(files) => files.into_iter().try_for_each(|file| threads.spawn(Box::new(file), None))?,
+        Err(error) if taps.is_empty() => return Err(error),
+        Err(error) => {
+            tracing::error!("{}: {error}; the taps go on", names.join(", "));
+            ingested.failures.extend(names.into_iter().map(|it| (it, error.to_string().into())));
+        }
     }
     let (pace, ends) = threads.run(client, options.schedule, on_event);
 
-    let (mut ingested, mut sessions) = (Ingested::default(), Vec::new());
-    for ingress in ends {
+    // What is left is then the successor's, and the cluster may refuse this build.
+    let is_stopped = signals.stop.load(Ordering::Relaxed);
+    let has_handed_over = !is_stopped && ends.iter().any(|end| end.has_heir);
+    for Ended { ingress, has_heir, inherited_refusals } in ends {
         client.operator().learn(ingress.keepers());
         let (receipt, spooled) = (ingress.receipt(), ingress.left_in_spool());
         match ingress.phase() {
@@ -157,24 +139,18 @@ pub fn ingest(
             Phase::Done { cut: Some(cut) } => ingested.cuts.push((receipt.name.clone(), cut)),
             _ => {}
         }
-        ingested.spooled.extend((spooled > 0).then(|| (receipt.name.clone(), spooled)));
+        ingested.has_refused |= receipt.refused > inherited_refusals;
+        let is_left = spooled > 0 && !(has_handed_over && has_heir);
+        ingested.spooled.extend(is_left.then(|| (receipt.name.clone(), spooled)));
         sessions.push((receipt.name.clone(), ingress.last_session(), receipt.promised_ns));
         ingested.receipt.sources.push(receipt);
     }
     ingested.receipt.sources.sort_by(|a, b| a.name.cmp(&b.name));
     ingested.receipt.pace = pace;
     on_event(IngestEvent::Settled(&ingested.receipt));
-    let is_interrupted = has_files && signals.stop.load(Ordering::Relaxed);
-    // What is left is then the successor's, and the cluster may refuse this build.
-    let has_handed_over =
-        signals.hand_over.load(Ordering::Relaxed) && !signals.stop.load(Ordering::Relaxed);
-    if has_handed_over {
-        ingested.spooled.clear();
-    } else if !signals.stop.load(Ordering::Relaxed)
-        && ingested.failures.is_empty()
-        && ingested.cuts.is_empty()
-    {
-        posts.into_iter().for_each(Post::leave_relieved);
+    let is_interrupted = has_files && is_stopped;
+    if !has_handed_over && !is_stopped && ingested.failures.is_empty() && ingested.cuts.is_empty() {
+        taps.into_iter().for_each(|tap| tap.post.leave_relieved());
     }
     if options.wait && ingested.failures.is_empty() && !is_interrupted && !has_handed_over {
         client.operator().watch_for_restore(random());
@@ -188,45 +164,6 @@ pub fn ingest(
     match add_settings(&mut ingested.receipt, client) {
         Err(Error::Unreachable(_)) if !has_files => Ok(ingested),
         outcome => outcome.map(|()| ingested),
-    }
-}
-
-/// What a live tap needs of the disk.
-struct TapFolders {
-    spool: Box<dyn SpoolDisk>,
-    spool_bytes: u64,
-    keys: Keyring,
-    builds: CapturingBuilds,
-    post: Post,
-}
-
-impl TapFolders {
-    fn open(
-        Interface { source, name, .. }: &Interface,
-        taps: usize,
-        access: &Access,
-        options: &IngestOptions,
-    ) -> Result<Self, Error> {
-        let keys = Keyring::load_or_create(&access.dir)
-            .map_err(|error| Error::Other(error.to_string()))?;
-        let advise =
-            |error| Error::Other(format!("{error}; give the spool another place with --spool-dir"));
-        let (root, former) = match &options.spool_dir {
-            Some(root) => (root.clone(), None),
-            None => (default_root(access).map_err(advise)?, former_root(access, source)),
-        };
-        let folder = SpoolFolder::open(&root, source).map_err(advise)?;
-        let spool_bytes = options.spool_bytes.unwrap_or_else(|| folder.default_bytes(taps));
-        let mut builds = CapturingBuilds::join(&root, source, options.standby)?;
-        let spool: Box<dyn SpoolDisk> = match former {
-            Some(former) => {
-                builds.also_show_in(CapturingBuilds::join(&former, source, options.standby)?);
-                Box::new(MovedSpool::open(folder, &former, source)?)
-            }
-            None => Box::new(folder),
-        };
-        let post = Post::take(&root, source, name)?;
-        Ok(Self { spool, spool_bytes, keys, builds, post })
     }
 }
 

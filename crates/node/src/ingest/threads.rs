@@ -1,81 +1,100 @@
-//! Runs each source's ingress on a thread of its own, and starts files together.
+//! Runs each source's ingress on a thread of its own, and starts files together. No source
+//! ends a live tap, so a tap that fails beside others is started again here, as a supervisor would.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
-use seine_cluster::{Pace, Phase, SourceIngress};
+use seine_cluster::{IngressError, Pace, Phase, SourceIngress};
 use seine_model::{SECOND, Time};
 
-use super::builds::CapturingBuilds;
 use super::lines::Lines;
+use super::succession::Watch;
+use super::tap::{LiveTap, Refusals};
 use super::{IngestEvent, STANDING_BY, Schedule, Signals};
 use crate::driver::{Driver, TURN, now};
 use crate::silence::why_silent;
 use crate::{Access, Client, Error};
 
+const RESTART_AFTER: Duration = Duration::from_secs(1);
+
 /// What a source's thread shows of itself.
+#[derive(Clone)]
 struct Shown {
     phase: Phase,
     progress: (u64, u64),
     waited: Duration,
     why: String,
+    /// The successor that this process has started captures the source.
+    is_passed_on: bool,
 }
 
-struct Running {
+pub(super) struct Ended {
+    pub ingress: Box<dyn SourceIngress>,
+    /// A successor captured the source when it ended.
+    pub has_heir: bool,
+    /// The refusals in a tap's receipt that other ingresses made.
+    pub inherited_refusals: u64,
+}
+
+struct Running<'a> {
+    name: String,
+    /// `None` for a file.
+    tap: Option<&'a LiveTap>,
+    abort: Arc<AtomicBool>,
+    /// When it was found to have ended, or could not be started again.
+    ended_at: Option<Instant>,
     shown: Arc<Mutex<Shown>>,
     start: Sender<Pace>,
-    thread: JoinHandle<Box<dyn SourceIngress>>,
+    thread: JoinHandle<Ended>,
 }
 
-pub(super) struct Threads {
-    running: Vec<Running>,
+pub(super) struct Threads<'a> {
+    access: &'a Access,
+    running: Vec<Running<'a>>,
     lines: Lines,
     signals: Signals,
-    /// One source has failed, so all stop.
-    abort: Arc<AtomicBool>,
     changes: (Sender<()>, Receiver<()>),
 }
 
-impl Threads {
-    pub fn new(signals: Signals) -> Self {
+impl<'a> Threads<'a> {
+    pub fn new(access: &'a Access, signals: Signals) -> Self {
         let changes = crossbeam_channel::unbounded();
-        Self {
-            running: Vec::new(),
-            lines: Lines::default(),
-            signals,
-            abort: Arc::default(),
-            changes,
-        }
+        Self { access, running: Vec::new(), lines: Lines::default(), signals, changes }
     }
 
     pub fn spawn(
         &mut self,
         ingress: Box<dyn SourceIngress>,
-        builds: Option<CapturingBuilds>,
-        access: &Access,
+        tap: Option<(&'a LiveTap, Watch)>,
     ) -> Result<(), Error> {
+        self.start(ingress, tap).map(|source| self.running.push(source))
+    }
+
+    fn start(
+        &mut self,
+        ingress: Box<dyn SourceIngress>,
+        tap: Option<(&'a LiveTap, Watch)>,
+    ) -> Result<Running<'a>, Error> {
+        let (name, (tap, watch)) = (ingress.receipt().name, tap.unzip());
         let (phase, waited, why) = (ingress.phase(), Duration::ZERO, String::new());
-        let shown = Arc::new(Mutex::new(Shown { phase, progress: (0, 0), waited, why }));
+        let shown = Shown { phase, progress: (0, 0), waited, why, is_passed_on: false };
+        let (shown, abort) = (Arc::new(Mutex::new(shown)), Arc::<AtomicBool>::default());
         let (driver, (start, starts)) =
-            (self.lines.connect(ingress, access)?, crossbeam_channel::bounded(1));
+            (self.lines.connect(ingress, self.access)?, crossbeam_channel::bounded(1));
         let source = Source {
             driver,
-            builds,
+            watch,
             shown: shown.clone(),
             signals: self.signals.clone(),
-            abort: self.abort.clone(),
+            abort: abort.clone(),
             changed: self.changes.0.clone(),
         };
-        self.running.push(Running {
-            shown,
-            start,
-            thread: thread::spawn(move || source.run(&starts)),
-        });
-        Ok(())
+        let thread = thread::spawn(move || source.run(&starts));
+        Ok(Running { name, tap, abort, ended_at: None, shown, start, thread })
     }
 
     /// Returns when every source is done or has failed.
@@ -84,19 +103,20 @@ impl Threads {
         client: &mut Client,
         schedule: Schedule,
         on_event: &mut dyn FnMut(IngestEvent),
-    ) -> (Option<seine_detect::Pace>, Vec<Box<dyn SourceIngress>>) {
+    ) -> (Option<seine_detect::Pace>, Vec<Ended>) {
         // A line now closes with its last source.
         self.lines = Lines::default();
-        let start_all = |pace| self.running.iter().for_each(|source| _ = source.start.send(pace));
         let (mut started, mut receipt_pace) = (schedule == Schedule::Max, None);
         if started {
-            start_all(Pace::Max);
+            self.start_all(Pace::Max);
         }
         loop {
             let _ = self.changes.1.recv_timeout(TURN);
             let shown: Vec<_> = self.running.iter().map(|source| source.shown.lock()).collect();
-            let failed = shown.iter().any(|source| matches!(source.phase, Phase::Failed(_)));
-            self.abort.store(failed, Ordering::Relaxed);
+            // Files are merged as one input, so they stop together.
+            let files = || self.running.iter().zip(&shown).filter(|(it, _)| it.tap.is_none());
+            let failed = files().any(|(_, file)| matches!(file.phase, Phase::Failed(_)));
+            files().for_each(|(file, _)| file.abort.store(failed, Ordering::Relaxed));
             let stops = failed || self.signals.stop.load(Ordering::Relaxed);
             if !started && (stops || shown.iter().all(|source| source.phase != Phase::Opening)) {
                 let firsts = shown
@@ -104,7 +124,7 @@ impl Threads {
                     .filter_map(|s| if let Phase::Ready(first) = s.phase { first } else { None });
                 let (pace, for_receipt) = pace(schedule, firsts.min());
                 (started, receipt_pace) = (true, Some(for_receipt));
-                start_all(pace);
+                self.start_all(pace);
                 on_event(IngestEvent::Started(for_receipt));
             }
             let (frames, bytes) =
@@ -119,19 +139,60 @@ impl Threads {
             if is_over {
                 return (receipt_pace, self.join());
             }
+            (0..self.running.len()).for_each(|index| self.tend(index));
         }
     }
 
-    fn join(&mut self) -> Vec<Box<dyn SourceIngress>> {
+    fn start_all(&self, pace: Pace) {
+        self.running.iter().for_each(|source| _ = source.start.try_send(pace));
+    }
+
+    /// Says why a source has ended while others go on, and starts a tap again unless it was ended
+    /// on purpose or is another process's now.
+    fn tend(&mut self, index: usize) {
+        let source = &mut self.running[index];
+        let Shown { phase, is_passed_on, .. } = source.shown.lock().clone();
+        if !phase.is_over() || self.signals.stop.load(Ordering::Relaxed) {
+            return;
+        }
+        let failure = match &phase {
+            Phase::Failed(error) => Some(error.to_string()),
+            Phase::Done { cut: Some(cut) } => Some(cut.message.clone()),
+            _ => None,
+        };
+        let ended_at = *source.ended_at.get_or_insert_with(|| {
+            failure.iter().for_each(|why| tracing::error!("{}: {why}", source.name));
+            Instant::now()
+        });
+        let is_orphaned = (failure.is_some() || is_passed_on)
+            && phase != Phase::Failed(IngressError::Sealed)
+            && self.signals.successor.lock().is_none();
+        let Some(tap) = source.tap.filter(|_| is_orphaned && ended_at.elapsed() >= RESTART_AFTER)
+        else {
+            return;
+        };
+        source.ended_at = Some(Instant::now());
+        let opened = tap.folders(self.access).and_then(|folders| tap.open(folders, self.access));
+        match opened.and_then(|(ingress, watch)| self.start(ingress, Some((tap, watch)))) {
+            Ok(again) => {
+                tracing::warn!("{}: capturing again", again.name);
+                self.running[index] = again;
+            }
+            Err(error) => tracing::error!("{}: cannot capture again: {error}", tap.source()),
+        }
+        self.lines = Lines::default();
+    }
+
+    fn join(&mut self) -> Vec<Ended> {
         self.running.drain(..).map(|source| source.thread.join().expect("a panic aborts")).collect()
     }
 }
 
 /// Taps that run when another source cannot start still leave their frames in good order.
-impl Drop for Threads {
+impl Drop for Threads<'_> {
     fn drop(&mut self) {
-        self.abort.store(true, Ordering::Relaxed);
-        self.running.iter().for_each(|source| _ = source.start.try_send(Pace::Max));
+        self.running.iter().for_each(|source| source.abort.store(true, Ordering::Relaxed));
+        self.start_all(Pace::Max);
         self.join();
     }
 }
@@ -156,7 +217,7 @@ fn pace(schedule: Schedule, first: Option<Time>) -> (Pace, seine_detect::Pace) {
 struct Source {
     driver: Driver<dyn SourceIngress>,
     /// Only for a live tap.
-    builds: Option<CapturingBuilds>,
+    watch: Option<Watch>,
     shown: Arc<Mutex<Shown>>,
     signals: Signals,
     abort: Arc<AtomicBool>,
@@ -164,9 +225,10 @@ struct Source {
 }
 
 impl Source {
-    fn run(self, starts: &Receiver<Pace>) -> Box<dyn SourceIngress> {
-        let Self { mut driver, builds, shown, signals, abort, changed } = self;
+    fn run(self, starts: &Receiver<Pace>) -> Ended {
+        let Self { mut driver, mut watch, shown, signals, abort, changed } = self;
         let (mut started, is_set) = (false, |flag: &AtomicBool| flag.load(Ordering::Relaxed));
+        let mut refusals = Refusals::default();
         loop {
             // A file that is ready has nothing to do but to be heard by control now and then.
             let is_ready = matches!(driver.actor.phase(), Phase::Ready(_));
@@ -178,24 +240,16 @@ impl Source {
             }
             if (is_set(&abort) || is_set(&signals.stop)) && !driver.actor.is_stopping() {
                 driver.stop_actor();
-            } else if is_set(&signals.hand_over) {
-                driver.actor.hand_over();
             }
             // Among many sources, waking for each answer would cost more than the packets do.
             if driver.wire.holds_frames && driver.actor.is_in_step(now()) {
                 thread::sleep(driver.time_to_turn().min(TURN));
             }
             driver.turn(TURN - patience);
-            if let Some(builds) = &builds {
-                // One that the cluster has yet to admit is the successor, and waits for the switch.
-                if driver.was_admitted
-                    && driver.refused_by().iter().any(|build| builds.contains(build))
-                {
-                    signals.hand_over.store(true, Ordering::Relaxed);
-                } else if driver.check_build().is_err() {
-                    signals.superseded.store(true, Ordering::Relaxed);
-                }
+            if watch.is_some() {
+                refusals.look(&*driver.actor);
             }
+            let has_heir = watch.as_mut().is_some_and(|it| it.look(&mut driver, &signals));
             let (waited, why) = match (driver.actor.waited(now()), driver.actor.blocked(now())) {
                 (waited, _) if waited > TURN => (waited, why_silent(&driver.wire)),
                 (_, blocked) if blocked > 2 * TURN => {
@@ -204,12 +258,17 @@ impl Source {
                 _ => (driver.actor.standing_by(now()), STANDING_BY.into()),
             };
             let (phase, progress) = (driver.actor.phase(), driver.actor.progress());
-            let current = Shown { phase: phase.clone(), progress, waited, why };
+            let is_passed_on = has_heir && signals.successor.lock().is_some();
+            let current = Shown { phase: phase.clone(), progress, waited, why, is_passed_on };
             if std::mem::replace(&mut *shown.lock(), current).phase != phase {
                 let _ = changed.send(());
             }
             if phase.is_over() {
-                return driver.actor;
+                return Ended {
+                    ingress: driver.actor,
+                    has_heir,
+                    inherited_refusals: refusals.inherited,
+                };
             }
         }
     }

@@ -16,7 +16,7 @@ use seine_node::{
 use crate::args::{ClusterArgs, Input, InputArgs, RingArgs, patience};
 use crate::exit;
 use crate::progress::{self, Progress};
-use crate::succession::{Succession, announce_capture};
+use crate::succession::{self, Succession, announce_capture};
 
 /// The sources' directions may take a sixteenth of the machine: about 30 million in each GiB.
 const MEMORY_PER_THINNING_BYTE: u64 = 16;
@@ -132,7 +132,8 @@ fn tap(input: &Input) -> anyhow::Result<Tap> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (access, inputs) = (args.cluster.access()?, args.inputs.inputs_with(&args.ring)?);
+    let (access, mut inputs) = (args.cluster.access()?, args.inputs.inputs_with(&args.ring)?);
+    succession::inherit(&mut inputs)?;
     let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
     seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
@@ -144,8 +145,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         crate::logs::start()?;
         signals.stop = exit::stop_on_signal()?;
     }
-    // A successor would take files away from this process in the middle.
-    let _succession = sources.files.is_empty().then(|| Succession::watch(&signals)).transpose()?;
+    let roster = succession::roster(&inputs, args.standby);
+    let watch = || Succession::watch(&signals, roster.clone());
+    let _succession = (!sources.interfaces.is_empty()).then(watch).transpose()?;
     let schedule = args.pace_from.unwrap_or(match args.pace {
         Pace::Max => Schedule::Max,
         Pace::Realtime => Schedule::Realtime,
@@ -167,7 +169,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         seine_node::ingest(&access, &mut client, sources, &options, &signals, &mut |event| {
             match event {
                 IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
-                IngestEvent::Capturing => announce_capture(),
+                IngestEvent::Capturing => announce_capture(&roster),
                 IngestEvent::Started(_) => {}
                 IngestEvent::Settled(receipt) => {
                     progress.finish();
@@ -189,7 +191,11 @@ fn write_receipt(path: Option<&Path>, receipt: &Receipt) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write the receipt {}", path.display()))
 }
 
-fn report(Ingested { receipt, cuts, failures, spooled }: &Ingested, seconds: f64, has_taps: bool) {
+fn report(
+    Ingested { receipt, cuts, failures, spooled, .. }: &Ingested,
+    seconds: f64,
+    has_taps: bool,
+) {
     for source in &receipt.sources {
         let mut reasons = std::collections::BTreeMap::<Refusal, (u64, u64)>::new();
         for range in &source.refusals {
@@ -235,13 +241,10 @@ fn report(Ingested { receipt, cuts, failures, spooled }: &Ingested, seconds: f64
     );
 }
 
-fn exit_code(Ingested { receipt, cuts, failures, spooled }: &Ingested) -> ExitCode {
+fn exit_code(Ingested { cuts, failures, spooled, has_refused, .. }: &Ingested) -> ExitCode {
     if !failures.is_empty() || cuts.iter().any(|(_, cut)| !cut.mid_frame) {
         ExitCode::FAILURE
-    } else if !cuts.is_empty()
-        || !spooled.is_empty()
-        || receipt.sources.iter().any(|source| source.refused > 0)
-    {
+    } else if !cuts.is_empty() || !spooled.is_empty() || *has_refused {
         exit::incomplete()
     } else {
         ExitCode::SUCCESS

@@ -15,12 +15,17 @@ use std::{env, fs};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
-use seine_node::{Signals, program};
+use seine_node::{Roster, Signals, program};
 use signal_hook::consts::SIGHUP;
+
+use crate::args::Input;
 
 /// Set for a successor, whose standard input then leads to its predecessor. Every build must
 /// keep to this, since the two are of different builds.
 const IS_SUCCESSOR: &str = "SEINE_SUCCESSOR";
+/// The predecessor's [`Roster`] as JSON. Builds up to 0.4.0 set none.
+const PREDECESSOR: &str = "SEINE_PREDECESSOR";
+/// The successor's [`Roster`] follows in the same write, except from builds up to 0.4.0.
 const CAPTURING: &[u8; 10] = b"capturing\n";
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -34,11 +39,12 @@ pub struct Succession {
 
 impl Succession {
     /// Starts a successor at each SIGHUP, and when the cluster has switched to the installed build.
-    pub fn watch(signals: &Signals) -> io::Result<Self> {
+    pub fn watch(signals: &Signals, own: Roster) -> io::Result<Self> {
         let (hung_up, is_over) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
         signal_hook::flag::register(SIGHUP, hung_up.clone())?;
         let (signals, ends) = (signals.clone(), is_over.clone());
-        Ok(Self { is_over, watcher: Some(thread::spawn(move || watch(&signals, &hung_up, &ends))) })
+        let watcher = thread::spawn(move || watch(&signals, &own, &hung_up, &ends));
+        Ok(Self { is_over, watcher: Some(watcher) })
     }
 }
 
@@ -54,23 +60,62 @@ impl Drop for Succession {
     }
 }
 
+pub fn roster(inputs: &[Input], is_standby: bool) -> Roster {
+    let tap = |input: &Input| Some((input.name.clone(), input.interface_name()?.into()));
+    let taps = inputs.iter().filter_map(tap).collect();
+    Roster { build: program::build().into(), is_standby, taps }
+}
+
+/// Keeps of the inputs what this process may take over, if it is a successor.
+pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<()> {
+    if env::var_os(IS_SUCCESSOR).is_none() {
+        return Ok(());
+    }
+    for file in inputs.extract_if(.., |input| !input.live) {
+        eprintln!("warning: {}: a successor takes only the taps, and reads no file", file.name);
+    }
+    anyhow::ensure!(!inputs.is_empty(), "a successor needs an interface");
+    let theirs =
+        env::var(PREDECESSOR).map_or(Ok(Roster::default()), |it| serde_json::from_str(&it));
+    let (theirs, ours) = (theirs?.taps, roster(inputs, false).taps);
+    for (was, interface) in theirs.iter().filter(|(name, its)| ours.get(*name) != Some(its)) {
+        let is_renamed = |(name, its): &(&String, &String)| {
+            *its == interface && theirs.get(*name) != Some(interface)
+        };
+        if let Some((name, _)) = ours.iter().find(is_renamed) {
+            anyhow::bail!(
+                "{interface} is being captured as `{was}`, so its frames would count twice as \
+                 `{name}`; to rename a tap, restart the ingress instead of reloading it"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Tells the predecessor, if there is one, that this process captures every interface.
-pub fn announce_capture() {
+pub fn announce_capture(own: &Roster) {
     if env::var_os(IS_SUCCESSOR).is_some() {
         let predecessor = io::stdin().as_fd().try_clone_to_owned().map(fs::File::from);
+        let word = [&CAPTURING[..], &serde_json::to_vec(own).expect("it is plain data")].concat();
         // One that has gone needs no word.
-        let _ = predecessor.and_then(|mut predecessor| predecessor.write_all(CAPTURING));
+        let _ = predecessor.and_then(|mut predecessor| predecessor.write_all(&word));
     }
 }
 
 /// Returns the successor, if one is running when this process is over.
-fn watch(signals: &Signals, hung_up: &AtomicBool, is_over: &AtomicBool) -> Option<Child> {
+fn watch(
+    signals: &Signals,
+    own: &Roster,
+    hung_up: &AtomicBool,
+    is_over: &AtomicBool,
+) -> Option<Child> {
     let had_terminal = io::stderr().is_terminal();
     let (mut successor, mut retry_at) = (None::<Child>, Instant::now());
     loop {
         let is_last_look = is_over.load(Relaxed);
         if let Some(ended) = successor.take_if(|child| !matches!(child.try_wait(), Ok(None))) {
             eprintln!("warning: the successor {} has ended", ended.id());
+            *signals.successor.lock() = None;
         }
         if is_last_look {
             return successor;
@@ -83,10 +128,10 @@ fn watch(signals: &Signals, hung_up: &AtomicBool, is_over: &AtomicBool) -> Optio
         } else if (is_asked || is_needed && retry_at <= Instant::now())
             && !signals.stop.load(Relaxed)
         {
-            match start() {
-                Ok(started) => {
+            match start(own) {
+                Ok((started, its)) => {
                     eprintln!("The successor {} is capturing.", started.id());
-                    signals.hand_over.store(true, Relaxed);
+                    *signals.successor.lock() = Some(its.into());
                     if let Some(earlier) = successor.replace(started) {
                         dismiss(earlier);
                     }
@@ -100,12 +145,13 @@ fn watch(signals: &Signals, hung_up: &AtomicBool, is_over: &AtomicBool) -> Optio
 }
 
 /// Returns once the successor captures.
-fn start() -> anyhow::Result<Child> {
+fn start(own: &Roster) -> anyhow::Result<(Child, Roster)> {
     let (mut ours, theirs) = UnixStream::pair()?;
     ours.set_read_timeout(Some(START_WITHIN))?;
     let mut successor = Command::new(program::path())
         .args(env::args_os().skip(1))
         .env(IS_SUCCESSOR, "1")
+        .env(PREDECESSOR, serde_json::to_string(own)?)
         .stdin(OwnedFd::from(theirs))
         .spawn()
         .with_context(|| format!("cannot start {} as a successor", program::path().display()))?;
@@ -113,7 +159,11 @@ fn start() -> anyhow::Result<Child> {
         successor.kill()?;
         anyhow::bail!("the successor did not begin to capture ({})", successor.wait()?);
     }
-    Ok(successor)
+    let mut rest = Vec::new();
+    // It ends with an error, since the successor keeps its end open.
+    let _ = ours.set_nonblocking(true).and_then(|()| ours.read_to_end(&mut rest));
+    let alike = |_| Roster { build: String::new(), ..own.clone() };
+    Ok((successor, serde_json::from_slice(&rest).unwrap_or_else(alike)))
 }
 
 /// Stops an earlier successor, which a later one has replaced before it could take over.

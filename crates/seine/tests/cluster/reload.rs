@@ -23,6 +23,11 @@ struct Tap<'a> {
     sender: JoinHandle<u64>,
 }
 
+fn source<'a>(status: &'a serde_json::Value, name: &str) -> &'a serde_json::Value {
+    let mut sources = status["sources"].as_array().into_iter().flatten();
+    sources.find(|source| source["name"] == name).unwrap_or(&serde_json::Value::Null)
+}
+
 /// It is no child of the test, so it has to be stopped by its id.
 struct Successor(String);
 
@@ -46,10 +51,11 @@ impl<'a> Tap<'a> {
         assert!(ip("address add 192.0.2.1/24 broadcast + dev dead"));
         let systemd = UnixDatagram::bind(lab.path("notify")).unwrap();
         systemd.set_nonblocking(true).unwrap();
-        let mut ingest = earlier.command(&format!("ingest -i idle{flags}"));
+        let taps = if flags.contains("--config") { "" } else { " -i idle" };
+        let mut ingest = earlier.command(&format!("ingest{taps}{flags}"));
         let first = Process::start(ingest.env("NOTIFY_SOCKET", lab.path("notify"))).unwrap();
         let status = || earlier.seine("status --json").records().remove(0);
-        until("the tap", || status()["sources"][0]["standing"] == "open");
+        until("the tap", || source(&status(), "idle")["standing"] == "open");
 
         let (socket, stop) =
             (UdpSocket::bind("192.0.2.1:0").unwrap(), Arc::<AtomicBool>::default());
@@ -74,14 +80,17 @@ impl<'a> Tap<'a> {
         let mut message = [0; 64];
         let length = self.systemd.recv(&mut message).unwrap();
         assert_eq!(message[..length], *format!("MAINPID={}", successor.0).as_bytes());
-
-        self.stop.store(true, Ordering::Relaxed);
-        let sent = self.sender.join().unwrap();
-        let all = |status: &serde_json::Value| status["packets"]["applied"].as_u64() >= Some(sent);
-        let status = self.lab.status_when("every frame", all);
-        let counts = ["accepted", "refused", "kernel_drops", "missed"];
-        assert_eq!(counts.map(|count| &status["sources"][0][count]), [sent, 0, 0, 0]);
+        expect_every_frame(self.lab, &self.stop, self.sender);
     }
+}
+
+fn expect_every_frame(lab: &Lab, stop: &AtomicBool, sender: JoinHandle<u64>) {
+    stop.store(true, Ordering::Relaxed);
+    let sent = sender.join().unwrap();
+    let all = |status: &serde_json::Value| status["packets"]["applied"].as_u64() >= Some(sent);
+    let status = lab.status_when("every frame", all);
+    let counts = ["accepted", "refused", "kernel_drops", "missed"];
+    assert_eq!(counts.map(|count| &source(&status, "idle")[count]), [sent, 0, 0, 0]);
 }
 
 #[test]
@@ -151,5 +160,181 @@ fn a_reload_that_fails_costs_nothing() {
         tap.first.signal(Signal::HUP).unwrap();
         let successor = tap.successor();
         tap.expect_a_whole_handover_to(&successor);
+    });
+}
+
+/// Starts this build on these taps. One of them must be `idle`.
+fn configured<'a>(lab: &'a Lab, taps: &[&str], flags: &str) -> Tap<'a> {
+    let program = Earlier::install(lab);
+    program.replace();
+    assert!(ip("link add west type veth peer name far") && ip("link set far addrgenmode none"));
+    assert!(ip("link set west addrgenmode none") && ip("link set far up"));
+    configure(lab, taps);
+    Tap::start(lab, &program, &format!(" --config seine.toml{flags}"))
+}
+
+fn configure(lab: &Lab, taps: &[&str]) {
+    let config = format!("[ingest]\nring = \"96MiB\"\ninterface = {taps:?}\n");
+    fs::write(lab.path("seine.toml"), config).unwrap();
+}
+
+impl Tap<'_> {
+    fn reload(&mut self, taps: &[&str]) {
+        configure(self.lab, taps);
+        self.first.signal(Signal::HUP).unwrap();
+    }
+}
+
+fn await_west(lab: &Lab, standing: &str) {
+    lab.status_when(standing, |status| source(status, "west")["standing"] == standing);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_reload_refuses_a_missing_or_renamed_tap_and_ends_a_removed_one() {
+    in_own_network(|| {
+        let lab = Lab::new(Dir::new());
+        let mut tap = configured(&lab, &["idle", "west"], "");
+        await_west(&lab, "open");
+        let sessions = || ["idle", "west"].map(|it| source(&lab.status(), it)["session"].clone());
+        let before = sessions();
+        let failures = |tap: &Tap| tap.first.stderr().matches("this process goes on").count();
+        tap.reload(&["idle", "west", "x=absent"]);
+        until("the failure", || failures(&tap) == 1);
+        tap.reload(&["idle", "wide=west"]);
+        until("the refusal", || failures(&tap) == 2);
+        assert!(tap.first.stderr().contains("would count twice"));
+        assert_eq!(sessions(), before);
+
+        tap.reload(&["idle"]);
+        let successor = tap.successor();
+        tap.expect_a_whole_handover_to(&successor);
+        await_west(&lab, "ended");
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_reload_beside_a_file_hands_over_the_tap() {
+    in_own_network(|| {
+        let lab = Lab::new(Dir::new());
+        // A capture with no frame.
+        let header = [0xa1b2c3d4, 0x0004_0002, 0, 0, 65_535, 1].map(u32::to_le_bytes);
+        fs::write(lab.path("old.pcap"), header.concat()).unwrap();
+        let program = Earlier::install(&lab);
+        program.replace();
+        let mut tap = Tap::start(&lab, &program, " -r old.pcap");
+        tap.first.signal(Signal::HUP).unwrap();
+        let successor = tap.successor();
+        tap.expect_a_whole_handover_to(&successor);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_tap_that_is_displaced_comes_back_and_one_that_is_sealed_ends_alone() {
+    in_own_network(|| {
+        let lab = Lab::new(Dir::new());
+        let mut tap = configured(&lab, &["idle", "west"], "");
+        let _standby = lab.spawn("ingest -i west --standby --ring 96MiB");
+        let west = |status: &serde_json::Value, key: &str| source(status, "west")[key].as_u64();
+        lab.status_when("the standby", |status| west(status, "standbys") == Some(1));
+        let session = west(&lab.status(), "session").unwrap();
+        tap.first.signal(Signal::STOP).unwrap();
+        let taken =
+            lab.status_when("the takeover", |status| west(status, "session") > Some(session));
+        tap.first.signal(Signal::CONT).unwrap();
+        lab.status_when("its return", |status| west(status, "session") > west(&taken, "session"));
+
+        lab.seine("seal west").exits(0);
+        until("the seal", || tap.first.stderr().contains("west: this source was sealed"));
+        // Longer than an ingress that is stopped goes on.
+        thread::sleep(Duration::from_secs(2));
+        expect_every_frame(&lab, &tap.stop, tap.sender);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_stall_between_a_reload_and_the_switch_ends_no_ingress() {
+    in_own_network(|| {
+        let lab = Lab::new(Dir::new());
+        let earlier = Earlier::install(&lab);
+        let mut tap = Tap::start(&lab, &earlier, "");
+        // The keepers come back with their build, whatever is installed.
+        fs::hard_link(lab.path("seine"), lab.path("kept")).unwrap();
+        let kept = |line| {
+            let mut command = Command::new(lab.path("kept"));
+            command.args(lab.command(line).get_args()).current_dir(lab.dir.path());
+            finish(Process::start(&mut command).unwrap()).exits(0)
+        };
+        earlier.replace();
+        tap.first.signal(Signal::HUP).unwrap();
+        let successor = tap.successor();
+        kept("down");
+        thread::sleep(Duration::from_secs(6));
+        assert!(!tap.first.stderr().contains("goes on"), "{}", tap.first.stderr());
+        kept("up");
+        lab.seine("upgrade").exits(0);
+        tap.expect_a_whole_handover_to(&successor);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_harmed_spool_costs_only_its_harmed_frames() {
+    in_own_network(|| {
+        let lab = Lab::new(Dir::new());
+        let mut tap = configured(&lab, &["idle"], " --spool-dir spool");
+        lab.seine("down").exits(0);
+        let long_file = || {
+            let files = fs::read_dir(lab.path("spool/idle")).unwrap().flatten();
+            let mut files = files.filter(|file| file.path().extension() == Some("spool".as_ref()));
+            files.find(|file| file.metadata().is_ok_and(|it| it.len() > 40_000)).map(|it| it.path())
+        };
+        until("a spool file", || long_file().is_some());
+        tap.first.signal(Signal::STOP).unwrap();
+        tap.stop.store(true, Ordering::Relaxed);
+        let (sent, path) = (tap.sender.join().unwrap(), long_file().unwrap());
+        drop(tap.first);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[4_000..8_000].fill(0);
+        fs::write(&path, bytes).unwrap();
+
+        lab.seine("up").exits(0);
+        let next = lab.spawn("ingest -i idle --ring 96MiB --spool-dir spool");
+        let count = |status: &serde_json::Value, key: &str| status["sources"][0][key].as_u64();
+        let status = lab.status_when("every frame in a count", |status| {
+            ["accepted", "missed"].iter().flat_map(|key| count(status, key)).sum::<u64>() == sent
+        });
+        let (accepted, missed) = (count(&status, "accepted"), count(&status, "missed"));
+        assert!(accepted > missed, "{accepted:?} accepted and {missed:?} missed");
+        assert!(next.stderr().contains("damaged") && path.exists());
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn only_the_ingress_that_refused_frames_exits_with_3() {
+    in_own_network(|| {
+        let lab = Lab::new(Dir::new());
+        let tap = configured(&lab, &["idle"], " --spool 64KiB");
+        lab.seine("down").exits(0);
+        let spooled = || {
+            let files = fs::read_dir(lab.cluster.dir.join("data/spool/idle")).unwrap().flatten();
+            let files = files.filter(|file| file.path().extension() == Some("spool".as_ref()));
+            files.flat_map(|file| file.metadata()).map(|it| it.len()).sum::<u64>()
+        };
+        until("a full spool", || spooled() >= 64 << 10);
+        // The frames of this time find no room.
+        thread::sleep(Duration::from_secs(1));
+        tap.stop.store(true, Ordering::Relaxed);
+        let sent = tap.sender.join().unwrap();
+        lab.seine("up").exits(0);
+        lab.status_when("every frame", |status| status["packets"]["offered"] == sent);
+        let mut next = lab.spawn("ingest -i idle --ring 96MiB");
+        finish(tap.first).exits(3);
+        next.signal(Signal::TERM).unwrap();
+        finish(next).exits(0);
     });
 }

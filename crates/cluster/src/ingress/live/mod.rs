@@ -238,7 +238,9 @@ impl TapIngress {
     fn tend_spool(&mut self, now: Now) {
         if now.uptime >= self.adopt_at {
             self.adopt_at = now.uptime + ADOPT_EVERY;
-            if let Err(error) = self.spool.adopt() {
+            if let Err(error) = self.spool.adopt()
+                && self.spool.write_error.is_none()
+            {
                 tracing::warn!(%error, "cannot look through the spool");
             }
         }

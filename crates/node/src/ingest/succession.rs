@@ -1,0 +1,70 @@
+//! When a live tap leaves its source to a successor. One of its own build is chosen by control,
+//! which tells the tap. One of another build cannot write until the cluster has switched to it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use seine_cluster::SourceIngress;
+use serde::{Deserialize, Serialize};
+
+use super::Signals;
+use super::builds::CapturingBuilds;
+use crate::driver::Driver;
+use crate::program;
+
+/// A predecessor may end as soon as this build shows, so the captures must overlap by then.
+const SHOW_BUILD_AFTER: Duration = Duration::from_millis(500);
+
+/// What a process captures. Builds tell each other this, so fields can only be added.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Roster {
+    pub build: String,
+    pub is_standby: bool,
+    /// Each source's interface.
+    pub taps: BTreeMap<String, String>,
+}
+
+pub(super) struct Watch {
+    source: String,
+    is_standby: bool,
+    builds: CapturingBuilds,
+    show_at: Option<Instant>,
+    has_switched: bool,
+}
+
+impl Watch {
+    /// The tap must be capturing.
+    pub fn new(source: String, is_standby: bool, builds: CapturingBuilds) -> Self {
+        let show_at = Some(Instant::now() + SHOW_BUILD_AFTER);
+        Self { source, is_standby, builds, show_at, has_switched: false }
+    }
+
+    /// Says whether a successor captures the source.
+    pub fn look(&mut self, driver: &mut Driver<dyn SourceIngress>, signals: &Signals) -> bool {
+        if self.show_at.take_if(|at| *at <= Instant::now()).is_some() {
+            self.builds.show();
+        }
+        // One that the cluster has yet to admit is the successor, and waits for the switch.
+        if driver.was_admitted && driver.refused_by().iter().any(|it| self.builds.contains(it)) {
+            self.has_switched = true;
+            driver.actor.hand_over();
+        } else if driver.check_build().is_err() {
+            signals.superseded.store(true, Ordering::Relaxed);
+        }
+        let Some(successor) = signals.successor.lock().clone() else { return self.has_switched };
+        if !successor.taps.contains_key(&self.source) {
+            if !driver.actor.is_stopping() {
+                tracing::warn!("{}: the successor has no such tap, so it ends", self.source);
+                driver.stop_actor();
+            }
+            return false;
+        }
+        // Control puts a newer ingress first only if neither is a standby.
+        if successor.build == program::build() && (self.is_standby || successor.is_standby) {
+            driver.actor.hand_over();
+        }
+        true
+    }
+}
