@@ -69,6 +69,10 @@ impl Client {
         Ok(Self { driver: Driver::dialing(Box::new(operator), access)?, patience })
     }
 
+    pub(crate) fn access(&self) -> &Access {
+        &self.driver.wire.access
+    }
+
     pub(crate) fn operator(&mut self) -> &mut Operator {
         &mut self.driver.actor
     }

@@ -9,6 +9,7 @@ mod live;
 mod outgoing;
 mod ration;
 mod reading;
+mod rehearsal;
 mod report;
 mod session;
 mod shedding;
@@ -28,6 +29,7 @@ pub use self::live::{Machine, Shipment, SpoolDisk, TapIngress, TapOptions, frame
 use self::outgoing::Outgoing;
 use self::reading::Recognition;
 pub use self::reading::{Cut, Opener, Reading, Tap};
+pub use self::rehearsal::Rehearsal;
 pub use self::report::{IngressError, Phase, SourceIngress};
 pub use self::staffing::Threads;
 use crate::actor::calls::Calls;

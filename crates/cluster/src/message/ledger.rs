@@ -281,6 +281,25 @@ pub(crate) struct File {
     group_key: Option<u64>,
 }
 
+impl File {
+    /// Whether the frame after its mark was refused, for want of a next one to bear out its stamp.
+    fn ends_in_doubt(&self) -> bool {
+        self.refusals.back().is_some_and(|run| {
+            run.reason == Refusal::Future
+                && run.first.checked_add(run.frames) == self.mark.frames.checked_add(2)
+        })
+    }
+
+    /// That frame is judged anew by the next run, and a receipt has one verdict for it.
+    fn take_back_doubt(&mut self) {
+        if self.ends_in_doubt() {
+            self.refusals.back_mut().into_iter().for_each(|run| run.frames -= 1);
+            self.refusals.pop_back_if(|run| run.frames == 0);
+            self.totals.refused.entry(Refusal::Future).and_modify(|it| *it = it.saturating_sub(1));
+        }
+    }
+}
+
 impl Ledger {
     pub fn open(&mut self, session: u64, start: Time) {
         if session > self.progress.session {
@@ -345,6 +364,7 @@ impl Ledger {
         self.earlier_files.drain(..self.earlier_files.len().saturating_sub(REMEMBERED_FILES));
         self.progress.totals.add(&batch, bytes);
         let file = &mut self.file;
+        file.take_back_doubt();
         file.totals.add(&batch, bytes);
         // A second run on a finished file must not reopen it, or its death would bar the next file.
         file.finished = batch.close.is_some() || file.finished && file.mark == batch.file;
@@ -412,7 +432,7 @@ impl Ledger {
         };
         SourceReceipt {
             name: String::new(),
-            offered: mark.frames,
+            offered: mark.frames + u64::from(self.file.ends_in_doubt()),
             accepted: totals.accepted,
             refused: totals.refused.values().copied().fold(0, u64::saturating_add),
             refusals: refusals.iter().map(range).collect(),

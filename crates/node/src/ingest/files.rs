@@ -2,13 +2,16 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Instant;
 
-use seine_cluster::status::Status;
-use seine_cluster::{Claim, Ingress, IngressOptions, Reading, Reply, Request, Session, Tap};
+use seine_cluster::status::{Standing, Status};
+use seine_cluster::{
+    Claim, Ingress, IngressOptions, Reading, Rehearsal, Reply, Request, Session, Tap,
+};
 
 use super::{IngestOptions, STANDING_BY};
 use crate::client::unexpected;
-use crate::driver::random;
+use crate::driver::{Driver, TURN, random};
 use crate::{Client, Error};
 
 pub(super) fn open(
@@ -23,7 +26,7 @@ pub(super) fn open(
     let claim = |file: &Tap| Claim { name: file.name.clone(), live: false, after_session: None };
     let claims = files.iter().map(claim).collect();
     let mut files: Vec<_> = files.into_iter().map(Reading::from).collect();
-    let sessions = register(client, claims, options.standby.then_some(&mut files), stop)?;
+    let sessions = register(client, claims, &mut files, options.standby, stop)?;
     let IngestOptions { shed, more, spool_bytes, .. } = *options;
     let ingress = |(file, session)| {
         let (seeds, spool_bytes) =
@@ -37,11 +40,12 @@ pub(super) fn open(
     Ok(files.into_iter().zip(sessions).map(ingress).collect())
 }
 
-/// A standby passes its taps, and registers once all their writers have gone quiet.
+/// A standby registers once all their writers have gone quiet.
 fn register(
     client: &mut Client,
     mut claims: Vec<Claim>,
-    mut standby: Option<&mut [Reading]>,
+    taps: &mut [Reading],
+    is_standby: bool,
     stop: &AtomicBool,
 ) -> Result<Vec<Session>, Error> {
     let goes_on = || match stop.load(Ordering::Relaxed) {
@@ -50,18 +54,45 @@ fn register(
     };
     let why = |_: &Status| STANDING_BY.into();
     loop {
-        let is_time = |status: &Status| {
-            standby.as_mut().is_none_or(|taps| stand_by(status, &mut claims, taps))
-        };
-        client.wait_explaining(is_time, &why, &goes_on)?;
+        let is_time = |status: &Status| !is_standby || stand_by(status, &mut claims, taps);
+        let status = client.wait_explaining(is_time, &why, &goes_on)?;
+        for (Claim { name, .. }, tap) in claims.iter().zip(&mut *taps) {
+            let mut written =
+                status.sources.iter().filter(|it| it.attended && it.standing == Standing::Open);
+            if !is_standby && written.any(|source| !source.live && source.name == *name) {
+                rehearse(client, name, tap, &goes_on)?;
+            }
+        }
         let sources = claims.clone();
         match client.request(Request::Register { sources, writer: random() }) {
             Ok(Reply::Sessions(sessions)) => return Ok(sessions),
             Ok(_) => return Err(unexpected()),
-            Err(Error::Denied(why)) if standby.is_some() && why.contains("taken over") => {}
+            Err(Error::Denied(why)) if is_standby && why.contains("taken over") => {}
             Err(error) => return Err(error),
         }
     }
+}
+
+/// Fails if the input would be refused, since to register ends the source's present writer.
+fn rehearse(
+    client: &mut Client,
+    name: &str,
+    tap: &mut Reading,
+    goes_on: &dyn Fn() -> Result<(), Error>,
+) -> Result<(), Error> {
+    let rehearsal = Rehearsal::new(name.into(), client.operator().seeds().to_vec(), random());
+    let (mut driver, began) =
+        (Driver::dialing(Box::new(rehearsal), client.access())?, Instant::now());
+    driver.wake();
+    while !driver.actor.passes(tap).map_err(|error| Error::Other(format!("{name}: {error}")))? {
+        goes_on()?;
+        if !driver.actor.has_ledger() {
+            driver.turn(TURN);
+            let why = || format!("the journal of {name} does not answer");
+            client.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether it is time to take over. Of several standbys, only the first finds the sessions that

@@ -1,8 +1,11 @@
 //! Files and directories that overlap what their source has accepted. Each frame counts once.
 
 use std::fs;
+use std::io::Write;
 use std::ops::Range;
-use std::process::Command;
+use std::process::{Command, Stdio};
+
+use seine_drill::Process;
 
 use crate::fixture::{Lab, finish};
 use crate::offline::{Capture, Dir, SECOND_US};
@@ -238,5 +241,36 @@ fn however_files_come_each_distinct_frame_is_accepted_once() {
         }
         let run = lab.seine(&format!("{line} --wait"));
         assert_eq!(offered(&lab)[0], shown, "step {step}, {input} of {files:?}: {}", run.stderr);
+    }
+}
+
+#[test]
+fn a_refused_run_leaves_the_present_writer_alone() {
+    let dir = Dir::new().with("next", frames(100..110));
+    let lab = Lab::up(dir, POOL);
+    let mut writer = Process::start(lab.command("ingest -r tap=-").stdin(Stdio::piped())).unwrap();
+    let mut pipe = writer.child.stdin.take().unwrap();
+    let (start, whole) = (frames(0..10), frames(0..20));
+    pipe.write_all(&start).unwrap();
+    lab.status_when("its frames", |status| {
+        status["packets"]["accepted"] == 10 && status["sources"][0]["attended"] == true
+    });
+    lab.seine("ingest -r tap=next").exits(1).says("a different file");
+    pipe.write_all(&whole[start.len()..]).unwrap();
+    drop(pipe);
+    finish(writer).exits(0);
+}
+
+#[test]
+fn a_quiet_files_last_frame_counts_once_the_next_bears_it_out() {
+    let (lab, mut file) = (Lab::up(Dir::new(), POOL), Capture::new());
+    for nth in 0..5 {
+        file = file.syn(u64::from(nth) * 90 * SECOND_US, nth);
+        fs::write(lab.path("tap"), &file.0).unwrap();
+        let doubted = u8::from(nth > 0);
+        lab.seine("ingest -r tap --more --wait --receipt receipt.json").exits((3 * doubted).into());
+        let receipt = &lab.dir.json("receipt.json")["sources"][0];
+        let counts = ["offered", "accepted", "refused"].map(|count| &receipt[count]);
+        assert_eq!(counts, [nth + 1, nth + 1 - doubted, doubted]);
     }
 }

@@ -126,6 +126,10 @@ pub(super) enum Likeness {
 }
 
 impl Comparison {
+    pub fn may_be(&self, known: &FileMark) -> bool {
+        self.candidates.contains(known)
+    }
+
     /// Returns `None` until it can tell.
     #[inline]
     pub fn add(&mut self, frame: &Frame) -> Option<Likeness> {

@@ -91,6 +91,8 @@ pub struct Reading {
     pub(super) mark: FileMark,
     /// The marks of the files that have ended since the last batch.
     pub(super) ended_files: Vec<FileMark>,
+    /// The mark before the last frame that was refused because none came after it.
+    before_doubted: Option<FileMark>,
     last_second: LastSecond,
     /// Since the last batch.
     has_begun_file: bool,
@@ -114,6 +116,7 @@ impl From<Tap> for Reading {
             place: Place::Waiting(Vec::new(), Tail::default()),
             mark: FileMark::default(),
             ended_files: Vec::new(),
+            before_doubted: None,
             last_second: LastSecond::default(),
             has_begun_file: false,
             bytes: 0,
@@ -182,6 +185,7 @@ impl Reading {
             return Stop::Yielded;
         }
         let mut last_second = std::mem::take(&mut self.last_second);
+        let mut before_doubted = self.before_doubted;
         let stop = self.each_burst(|burst, mark| {
             // The frames to accept gather at the front.
             let (mut clock, mut accepted, mut early) = (intake.clock(), 0, None);
@@ -203,7 +207,7 @@ impl Reading {
                         accepted += 1;
                     }
                     Ok(_) => {}
-                    Err(reason) => intake.refuse(mark.frames + 1, 1, reason),
+                    Err(reason) => before_doubted = refuse(intake, mark, &frame, reason),
                 }
                 mark.add_digest(digest);
             }
@@ -211,7 +215,13 @@ impl Reading {
             let is_full = intake.bytes() >= permit.batch_bytes;
             early.or(is_full.then_some((burst.len() - 1, (Stop::Full, true))))
         });
-        self.last_second = last_second;
+        (self.last_second, self.before_doubted) = (last_second, before_doubted);
+        // A later run offers that frame again, when the next may have come to bear it out.
+        if stop == Stop::Ended
+            && let Some(mark) = before_doubted.filter(|it| it.frames + 1 == self.mark.frames)
+        {
+            (self.mark, self.before_doubted) = (mark, None);
+        }
         stop
     }
 
@@ -236,12 +246,14 @@ impl Reading {
         if !self.is_at_new_frames(intake) {
             return;
         }
+        let mut before_doubted = self.before_doubted;
         self.each(|frame, mark| {
             let Err(reason) = intake.admit(frame) else { return Some((Stop::Gate, false)) };
-            intake.refuse(mark.frames + 1, 1, reason);
+            before_doubted = refuse(intake, mark, frame, reason);
             mark.add(frame);
             None
         });
+        self.before_doubted = before_doubted;
     }
 
     pub(super) fn has_looked_ahead(&self, intake: &Intake) -> bool {
@@ -252,4 +264,16 @@ impl Reading {
     pub(super) fn next_time(&self, intake: &Intake) -> Option<Time> {
         intake.admit(&self.held.as_ref()?.frame()).ok()
     }
+}
+
+/// Refuses the frame after `mark`. Returns that mark if the frame lacks only a next one.
+#[cold]
+fn refuse(
+    intake: &mut Intake,
+    mark: &FileMark,
+    frame: &Frame,
+    reason: Refusal,
+) -> Option<FileMark> {
+    intake.refuse(mark.frames + 1, 1, reason);
+    (reason == Refusal::Future && frame.next_time == Some(Frame::NO_NEXT)).then_some(*mark)
 }

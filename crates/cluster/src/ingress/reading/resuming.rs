@@ -93,6 +93,26 @@ impl Reading {
         }
     }
 
+    /// Reads on until the input may hold the file that is unfinished, and fails if it cannot. Says
+    /// whether it got there. The input is then as if it had not been read.
+    pub(crate) fn rehearse(&mut self, ledger: &Ledger) -> Result<bool, IngressError> {
+        if let Place::Waiting(..) = self.place {
+            (self.known, self.place) = (KnownFiles::of(ledger), Place::Border);
+        }
+        let is_over = match (self.known.newest.filter(|_| self.known.is_unfinished), &self.place) {
+            (None, _) => true,
+            (Some(newest), Place::Comparing(it)) if self.is_pipe() || it.may_be(&newest) => true,
+            _ => self.pass_known()?.is_some(),
+        };
+        if is_over {
+            if self.taken > 0 {
+                self.start_over()?;
+            }
+            self.place = Place::Waiting(Vec::new(), Tail::default());
+        }
+        Ok(is_over)
+    }
+
     /// Whether the next frames are known to be new. If not, it has taken a step towards them.
     pub(super) fn is_at_new_frames(&mut self, intake: &Intake) -> bool {
         match self.place {
