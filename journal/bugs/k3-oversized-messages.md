@@ -19,6 +19,9 @@ worker's report by a round, a partition's by an instant, a pull by each source, 
 Two designs were weighed and not built. Joining a report from pieces in the catalog, as images are, fails when a snapshot falls between two pieces: replicas
 would disagree on the frontier. Cutting frames in `net` only moves the limit to a log's entry.
 
+At first these messages followed the transfer piece all the way down. With a piece of 300 bytes a burst then waited for dozens of commits in a row, and the calm
+seeds 390608 and 390982 had alerts after 1.2 s. A stored tuning may have such a piece, so a message on the alerts' path now holds at least 8 KiB.
+
 Clusters that 0.4.0 had stuck resumed with the reference's alerts after the upgrade. One had 90 sources, one 2 million packets with one stamp under ten rules, and one
 an entry of 2,048 alerts of 150 kB.
 

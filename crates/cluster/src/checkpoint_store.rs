@@ -41,7 +41,7 @@ impl CheckpointStore {
         Self {
             number,
             shards,
-            answer_bytes: shape.tuning.message_bytes(),
+            answer_bytes: shape.tuning.checkpoint_message_bytes(),
             stored,
             arriving,
             note: None,

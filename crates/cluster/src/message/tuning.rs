@@ -125,14 +125,24 @@ impl Tuning {
         self.batch_bytes.min(MOST_BATCH_BYTES) as usize
     }
 
-    /// The size at which a message of checkpoints, updates, alerts or rules ends. Most cost a sync.
+    fn pieces(&self, count: u64) -> usize {
+        (count * self.transfer_piece_bytes).min(MOST_MESSAGE_BYTES) as usize
+    }
+
+    /// The most bytes of checkpoints in one message. Each message costs a vault a sync.
+    pub(crate) fn checkpoint_message_bytes(&self) -> usize {
+        self.pieces(8)
+    }
+
+    /// The size at which a message of updates, alerts or rules ends. Alerts wait for a sync of each,
+    /// so it stays worth one however small a piece an earlier release has stored.
     pub fn message_bytes(&self) -> usize {
-        (8 * self.transfer_piece_bytes).min(MOST_MESSAGE_BYTES) as usize
+        self.pieces(8).max(8 * KIB as usize)
     }
 
     /// The same for the answer to a pull, which has to gain on the traffic of all its sources.
     pub fn pulled_bytes(&self) -> usize {
-        (8 * self.message_bytes()).min(MOST_MESSAGE_BYTES as usize)
+        self.pieces(64).max(self.message_bytes())
     }
 
     /// Batches of all sources end on one grid of packet time, so the horizon moves in few steps.

@@ -134,7 +134,7 @@ impl Checkpointer {
                     (self.stagger.laps - start) / (end - start),
                     tuning.transfer_piece_bytes as usize,
                 ),
-                _ => (1.0, tuning.message_bytes()),
+                _ => (1.0, tuning.checkpoint_message_bytes()),
             };
             for (&vault, upload) in self.batch.iter_mut().filter(|(_, up)| up.is_due(share)) {
                 let Some((body, seal)) = upload.next_message(most) else { continue };
