@@ -7,11 +7,14 @@ were dated 23 hours ahead, where no clock had ever been, and every window expire
 **Cause.** While the clocks are behind packet time, control stores a *lead*: that time, and what the clocks said then. It added to it
 whatever the clocks had gained since, so it took their correction for time that had passed.
 
-**Fix.** A leader carries the lead by its own uptime, and stores it again whenever the stored one says otherwise. A new leader takes the
-stored lead over only while the clocks are still behind what the taps have reached. Once they have passed that, a correction and a long outage
-look the same, and the earlier time is the one that can be taken back.
+**Fix.** A leader carries the lead by its own uptime, and stores it again whenever the stored one says otherwise. For the time between two
+leaders, the clocks cannot tell a correction from an outage, but the taps have gone on counting. So each tap reports its time, and a new leader
+takes the lesser of that and the stored lead. No tap can move time further than before.
 
-**Cost.** After an outage that is longer than the lead, taps are ahead by the lead and slow down to the clocks, so alerts are that late.
-A partial correction that falls wholly between two leaders still moves time ahead by that much.
+The first fix had no word from the taps, and dropped the lead once the clocks had passed what the taps had reached. The check of that fix
+broke it both ways: an outage longer than the lead made alerts late by the lead, and a clock that was put nearly right still threw time ahead.
 
-**Tests.** `control::clock::tests`, and `testing/bugs/record/slow-clock-throws-time-ahead.py`, also with `all`. Both cases fail on 0.4.0.
+**Cost.** Nine bytes in each tap's report.
+
+**Tests.** `control::clock::tests`, and in `testing/bugs/record`: `slow-clock-throws-time-ahead.py` (also with `all`) and
+`slow-clock-put-nearly-right-throws-time-ahead.py`, which fail on 0.4.0, and `outage-drops-the-lead-over-the-clocks.py`, which fails on the first fix.

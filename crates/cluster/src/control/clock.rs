@@ -40,6 +40,8 @@ pub(super) struct ClusterClock {
     readings: BTreeMap<KeeperId, VecDeque<(Duration, Time)>>,
     /// An uptime of this leader's, and the packet time then, if that was ahead of the clocks.
     led_from: Option<(Duration, Time)>,
+    /// The lead that was stored when this leader began.
+    inherited: Option<Lead>,
 }
 
 impl ClusterClock {
@@ -56,17 +58,14 @@ impl ClusterClock {
     pub fn read(
         &mut self,
         control: &Control,
-        has_no_taps: bool,
+        taps_time: Option<Time>,
         context: &mut Context,
     ) -> Option<ClusterTime> {
         let (clock, reached) =
             (self.median(control, context.now, context.since)?, reached(control));
-        let stored = control.lead.time_at(clock);
-        let mut time = self.carry(clock, stored, reached, context.now.uptime);
-        if reached >= time.saturating_add(LEAST_LEAD) && !has_no_taps {
-            (self.led_from, time) = (Some((context.now.uptime, reached)), reached);
-        }
-        if stored.abs_diff(time) >= LEAST_LEAD && context.settled {
+        let time = self.carry(clock, control.lead, reached, taps_time, context.now.uptime);
+        let is_stored = control.lead.time_at(clock).abs_diff(time) < LEAST_LEAD;
+        if !is_stored && context.settled && taps_time.is_some() {
             context.propose(&Command::Lead(Lead { time, clock }));
             context.settled = false;
         }
@@ -74,11 +73,25 @@ impl ClusterClock {
     }
 
     /// A clock that is put right must not carry the lead with it, so a leader goes by its uptime.
-    /// It takes the stored lead over only while the clocks are still behind packet time.
-    fn carry(&mut self, clock: Time, stored: Time, reached: Time, now: Duration) -> Time {
-        let inherited = if clock < reached { stored } else { 0 };
-        let (since, from) = *self.led_from.get_or_insert((now, inherited));
-        clock.max(slowed(from, (now - since).as_nanos() as Time))
+    /// For the time before it led, clocks cannot tell a correction from an outage. So the lead that
+    /// it found counts only as far as a tap has counted too.
+    fn carry(
+        &mut self,
+        clock: Time,
+        stored: Lead,
+        reached: Time,
+        taps_time: Option<Time>,
+        now: Duration,
+    ) -> Time {
+        let most = self.inherited.get_or_insert(stored).time_at(clock);
+        let (since, from) = *self.led_from.get_or_insert((now, most.min(reached)));
+        let time = clock.max(slowed(from, (now - since).as_nanos() as Time));
+        match taps_time.map(|counted| counted.min(most).max(reached)) {
+            Some(least) if least >= time.saturating_add(LEAST_LEAD) => {
+                self.led_from.insert((now, least)).1
+            }
+            _ => time,
+        }
     }
 
     fn median(&self, control: &Control, now: Now, since: Duration) -> Option<Time> {
@@ -126,17 +139,29 @@ mod tests {
     const REACHED: Time = 100 * DAY;
     const LEAD: Lead = Lead { time: REACHED, clock: REACHED - DAY };
 
-    fn ahead(leader: &mut ClusterClock, after_s: u64, behind: Time) -> Time {
-        let clock = REACHED + after_s * SECOND - behind;
-        leader.carry(clock, LEAD.time_at(clock), REACHED, Duration::from_secs(after_s)) - REACHED
+    /// In seconds since `REACHED`, with the clocks so far behind and a tap that has counted so far.
+    fn time(leader: &mut ClusterClock, now_s: u64, behind: Time, counted_s: u64) -> u64 {
+        let (clock, counted) = (REACHED + now_s * SECOND - behind, REACHED + counted_s * SECOND);
+        let time = leader.carry(clock, LEAD, REACHED, Some(counted), Duration::from_secs(now_s));
+        (time - REACHED) / SECOND
     }
 
     #[test]
     fn a_lead_does_not_grow_when_slow_clocks_are_put_right() {
         let leader = &mut ClusterClock::default();
-        assert_eq!(ahead(leader, 25, DAY), 24 * SECOND, "an election keeps the lead");
-        assert_eq!(ahead(leader, 50, DAY / 2), 48 * SECOND);
-        assert_eq!(ahead(leader, 75, 0), 75 * SECOND);
-        assert_eq!(ahead(&mut ClusterClock::default(), 75, 0), 75 * SECOND, "a later leader");
+        assert_eq!(time(leader, 25, DAY, 25), 24);
+        assert_eq!(time(leader, 50, DAY / 2, 48), 48);
+        assert_eq!(time(leader, 75, 0, 72), 75);
+        for behind in [0, 100 * SECOND, DAY / 2] {
+            assert_eq!(time(&mut ClusterClock::default(), 75, behind, 75), 75, "a later leader");
+        }
+    }
+
+    #[test]
+    fn a_lead_outlasts_a_long_outage_and_no_tap_adds_to_it() {
+        let outage_s = 250_000;
+        for counted_s in [outage_s, 2 * outage_s] {
+            assert_eq!(time(&mut ClusterClock::default(), outage_s, DAY, counted_s), 240_000);
+        }
     }
 }

@@ -90,8 +90,10 @@ impl Taps {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// The latest time that any ingress has counted to. `None` if none has been heard.
+    pub fn furthest_time(&self) -> Option<Time> {
+        let candidates = self.0.values().flat_map(|source| source.by_capture.values());
+        candidates.map(|it| if it.report.knows_time { it.report.time } else { 0 }).max()
     }
 
     pub fn of(&self, source: &str) -> Option<&Candidates> {

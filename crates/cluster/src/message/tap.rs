@@ -163,6 +163,8 @@ pub(crate) struct TapReport {
     /// The other spans of time whose frames it holds.
     pub spans: Vec<Range<Time>>,
     pub knows_time: bool,
+    /// What it takes the cluster's time to be. It has gone on counting through any outage.
+    pub time: Time,
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,

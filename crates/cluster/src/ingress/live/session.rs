@@ -65,6 +65,7 @@ impl TapIngress {
             series: losses.map(|losses| losses.counters.series),
             spans: runs.filter(|_| offers).map(|run| run.span()).collect(),
             knows_time,
+            time: time_now,
             undecoded_percent: recorder.and_then(|recorder| recorder.intake().undecoded_percent()),
             health: TapHealth {
                 link_down: losses.is_some_and(|losses| !losses.counters.is_up),
