@@ -8,7 +8,7 @@ alert log drops the second, but the rules forget a key after an hour. So the ref
 control: the change and the second scan come after half an hour."""
 
 import os
-import time
+from time import sleep
 
 from lib import rig
 from lib.rig import SYN, addr
@@ -43,7 +43,7 @@ apply = rig.spawn(
     stdout=rig.sp.DEVNULL,
     stderr=rig.sp.DEVNULL,
 )
-time.sleep(3)
+sleep(3)
 assert cluster.run("ingest", "-r", f"tap={tmp}/tap/b.pcap", "--wait", "--receipt", tmp + "/receipt").returncode == 0
 
 
