@@ -47,3 +47,30 @@ impl Senders {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::message::map::{GroupId, Map, View};
+
+    #[test]
+    fn a_frame_for_another_keeper_or_cluster_or_from_another_address_is_dropped() {
+        let env = ReplicaEnv {
+            group: GroupId::Control,
+            keeper: 1,
+            memory: None,
+            view: View { map: Arc::new(Map::guessed()), clock: Default::default() },
+            disk: Box::new(|| unreachable!()),
+            background: Box::new(|job| job()),
+            seed: 1,
+        };
+        let admits = |route| Senders::default().admit(&env, route, &mut 0_usize);
+        let sound = env.route(2, 7, 1);
+        assert!(admits(sound));
+        assert!(!admits(Route { to: 3, ..sound }));
+        assert!(!admits(Route { cluster: 5, ..sound }));
+        assert!(!admits(Route { from_address: Some(5), ..sound }));
+    }
+}
