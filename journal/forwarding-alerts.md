@@ -1,3 +1,5 @@
+Replaced by [the forwarder's own record](bugs/k5-forwarder-misled-by-neighbours.md).
+
 # Where a forwarder goes on after a crash
 ## The problem
 `eve.json` must hold each alert once, though the forwarder is killed and logrotate moves the file under it. A write and a note of that write cannot be one step.

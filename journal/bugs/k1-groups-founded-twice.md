@@ -40,3 +40,7 @@ and four seeds in a hundred that grow. For the leads: `keepers_that_a_group_is_o
 `a_term_that_comes_again_after_a_failed_handover_numbers_its_calls_anew` and the two `a_rebuild_onto_*`. The scripts
 `rack-outage-*`, `group-moved-*`, `outage-of-three-*` and `group-returns-*` hold. A cluster that 0.4.0 had grown, and one that it had left in the
 middle of a move during the outage, were upgraded with the log's keepers away, and lost nothing.
+
+**The check of this fix** found two faults that are open. An upgrade from 0.4.0 amid a move onto a dead spare waits for that spare, which holds nothing, until
+`presume-lost` (`operator/upgrade-waits-for-a-spare-that-holds-nothing.py`). An old map does not say that the spare never voted, and to go on without it is unsafe if
+one more disk is old, so the wait stays for now. A spare that is cut off in mid-copy holds its rebuild (`record/rebuild-sticks-to-a-spare-that-is-cut-midway.py`).

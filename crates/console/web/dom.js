@@ -91,7 +91,7 @@ export async function askText(path) {
   // Not relative to the document: its address may hold a password, which fetch refuses.
   const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
-  if (!response.ok) throw new Error((await response.text()).trim());
+  if (!response.ok) throw new Error((await response.text()).trim(), { cause: response.status });
   return response.text();
 }
 

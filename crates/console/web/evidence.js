@@ -8,6 +8,8 @@ import { describeRules } from "./rules.js";
 import { changeView, view, watchView } from "./view.js";
 
 const STEP = "alert";
+/** The API's status for an offset that the log has not reached. */
+const PAST_THE_END = 409;
 /** @type {Record<string, string>} */
 const SOURCES = {
   true: "Could be spoofed: no completed handshake proves the source's address.",
@@ -27,7 +29,10 @@ export function openAlert(alert) {
 
 /** @param {string} offset */
 async function fetchAlert(offset) {
-  const line = await askText(`api/alerts?from=${encodeURIComponent(offset)}&limit=1`);
+  const path = `api/alerts?from=${encodeURIComponent(offset)}&limit=1`;
+  const line = await askText(path).catch((/** @type {Error} */ error) => {
+    if (error.cause !== PAST_THE_END) throw error;
+  });
   if (!line) throw new Error("This cluster has no such alert.");
   const alert = readAlert(line);
   if (alert.offset !== offset) throw new Error("Retention has dropped this alert.");
