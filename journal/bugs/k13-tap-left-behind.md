@@ -12,3 +12,7 @@ grace, and the grace for all others ended once the idle nodes began to load its 
 
 **Tests.** `testing/sim/src/taps/waiting.rs`, above all `a_cut_of_any_length_costs_no_frame_and_no_alert_though_a_keeper_is_lost`; the tap drill's `source-lost`;
 `testing/bugs/known/long-pause-loses-the-taps-frames.py`. The simulator missed it because a seed's faults of an ingress last 7 s at most, and its one longer test expected the loss.
+
+**The check of this fix** found that an ingress whose spool folder had been emptied never made its lock again, so after a later crash its successor had
+no proof, and all alerts waited. It now renews the lock at its next look at the folder (`a_lock_outlasts_the_deletion_of_its_folder`, and
+`live/cleared-spool-makes-a-restart-wait-for-ever.py`).

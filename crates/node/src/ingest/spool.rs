@@ -74,6 +74,17 @@ impl SpoolFolder {
         let linked = fs::hard_link(&from, self.path.join(name));
         fs::remove_file(from).and(linked).map(|()| file)
     }
+
+    /// Only a lock that is left behind proves to the next ingress that this one is dead.
+    fn renew_deleted_locks(&mut self) -> io::Result<()> {
+        let is_deleted = |file: &File| file.metadata().is_ok_and(|file| file.nlink() == 0);
+        let deleted = self.locks.iter().filter(|(_, file)| is_deleted(file));
+        for name in Vec::from_iter(deleted.map(|(name, _)| name.clone())) {
+            let file = self.create_locked(&name)?;
+            self.locks.insert(name, file);
+        }
+        Ok(())
+    }
 }
 
 fn unfinished(name: &str) -> String {
@@ -110,6 +121,7 @@ fn sync_files(written: &Receiver<PathBuf>) {
 
 impl SpoolDisk for SpoolFolder {
     fn list(&mut self) -> io::Result<Vec<String>> {
+        self.renew_deleted_locks()?;
         let names =
             fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().into_string().ok()));
         names.filter_map(Result::transpose).collect()
@@ -212,6 +224,19 @@ mod tests {
         folder.append("second", b"header").unwrap();
         folder.append("second", b", chunk").unwrap();
         assert_eq!(folder.read("second", 0, 99).unwrap(), b"header, chunk");
+    }
+
+    #[test]
+    fn a_lock_outlasts_the_deletion_of_its_folder() {
+        let root = tempfile::tempdir().unwrap();
+        let [mut running, mut next] =
+            [(); 2].map(|()| SpoolFolder::open(root.path(), "eth1").unwrap());
+        assert!(running.try_lock("lock").unwrap());
+        fs::remove_dir_all(running.path()).unwrap();
+        assert_eq!(running.list().unwrap(), ["lock"]);
+        assert!(!next.try_lock("lock").unwrap());
+        drop(running);
+        assert_eq!(next.list().unwrap(), ["lock"]);
     }
 
     #[test]
