@@ -2,6 +2,8 @@
 Each file is one decision: the problem, every option that was tried with its numbers, and the choice. Figures are those of the commit that the file
 names. [Performance](../docs/performance.md) has today's. A file whose design was replaced says so in its first line.
 
+[The bugs of 0.4.0](bugs/README.md) have a folder of their own, with a file for each fix.
+
 ## Measuring
 - [The baseline](baseline.md)
 - [Figures of 0.1.0 and 0.2.0](earlier-figures.md)
@@ -30,6 +32,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [State before sharding: outer fragments and SSH marks](state-before-sharding.md)
 - [Knowing a file again](file-identity.md)
 - [Live taps: one mechanism for outages, standbys, restarts and clocks](live-ingress.md)
+- [Waiting for a tap that is away](waiting-for-taps.md)
 - [Takeovers: prove the place, or list a gap](takeover.md)
 - [Files and pipes beside live taps](idle-sources.md)
 - [Telling overload from a fault](overload.md)

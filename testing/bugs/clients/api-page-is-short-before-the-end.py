@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The API gives a short page before the log's end if `limit` is over 10,000, and abandoned waits keep it at 503 (A9, A10).
+"""The API gives a short page before the log's end if `limit` is over 10,000, and abandoned waits keep it at 503.
 
 `limit=20000` must give 400, or a page that is short only at the end. With `abandoned`, 16 clients ask with wait=60 and hang up; 5 s
 later no read is under way, so the next must be answered. `control` asks for 10,000, and abandons nothing.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An ingest whose input breaks off ends the source, so the run that resumes it has a second of frames refused as `late` (F5, B1).
+"""An ingest whose input breaks off ends the source, so the run that resumes it has a second of frames refused as `late`.
 
 A capture comes through a pipe, and the sender dies in the middle of a frame, as when ssh loses its link. With `file` it is a file
 whose copy was not yet whole. The same command is run again on all of it. `control` kills the ingest instead, which resumes exactly.

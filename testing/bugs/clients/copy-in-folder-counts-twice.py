@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A file that is in a folder under two names has its last second counted twice, and a threshold fires early (F4, B3).
+"""A file that is in a folder under two names has its last second counted twice, and a threshold fires early.
 
 A client fails 12 FTP logins at the end of a.pcap; a rule needs 20. The folder also holds the same frames as: a link
 `latest.pcap` (default), a `copy`, or a.pcap.gz beside a.pcap.zst (`packed`). `control` has the file once.

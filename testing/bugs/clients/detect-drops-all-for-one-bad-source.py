@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`detect` prints nothing if one of its sources is an empty file, or if a folder holds a dangling link (F2, F3).
+"""`detect` prints nothing if one of its sources is an empty file, or if a folder holds a dangling link.
 
 It must finish the good source and exit with 1, and pass over what is no capture in a folder. `control` has a source that is damaged later on.
 """

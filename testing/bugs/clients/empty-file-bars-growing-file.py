@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One run on a capture that has only its header bars the source's growing file for good (F5, F4, B1).
+"""One run on a capture that has only its header bars the source's growing file for good.
 
 today.pcap is copied over again and again, and ingested with --more. One run meets it just after the copy has begun, with only the header.
 It exits with 0. Every later run exits with 1, and the new frames are neither accepted nor refused. `control` leaves that run out.

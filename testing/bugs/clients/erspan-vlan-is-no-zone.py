@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With `--zones vlan`, customers whose VLAN id is in the ERSPAN header share their counts, and an honest address is named (F14).
+"""With `--zones vlan`, customers whose VLAN id is in the ERSPAN header share their counts, and an honest address is named.
 
 ERSPAN II has a VLAN field, and En=2 says that the frame's 802.1Q tag was taken off into it. Two customers, in VLANs 10 and 20, both use
 10.1.0.1, and each misses 15 hosts; the threshold is 25. `control` mirrors the same frames with their tags kept (En=3).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A copy of eve.json that the forwarder's user may not read stops it at the next rotation, and at each restart after (A7).
+"""A copy of eve.json that the forwarder's user may not read stops it at the next rotation, and at each restart after.
 
 The forwarder runs as its own user, as in the shipped unit. An admin runs `cp eve.json eve.json.bak` as root (mode 0640, so unreadable
 to it). logrotate runs. The error names eve.json, which is sound. `control` makes no copy.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After all keepers have been replaced, a running forwarder stops forwarding for good at the next log rotation (A7, O10).
+"""After all keepers have been replaced, a running forwarder stops forwarding for good at the next log rotation.
 
 Three keepers are replaced one at a time, as docs/operations.md says, and `cluster.json` has the new seeds. The forwarder follows
 along. Then logrotate runs, and more alerts are saved: they must reach the file. `control` keeps one of the first keepers.

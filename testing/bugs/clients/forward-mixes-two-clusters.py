@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A running forwarder goes on with another cluster's log at the old offset, and silently skips that log's first alerts (A8, A7, A4).
+"""A running forwarder goes on with another cluster's log at the old offset, and silently skips that log's first alerts.
 
 The cluster is stopped, its data folder is deleted, and it is started afresh at the same addresses. The forwarder, which waits
 through outages, must stop for "another cluster's alerts" (or forward all of the new log). `control` restarts the forwarder in between.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After retention has left a gap, an empty rotated file makes the forwarder repeat alerts, or erase those that it has written (A7, B2).
+"""After retention has left a gap, an empty rotated file makes the forwarder repeat alerts, or erase those that it has written.
 
 logrotate has Debian's defaults, so it also rotates an empty file. The cluster keeps 200 alerts. The forwarder is stopped over
 one rotation of its empty file, and retention passes it. It says so and goes on, which is right. From then on a rotation writes

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An empty file beside eve.json makes the forwarder ignore its state file and write a whole period's alerts again (A7, B2).
+"""An empty file beside eve.json makes the forwarder ignore its state file and write a whole period's alerts again.
 
 docs/alerts.md: without the rotated files "the forwarder goes on from its state file". Here it is stopped cleanly, and logrotate
 (Debian's defaults: rotate 4, create, ifempty) runs five times, so the last full file has been shipped and deleted and only empty

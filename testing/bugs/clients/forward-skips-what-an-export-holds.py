@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The forwarder takes any `eve.json.*` with saved alerts for a rotated file, and silently skips all offsets that it spans (A7).
+"""The forwarder takes any `eve.json.*` with saved alerts for a rotated file, and silently skips all offsets that it spans.
 
 While the forwarder is stopped, an analyst saves one search as eve.json.port_scans, and logrotate runs. After the restart the files
 must hold each alert. `control` saves the search as port_scans.json.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Known: beside a live tap, the documented `tcpdump -U -w - | seine ingest -r -` loses the bursts of a quiet link as `late` (B1).
+"""Known: beside a live tap, the documented `tcpdump -U -w - | seine ingest -r -` loses the bursts of a quiet link as `late`.
 
 Five scans, 2.2 s apart, pass the interface that tcpdump reads. All must be named. `control` has no live tap.
 """

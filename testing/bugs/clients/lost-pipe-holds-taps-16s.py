@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A killed pipe or file ingest holds a live tap's alerts for 15 s, not 13 s, so they come 16 s after their packets (L17, B4).
+"""A killed pipe or file ingest holds a live tap's alerts for 15 s, not 13 s, so they come 16 s after their packets.
 
 A tap sees a scan every 0.2 s. A pipe that gets a frame every 20 ms is ingested beside it, and its ingest is killed. No alert may take
 over 15 s. With `quiet`, nothing is killed and the pipe only pauses for 3 s: the limit is then 2 s. `control` has neither.

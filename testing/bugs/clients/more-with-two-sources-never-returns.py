@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`ingest --more` of two sources never returns if one's file ends well before the other's, so a loop of such runs hangs (B1, B4, F5).
+"""`ingest --more` of two sources never returns if one's file ends well before the other's, so a loop of such runs hangs.
 
 east's folder ends 1 s in. west's goes on for 40 s at 100,000 frames a second. east then waits for its next file and holds time, and
 west waits for credit, which only east's next file would free. That file is put in the folder after 5 s, but only the next run would list it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An older file, of which no frame is accepted, becomes the source's "newest". The growing file's new frames then never count (F5, F6).
+"""An older file, of which no frame is accepted, becomes the source's "newest". The growing file's new frames then never count.
 
 today.pcap is ingested with --more. yesterday.pcap is given by mistake: nothing of it may count, and the command must fail (it exits
 with 3). today.pcap grows and is given again: its new frames must count. `control` leaves yesterday.pcap out.

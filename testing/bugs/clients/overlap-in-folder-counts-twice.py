@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A file that overlaps the end of what was ingested has its overlap's last second counted twice, if it comes in a folder (F7, F4, B3).
+"""A file that overlaps the end of what was ingested has its overlap's last second counted twice, if it comes in a folder.
 
 tcpdump was restarted new-first, so b.pcap begins 2 s before a.pcap ends, with the same frames. A client fails 12 FTP logins in
 the overlap; a rule needs 20. The folder is ingested with a.pcap, and again once it has b.pcap. `control` gives b.pcap by its own name.

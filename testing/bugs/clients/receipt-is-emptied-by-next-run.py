@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A run of `ingest` that settles nothing empties the receipt of the run before, and `detect --receipt` takes that without a word (C4, C17).
+"""A run of `ingest` that settles nothing empties the receipt of the run before, and `detect --receipt` takes that without a word.
 
 The cluster has its own threshold. A file is ingested with --receipt. The same command is run again while the keepers are paused,
 and is stopped. The receipt must not step back. With `wait`, the trigger is instead one run whose --wait is stopped, because another

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A folder's receipt numbers frames from the newest earlier file, but `detect --receipt` from the folder's first, so it skips the wrong frames (C17).
+"""A folder's receipt numbers frames from the newest earlier file, but `detect --receipt` from the folder's first, so it skips the wrong frames.
 
 Two files are given one by one, and then their folder, which has gained a third with 300 frames that are out of order. The same
 folder and that receipt must give the cluster's alerts. `control` gives the folder each time.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An ingest that is refused ("a different file under this name") also ends the healthy one that was reading that file (F6).
+"""An ingest that is refused ("a different file under this name") also ends the healthy one that was reading that file.
 
 The next file is given while the first is still being read, as a hook of `tcpdump -z` does. Nothing of it may count and it must fail,
 which it does. The first run must go on; it exits with 1, and the source then holds all alerts. `control` gives no second file.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An ingest that only rereads a known file holds all live taps' alerts for as long as that takes, past the 13 s (L17, B4).
+"""An ingest that only rereads a known file holds all live taps' alerts for as long as that takes, past the 13 s.
 
 A long file has been ingested whole. Later a tap sees a scan every 0.2 s, and the same file is given again, which has no frame to
 offer. No alert may take over 15 s. `control` does not give it again.

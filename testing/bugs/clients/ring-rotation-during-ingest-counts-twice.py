@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""If a ring reuses its oldest name while ingest checks that file, the next known file is taken for new, and counts twice (F3, F4, B3).
+"""If a ring reuses its oldest name while ingest checks that file, the next known file is taken for new, and counts twice.
 
 A ring of two files has been ingested with --more. The next run has listed the folder and waits a moment for the keepers, while
 the oldest file is written anew in place, as `tcpdump -W` does. A client failed 12 FTP logins at the end of the other file; a rule

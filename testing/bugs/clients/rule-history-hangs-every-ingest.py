@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After enough changes of rules that hold a long list, no `ingest` of a file ever returns (C7, R9, X1).
+"""After enough changes of rules that hold a long list, no `ingest` of a file ever returns.
 
 Control lists the last 64 rule sets whole, and each ingest asks for all of them in one message, also without --receipt. Over 256 MiB that
 is dropped for ever. Here a file of 20 MiB is in force (padded, to be quick; 4.1 MiB is enough after 64 changes), and one threshold is set

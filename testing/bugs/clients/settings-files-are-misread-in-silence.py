@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rule and config files as people save them are misread with no word, or refused with no cause or line (X5, X6, R8).
+"""Rule and config files as people save them are misread with no word, or refused with no cause or line.
 
 Each case must give the clean file's alerts, or fail with a message that names the cause. `control` uses the clean form of each.
 """

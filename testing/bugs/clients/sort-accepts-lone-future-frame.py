@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With --sort, one frame with a wild stamp is accepted, and takes the cluster's time with it for good (F9, B1).
+"""With --sort, one frame with a wild stamp is accepted, and takes the cluster's time with it for good.
 
 A capture has one frame stamped ten years ahead. It must be refused as `future` "with no other effect". --sort moves it to
 the end, where nothing refuses it. Every later capture, of any source, is then refused whole. `control` leaves --sort out.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`ingest --sort` on a folder that has gained a file counts frames of the old file again, and a threshold fires early (F4, F5, B3).
+"""`ingest --sort` on a folder that has gained a file counts frames of the old file again, and a threshold fires early.
 
 A client fails 12 FTP logins at the end of the first file; a rule needs 20. The second file begins 1 ms before the first one's
 last frame, as captures from several queues do. The folder is ingested with --sort --more, gains the second file, and is ingested

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The standby of a source's second or later file reads too far ahead, and starts again from the first frame when it takes over (C16, B4).
+"""The standby of a source's second or later file reads too far ahead, and starts again from the first frame when it takes over.
 
 docs/guarantees.md: "A standby reads along, and has no such limit". The source has had one small file. A long one is ingested for
 25 s beside a standby, and the writer is killed. Frames must be accepted again about 2 s later. `control` leaves the small file out.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`zcat *.pcap.gz | seine ingest -r -` moves the cluster's time to the year 2055, and all later traffic is refused for good (F8, F9, B1).
+"""`zcat *.pcap.gz | seine ingest -r -` moves the cluster's time to the year 2055, and all later traffic is refused for good.
 
 The second file's header reads as an empty frame whose stamp is the magic number, and damage follows it. The run may fail, but the
 folder that is then given, as the user should have, and a capture of another source must be taken. With `last`, the trigger is a

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`ingest -i any` exits with 1 ("any: No such device") if any interface of the host is deleted while it starts (L12, L1, U5).
+"""`ingest -i any` exits with 1 ("any: No such device") if any interface of the host is deleted while it starts.
 
 Idle veth pairs are deleted one after another, as when containers stop. The ingress is started four times, and must capture each time.
 `control` has the same pairs, and deletes none.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With `-i any`, a link that goes down is never noticed: honest hosts are named as scanners, under a green status (L18, M1, M3).
+"""With `-i any`, a link that goes down is never noticed: honest hosts are named as scanners, under a green status.
 
 A passive tap gives the two directions on the ports tx and rx. Three clients connect to many servers and ping them, and all is answered.
 The link of rx is down for 3 s. `control` captures the same ports as `-i tx -i rx`, which withholds those events and says `interface_down`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With `-i any`, frames that an interface counted and no capture saw are in no count and no blind span (L4, L5, B5).
+"""With `-i any`, frames that an interface counted and no capture saw are in no count and no blind span.
 
 An XDP program drops all that arrives on east for 1 s, the manual's own example of `kernel_drops`. No interface merges frames.
 `control` captures east by name. With `lo`, it stays `-i any`, after `ethtool -K lo gro off`, which shows the cause.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With `-i any`, a restart on one machine gives up over 2 s of frames, with no count, if any interface has come or gone meanwhile (L4, L5, L1).
+"""With `-i any`, a restart on one machine gives up over 2 s of frames, with no count, if any interface has come or gone meanwhile.
 
 The ingress is killed, an unrelated idle veth is added, and a new ingress starts at once. Only the frames before its start may be lost,
 and they must be counted. `control` adds no interface.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The spool folder of a healthy ingress is emptied, when it holds no frame. The ingress runs on, but never makes its lock again. Later it
-crashes and is restarted with the same folder. All taps' alerts must be back within 15 s (B4), but the successor waits for the dead one.
+crashes and is restarted with the same folder. All taps' alerts must be back within 15 s, but the successor waits for the dead one.
 With `control` the folder is left alone. With `outage` it is emptied in an outage, so that the ingress notices and logs it."""
 
 import shutil

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An ingress dies in an outage, and the first block of its spool file then reads as zeros. A file that cannot be read must be logged and
-left alone (L11). The next ingress deletes it without a word. With `control` the file is sound, and all its frames must arrive."""
+left alone. The next ingress deletes it without a word. With `control` the file is sound, and all its frames must arrive."""
 
 import os
 

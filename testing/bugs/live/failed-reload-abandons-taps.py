@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One ingress reads several taps from its config file. The operator adds one more, whose interface does not exist (a typo, or a card
-that is not there yet), and reloads. The successor cannot start, and the old process says that it goes on (U5). But the successor has
+that is not there yet), and reloads. The successor cannot start, and the old process says that it goes on. But the successor has
 by then taken the first taps over, so nothing captures those any more. The old process stays up, so no supervisor restarts it.
 With `control` the added interface exists. A number among the arguments sets how many taps there are."""
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The keepers are away for a while, and the running ingress's spool file is harmed in that time. The frames in it may be lost and must
-count as `missed` (L11). But all frames that come after the outage must be accepted, and all taps' alerts be in time again within 15 s.
+count as `missed`. But all frames that come after the outage must be accepted, and all taps' alerts be in time again within 15 s.
   deleted (default)  The file is deleted in an outage of 6 s. The tap never sends a frame again, though its ingress runs and captures.
   zeroed             Most of the file reads as zeros after an outage of 45 s. All alerts wait 26 s more, and sound frames become `late`.
 With `control` the file is left alone."""

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A source once had frames refused, because its spool filled in an outage. Later, in a healthy cluster, its ingress is replaced twice by
-starting the new one first. Each old one must exit with 0 (L8, U5). But the second too exits with 3, though it refused no frame: the exit
+starting the new one first. Each old one must exit with 0. But the second too exits with 3, though it refused no frame: the exit
 code is taken from the source's totals of all time. With `control` there is no outage."""
 
 from lib.rig import CONTROL, at, await_sources, ingest, keepers, log, main, sig, source, tap, traffic, up

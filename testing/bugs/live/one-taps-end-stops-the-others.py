@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One process reads the taps east and west. What ends one of them ends the other too, and the status then lists no problem.
-  paused (default)  Only east has a standby. The process is paused for 4 s, which must lose nothing (L2). The standby takes east, so the
+  paused (default)  Only east has a standby. The process is paused for 4 s, which must lose nothing. The standby takes east, so the
                     process exits, and west, which nobody has taken, is left with no capture.
   sealed            The link of west is down for good, and the operator seals west, as the manual says. East stops as well.
 As under the shipped unit, the process is started again 1 s after it exits. With `control` each tap has a process of its own."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With a few hundred pattern rules, an ingress builds them on each tap's reading thread, and frames are lost for it (B1, L1, L2, O6).
+"""With a few hundred pattern rules, an ingress builds them on each tap's reading thread, and frames are lost for it.
 
 The rules are the built-in ones and 300 patterns on web requests. No fault, and light traffic. One sensor has the tap east.
 By default a second sensor with eight taps and one core runs too, and `rules apply` adds the patterns. `control` adds 3.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A burst on a busy tap puts the cluster about 3 s behind, which it makes up by itself. Meanwhile scanners of 1,000 hosts each appear on
-a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster would need 10 s for the frames that wait (O6). But the
+a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster would need 10 s for the frames that wait. But the
 quiet tap refuses a good part of its frames, and its scanners go unnamed, while the busy tap refuses none.
 With `control` the busy tap has no burst."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The writer is reloaded with SIGHUP, and its successor captures the same interface, so no frame may be lost (L7, L8, U5, X9). But the
+"""The writer is reloaded with SIGHUP, and its successor captures the same interface, so no frame may be lost. But the
 source also has a standby on another copy of the mirror. Control gives the source to that standby for the moment in which the successor
 is not yet ready, and then takes it back. The mirror shows each frame twice, as one of both directions of a switch does, so each of
 these two needless takeovers gives up 2.25 s. With `control` there is no standby."""

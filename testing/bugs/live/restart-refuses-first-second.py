@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The only ingress is stopped with SIGTERM and started again at once, as `systemctl restart` does. The frames in between are missed,
-as the manual says. But the new ingress captures from its start (L1) in a healthy cluster, and still most of its first second is refused
+as the manual says. But the new ingress captures from its start in a healthy cluster, and still most of its first second is refused
 as `late`: the end of the last source has moved the cluster's time 1 s ahead of the clock. A scan in that second goes unnamed.
 With `control` the new ingress starts 2 s later."""
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A real TCP connection of this machine is mirrored onto a tap with `tc mirred`, as the traffic of containers is. Such frames carry no
 stamp of receipt, so each capture stamps them by itself. When ingress replaces its ring, it then takes the frames that are in both rings
-twice (B3, L4, L14). A rule that counts packets then counts more than the reference.
+twice. A rule that counts packets then counts more than the reference.
   address (default)  The host gives the mirror port an address, so capture moves from the eBPF program to a packet socket.
   start              Without eBPF, an ingress with the default ring just starts. Its first small ring is replaced by the large one.
 With `control` no ring is replaced."""

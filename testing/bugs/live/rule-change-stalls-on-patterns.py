@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""On a cluster whose rules hold a few hundred patterns, changing any setting stalls every alert for seconds (B4, R1, C5).
+"""On a cluster whose rules hold a few hundred patterns, changing any setting stalls every alert for seconds.
 
 The rules are the built-in ones and 300 patterns on web requests, in force from the start. No fault. `rules apply --set` changes one
 threshold of an unrelated rule. Every scanner must be named within 2 s, with 1 s of slack. `control` applies nothing.

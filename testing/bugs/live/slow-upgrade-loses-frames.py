@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The cluster is switched from $OLD to $SEINE, and is away for 5 s in between. The live ingress was not reloaded, so it starts its
-successor by itself, which the manual allows. No frame may be lost (U1). But the old process stops capturing as soon as the successor's
+successor by itself, which the manual allows. No frame may be lost. But the old process stops capturing as soon as the successor's
 lock file shows, which is before the successor captures. With `control` the ingress is reloaded before the cluster goes down."""
 
 import os

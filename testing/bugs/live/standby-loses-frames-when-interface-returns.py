@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With a standby on the same interface, deleting and making that interface anew loses frames that are in no count (L4, L5, L7, L12).
+"""With a standby on the same interface, deleting and making that interface anew loses frames that are in no count.
 
 Each of four taps has a writer and a standby on one interface. Each interface is made anew every 3 s. Every frame that is sent must be
 accepted or counted as `missed`, and no gap may be without a count. It is a race, so it goes on until the first loss, for up to 12 rounds.

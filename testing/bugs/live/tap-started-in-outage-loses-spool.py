@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The keepers are down for a few seconds while the tap east runs. In that time the ingresses of two more taps start. They capture from
-their start, and an outage costs no frame until the spool fills (L1). But when the keepers return, east sends its spool before the new
-taps have registered, so time passes, and their whole spools are refused as `late`. By default they are back 1 s after the keepers (L2).
+their start, and an outage costs no frame until the spool fills. But when the keepers return, east sends its spool before the new
+taps have registered, so time passes, and their whole spools are refused as `late`. By default they are back 1 s after the keepers.
 With `race` nothing holds them up, and about one outage in ten shows it. With `control` they are started before the outage."""
 
 import random

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The keepers are down for 5 s. In that time the ingress of a new tap, west, starts and spools. Its path to the keepers comes back 4 s
-after east's. An outage costs no frame until the spool fills (L1, B1), but time stands for only 2 s, and west's spool is refused as `late`.
+after east's. An outage costs no frame until the spool fills, but time stands for only 2 s, and west's spool is refused as `late`.
   restarted  west is a known tap, which was stopped with SIGTERM before the outage.
 With `control` its path comes back with the others."""
 

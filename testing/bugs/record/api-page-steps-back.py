@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The alert log's leader is cut from the other keepers, paused or killed, while clients read the API at every keeper. A page may be short only at the log's end (A9),
-so it must hold every alert that `alerts --follow` had printed before it was asked for (C2, C4). With `control` there is no fault."""
+"""The alert log's leader is cut from the other keepers, paused or killed, while clients read the API at every keeper. A page may be short only at the log's end,
+so it must hold every alert that `alerts --follow` had printed before it was asked for. With `control` there is no fault."""
 
 import random
 import sys

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The machine with a keeper, a worker node and the ingress of the tap west goes down. Its keeper and worker node are back after 9 s, but the tap is not.
-With `leave_source_after_ms` set to 13 s, the alerts of the tap east must go on after that (L3), and within 15 s (B4). With `rolling`, only the ingress dies, during a rolling restart
-of the keepers as in docs/operations.md (O9). With `control`, only the ingress dies."""
+With `leave_source_after_ms` set to 13 s, the alerts of the tap east must go on after that, and within 15 s. With `rolling`, only the ingress dies, during a rolling restart
+of the keepers as in docs/operations.md. With `control`, only the ingress dies."""
 
 import sys
 import time

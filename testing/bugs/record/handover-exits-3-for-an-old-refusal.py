@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A tap has frames refused once, under its first ingress. Later ingresses refuse nothing, so each must exit with 0 when it is relieved (L8, X1).
+"""A tap has frames refused once, under its first ingress. Later ingresses refuse nothing, so each must exit with 0 when it is relieved.
 With `control`, no frame is ever refused."""
 
 import time

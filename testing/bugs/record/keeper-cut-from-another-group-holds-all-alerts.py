@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Six keepers, default shape, a live tap. The keeper that leads the central partition is cut from the three keepers of the alert log (`control-cut`: a journal's leader
-from control's keepers) for 30 s. It still reaches its own followers, and they reach everything. Alerts must come within 15 s (B4, C11).
+from control's keepers) for 30 s. It still reaches its own followers, and they reach everything. Alerts must come within 15 s.
 With `control` that keeper is cut from all others, which is the worse fault."""
 
 import os

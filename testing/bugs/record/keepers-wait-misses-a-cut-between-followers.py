@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Three keepers. The link between k2 and k3 is cut; k1 leads all groups. `keepers wait` must return only when any one keeper may stop (O9), and the status must
-name what costs redundancy (M1). If it returns, k1 is stopped as in the documented rolling restart. With `control` no link is cut."""
+"""Three keepers. The link between k2 and k3 is cut; k1 leads all groups. `keepers wait` must return only when any one keeper may stop, and the status must
+name what costs redundancy. If it returns, k1 is stopped as in the documented rolling restart. With `control` no link is cut."""
 
 import time
 

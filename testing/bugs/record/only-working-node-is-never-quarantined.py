@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Six keepers and three worker nodes, scaled to 2 workers (as a ranged pool is at night), so one node has all shards and two are idle. That node is cut from the journal's keepers for 30 s,
-and still reaches control. It must lose its shards after 4 s (O3), and alerts must come within 15 s (B4). With `control` the pool has 4 workers, so a second node has shards."""
+and still reaches control. It must lose its shards after 4 s, and alerts must come within 15 s. With `control` the pool has 4 workers, so a second node has shards."""
 
 import time
 

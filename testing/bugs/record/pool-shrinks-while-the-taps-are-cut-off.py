@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A ranged pool under steady traffic. The only tap's ingress is cut off for 25 s, and spools. The pool must not shrink in an outage (O2).
+"""A ranged pool under steady traffic. The only tap's ingress is cut off for 25 s, and spools. The pool must not shrink in an outage.
 With `control`, the keepers are paused for as long instead."""
 
 import time

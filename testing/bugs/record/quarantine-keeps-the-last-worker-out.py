@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Six keepers, two worker nodes. w1 is cut from the journal's keepers for 6 s, and is well again. Then w2 crashes. w1 is healthy and idle,
-so it must take the shards at once (C8), and alerts must come within 15 s (B4). With `control`, w1 is never cut."""
+so it must take the shards at once, and alerts must come within 15 s. With `control`, w1 is never cut."""
 
 import time
 

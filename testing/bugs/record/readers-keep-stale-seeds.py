@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The three first keepers are replaced one at a time, by the steps of docs/operations.md (O10), and every cluster.json gets the new seeds.
-`seine forward` must then go on through a rotation of its file (A7, X4), and the API must answer at every keeper and at `seine console` (A1, A9).
+"""The three first keepers are replaced one at a time, by the steps of docs/operations.md, and every cluster.json gets the new seeds.
+`seine forward` must then go on through a rotation of its file, and the API must answer at every keeper and at `seine console`.
 With `control`, one of the first keepers stays."""
 
 import glob

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Three keepers. A fourth joins whose port a firewall closes (it can dial out), and then a healthy fifth. The status must name what stops the rebuilding (M1).
-k3 dies for good, and `keepers remove k3` must return (O10, O11), since k5 can take everything. With `control` k4's port is open."""
+"""Three keepers. A fourth joins whose port a firewall closes (it can dial out), and then a healthy fifth. The status must name what stops the rebuilding.
+k3 dies for good, and `keepers remove k3` must return, since k5 can take everything. With `control` k4's port is open."""
 
 import os
 import time

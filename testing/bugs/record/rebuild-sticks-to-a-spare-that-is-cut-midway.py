@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Three keepers. A fourth joins, and a firewall closes its port once the first copy to it has begun (it can still dial out). A healthy fifth joins. The status must
-name k4 (M1). The move must go to k5 (O10). With `control` the port is closed from the start, the case that was mended."""
+name k4. The move must go to k5. With `control` the port is closed from the start, the case that was mended."""
 
 import os
 import time

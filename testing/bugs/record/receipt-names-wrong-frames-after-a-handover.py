@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A flood fills the state, so a tap's frames are refused as `no_memory`. Meanwhile its ingress is handed over, ten times. `detect --receipt` on tcpdump's
-capture must give the cluster's alerts (C17): the receipt must name just the frames that were refused (B5).
-None may count as `missed`, since two ingresses captured one interface (L7, L8). With `control` there is no handover."""
+capture must give the cluster's alerts: the receipt must name just the frames that were refused.
+None may count as `missed`, since two ingresses captured one interface. With `control` there is no handover."""
 
 import os
 import time

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """k3's machine freezes and is taken for dead. The operator starts k3 on another machine, with an empty disk and a new `--address`, and `keepers wait` returns.
 The old machine wakes up. Nothing refuses or names it. Then keepers pause, one at a time: k2 for 2 s, then k1 for 4 s, up to six times. No accepted frame or saved alert
-may be lost, and all must resume (B1, B2, C3, C4, C11). A product that stops either k3 passes. With `control` the old machine stays down."""
+may be lost, and all must resume. A product that stops either k3 passes. With `control` the old machine stays down."""
 
 import json
 import threading

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A healthy cluster on a live tap has 30 rules ($PATTERNS) with patterns such as `(?i)cmd7=.{0,24}(wget|curl)`. An operator changes one threshold ($CHANGES times).
-No fault: alerts must come within 2 s (B4). Then all keepers are killed and started at once: alerts must come within 15 s.
+No fault: alerts must come within 2 s. Then all keepers are killed and started at once: alerts must come within 15 s.
 With `control` the patterns are `(?i)cmd7=(wget|curl)`, which compile at once."""
 
 import os

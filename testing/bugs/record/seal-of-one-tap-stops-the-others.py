@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One ingress reads two taps, as in the manual. West's link goes down for good, and the operator seals west, as the manual says.
-East's capture must go on (B1, B5, L3). With `pause`, there is no seal: only west has a standby, and the ingress is paused for 4 s (L2).
+East's capture must go on. With `pause`, there is no seal: only west has a standby, and the ingress is paused for 4 s.
 With `control`, each tap has an ingress of its own."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Three taps. The ingresses of west and north die half a second apart. East's alerts must go on after 13 s (L3), and within 15 s (B4).
+"""Three taps. The ingresses of west and north die half a second apart. East's alerts must go on after 13 s, and within 15 s.
 With `control`, only west's dies."""
 
 import time

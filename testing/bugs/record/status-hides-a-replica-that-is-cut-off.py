@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The link between control's leader and one other keeper is cut for 30 s. That keeper's replicas fall behind, and the cluster survives no further fault.
-Whatever costs redundancy must be a named problem (M1). With `control`, the keeper is cut from both others."""
+Whatever costs redundancy must be a named problem. With `control`, the keeper is cut from both others."""
 
 import time
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One worker node stutters: it stands still for 1.2 s at a time, which is too short to lose its shards. The traffic is a steady 1,300 frames a second,
-and alerts are never 4 s late. A tap may shed only when it is 10 s behind (O6), and no alert may be missing (B1).
+and alerts are never 4 s late. A tap may shed only when it is 10 s behind, and no alert may be missing.
 With `control` the node stands still for 1.2 s just as often, but runs for a second in between."""
 
 import random

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """East runs. The ingress machine is cut off from the keepers for 9 s, and west's ingress starts meanwhile. It captures and spools, and its spool is far
-from full, so the outage must cost no frame (L1, L2, B1). West's link returns half a second after east's; with `together` both return at once,
+from full, so the outage must cost no frame. West's link returns half a second after east's; with `together` both return at once,
 and then chance decides. With `control`, west's ingress starts before the cut. With `again`, west is a known tap that was stopped before."""
 
 import random

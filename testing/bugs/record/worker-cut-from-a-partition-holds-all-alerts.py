@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Six keepers. For 45 s, one of three worker nodes cannot reach the three keepers of one store partition. All groups have their quorum, and the two other
-nodes reach everything. The node must lose its shards (O3), and alerts must come within 15 s (B4). With `control` it is cut from all six keepers."""
+nodes reach everything. The node must lose its shards, and alerts must come within 15 s. With `control` it is cut from all six keepers."""
 
 import time
 

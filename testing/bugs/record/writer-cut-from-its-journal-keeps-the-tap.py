@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Six keepers. For 35 s the writer of the tap west cannot reach the three keepers of its journal, but still reaches control. West has a healthy standby.
-No frame may be lost (L6, B1), and east's alerts must come within 15 s (L3, B4). With `control` the writer is cut from all six keepers."""
+No frame may be lost, and east's alerts must come within 15 s. With `control` the writer is cut from all six keepers."""
 
 import threading
 import time

@@ -1,0 +1,43 @@
+# The bugs of 0.4.0
+Outside checks of 0.4.0 numbered its bugs: K for those shown on real processes, J for those that this journal had recorded, and N for what the manual
+excused. Each fix has a file here. The README lists what is [open](../../README.md#known-issues), and [`testing/bugs`](../../testing/bugs/README.md) has the scripts.
+
+| Rows | State |
+|---|---|
+| [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K24](k24-frames-count-twice.md), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J31](j31-pipes-and-forgotten-files.md) | Fixed. Each file says what its fix does not reach. |
+| [K4](k4-wild-stamps.md) | Fixed, but for two wild stamps in a row that rise. |
+| [K11](k11-bad-sectors-and-flipped-bits.md) | Fixed, but for bad sectors on most keepers, and several wrong bits in one small file. |
+| [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that first joins over 2 s after the others. |
+| K16 | The detour at a reload went with [the reload's fix](reloaded-ingress-leaves-at-a-stall.md). The other two scripts are open. |
+| [K25](k25-older-file-bars-the-growing-one.md) | Fixed, but for input that breaks off. |
+| [K39](k39-waits-start-again.md) | The waits are fixed. Rereading is open. |
+| [K41](k41-pool-shrinks-while-taps-wait.md) | Shrinking is fixed. Growth after Ctrl-C or an install is open. |
+| [K43](k43-tuning-that-stops-the-cluster.md) | The tuning is fixed. Memory in recovery is open. |
+| [K44](k44-exit-code-for-an-old-refusal.md) | The exit code is fixed. The API is open. |
+| [J5](j5-rotated-files-out-of-sight.md), [N27](n27-what-no-forwarder-can-know.md) | Fixed where the rotated file can be seen. The rest has no fix. |
+| [J7](j7-torn-sectors-and-empty-founders.md) | Torn sectors are fixed. Empty founders are fixed where a later keeper reaches them, and otherwise open. |
+| [J37](j37-search-depends-on-cores.md) | The search no longer depends on the cores. The costly traffic is open: `seine-cost 1000 52 25` finds it too. |
+| [J40](j40-shards-for-a-starved-node.md) | A starved node gets no more shards. The recorded seed was not run. |
+| [N3](n3-dead-tap-holds-alerts.md) | The loss is fixed. The delay has no fix. |
+| [N24](n24-skipped-updates.md), [N25](n25-what-no-replica-can-know.md) | Fixed in part. The files argue why the rest has no fix. |
+| N18, N29 | Went with J31 and K13. |
+| K15, K20, K21, K22, K23, K26, K27, K28, K29, K30, K31, K32, K33, K34, K35, K36, K37, K38, K40, K42 | Open, with their scripts. No fix was tried yet. |
+| K45, K46, K47, K48, K49, K50, K51, K52 | Open, with browser tests. K50's "all three are down" was not reproduced. |
+| J1, J9, J11, J12, J13, J14, J19, J20, J21, J22, J23, J24, J25, J27, J30, J32, J33, J34, J35, J36, J50, J52, J55, J56, N2, N4, N5, N6, N7, N9, N10, N11, N12, N14, N15, N17, N19, N20, N21, N22, N23, N26, N30, N35, N36, N37, N38 | Open, with a script that shows the row or its main case. N20 is wider than recorded: an ordinary ClientHello of 1,900 bytes is missed. |
+| J10, J15, J18, J26, J29, J39, J54, N8, N13, N16, N31, N32, N34, N39 | Open, and shown in part. J39 gave delays of only 13.5 s. J54's `/dev/zero` was already mended. What is not shown of J10, J15, J26, J29 and N39 has the same frames as honest traffic. |
+| J28 | All six cases were built and named. An attack sends the same frames up to the alert, so there is no test. |
+| J8 | Not reproduced in eight takeovers amid drops. |
+| J2, J38, J43, J44, J46, J47, J48, J51, J53, N33, N40 | Open, with no test: they need more scale or other hardware. |
+| J41, J42, J45, J49, N1, N28 | Not tried yet. Of J49, the units' start and reload have now run under real systemd. |
+
+Later checks found more. [Those that are open](open-finds.md) share a file, and these are fixed:
+
+- [An overload of all worker nodes got a straggler's grace](grace-for-a-passing-straggler.md)
+- [A seed pointed for ever at a dead keeper](hints-at-a-dead-keeper.md)
+- [One full disk stopped the whole cluster at an upgrade](k11-full-disk-stops-an-upgrade.md)
+- [A quiet link's last frame was lost for good](quiet-files-last-frame.md)
+- [A reload after a tap was renamed counted every frame twice](reload-with-a-renamed-tap.md)
+- [A reloaded ingress left at any stall of 4 s](reloaded-ingress-leaves-at-a-stall.md)
+- [A running node took a renewal that could not work](renewal-with-another-role.md)
+- [A slow clock threw the cluster's time ahead](slow-clock-throws-time-ahead.md)
+- [Two keepers of one name committed two histories](two-keepers-of-one-name.md)
