@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The cluster is healthy, so no frame needs the spool. The file system of east's spool then takes no write for 24 s, as in a snapshot
 or when its disk hangs. East's reader stops, since it tests that disk every 5 s on its own thread. So all taps' alerts wait for 13 s
-(B4), east is left behind, and frames that it holds are refused as `late`. With `control` the file system is not frozen."""
+and east is left behind, and frames that it holds are refused as `late`. With `control` the file system is not frozen."""
 
 from lib.rig import CONTROL, T, at, await_sources, delays, finish, follow, ingest, main, problems, sh, tap, traffic, up
 
