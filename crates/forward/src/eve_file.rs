@@ -134,7 +134,7 @@ impl EveFile {
 
 /// Where a forwarder with no record begins. Only its operator knows whether rotated files are its own.
 fn first_start(path: &Path) -> Result<u64, Error> {
-    let has_lines = fs::metadata(path).is_ok_and(|file| file.len() > 0);
+    let has_lines = File::open(path).ok().and_then(Mark::of_first_line).is_some();
     match if has_lines { None } else { rotated::furthest_end(path).at(path)? } {
         None => Ok(0),
         Some(end) => Err(invalid(

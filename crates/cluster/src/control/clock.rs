@@ -6,6 +6,7 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use super::Control;
+use super::taps::Taps;
 use crate::actor::Now;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
@@ -58,13 +59,17 @@ impl ClusterClock {
     pub fn read(
         &mut self,
         control: &Control,
-        taps_time: Option<Time>,
+        taps: &Taps,
         context: &mut Context,
     ) -> Option<ClusterTime> {
         let (clock, reached) =
             (self.median(control, context.now, context.since)?, reached(control));
+        // A new ingress is no witness, and dates its frames by the answer. While the clocks are
+        // still behind, the stored lead is the best guess.
+        let stored = control.lead.time_at(clock);
+        let taps_time = taps.furthest_time(if clock < reached { stored } else { 0 });
         let time = self.carry(clock, control.lead, reached, taps_time, context.now.uptime);
-        let is_stored = control.lead.time_at(clock).abs_diff(time) < LEAST_LEAD;
+        let is_stored = stored.abs_diff(time) < LEAST_LEAD;
         if !is_stored && context.settled && taps_time.is_some() {
             context.propose(&Command::Lead(Lead { time, clock }));
             context.settled = false;

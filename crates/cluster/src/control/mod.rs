@@ -248,7 +248,7 @@ impl StateMachine for Control {
             return Duration::MAX;
         }
         leader.activity.read(self, &leader.sources, context.now.uptime);
-        let time = leader.clock.read(self, leader.sources.taps.furthest_time(), context);
+        let time = leader.clock.read(self, &leader.sources.taps, context);
         let present = time.map_or(self.horizon, |time| time.taps);
         leader.delay.read(self, &leader.sources, context.now.uptime, present);
         let status_at = leader.give_status(self, time.is_some(), context);

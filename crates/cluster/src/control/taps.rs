@@ -90,10 +90,11 @@ impl Taps {
         }
     }
 
-    /// The latest time that any ingress has counted to. `None` if none has been heard.
-    pub fn furthest_time(&self) -> Option<Time> {
+    /// The latest time that any ingress has counted to, or `untold` for one that has yet to learn
+    /// it. `None` if none has been heard.
+    pub fn furthest_time(&self, untold: Time) -> Option<Time> {
         let candidates = self.0.values().flat_map(|source| source.by_capture.values());
-        candidates.map(|it| if it.report.knows_time { it.report.time } else { 0 }).max()
+        candidates.map(|it| if it.report.knows_time { it.report.time } else { untold }).max()
     }
 
     pub fn of(&self, source: &str) -> Option<&Candidates> {

@@ -86,7 +86,9 @@ impl UnheardSources {
         let furthest = files.chain(furthest_tap).max().unwrap_or(0);
         for (&source, info) in &control.map.sources {
             let progress = sources.latest(control, source);
-            let is_heard = sources.is_heard(control, source, now);
+            // A successor that only waits for the writer earns the source no more patience.
+            let is_heard =
+                sources.is_heard(control, source, now) && !sources.is_away(control, source, now);
             let is_awaited = match info.live {
                 // It may only be waiting for a journal, or for credit unless all before it is saved.
                 true if is_heard && (!is_idle || progress.promised > sources.saved.until) => false,

@@ -161,6 +161,10 @@ impl SpoolDisk for SpoolFolder {
         removed
     }
 
+    fn free_locks(&mut self) {
+        self.locks.clear();
+    }
+
     fn try_lock(&mut self, name: &str) -> io::Result<bool> {
         // The first try may have been answered too late.
         if self.locks.contains_key(name) {

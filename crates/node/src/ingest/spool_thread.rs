@@ -105,6 +105,13 @@ impl SpoolDisk for SpoolThread {
         self.ask(move |disk| disk.try_lock(&name))
     }
 
+    fn free_locks(&mut self) {
+        self.queue(|disk| {
+            disk.free_locks();
+            Ok(())
+        });
+    }
+
     fn set_urgent(&mut self, is_urgent: bool) {
         self.is_urgent = is_urgent;
     }

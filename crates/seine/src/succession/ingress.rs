@@ -113,7 +113,10 @@ fn watch(
     let (mut successor, mut retry_at) = (None::<Child>, Instant::now());
     loop {
         let is_last_look = is_over.load(Relaxed);
-        if let Some(ended) = successor.take_if(|child| !matches!(child.try_wait(), Ok(None))) {
+        // One that ends in good order has stopped the taps on purpose, or handed them on.
+        if let Some(mut ended) = successor.take_if(|child| !matches!(child.try_wait(), Ok(None)))
+            && !ended.wait().is_ok_and(|status| matches!(status.code(), Some(0 | 3)))
+        {
             eprintln!("warning: the successor {} has ended", ended.id());
             *signals.successor.lock() = None;
         }

@@ -153,7 +153,7 @@ fn an_early_frame_counts_and_a_copy_of_the_last_one_does_not() {
     let next = Capture::new().syn(2_999, 9).syn(3_000, 3).syn(4_000, 4);
     let lab = Lab::up(Dir::new().with("first", first.0).with("next", next.0), POOL);
     lab.seine("ingest -r tap=first --more").exits(0);
-    lab.seine("ingest -r tap=next --more --wait").exits(3);
+    lab.seine("ingest -r tap=next --more --wait").exits(3).says("first frame 2:");
     assert_eq!(offered(&lab), [5, 1]);
 }
 

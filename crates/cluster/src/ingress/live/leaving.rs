@@ -136,5 +136,7 @@ impl TapIngress {
         {
             self.spool.unlock_if_empty(self.id);
         }
+        // The process may go on with other taps, and must not pass for a running ingress of this one.
+        self.spool.free_locks();
     }
 }

@@ -42,6 +42,9 @@ pub trait SpoolDisk: Send {
     /// Creates and locks a file until it is removed or this process ends. False if another has it.
     fn try_lock(&mut self, name: &str) -> io::Result<bool>;
 
+    /// Frees every lock and leaves its file, as the end of this process would.
+    fn free_locks(&mut self) {}
+
     /// While a tap is being read, anything but a read fails rather than wait for a disk that hangs.
     fn set_urgent(&mut self, _is_urgent: bool) {}
 }

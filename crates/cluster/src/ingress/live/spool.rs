@@ -409,6 +409,10 @@ impl Spool {
         is_empty
     }
 
+    pub fn free_locks(&mut self) {
+        self.disk.free_locks();
+    }
+
     /// Removes the locks of adopted captures that have no chunks left.
     pub fn unlock_dead(&mut self, is_kept: impl Fn(CaptureId) -> bool) {
         let mut locks = std::mem::take(&mut self.dead_locks);
