@@ -4,7 +4,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 
 | Rows | State |
 |---|---|
-| [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K24](k24-frames-count-twice.md), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J31](j31-pipes-and-forgotten-files.md) | Fixed. Each file says what its fix does not reach. |
+| [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K24](k24-frames-count-twice.md), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J31](j31-pipes-and-forgotten-files.md) | Fixed. Each file says what its fix does not reach, and what the check of it found. K7, K13, K14, K18 and K24 have open siblings. |
 | [K4](k4-wild-stamps.md) | Fixed, but for two wild stamps in a row that rise. |
 | [K11](k11-bad-sectors-and-flipped-bits.md) | Fixed, but for bad sectors on most keepers, and several wrong bits in one small file. |
 | [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that first joins over 2 s after the others. |
@@ -41,3 +41,28 @@ Later checks found more. [Those that are open](open-finds.md) share a file, and 
 - [A running node took a renewal that could not work](renewal-with-another-role.md)
 - [A slow clock threw the cluster's time ahead](slow-clock-throws-time-ahead.md)
 - [Two keepers of one name committed two histories](two-keepers-of-one-name.md)
+
+## What the fixes cost
+`seine bench -r gen:seed=N,rate=2M,seconds=20,taps=4`, and 15 s of the same with `--pace max`, on 32 idle cores of an AMD EPYC. b38856c and 15da642 ran in
+turn, with a fresh seed each time. Nothing was refused, and all alerts equalled the reference's. The source is generated in the ingress, whose figure includes that.
+
+| ns a packet, three runs | 0.4.0 | With the fixes |
+|---|---|---|
+| Paced, all | 482, 477, 461 | 490, 532, 465 |
+| Paced, keepers | 72, 73, 67 | 96, 108, 94 |
+| Paced, slowest alert in s | 0.29, 0.29, 0.29 | 0.29, 0.31, 0.29 |
+| Full speed, all | 369, 448, 324 | 422, 436, 390 |
+| Full speed, keepers | 53, 51, 41 | 92, 78, 68 |
+| Full speed, Mpps | 14.1, 11.1, 16.0 | 13.0, 11.9, 14.1 |
+
+Keepers take a third to a half more CPU. The likely causes are the [second sync](j7-torn-sectors-and-empty-founders.md) and the [check of a file's
+batches](j16-malformed-batches.md), which were not timed apart here. Live taps were not timed.
+
+## The package under systemd
+systemd 252 ran the Debian package in a container, with the shipped units, copied for six keepers. A live tap carried 2,000 frames a second for 330 s. The
+ingress was reloaded, the cluster grew from three keepers to six, and the alert log's three holders were killed for 90 s. Before [K1](k1-groups-founded-twice.md)'s
+fix the log ended with 0 of 420 alerts. On e8cf54c it had the reference's 422, `eve.json` equalled it, and no unit had restarted.
+
+## Records under random faults
+`testing/bugs/record/load.py` held in 13 of 14 runs on 0.4.0, and in 4 of 7 on 09d71cd, on four cores of a busy machine. Every failure was of frames refused as
+`overload` (seeds 96101, 96103 and 96104), which looks like K15. Whether the fixes made that more likely was not measured.

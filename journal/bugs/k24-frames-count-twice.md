@@ -26,3 +26,17 @@ The model test then found that a file which an earlier run had sorted was taken 
 refused (exit 3) and not passed over. Knowing files before they are sorted would need a second numbering of frames in receipts.
 
 **Tests.** `crates/seine/tests/cluster/overlap.rs`, with the seeded `however_files_come_each_distinct_frame_is_accepted_once`. The simulator's account now requires that a repeat is refused.
+
+**The check of this fix** found these, all open, with scripts in `testing/bugs/clients`.
+
+| Script | Cause | New with the fix |
+|---|---|---|
+| `busy-rotation-*` | 16,384 digests cover 164 ms at 100 kpps, so an honest frame that is later than that is refused. | Yes |
+| `upgrade-misjudges-*` | A ledger of 0.4.0 has no digests, and the first run replaces "unknown" by the newest file's tail. | Yes |
+| `doubted-frame-*` | A doubted frame is left out of its file's mark, and so looks new before the unfinished file. | Yes |
+| `detect-counts-overlap-*` | The rule is in ingress alone. | No |
+| `copy-in-microseconds-*` | The proof of "new" is an exact stamp. | No |
+| `sorted-ring-*` | A file's last frames become part of the next file's mark. | No |
+| `refused-run-still-*` | The rehearsal passes on the first frame alone. | No |
+
+The fix stays: the new faults refuse frames with a count and exit 3 or 1, where the old one raised false alerts in silence.

@@ -33,3 +33,5 @@ capture from the past, given to a cluster with no time yet.
   next run is given another file. The source has to keep the doubted frame in its state.
 
 **Tests.** `crates/capture/tests/capture/stamps.rs`, and `ingest::neither_a_wild_stamp_nor_a_second_file_header_moves_the_clusters_time` on real processes.
+
+A later check showed the price of that year: a lone frame less far ahead still blinds a cluster that has no time yet (`clients/lone-frame-of-next-year-*`).

@@ -17,3 +17,5 @@ once it has stood for 1.3 s with no word from the listed one, until control has 
 `namesakes::a_keeper_at_a_new_address_ends_an_outage` and `namesakes::a_new_keeper_takes_a_dead_ones_place_at_its_address` do each of those alone.
 The second also passes without the fix, since why the real keeper never caught up was not traced. The script shows it, and so does the unit test
 `a_frame_for_another_keeper_or_cluster_or_from_another_address_is_dropped`.
+
+**The check of this fix** found that a believed move is laid over control's newer word for 10 s, so a second move in that time hangs `keepers wait` (`operator/keeper-moved-twice-*`). That is open.

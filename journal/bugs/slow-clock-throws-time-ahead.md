@@ -18,3 +18,7 @@ broke it both ways: an outage longer than the lead made alerts late by the lead,
 
 **Tests.** `control::clock::tests`, and in `testing/bugs/record`: `slow-clock-throws-time-ahead.py` (also with `all`) and
 `slow-clock-put-nearly-right-throws-time-ahead.py`, which fail on 0.4.0, and `outage-drops-the-lead-over-the-clocks.py`, which fails on the first fix.
+
+The check of the second fix found that an ingress which starts in the outage is no witness, and was told a time that was the whole outage too early. While the
+clocks are still behind, such an ingress now gets the stored lead (`tap-restart-in-outage-drops-the-lead.py`). By reading, the ambiguity remains where the only
+ingress starts in an outage that also corrects the clocks in part, or that outlasts the lead.
