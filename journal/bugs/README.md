@@ -8,7 +8,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | [K4](k4-wild-stamps.md) | Fixed, but for two wild stamps in a row that rise. |
 | [K11](k11-bad-sectors-and-flipped-bits.md) | Fixed, but for bad sectors on most keepers, and several wrong bits in one small file. |
 | [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that first joins over 2 s after the others. |
-| K16 | The detour at a reload went with [the reload's fix](reloaded-ingress-leaves-at-a-stall.md). The other two scripts are open. |
+| K16 | The detour at a reload went with [the reload's fix](reloaded-ingress-leaves-at-a-stall.md). A standby with no link no longer relieves a paused writer, since [K13](k13-tap-left-behind.md) waits for it. The writer that is cut from its journal is open. |
 | [K25](k25-older-file-bars-the-growing-one.md) | Fixed, but for input that breaks off. |
 | [K39](k39-waits-start-again.md) | The waits are fixed. Rereading is open. |
 | [K41](k41-pool-shrinks-while-taps-wait.md) | Shrinking is fixed. Growth after Ctrl-C or an install is open. |
