@@ -7,7 +7,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K24](k24-frames-count-twice.md), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J31](j31-pipes-and-forgotten-files.md) | Fixed. Each file says what its fix does not reach, and what the check of it found. K7, K13, K14, K18 and K24 have open siblings. |
 | [K4](k4-wild-stamps.md) | Fixed, but for two wild stamps in a row that rise. |
 | [K11](k11-bad-sectors-and-flipped-bits.md) | Fixed, but for bad sectors on most keepers, and several wrong bits in one small file. |
-| [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that first joins over 2 s after the others. |
+| [K17](k17-horizon-passes-frames-on-their-way.md) | The restart is fixed. A tap that starts in an outage still loses its spool if it joins over 2 s after the others, and now and then if sooner. |
 | K16 | The detour at a reload went with [the reload's fix](reloaded-ingress-leaves-at-a-stall.md). A standby with no link no longer relieves a paused writer, since [K13](k13-tap-left-behind.md) waits for it. The writer that is cut from its journal is open. |
 | [K25](k25-older-file-bars-the-growing-one.md) | Fixed, but for input that breaks off. |
 | [K39](k39-waits-start-again.md) | The waits are fixed. Rereading is open. |
