@@ -266,6 +266,8 @@ impl Headers {
                     self.dst[half][place] =
                         select(is_v6, self.dst[half][place], v4(third >> 32)[half]);
                 }
+                let looks_v4 = |ends: &[Column; 2]| Addr::are_v4([ends[0][place], ends[1][place]]);
+                let is_mapped = is_v6 & (looks_v4(&self.src) | looks_v4(&self.dst));
                 let proto = select(is_v6, first >> 8, second >> 48) as u8;
                 let ip_len = select(is_v6, first >> 16, first >> 32) as u16;
                 let ip_len = i32::from(ip_len) - select(is_v6, 0, 20);
@@ -286,6 +288,7 @@ impl Headers {
                 });
                 is_ip
                     & is_sound
+                    & !is_mapped
                     & !tunnel::is_on_ports((start >> 48) as u16, (start >> 32) as u16, zones)
             },
         );

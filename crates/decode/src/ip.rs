@@ -2,6 +2,7 @@
 
 use seine_model::{Addr, Fragment, Packet};
 
+use super::tunnel::{ANY_IP_IN_IP, IPV4_IN_IP};
 use super::{Rest, be16, be32};
 use crate::Undecoded::{self, BadIpHeader};
 
@@ -46,8 +47,8 @@ pub fn v4(mut rest: Rest) -> Result<Packet, Undecoded> {
 #[inline(always)]
 pub fn v6(mut rest: Rest) -> Result<Packet, Undecoded> {
     let header = rest.take::<8>()?;
-    let src = Addr(u128::from_be_bytes(*rest.take()?));
-    let dst = Addr(u128::from_be_bytes(*rest.take()?));
+    let src = Addr::v6(*rest.take()?);
+    let dst = Addr::v6(*rest.take()?);
     // Length 0 is an offloaded segment or a jumbogram.
     if let len @ 1.. = be16(header, 4) {
         rest.set_len(len.into());
@@ -95,7 +96,10 @@ pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
             AUTHENTICATION => (units + 2) * 4,
             _ => (units + 1) * 8,
         })?;
-        (packet.proto, packet.len, packet.payload) = (header[0], rest.len, rest.captured);
+        // A routed tunnel is no DS-Lite softwire.
+        let is_routed_tunnel = (packet.proto, header[0]) == (ROUTING, IPV4_IN_IP);
+        let next = if is_routed_tunnel { ANY_IP_IN_IP } else { header[0] };
+        (packet.proto, packet.len, packet.payload) = (next, rest.len, rest.captured);
     }
     Ok(packet)
 }
@@ -111,5 +115,5 @@ fn final_destination(routing: &[u8]) -> Option<Addr> {
         [_, units @ 2..=255, SOURCE_ROUTE, 1..=255, ..] => usize::from(units / 2) * 16 - 8,
         _ => return None,
     };
-    Some(Addr(u128::from_be_bytes(*routing.get(at..)?.first_chunk()?)))
+    Some(Addr::v6(*routing.get(at..)?.first_chunk()?))
 }

@@ -135,10 +135,10 @@ pub fn skip_tag(kind: u16, rest: &mut Rest, zones: Zones) -> Result<Option<u16>,
             rest.skip(usize::from(option_words.max(1)) * 4)?;
             be16(rest.take::<2>()?, 0)
         }
-        // A timestamp of 64 or 48 bits.
+        // A timestamp of 64 or 48 bits. The version's last four bits name the hardware.
         ether::ARISTA => match *rest.take()? {
-            [0, 1, _, 0x10] => be16(rest.take::<10>()?, 8),
-            [0, 1, _, 0x20] => be16(rest.take::<8>()?, 6),
+            [0, 1, _, 0x10..0x20] => be16(rest.take::<10>()?, 8),
+            [0, 1, _, 0x20..0x30] => be16(rest.take::<8>()?, 6),
             _ => return Err(NotIp),
         },
         ether::MACSEC => macsec(rest)?,

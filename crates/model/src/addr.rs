@@ -14,6 +14,14 @@ impl Addr {
         Self(0xffff << 32 | bits as u128)
     }
 
+    /// One from an IPv6 header. There `::ffff:a.b.c.d` is forged or misused, and must not pass for
+    /// the IPv4 host. It becomes `::ffff:0:a.b.c.d`, which adds the same to a checksum.
+    #[inline]
+    pub const fn v6(octets: [u8; 16]) -> Self {
+        let address = Self(u128::from_be_bytes(octets));
+        if address.is_v4() { Self(address.0 ^ 0xffff_ffff << 32) } else { address }
+    }
+
     #[inline]
     pub const fn is_v4(self) -> bool {
         Self::are_v4(self.halves())

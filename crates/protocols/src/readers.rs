@@ -56,6 +56,11 @@ impl PortSet {
 
 impl Readers {
     pub fn new(needs: &Needs) -> Result<Self, Error> {
+        Ok(Self { patterns: Patterns::new(&needs.patterns)?, ..Self::without_searches(needs) })
+    }
+
+    /// They know which packets a pattern could match in, and find no match.
+    pub(crate) fn without_searches(needs: &Needs) -> Self {
         let matches = needs.patterns.iter().map(Pattern::kind);
         let wanted: EventSet = needs.tracked_events().chain(matches).collect();
         let (mut services, mut on_port) = (Sides::NONE, BTreeMap::<u16, Sides>::new());
@@ -76,7 +81,7 @@ impl Readers {
         let read_ports =
             PortSet::new(on_port.keys().copied().chain(pattern_ports.clone().copied()));
         let all_tcp = Service::ALL.iter().flat_map(|service| &service.registration().tcp);
-        Ok(Self {
+        Self {
             wanted,
             services,
             reads_tcp: !(services & Sides::ALL).is_empty()
@@ -87,9 +92,9 @@ impl Readers {
             pattern_ports: PortSet::new(pattern_ports.copied()),
             datagram_pattern_ports: PortSet::new(ports_of(proto::UDP).copied()),
             encrypted_ports: PortSet::new(all_tcp.flat_map(|tcp| tcp.encrypted_ports).copied()),
-            patterns: Patterns::new(&needs.patterns)?,
+            patterns: Patterns::default(),
             limits: needs.limits,
-        })
+        }
     }
 
     /// Whether anything but the header of this whole packet could matter, whatever came before it.
@@ -134,23 +139,16 @@ impl Readers {
             | self.datagram_pattern_ports.has(packet.dst_port)
     }
 
-    /// Searches a UDP datagram for patterns. Its server is the end whose port they name, and if they
-    /// name both, `from_client` decides.
+    /// Searches a UDP datagram for patterns.
     pub fn search_datagram(
         &self,
         packet: &Packet,
         from_client: bool,
         emit: &mut impl FnMut(Finding),
     ) {
-        let from_client = match [packet.src_port, packet.dst_port]
-            .map(|port| self.datagram_pattern_ports.has(port))
-        {
-            [false, false] => return,
-            [true, true] => from_client,
-            [_, to_server] => to_server,
-        };
-        let server_port = if from_client { packet.dst_port } else { packet.src_port };
-        self.patterns.datagram(server_port, from_client, packet.payload, emit);
+        if self.searches_datagram(packet) {
+            self.patterns.datagram(packet, from_client, emit);
+        }
     }
 
     pub(crate) fn has_service(&self, service: Service) -> bool {

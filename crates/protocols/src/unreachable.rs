@@ -21,7 +21,7 @@ pub(crate) fn closed_port(packet: &Packet) -> Option<u16> {
         }
         UNREACHABLE_V6 => {
             let ip = quote.first_chunk::<40>()?;
-            (ip[6], ip[7], Addr(u128::from_be_bytes(*ip.last_chunk()?)), ip.len())
+            (ip[6], ip[7], Addr::v6(*ip.last_chunk()?), ip.len())
         }
         _ => return None,
     };

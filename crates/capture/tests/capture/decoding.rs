@@ -59,6 +59,7 @@ pub fn wrappings() -> Vec<(&'static str, u16, Vec<u8>)> {
         ("QinQ", on_ethernet(0x88a8, &[0, 5, 0x81, 0, 0, 6, 8, 0], &ip)),
         ("QinQ, 0x8200", on_ethernet(0x8200, &[0, 5, 0x81, 0, 0, 6, 8, 0], &ip)),
         ("Arista, 64 bits", on_ethernet(0xd28b, &join![[0, 1, 0, 0x10], [9; 8], [8, 0]], &ip)),
+        ("Arista's R3", on_ethernet(0xd28b, &join![[0, 1, 0, 0x11], [9; 8], [8, 0]], &ip)),
         ("Arista, 48 bits", on_ethernet(0xd28b, &join![[0, 1, 1, 0x20], [9; 6], [8, 0]], &ip)),
         ("802.1ah", on_ethernet(0x88e7, &[0, 0, 0, 9], &eth)),
         ("VN-Tag", on_ethernet(0x8926, &[0, 0, 0, 9, 8, 0], &ip)),
@@ -344,6 +345,39 @@ fn zones_hold_the_chosen_ids() {
     assert_eq!(zone("vlan", [0xe0, 5], &inner()), 5);
     assert_ne!(zone("both", [0, 0], &tunnel), zone("both", [0, 9], &inner()));
     assert!("vni".parse::<Zones>().is_err());
+}
+
+#[test]
+fn a_tag_that_erspan_has_taken_off_is_a_zone_as_one_that_it_keeps() {
+    let zone = |encapsulation: u8, frame: &[u8]| {
+        let head = join![[0x10, 0, 0x88, 0xbe], [0; 4], [0x10, 7, encapsulation << 3, 1], [0; 4]];
+        let tunnel = outer_ipv4(47, &join![head, frame]);
+        accept(&mut Source::new(Zones::Vlan), 1, &tunnel).unwrap().zone
+    };
+    let bare = ethernet(0x0800, &inner());
+    assert_eq!([0, 1, 2].map(|encapsulation| zone(encapsulation, &bare)), [0, 7, 7]);
+    assert_eq!(zone(3, &ethernet(0x8100, &join![[0, 7, 8, 0], inner()])), 7);
+}
+
+#[test]
+fn no_ipv6_address_passes_for_an_ipv4_one() {
+    let (mut headers, translated) = (Headers::new(), Addr(0xffff << 48 | CLIENT.0 & 0xffff_ffff));
+    for (at, ends) in [(8, (translated, SERVER_V6)), (24, (CLIENT_V6, translated))] {
+        let mut ip = ipv6(6, &tcp(80, 7, b"hello"));
+        ip[at..][..16].copy_from_slice(&CLIENT.0.to_be_bytes());
+        let (data, mut source) = (ethernet(0x86dd, &ip), Source::default());
+        source.accept_burst(&[frame(link::ETHERNET, &data)], &mut headers);
+        assert!(!headers.plain.has(0));
+        assert_eq!(accept(&mut source, SECOND, &ip).map(|it| (it.src, it.dst)), Some(ends));
+    }
+}
+
+#[test]
+fn a_host_in_a_segment_routed_vpn_is_no_ds_lite_home() {
+    let mut ip = inner();
+    ip[12..20].copy_from_slice(&[10, 1, 2, 3, 198, 51, 100, 1]);
+    let tunnel = ipv6(43, &join![[4, 2, 4, 0, 0, 0, 0, 0], SERVER_V6.0.to_be_bytes(), ip]);
+    assert_eq!(accept(&mut Source::default(), 1, &tunnel).unwrap().src, Addr::v4(0x0a01_0203));
 }
 
 #[test]

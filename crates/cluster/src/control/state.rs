@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use seine_detect::{Detector, ScheduledRules};
+use seine_detect::ScheduledRules;
 use seine_model::Time;
 use seine_replica::GroupState;
-use seine_rules::RuleSet;
+use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::absences::RESTARTS_WITHIN;
@@ -191,7 +191,8 @@ impl Control {
     fn set_rules(&mut self, rules: RuleSet) -> Result<Reply, Rejection> {
         let newest = self.map.newest_rules();
         if *newest.rules != rules {
-            Detector::compile(&rules)?;
+            // The operator's command has built the patterns, which would stall every replica here.
+            Program::shared(&rules)?;
             let next = RulesVersion { number: newest.number + 1, rules: Arc::new(rules) };
             self.edit_map().next_rules = Some(next);
             self.schedule_rules();

@@ -49,11 +49,23 @@ pub fn header(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     match kind {
         // Type I has no sequence number and no header of its own.
         ERSPAN_1_OR_2 if !has(SEQUENCE) => Ok(ether::ETHERNET),
-        ERSPAN_1_OR_2 => rest.skip(8).map(|()| ether::ETHERNET),
+        ERSPAN_1_OR_2 => erspan_2(rest, zones),
         ERSPAN_3 => erspan_3(rest),
         WCCP => link_layer::ip_version(rest).or_else(|_| rest.skip(4).map(|()| ether::IPV4)),
         _ => Ok(kind),
     }
+}
+
+#[inline(always)]
+fn erspan_2(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
+    const WAS_IN_ISL: u8 = 1;
+    const WAS_TAGGED: u8 = 2;
+
+    let header = rest.take::<8>()?;
+    if let WAS_IN_ISL | WAS_TAGGED = header[2] >> 3 & 3 {
+        rest.zone = zones.within_vlan(rest.zone, be16(header, 0));
+    }
+    Ok(ether::ETHERNET)
 }
 
 #[inline(always)]

@@ -17,8 +17,10 @@ use crate::Zones;
 
 const MAX_DEPTH: u8 = 8;
 
-const IPV4_IN_IP: u8 = 4;
+pub(crate) const IPV4_IN_IP: u8 = 4;
 const IPV6_IN_IP: u8 = 41;
+/// The inner header says which version it is.
+pub(crate) const ANY_IP_IN_IP: u8 = IPV6_IN_IP;
 const GRE: u8 = 47;
 const NO_NEXT_HEADER: u8 = 59;
 const ETHER_IP: u8 = 97;

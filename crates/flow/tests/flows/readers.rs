@@ -121,6 +121,37 @@ fn a_pattern_is_found_in_each_datagram_of_its_ports_and_direction() {
     assert!(talk.say(UP, "get public").run(&config).0.is_empty());
 }
 
+/// The patterns that one datagram from port 53 to port 1900 matches.
+fn matches_from_53_to_1900(patterns: &[(&str, &[u16])], payload: &str) -> Vec<u32> {
+    let pattern = |(regex, ports): &(&str, &[u16])| Pattern {
+        proto: proto::UDP,
+        regex: regex.to_string(),
+        server_ports: ports.to_vec(),
+        direction: Direction::Either,
+    };
+    let patterns = patterns.iter().map(pattern).collect();
+    let config = Config::new(&Needs { patterns, ..needs(&[DatagramMatch]) }).unwrap();
+    let mut talk = Talk::new(proto::UDP, 1900);
+    talk.ends.client_port = 53;
+    talk.send(UP, 0, 0, payload.as_bytes());
+    let mut found = Vec::from_iter(talk.run(&config).0.iter().map(|seen| seen.number));
+    found.sort_unstable();
+    found
+}
+
+#[test]
+fn a_pattern_finds_the_same_datagrams_whatever_ports_the_others_name() {
+    let patterns: [(_, &[_]); 3] = [("ask", &[1900]), ("ask", &[53]), ("ask", &[53, 1900])];
+    assert_eq!(matches_from_53_to_1900(&patterns, "ask"), [0, 1, 2]);
+}
+
+#[test]
+fn a_datagrams_end_is_the_end_of_its_text() {
+    let patterns = [r"\badmin\b", "admin$", r"admin\B", "user$"].map(|it| (it, &[1900][..]));
+    assert_eq!(matches_from_53_to_1900(&patterns, "user=admin"), [0, 1]);
+    assert_eq!(matches_from_53_to_1900(&patterns, "user=admins"), [2]);
+}
+
 #[test]
 fn a_forbidden_call_is_a_guess_unless_its_user_was_let_in_by_any_flow() {
     let mut talk = Talk::new(seine_model::proto::UDP, 5060);

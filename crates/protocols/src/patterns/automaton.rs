@@ -1,15 +1,23 @@
 //! One regular expression as a table whose states are plain numbers, fit to be saved.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::num::NonZero;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::thread;
 
 use regex_automata::dfa::{Automaton as _, StartKind, dense};
 use regex_automata::nfa::thompson;
 use regex_automata::util::{primitives::StateID, start, syntax};
+use seine_model::Packet;
 
+use super::Error;
 use super::openings::Coverage;
 
 /// The memory that building one automaton may use.
 const MAX_BUILD_BYTES: usize = 8 << 20;
+
+/// Those that are in use, by their expressions.
+static BUILT: Mutex<BTreeMap<String, Weak<Automaton>>> = Mutex::new(BTreeMap::new());
 
 pub(super) type State = u32;
 
@@ -30,10 +38,38 @@ pub(super) struct Automaton {
     between: Option<State>,
     /// A checksum of all the above. A saved state is valid wherever this is equal.
     pub identity: u64,
+    /// By state, whether the end of the text would complete a match.
+    matches_at_end: Vec<bool>,
 }
 
 impl Automaton {
-    pub fn new(regex: &str) -> Result<Self, Box<dyn std::error::Error>> {
+    /// One takes milliseconds to build, and alerts wait meanwhile. So a change of rules builds only
+    /// the new ones, on all cores.
+    pub fn all_of(regexes: &[&str]) -> Result<Vec<Arc<Self>>, Error> {
+        let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
+        built.retain(|_, automaton| automaton.strong_count() > 0);
+        let one = |&regex: &&str| match built.get(regex).and_then(Weak::upgrade) {
+            Some(automaton) => Ok(automaton),
+            None => Self::new(regex).map(Arc::new).map_err(|error| {
+                let cause = std::iter::successors(Some(&*error), |error| error.source()).last();
+                Error::Pattern { regex: regex.into(), reason: cause.unwrap_or(&*error).to_string() }
+            }),
+        };
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let shares = regexes.chunks(regexes.len().div_ceil(cores).max(1));
+        let automata: Vec<_> = thread::scope(|scope| {
+            let build = |share| scope.spawn(move || Vec::from_iter(<[_]>::iter(share).map(one)));
+            let threads = Vec::from_iter(shares.map(build));
+            let all =
+                threads.into_iter().flat_map(|it| it.join().expect("building does not panic"));
+            all.collect::<Result<_, _>>()
+        })?;
+        let names = regexes.iter().map(ToString::to_string);
+        built.extend(names.zip(automata.iter().map(Arc::downgrade)));
+        Ok(automata)
+    }
+
+    fn new(regex: &str) -> Result<Self, Box<dyn std::error::Error>> {
         let limits = dense::Config::new()
             .start_kind(StartKind::Unanchored)
             .dfa_size_limit(Some(MAX_BUILD_BYTES))
@@ -71,13 +107,22 @@ impl Automaton {
         }
         let words = classes.iter().map(|&class| class.into()).chain(table.iter().copied());
         let identity = checksum(words.map(u64::from));
+        let matches_at_end = |&row| dfa.is_match_state(dfa.next_eoi_state(row));
         Ok(Self {
             classes,
             class_count: samples.len(),
             table,
             between: numbers.get(&midway).copied(),
             identity,
+            matches_at_end: rows.iter().map(matches_at_end).collect(),
         })
+    }
+
+    /// Whether it matches in a datagram. Where a snap length has cut that, its end is not known.
+    pub fn finds(&self, packet: &Packet, coverage: Coverage) -> bool {
+        let state = self.skim(AT_START, packet.payload, coverage);
+        state == MATCHED
+            || packet.payload.len() == packet.len as usize && self.matches_at_end[state as usize]
     }
 
     /// Like [`Self::run`], but once no match is under way it reads only `coverage` of the rest.
@@ -106,4 +151,11 @@ impl Automaton {
 /// Saved states hold these, so it must never change.
 pub(super) fn checksum(words: impl Iterator<Item = u64>) -> u64 {
     words.fold(1, |sum, word| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
+}
+
+#[test]
+fn an_automaton_that_is_in_use_is_not_built_again() {
+    let earlier = Automaton::all_of(&["kept", "dropped"]).unwrap();
+    let later = Automaton::all_of(&["added", "kept"]).unwrap();
+    assert!(Arc::ptr_eq(&earlier[0], &later[1]) && !Arc::ptr_eq(&earlier[1], &later[0]));
 }

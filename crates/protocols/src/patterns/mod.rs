@@ -4,8 +4,9 @@ mod automaton;
 mod openings;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use seine_model::{Direction, EventData, Pattern, PatternIndex, proto};
+use seine_model::{Direction, EventData, Packet, Pattern, PatternIndex, proto};
 use serde::{Deserialize, Serialize};
 
 use self::automaton::{AT_START, Automaton, MATCHED, MIDWAY, State, checksum};
@@ -22,7 +23,7 @@ pub enum Error {
 
 #[derive(Debug, Default)]
 pub(crate) struct Patterns {
-    automata: Vec<Automaton>,
+    automata: Vec<Arc<Automaton>>,
     /// `None` without patterns.
     openings: Option<Openings>,
     /// By protocol and server port.
@@ -39,13 +40,9 @@ struct Port {
 
 impl Patterns {
     pub fn new(patterns: &[Pattern]) -> Result<Self, Error> {
-        let mut all = Self::default();
-        for (index, pattern) in patterns.iter().enumerate() {
-            let automaton = Automaton::new(&pattern.regex).map_err(|error| {
-                let cause = std::iter::successors(Some(&*error), |error| error.source()).last();
-                let reason = cause.unwrap_or(&*error).to_string();
-                Error::Pattern { regex: pattern.regex.clone(), reason }
-            })?;
+        let regexes = Vec::from_iter(patterns.iter().map(|pattern| pattern.regex.as_str()));
+        let mut all = Self { automata: Automaton::all_of(&regexes)?, ..Self::default() };
+        for (index, (pattern, automaton)) in patterns.iter().zip(&all.automata).enumerate() {
             let directions: &[bool] = match pattern.direction {
                 Direction::FromClient => &[true],
                 Direction::FromServer => &[false],
@@ -61,31 +58,37 @@ impl Patterns {
                     }
                 }
             }
-            all.automata.push(automaton);
         }
         if !patterns.is_empty() {
-            let openings = Openings::new(patterns.iter().map(|pattern| pattern.regex.as_str()));
+            let openings = Openings::new(regexes.into_iter());
             all.openings = Some(openings.map_err(|error| Error::TooMany(error.to_string()))?);
         }
         Ok(all)
     }
 
-    /// Searches one datagram by itself.
-    pub fn datagram(&self, server_port: u16, from_client: bool, payload: &[u8], emit: Emit) {
-        let Some((port, openings)) =
-            self.ports.get(&(proto::UDP, server_port)).zip(self.openings.as_ref())
-        else {
-            return;
-        };
+    /// Searches one datagram by itself. A pattern's server is the end whose port it names, and if
+    /// it names both, `sender_is_client` decides.
+    pub fn datagram(&self, packet: &Packet, sender_is_client: bool, emit: Emit) {
+        let Some(openings) = &self.openings else { return };
+        let searches =
+            |port| self.ports.get(&(proto::UDP, port)).map_or(&[][..], |it| &it.searches);
+        let (to_server, to_client) = (searches(packet.dst_port), searches(packet.src_port));
         let mut coverages = None;
-        for &(index, _) in port.searches.iter().filter(|search| search.1 == from_client) {
-            let coverage = coverages.get_or_insert_with(|| openings.coverages(payload))[index];
-            if self.automata[index].skim(AT_START, payload, coverage) == MATCHED {
-                let pattern = PatternIndex(index as u32);
-                emit(Finding {
-                    data: EventData::DatagramMatch { from_client, pattern },
-                    from_client,
-                });
+        for (from_client, own, other) in
+            [(true, to_server, to_client), (false, to_client, to_server)]
+        {
+            let is_sought = |&&(index, direction): &&(usize, bool)| {
+                direction == from_client
+                    && (from_client == sender_is_client
+                        || other.binary_search_by_key(&index, |search| search.0).is_err())
+            };
+            for &(index, _) in own.iter().filter(is_sought) {
+                let coverages = coverages.get_or_insert_with(|| openings.coverages(packet.payload));
+                if self.automata[index].finds(packet, coverages[index]) {
+                    let pattern = PatternIndex(index as u32);
+                    let data = EventData::DatagramMatch { from_client, pattern };
+                    emit(Finding { data, from_client });
+                }
             }
         }
     }
