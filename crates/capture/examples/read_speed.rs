@@ -8,7 +8,6 @@ use std::path::Path;
 use seine_capture::{Frame, Offered, ReadError, Source, offer, open};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    seine_capture::allow_mapping();
     let path = std::env::args_os().nth(1).ok_or("usage: read_speed FILE")?;
     let path = Path::new(&path);
     for _ in 0..3 {

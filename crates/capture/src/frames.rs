@@ -49,6 +49,11 @@ pub trait Frames: Send {
         Part::default()
     }
 
+    /// Whether one part may repeat frames of another.
+    fn may_overlap_itself(&self) -> bool {
+        false
+    }
+
     /// `None` unless it is a live capture. It takes a few system calls.
     fn counters(&mut self) -> Option<Counters> {
         None
@@ -58,6 +63,17 @@ pub trait Frames: Send {
     fn kernel_drops(&mut self) -> u64 {
         self.counters().map_or(0, |counters| counters.kernel_drops)
     }
+}
+
+/// A source that could not be opened, which gives only that error.
+pub fn failed(error: ReadError) -> Box<dyn Frames> {
+    struct Failed(Option<ReadError>);
+    impl Frames for Failed {
+        fn next(&mut self) -> Result<Next<'_>, ReadError> {
+            self.0.take().map_or(Ok(Next::End), Err)
+        }
+    }
+    Box::new(Failed(Some(error)))
 }
 
 /// Why [`offer`] returned.

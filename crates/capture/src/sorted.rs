@@ -8,6 +8,7 @@ use memmap2::Mmap;
 use seine_model::Time;
 
 use crate::clock::{at_end, is_jump, no_next};
+use crate::identity::micros;
 use crate::{Borrower, Frame, Frames, Next, Part, ReadError, lend};
 
 /// A frame's captured length, its length on the wire, and its link type.
@@ -53,10 +54,13 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
     let mut borders = Vec::new();
     if !starts.is_empty() {
         drop_repeats(&mut places, &copy, part_of);
-        let mut has_begun = vec![false; starts.len() + 1];
-        let begins =
-            |&nth: &usize| !std::mem::replace(&mut has_begun[part_of(places[nth].1)], true);
-        borders.extend((0..places.len()).filter(begins));
+        let mut spans = vec![None; starts.len() + 1];
+        for (nth, &(_, at)) in places.iter().enumerate() {
+            spans[part_of(at)].get_or_insert([nth; 2])[1] = nth + 1;
+        }
+        borders.extend(spans.into_iter().flatten().flatten().filter(|&nth| nth < places.len()));
+        borders.sort_unstable();
+        borders.dedup();
     }
     let is_wild = |two: &[(Time, usize)]| two[1].0 > borne_out && is_jump(two[0].0, two[1].0);
     let wild_from = places.windows(2).position(is_wild).map_or(places.len(), |before| before + 1);
@@ -66,8 +70,8 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
 /// A part may hold a frame twice, as a mirror gave it. That is no repeat.
 fn drop_repeats(places: &mut Vec<(Time, usize)>, copy: &[u8], part_of: impl Fn(usize) -> usize) {
     const DROPPED: usize = usize::MAX;
-    for tied in places.chunk_by_mut(|a, b| a.0 == b.0) {
-        if part_of(tied[0].1) != part_of(tied[tied.len() - 1].1) {
+    for tied in places.chunk_by_mut(|a, b| micros(a.0) == micros(b.0)) {
+        if tied[1..].iter().any(|&(_, at)| part_of(at) != part_of(tied[0].1)) {
             let mut first_parts = HashMap::new();
             for (_, at) in tied {
                 let Some(Frame { link, data, wire_len, .. }) = copied_frame(copy, (0, *at)) else {
@@ -98,7 +102,8 @@ fn copied_frame(copy: &[u8], (time, at): (Time, usize)) -> Option<Frame<'_>> {
 struct Sorted {
     copy: Mmap,
     places: Vec<(Time, usize)>,
-    /// The place of each part's earliest frame. Parts that do not overlap thus stay as they were.
+    /// Where each part's frames begin and end. What lies between overlaps thus stays as it was,
+    /// whichever neighbours come or go.
     borders: Vec<usize>,
     /// Sorting gathers wild stamps at the end, where they must not bear each other out.
     wild_from: usize,

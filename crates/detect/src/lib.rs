@@ -17,10 +17,10 @@ pub use blindness::{
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp};
 pub use receipt::{
-    Absence, BlindSpan, Blindness, Pace, Receipt, RefusedRange, ScheduledRules, Share,
+    Absence, BlindSpan, Blindness, ListedFile, Pace, Receipt, RefusedRange, ScheduledRules, Share,
     SourceReceipt,
 };
-pub use reference::{Options, Progress, Reference, Refused, SourceSummary, Summary};
+pub use reference::{Mismatch, Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use seine_flow::Handshakes;
 pub use shard::{Layered, Shard, ShardError, Tally};
 pub use slices::Slices;

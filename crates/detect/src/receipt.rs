@@ -22,6 +22,9 @@ pub struct Receipt {
     /// The live taps that time went on without.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absences: Vec<Absence>,
+    /// The cluster was away, so its rules, zones and absences are not known.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_settings: bool,
 }
 
 impl Receipt {
@@ -82,6 +85,19 @@ pub struct SourceReceipt {
     /// Puts address pairs into groups, and picks the misses that count. A file that lost nothing has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_key: Option<u64>,
+    /// The files whose frames it numbers, in order. A live tap has none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub files: Vec<ListedFile>,
+    /// The frames that the source had accepted from other files before those.
+    pub accepted_before: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedFile {
+    pub frames: u64,
+    pub first_digest: u64,
+    /// Of all its frames, in order.
+    pub digest: u64,
 }
 
 /// A time in which a live tap's frames were lost before ingress could read them.

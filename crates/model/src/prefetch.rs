@@ -22,19 +22,6 @@ pub fn prefetch_whole<T>(value: &T) {
     (0..last).step_by(64).chain([last]).for_each(|offset| prefetch(start.wrapping_add(offset)));
 }
 
-/// The same for a line that is read once, and should not push others out of the cache.
-#[inline]
-pub fn prefetch_once<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: as above.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_NTA, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_NTA>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    prefetch(address);
-}
-
 /// The same for a line that is about to be written, and that another core may have.
 #[inline]
 pub fn prefetch_to_write<T>(address: *const T) {

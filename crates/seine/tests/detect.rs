@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::time::Duration;
 
-use offline::{Capture, Dir, SECOND_US, metadata};
+use offline::{Capture, Dir, SECOND_US, START_US, metadata};
 use seine_detect::{Receipt, ScheduledRules, SourceReceipt};
 use seine_rules::RuleSet;
 use seine_trace::Planted;
@@ -107,14 +107,46 @@ fn a_receipts_rules_start_at_their_time() {
 }
 
 #[test]
-fn a_receipt_that_has_forgotten_its_first_rules_says_so() {
-    let stderr = |from_ns| {
+fn a_receipt_that_has_forgotten_the_rules_of_its_first_frame_is_an_error() {
+    let detect = |from_ns| {
         let rules = vec![ScheduledRules { from_ns, rules: RuleSet::builtin() }];
         let receipt = serde_json::to_vec(&Receipt { rules, ..Receipt::default() }).unwrap();
         let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
-        dir.seine("detect -r a.pcap --receipt r.json").stderr
+        dir.seine("detect -r a.pcap --receipt r.json")
     };
-    assert_eq!([0, 1].map(|from_ns| stderr(from_ns).contains("no longer lists")), [false, true]);
+    detect(START_US * 1_000).exits(0);
+    detect((START_US + SECOND_US) * 1_000).exits(1).says("no longer lists");
+}
+
+#[test]
+fn what_is_no_capture_costs_no_other_file_its_alerts() {
+    let dir = Dir::new().with("tap/1.pcap", Capture::scan(25).0).with("empty.pcap", "");
+    std::os::unix::fs::symlink("deleted.pcap", dir.path().join("tap/oldest")).unwrap();
+    assert_eq!(dir.seine("detect -r tap").exits(0).alerts(), SCAN);
+    for bad in ["empty.pcap", "absent.pcap"] {
+        let run = dir.seine(&format!("detect -r tap/1.pcap -r {bad}")).exits(1).says(bad);
+        assert_eq!(run.alerts(), SCAN);
+    }
+}
+
+#[test]
+fn a_file_that_shrinks_ends_only_its_own_source() {
+    let filler = (0..40_000).fold(Capture::new(), |file, n| file.frame(n * 100, &[0; 300]));
+    let dir = Dir::new().with("big.pcap", filler.0);
+    let mut command = dir.command("detect -r big.pcap -r -");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut detect = command.spawn().unwrap();
+    // More than a pipe holds, so the write returns only once the merge is well into the file.
+    let start = (0..20_000).fold(Capture::new(), |file, n| file.frame(n * 100, &[0; 300]));
+    let whole = (0..25).fold(start.clone(), |file, host| file.syn(9 * SECOND_US, host));
+    let mut pipe = detect.stdin.take().unwrap();
+    pipe.write_all(&start.0).unwrap();
+    std::fs::write(dir.path().join("big.pcap"), "").unwrap();
+    pipe.write_all(&whole.0[start.0.len()..]).unwrap();
+    drop(pipe);
+    let output = detect.wait_with_output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("shrank"));
+    assert!(String::from_utf8(output.stdout).unwrap().contains("address_scan"));
 }
 
 #[test]

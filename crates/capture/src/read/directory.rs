@@ -91,7 +91,7 @@ fn uncompressed_name(path: &Path) -> Option<PathBuf> {
 }
 
 /// Leaves out empty files: a capture program creates its next file before it writes to it. Also
-/// links to its other files, which may point elsewhere by the time that they are read.
+/// links to nothing, and to its other files, which may point elsewhere by the time that they are read.
 fn visible_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let (mut paths, real) = (Vec::new(), directory.canonicalize()?);
     for entry in fs::read_dir(directory)? {
@@ -104,7 +104,10 @@ fn visible_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
                 .canonicalize()
                 .is_ok_and(|to| to.parent() == Some(&real) && !is_hidden(&to));
         if !is_hidden(&entry.path()) && !is_second_name {
-            let metadata = fs::metadata(entry.path())?;
+            let metadata = match fs::metadata(entry.path()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                metadata => metadata?,
+            };
             paths.extend((metadata.is_file() && metadata.len() > 0).then(|| entry.path()));
         }
     }

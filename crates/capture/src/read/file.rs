@@ -38,10 +38,10 @@ pub enum Step {
 impl CaptureFile {
     pub fn open(path: &Path) -> Result<Self, ReadError> {
         let raw = RawInput::open(path).map_err(|error| Fault::Io(error).of(path.display()))?;
-        let (is_pipe, mapper) = (raw.is_pipe(), raw.mapper());
+        let is_pipe = raw.is_pipe();
         let mut file = Self {
             path: path.into(),
-            input: Input::new(raw, mapper),
+            input: Input::new(raw),
             format: Format::Unknown,
             is_cut: false,
             joined_after: 0,

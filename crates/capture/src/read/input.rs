@@ -1,11 +1,9 @@
-//! The bytes of a capture, a part at a time.
+//! The bytes of a capture, a part at a time. They are copied, since a mapped file that another
+//! program cuts or rewrites would end the process or change frames that have been read.
 
-use std::io::{self, BufReader, Cursor, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Cursor, Read};
 
-use memmap2::Mmap;
-
-use super::mapped::{self, Mapper, PAGE_BYTES, Window};
-
+const PAGE_BYTES: usize = 4096;
 /// Small enough to stay in a core's cache between the kernel's copy and the decoder's reads.
 const READ_BYTES: usize = 256 << 10;
 
@@ -17,16 +15,10 @@ pub enum Compression {
 pub struct Input {
     stream: Box<dyn Read + Send>,
     is_decompressed: bool,
-    /// Set if the stream is a whole regular file.
-    mapper: Option<Mapper>,
-    /// Takes the place of `buffer` while it is set.
-    map: Option<Mmap>,
     buffer: Vec<u8>,
-    /// The unread part of `map` or `buffer`.
+    /// The unread part of `buffer`.
     start: usize,
     end: usize,
-    /// How much of `map` has been prefetched.
-    fetched: usize,
     /// The stream's offset at `end`.
     end_offset: u64,
 }
@@ -36,8 +28,6 @@ pub struct Unread<'a> {
     bytes: &'a [u8],
     start: usize,
     inputs_start: &'a mut usize,
-    is_mapped: bool,
-    fetched: &'a mut usize,
 }
 
 impl<'a> Unread<'a> {
@@ -49,9 +39,6 @@ impl<'a> Unread<'a> {
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> usize {
         self.start += bytes;
-        if self.is_mapped {
-            mapped::fetch_ahead(self.bytes, self.start, self.fetched);
-        }
         self.start - bytes
     }
 }
@@ -64,23 +51,20 @@ impl Drop for Unread<'_> {
 }
 
 impl Input {
-    pub fn new(stream: impl Read + Send + 'static, mapper: Option<Mapper>) -> Self {
+    pub fn new(stream: impl Read + Send + 'static) -> Self {
         Self {
             stream: Box::new(stream),
             is_decompressed: false,
-            mapper,
-            map: None,
             buffer: Vec::new(),
             start: 0,
             end: 0,
-            fetched: 0,
             end_offset: 0,
         }
     }
 
     #[inline(always)]
     pub fn bytes(&self) -> &[u8] {
-        self.map.as_deref().unwrap_or(&self.buffer)
+        &self.buffer
     }
 
     #[inline(always)]
@@ -96,14 +80,8 @@ impl Input {
 
     #[inline(always)]
     pub fn in_memory(&mut self) -> Unread<'_> {
-        let bytes = &self.map.as_deref().unwrap_or(&self.buffer)[..self.end];
-        Unread {
-            bytes,
-            start: self.start,
-            inputs_start: &mut self.start,
-            is_mapped: self.map.is_some(),
-            fetched: &mut self.fetched,
-        }
+        let bytes = &self.buffer[..self.end];
+        Unread { bytes, start: self.start, inputs_start: &mut self.start }
     }
 
     /// The stream's offset at the first unread byte.
@@ -113,25 +91,6 @@ impl Input {
 
     /// Moves on in the stream, keeping the unread bytes. Returns false at its end.
     pub fn refill(&mut self) -> io::Result<bool> {
-        let start_offset = self.offset();
-        if let Some(mapper) = &mut self.mapper {
-            let was_mapped = self.map.take().is_some();
-            if let Some(Window { map, offset, len }) = mapper.window(start_offset, self.end_offset)
-            {
-                (self.start, self.end) = ((start_offset - offset) as usize, len);
-                (self.map, self.end_offset) = (Some(map), offset + len as u64);
-                self.fetched = 0;
-                return Ok(true);
-            }
-            if was_mapped {
-                (self.start, self.end, self.end_offset) = (0, 0, start_offset);
-                mapper.file.seek(SeekFrom::Start(start_offset))?;
-            }
-        }
-        self.read()
-    }
-
-    fn read(&mut self) -> io::Result<bool> {
         let kept = self.end - self.start;
         // The first read is short, so that a look at a file's first frames is cheap.
         let most = if self.end_offset == 0 { PAGE_BYTES } else { READ_BYTES };
@@ -169,8 +128,8 @@ impl Input {
         let whole = Cursor::new(self.unread().to_vec()).chain(rest);
         let whole = BufReader::with_capacity(READ_BYTES / 4, whole);
         *self = match compression {
-            Compression::Gzip => Self::new(flate2::bufread::MultiGzDecoder::new(whole), None),
-            Compression::Zstd => Self::new(zstd::Decoder::with_buffer(whole)?, None),
+            Compression::Gzip => Self::new(flate2::bufread::MultiGzDecoder::new(whole)),
+            Compression::Zstd => Self::new(zstd::Decoder::with_buffer(whole)?),
         };
         self.is_decompressed = true;
         Ok(true)

@@ -3,7 +3,6 @@
 mod directory;
 mod file;
 mod input;
-mod mapped;
 mod pcap;
 mod pcapng;
 mod raw;
@@ -16,7 +15,6 @@ use seine_model::BURST;
 use crate::clock::{Clock, at_end};
 use crate::{Borrower, Frames, Next, Part, ReadError, lend};
 use file::{CaptureFile, Step};
-pub use mapped::allow_mapping;
 use record::Record;
 
 /// Opens a capture file, a pipe, a directory of rotated files, or standard input for `-`.
@@ -84,6 +82,10 @@ impl Frames for FileFrames {
 
     fn buffer(&self) -> &[u8] {
         self.file.as_ref().map_or(&[], CaptureFile::buffer)
+    }
+
+    fn may_overlap_itself(&self) -> bool {
+        true
     }
 
     fn part(&self) -> Part {

@@ -1,12 +1,11 @@
 //! The raw bytes of a file or a pipe.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Seek};
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use super::mapped::Mapper;
 use crate::wait::Waiter;
 
 /// The most that Linux lets anyone ask for by default.
@@ -43,12 +42,6 @@ impl RawInput {
 
     pub fn is_pipe(&self) -> bool {
         self.len.is_none()
-    }
-
-    /// Standard input may be a file of which another program has read a part.
-    pub fn mapper(&self) -> Option<Mapper> {
-        let is_whole = !self.is_pipe() && (&self.file).stream_position().ok()? == 0;
-        is_whole.then(|| self.file.try_clone().ok().map(Mapper::new))?
     }
 }
 

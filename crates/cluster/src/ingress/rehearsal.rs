@@ -1,4 +1,5 @@
-//! Tries an input against its source's ledger without a session, which would end the present writer's.
+//! Tries inputs against their sources' ledgers without a session, which would end the present
+//! writer's, and hold time back.
 
 use std::time::Duration;
 
@@ -13,49 +14,60 @@ use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
 
 pub struct Rehearsal {
-    name: String,
+    names: Vec<String>,
     calls: Calls<IngressTag>,
     control: Subscription,
-    ledger: Option<Result<Ledger, IngressError>>,
+    /// Those of the first names.
+    ledgers: Vec<Ledger>,
+    failure: Option<IngressError>,
+}
+
+/// What one input is tried against.
+pub struct Trial(Ledger);
+
+impl Trial {
+    /// Takes a step. Says whether it is over, and fails if the input would be refused.
+    pub fn passes(&self, reading: &mut Reading) -> Result<bool, IngressError> {
+        reading.rehearse(&self.0)
+    }
 }
 
 impl Rehearsal {
-    pub fn new(name: String, seeds: Vec<Address>, nonce: u64) -> Self {
+    pub fn new(names: Vec<String>, seeds: Vec<Address>, nonce: u64) -> Self {
         let calls = Calls::new(Port::Node, seeds, nonce);
-        Self { name, calls, control: Subscription::default(), ledger: None }
+        Self { names, calls, control: Subscription::default(), ledgers: Vec::new(), failure: None }
     }
 
-    pub fn has_ledger(&self) -> bool {
-        self.ledger.is_some()
+    /// The source whose ledger it is waiting for.
+    pub fn awaited(&self) -> Option<&str> {
+        self.names.get(self.ledgers.len()).filter(|_| self.failure.is_none()).map(String::as_str)
     }
 
-    /// Takes a step. Says whether it is over, and fails if the input would be refused.
-    pub fn passes(&self, reading: &mut Reading) -> Result<bool, IngressError> {
-        match &self.ledger {
-            None => Ok(false),
-            Some(Ok(ledger)) => reading.rehearse(ledger),
-            Some(Err(why)) => Err(why.clone()),
-        }
+    /// One for each name, once none is awaited.
+    pub fn take_trials(&mut self) -> Result<Vec<Trial>, IngressError> {
+        self.failure.take().map_or_else(|| Ok(self.ledgers.drain(..).map(Trial).collect()), Err)
     }
 
-    fn step(&mut self) -> Result<Option<Ledger>, IngressError> {
+    fn step(&mut self) -> Result<(), IngressError> {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             if tag == IngressTag::Ledger {
-                return Ok(Some(answer.value()?));
+                self.ledgers.push(answer.value()?);
+            } else {
+                self.control.hear(answer, &mut self.calls)?;
             }
-            self.control.hear(answer, &mut self.calls)?;
         }
         if !self.calls.any(|tag| *tag == IngressTag::Watch) {
             self.control.watch(Watcher::Reader, &mut self.calls, IngressTag::Watch);
         }
+        let awaited = self.names.get(self.ledgers.len());
         let mut sources = self.control.view.iter().flat_map(|view| &view.map.sources);
         if !self.calls.any(|tag| *tag == IngressTag::Ledger)
-            && let Some((&id, source)) = sources.find(|(_, source)| source.name == self.name)
+            && let Some((&id, source)) = sources.find(|(_, source)| Some(&source.name) == awaited)
         {
             let query = pack(&Query::Ledger { source: id, session: source.session });
             self.calls.query(GroupId::Journal(source.journal), query, IngressTag::Ledger);
         }
-        Ok(None)
+        Ok(())
     }
 }
 
@@ -65,8 +77,8 @@ impl Actor for Rehearsal {
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
-        if self.ledger.is_none() {
-            self.ledger = self.step().transpose();
+        if self.awaited().is_some() {
+            self.failure = self.step().err();
         }
         self.calls.drive(now, out)
     }

@@ -142,7 +142,7 @@ impl SourceIngress for Ingress {
             (_, Some((_, outgoing)), Some(recognition)) if outgoing.is_finished() => {
                 match recognition {
                     Recognition::Earlier => Phase::Failed(IngressError::Repeated),
-                    _ => Phase::Done { cut: self.reading.cut.clone() },
+                    _ => Phase::Done { cut: self.reading.shortfall() },
                 }
             }
             _ if self.pace.is_some() => Phase::Running,

@@ -1,10 +1,7 @@
 //! How a journal knows a file again: by digests of every byte of its frames.
 
-use seine_capture::Frame;
-use seine_model::GOLDEN_RATIO;
+use seine_capture::{Digests, Frame, fold_digest};
 use serde::{Deserialize, Serialize};
-
-use super::nh::{BLOCK_BYTES, nh};
 
 /// Tells a file from any other, as far as it has been read. Each file of a directory has its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,12 +30,11 @@ impl FileMark {
         self.frames.saturating_sub(self.frames_before)
     }
 
-    /// Returns the frame's digest.
     #[inline(always)]
-    pub fn add(&mut self, frame: &Frame) -> u64 {
-        let digest = frame_digest(frame);
-        self.add_digest(digest);
-        digest
+    pub fn add(&mut self, frame: &Frame) -> Digests {
+        let digests = Digests::of(frame);
+        self.add_digest(digests.exact);
+        digests
     }
 
     #[inline(always)]
@@ -46,27 +42,10 @@ impl FileMark {
         if self.frames == self.frames_before {
             self.first_digest = digest;
         }
-        self.digest = mix(self.digest, digest);
+        self.digest = fold_digest(self.digest, digest);
         self.last_digest = Some(digest);
         self.frames += 1;
     }
-}
-
-/// It does not depend on the file's format or compression. It is stored, so it must never change.
-#[inline(always)]
-pub(crate) fn frame_digest(frame: &Frame) -> u64 {
-    let shape = u64::from(frame.link) << 32 | u64::from(frame.wire_len);
-    let mut digest = [frame.time, shape, frame.data.len() as u64].into_iter().fold(0, mix);
-    for block in frame.data.chunks(BLOCK_BYTES) {
-        digest = mix(digest, nh(block));
-    }
-    digest
-}
-
-/// A change of either argument alone always changes the result.
-#[inline(always)]
-fn mix(digest: u64, word: u64) -> u64 {
-    (digest.rotate_left(29) ^ word).wrapping_mul(GOLDEN_RATIO)
 }
 
 #[cfg(test)]
@@ -93,21 +72,6 @@ mod tests {
             Frame { wire_len: 301, ..FRAME },
         ] {
             assert_ne!(digest(&[FRAME, other]), digest(&[other, FRAME]));
-        }
-    }
-
-    /// Frames of one repeated byte are the hard case for a sum.
-    #[test]
-    fn no_two_lengths_or_changed_bits_share_a_digest() {
-        let mut seen = std::collections::HashSet::new();
-        for len in (0..200).chain([1514, BLOCK_BYTES, BLOCK_BYTES + 1, 2 * BLOCK_BYTES + 70]) {
-            let mut data = vec![0; len];
-            assert!(seen.insert(digest(&[Frame { data: &data, ..FRAME }])));
-            for bit in 0..8 * len {
-                data[bit / 8] = 1 << (bit % 8);
-                assert!(seen.insert(digest(&[Frame { data: &data, ..FRAME }])), "{len} {bit}");
-                data[bit / 8] = 0;
-            }
         }
     }
 }

@@ -1,18 +1,17 @@
 //! A journal's account of one source: what was accepted and refused, and where to resume.
 
-pub(crate) mod last_second;
-
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use seine_batch::Cursor;
-use seine_capture::Refusal;
-use seine_detect::{BlindSpan, BlindSpot, Blindness, RefusedRange, Share, SourceReceipt};
+use seine_capture::{LastSecond, Refusal};
+use seine_detect::{
+    BlindSpan, BlindSpot, Blindness, ListedFile, RefusedRange, Share, SourceReceipt,
+};
 use seine_encryption::Seal;
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use self::last_second::{LastSecond, Tail};
 pub(crate) use crate::message::file_mark::FileMark;
 use crate::message::map::{ShardId, SourceId};
 use crate::message::number::bounded;
@@ -69,7 +68,8 @@ pub(crate) struct Batch {
     /// The key of its groups of pairs. Format 1 has none, and its refusals blinded nothing.
     #[serde(default)]
     pub group_key: Option<u64>,
-    /// Only where a file begins or a run ends. Within a file, reading that again restores it.
+    /// What is new in it, only where a file begins or a run ends.
+    /// Within a file, reading that again restores it.
     #[serde(default)]
     pub last_second: Option<Box<LastSecond>>,
 }
@@ -345,11 +345,7 @@ impl Ledger {
     }
 
     pub fn last_second(&self) -> LastSecond {
-        self.last_second.as_deref().cloned().unwrap_or_else(|| {
-            let mut unknown = LastSecond::default();
-            unknown.own = Tail::unknown(self.progress.last);
-            unknown
-        })
+        self.last_second.as_deref().cloned().unwrap_or(LastSecond::unknown(self.progress.last))
     }
 
     /// Returns the batch's blind spots.
@@ -397,10 +393,10 @@ impl Ledger {
             batch.tap.as_ref().map(|tap| tap.is_one_way.map_or(self.is_two_way, |one| !one));
         self.is_two_way = sampled.unwrap_or(false);
         self.tap = batch.tap.map(|tap| tap.mark);
-        match (batch.last_second, &mut self.last_second) {
-            (Some(new), _) => self.last_second = Some(new),
-            (None, Some(old)) if batch.last.is_some() => old.own = Tail::unknown(batch.last),
-            (None, _) => {}
+        if batch.last_second.is_some() || batch.last.is_some() && self.last_second.is_some() {
+            let (news, latest) =
+                (batch.last_second.map(|it| *it), batch.last.or(self.progress.last));
+            self.last_second.get_or_insert_default().follow(news, latest);
         }
         for (key, value) in batch.carry {
             match value {
@@ -421,6 +417,21 @@ impl Ledger {
         spots
     }
 
+    /// The files through which the newest one's numbers run, unless they are not all known.
+    fn numbered_files(&self) -> Option<Vec<ListedFile>> {
+        let (mut files, mut end) = (Vec::new(), self.file.mark.frames);
+        let mut marks = self.earlier_files.iter().chain([&self.file.mark]).rev();
+        while end > 0 {
+            let mark = marks.find(|mark| mark.own_frames() > 0)?;
+            (mark.frames == end && mark.last_digest.is_some()).then_some(())?;
+            let FileMark { first_digest, digest, .. } = *mark;
+            files.push(ListedFile { frames: mark.own_frames(), first_digest, digest });
+            end = mark.frames_before;
+        }
+        files.reverse();
+        Some(files)
+    }
+
     /// Covers the newest file. The name is left empty.
     pub fn receipt(&self) -> SourceReceipt {
         let File { mark, totals, refusals, blind_spans, blind_spots, group_key, .. } = &self.file;
@@ -430,8 +441,12 @@ impl Ledger {
             reason: run.reason,
             share: run.share.as_deref().copied(),
         };
+        let files = self.numbered_files().unwrap_or_default();
+        let accepted_before = self.progress.totals.accepted.saturating_sub(totals.accepted);
         SourceReceipt {
             name: String::new(),
+            accepted_before: if files.is_empty() { 0 } else { accepted_before },
+            files,
             offered: mark.frames + u64::from(self.file.ends_in_doubt()),
             accepted: totals.accepted,
             refused: totals.refused.values().copied().fold(0, u64::saturating_add),

@@ -11,7 +11,6 @@ pub(crate) mod journal;
 pub(crate) mod ledger;
 pub(crate) mod map;
 pub(crate) mod memory;
-mod nh;
 mod number;
 pub(crate) mod problem;
 pub(crate) mod search;

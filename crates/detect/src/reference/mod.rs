@@ -2,6 +2,7 @@
 //! packets. It knows nothing of shards or batches.
 
 mod ahead;
+mod numbering;
 mod summary;
 mod tap;
 
@@ -13,6 +14,7 @@ use seine_flow::Flows;
 use seine_model::{Alert, Burst, Event, SECOND, Time};
 use seine_rules::Whole;
 
+pub use self::numbering::Mismatch;
 pub use self::summary::{Refused, SourceSummary, Summary};
 use self::tap::{Tap, Taps};
 use crate::blindness::BlindSpots;

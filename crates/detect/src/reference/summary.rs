@@ -1,8 +1,11 @@
 use std::collections::BTreeMap;
 
 use seine_capture::{ReadError, Refusal};
+use seine_model::Time;
 use seine_rules::Ignored;
 use serde::{Serialize, Serializer};
+
+use super::Mismatch;
 
 /// What a run of the reference read, refused and could not read.
 #[derive(Debug, Default, Serialize)]
@@ -42,6 +45,11 @@ pub struct SourceSummary {
     /// Why the source ended early.
     #[serde(serialize_with = "as_text", skip_serializing_if = "Option::is_none")]
     pub error: Option<ReadError>,
+    /// The time of its first accepted frame.
+    #[serde(skip)]
+    pub first_ns: Option<Time>,
+    #[serde(skip)]
+    pub mismatch: Option<Mismatch>,
 }
 
 /// A source's frames that were refused for one reason.

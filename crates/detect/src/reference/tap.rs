@@ -1,10 +1,13 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use seine_capture::{Frame, Frames, Offered, Refusal, Source, offer_bursts};
+use seine_capture::{
+    Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, offer_bursts,
+};
 use seine_model::{Arrival, Bodies, Burst, Endpoints, Packet, SECOND, Time};
 
 use super::ahead::Ahead;
+use super::numbering::Numbering;
 use super::{Options, Progress, SourceSummary};
 use crate::{Grouper, RefusedRange};
 
@@ -28,6 +31,9 @@ pub(super) struct Tap {
     promised: Time,
     /// From the receipt: the ranges not yet passed, latest first.
     listed: Vec<RefusedRange>,
+    numbering: Option<Numbering>,
+    /// The part that is being read, and what those before it brought, if they can overlap.
+    overlaps: Option<(Part, LastSecond)>,
     grouper: Grouper,
     ahead: Ahead,
     summary: SourceSummary,
@@ -50,16 +56,18 @@ impl Tap {
     pub fn new(rank: u16, (name, frames): (String, Box<dyn Frames>), options: &Options) -> Self {
         let mut receipts = options.receipt.iter().flat_map(|receipt| &receipt.sources);
         let receipt = receipts.find(|source| source.name == name).cloned().unwrap_or_default();
-        let mut listed = receipt.refusals;
+        let (numbering, mut listed) = (Numbering::of(&receipt), receipt.refusals);
         listed.sort_by_key(|range| Reverse(range.first));
         Self {
             rank,
+            overlaps: frames.may_overlap_itself().then(|| (frames.part(), LastSecond::default())),
             frames: Some(frames),
             source: Source::new(options.zones),
             live: options.live.contains(&name),
             clock_time: 0,
             promised: receipt.promised_ns,
             listed,
+            numbering,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
             ahead: Ahead::new(rank, &options.schedule),
             summary: SourceSummary { name, ..SourceSummary::default() },
@@ -96,6 +104,7 @@ impl Tap {
         let Some(mut frames) = self.frames.take() else { return false };
         let (buffer, mut left) = (frames.buffer().as_ptr_range(), LOOK_AHEAD);
         let buffer = buffer.start.addr()..buffer.end.addr();
+        self.follow_part(frames.part());
         while left > 0
             && let read @ 1.. = frames.lend(left, &mut |burst| {
                 self.take_frames(burst, &buffer, progress);
@@ -103,6 +112,7 @@ impl Tap {
             })
         {
             left -= read;
+            self.follow_part(frames.part());
         }
         // Reading on could move the buffer.
         if left < LOOK_AHEAD {
@@ -132,6 +142,14 @@ impl Tap {
         false
     }
 
+    fn follow_part(&mut self, next: Part) {
+        if let Some((part, last_second)) = &mut self.overlaps
+            && std::mem::replace(part, next) != next
+        {
+            last_second.begin_file(self.source.latest());
+        }
+    }
+
     /// Bytes at the addresses of `buffer` stay there until their packet has been taken.
     fn take_frames(
         &mut self,
@@ -145,10 +163,24 @@ impl Tap {
             let frame = &mut frames[at];
             progress.captured_bytes += frame.data.len() as u64;
             self.summary.frames += 1;
-            match (self.listed_refusal(frame), clock.admit_from(self.clock_time, frame)) {
+            let is_digested = self.numbering.is_some() || self.overlaps.is_some();
+            let digests = is_digested.then(|| Digests::of(frame));
+            let number = match self.numbering.as_mut().zip(digests) {
+                Some((numbering, digests)) => numbering.next(digests.exact),
+                None => Some(self.summary.frames),
+            };
+            let listed = number.and_then(|number| self.listed_refusal(frame, number));
+            match (listed, clock.admit_from(self.clock_time, frame)) {
                 (Some(reason), _) => self.refuse(*frame, reason, true),
                 (_, Err(reason)) => self.refuse(*frame, reason, false),
                 (_, Ok(time)) => {
+                    if let Some(((_, last_second), digests)) = self.overlaps.as_mut().zip(digests) {
+                        if last_second.may_repeat(digests) {
+                            self.refuse(*frame, Refusal::OutOfOrder, false);
+                            continue;
+                        }
+                        last_second.own.add(digests);
+                    }
                     frame.time = clock.stamp(time).time;
                     if accepted < at {
                         frames.swap(accepted, at);
@@ -157,12 +189,13 @@ impl Tap {
                 }
             }
         }
+        self.summary.first_ns =
+            self.summary.first_ns.or(frames[..accepted].first().map(|it| it.time));
         self.ahead.accept(&mut self.source, &frames[..accepted], buffer);
     }
 
     #[inline]
-    fn listed_refusal(&mut self, frame: &Frame) -> Option<Refusal> {
-        let number = self.summary.frames;
+    fn listed_refusal(&mut self, frame: &Frame, number: u64) -> Option<Refusal> {
         while self.listed.pop_if(|range| range.last < number).is_some() {}
         self.listed
             .last()
@@ -191,6 +224,8 @@ impl Tap {
     pub fn summary(mut self) -> SourceSummary {
         self.summary.ip_frames += self.source.counts().ip_frames;
         self.summary.undecoded = self.source.counts().undecoded().collect();
+        let accepted = self.summary.frames - self.summary.refused;
+        self.summary.mismatch = self.numbering.and_then(|numbering| numbering.mismatch(accepted));
         self.summary
     }
 }

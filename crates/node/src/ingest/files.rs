@@ -56,12 +56,10 @@ fn register(
     loop {
         let is_time = |status: &Status| !is_standby || stand_by(status, &mut claims, taps);
         let status = client.wait_explaining(is_time, &why, &goes_on)?;
-        for (Claim { name, .. }, tap) in claims.iter().zip(&mut *taps) {
-            let mut written =
-                status.sources.iter().filter(|it| it.attended && it.standing == Standing::Open);
-            if !is_standby && written.any(|source| !source.live && source.name == *name) {
-                rehearse(client, name, tap, &goes_on)?;
-            }
+        if !is_standby {
+            let named = claims.iter().map(|claim| claim.name.clone()).zip(&mut *taps);
+            let tried = named.filter(|(name, tap)| is_worth_a_trial(&status, name, tap));
+            rehearse(client, tried.unzip(), &goes_on)?;
         }
         let sources = claims.clone();
         match client.request(Request::Register { sources, writer: random() }) {
@@ -73,26 +71,52 @@ fn register(
     }
 }
 
-/// Fails if the input would be refused, since to register ends the source's present writer.
+/// To register ends a source's present writer, and makes one that had ended hold time while its
+/// known files are read. A source that holds time already must be heard soon, or taps leave it
+/// behind, and a pipe's first frames may be on their way.
+fn is_worth_a_trial(status: &Status, name: &str, tap: &Reading) -> bool {
+    status.sources.iter().any(|source| {
+        let is_written = source.attended && source.standing == Standing::Open;
+        source.name == name
+            && !source.live
+            && (is_written || source.standing.is_sealed() && !tap.is_pipe())
+    })
+}
+
+/// Fails if an input would be refused.
 fn rehearse(
     client: &mut Client,
-    name: &str,
-    tap: &mut Reading,
-    goes_on: &dyn Fn() -> Result<(), Error>,
+    (names, taps): (Vec<String>, Vec<&mut Reading>),
+    goes_on: &(dyn Fn() -> Result<(), Error> + Sync),
 ) -> Result<(), Error> {
-    let rehearsal = Rehearsal::new(name.into(), client.operator().seeds().to_vec(), random());
+    if names.is_empty() {
+        return Ok(());
+    }
+    let rehearsal = Rehearsal::new(names.clone(), client.operator().seeds().to_vec(), random());
     let (mut driver, began) =
         (Driver::dialing(Box::new(rehearsal), client.access())?, Instant::now());
     driver.wake();
-    while !driver.actor.passes(tap).map_err(|error| Error::Other(format!("{name}: {error}")))? {
+    while let Some(name) = driver.actor.awaited() {
         goes_on()?;
-        if !driver.actor.has_ledger() {
-            driver.turn(TURN);
-            let why = || format!("the journal of {name} does not answer");
-            client.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
-        }
+        let why = || format!("the journal of {name} does not answer");
+        client.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+        driver.turn(TURN);
     }
-    Ok(())
+    let trials = driver.actor.take_trials().map_err(|error| Error::Other(error.to_string()))?;
+    thread::scope(|scope| {
+        let tries = names.iter().zip(taps).zip(trials).map(|((name, tap), trial)| {
+            scope.spawn(move || {
+                while !trial
+                    .passes(tap)
+                    .map_err(|error| Error::Other(format!("{name}: {error}")))?
+                {
+                    goes_on()?;
+                }
+                Ok(())
+            })
+        });
+        Vec::from_iter(tries).into_iter().try_for_each(|it| it.join().expect("a panic aborts"))
+    })
 }
 
 /// Whether it is time to take over. Of several standbys, only the first finds the sessions that

@@ -83,7 +83,7 @@ pub enum IngestEvent<'a> {
     Started(seine_detect::Pace),
     /// Totals over all sources: frames that the journal has settled, and bytes read.
     Progress { frames: u64, bytes: u64 },
-    /// All is settled, though alerts may still be on their way.
+    /// All is settled, and it begins to wait for the alerts.
     Settled(&'a Receipt),
 }
 
@@ -147,21 +147,26 @@ pub fn ingest(
     }
     ingested.receipt.sources.sort_by(|a, b| a.name.cmp(&b.name));
     ingested.receipt.pace = pace;
-    on_event(IngestEvent::Settled(&ingested.receipt));
     let is_interrupted = has_files && is_stopped;
     if !has_handed_over && !is_stopped && ingested.failures.is_empty() && ingested.cuts.is_empty() {
         taps.into_iter().for_each(|tap| tap.post.leave_relieved());
     }
+    let complete = |receipt: &mut Receipt, client: &mut Client| {
+        receipt.lacks_settings = true;
+        if !options.omits_settings {
+            add_settings(receipt, client)?;
+        }
+        Ok(())
+    };
     if options.wait && ingested.failures.is_empty() && !is_interrupted && !has_handed_over {
         client.operator().watch_for_restore(random());
+        complete(&mut ingested.receipt, client)?;
+        on_event(IngestEvent::Settled(&ingested.receipt));
         client.wait_until(|status| all_saved(status, &sessions))?;
     } else if !has_files {
         client.patience = crate::Patience::silent(RECEIPT_PATIENCE);
     }
-    if options.omits_settings {
-        return Ok(ingested);
-    }
-    match add_settings(&mut ingested.receipt, client) {
+    match complete(&mut ingested.receipt, client) {
         Err(Error::Unreachable(_)) if !has_files => Ok(ingested),
         outcome => outcome.map(|()| ingested),
     }
@@ -174,6 +179,7 @@ fn add_settings(receipt: &mut Receipt, client: &mut Client) -> Result<(), Error>
     if status.rules.version > 1 || schedule.iter().any(|from| from.rules != RuleSet::builtin()) {
         receipt.rules = schedule;
     }
+    receipt.lacks_settings = false;
     Ok(())
 }
 

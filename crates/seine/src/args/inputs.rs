@@ -133,21 +133,14 @@ impl Input {
 
     pub fn open(&self) -> anyhow::Result<Box<dyn Frames>> {
         Ok(match &self.origin {
-            Origin::Path(path) => {
-                crate::mapping::allow();
-                match seine_capture::open(path)? {
-                    frames if self.is_sorted_first => {
-                        seine_capture::sorted(frames).with_context(|| {
-                            format!(
-                                "cannot sort {} in {}",
-                                self.name,
-                                std::env::temp_dir().display()
-                            )
-                        })?
-                    }
-                    frames => frames,
+            Origin::Path(path) => match seine_capture::open(path)? {
+                frames if self.is_sorted_first => {
+                    seine_capture::sorted(frames).with_context(|| {
+                        format!("cannot sort {} in {}", self.name, std::env::temp_dir().display())
+                    })?
                 }
-            }
+                frames => frames,
+            },
             Origin::Interface { name, ring_bytes } => {
                 seine_capture::open_live(name, *ring_bytes, |what| eprintln!("warning: {what}"))?
             }

@@ -7,12 +7,13 @@ use std::time::Instant;
 
 use anyhow::Context;
 use indicatif::HumanCount;
-use seine_capture::{Refusal, Zones, mostly_undecoded};
-use seine_detect::{Options, Receipt, Reference, Refused, Summary, eve_json};
+use seine_capture::{Frames, Refusal, Zones, mostly_undecoded};
+use seine_detect::{Options, Reference, Refused, Summary, eve_json};
 
 use crate::args::{self, Input, InputArgs, RingArgs, RuleArgs};
-use crate::exit::{self, usage};
+use crate::exit;
 use crate::progress::{self, Progress};
+use crate::receipt::{self, Doubt};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -59,7 +60,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let started = Instant::now();
     let inputs = args.inputs.inputs_with(&args.ring)?;
     let mut options = options(&args, &inputs)?;
-    let sources = inputs.iter().map(Input::open_named).collect::<anyhow::Result<_>>()?;
+    let sources =
+        inputs.iter().map(|it| open(it, inputs.len() > 1)).collect::<anyhow::Result<_>>()?;
+    let receipt = options.receipt.clone().unwrap_or_default();
     // Made before the run, so that a wrong path costs no waiting.
     let create = |path| File::create(path).with_context(|| cannot("write the summary", path));
     let summary_file = args.summary.as_deref().map(create).transpose()?;
@@ -87,10 +90,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         writeln!(file, "{json}").context("cannot write the summary")?;
     }
     report(&summary, started.elapsed().as_secs_f64())?;
-    Ok(exit_code(&summary))
+    let doubts = receipt::doubts(&receipt, &summary, args.rules.given());
+    for Doubt { message, is_only_partial } in &doubts {
+        let level = if *is_only_partial { "warning" } else { "error" };
+        eprintln!("{level}: these may not be the cluster's alerts: {message}");
+    }
+    Ok(exit_code(&summary, &doubts))
 }
 
-const MAX_RECEIPT_BYTES: u64 = 256 << 20;
+/// Beside others, a file that cannot be opened is a source that fails at once.
+fn open(input: &Input, has_others: bool) -> anyhow::Result<(String, Box<dyn Frames>)> {
+    input.open_named().or_else(|error| match has_others && !input.live {
+        true => Ok((input.name.clone(), seine_capture::failed(error.downcast()?))),
+        false => Err(error),
+    })
+}
 
 fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     let mut options = Options::new(args.rules.compile()?.1);
@@ -98,22 +112,11 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     options.zones = Zones::default().with(args.zones, args.mirror_port);
     let Some(path) = &args.receipt else { return Ok(options) };
 
-    let text = seine_files::read(path, MAX_RECEIPT_BYTES)
-        .with_context(|| cannot("read the receipt", path))?;
-    let receipt: Receipt = serde_json::from_slice(&text)
-        .map_err(|error| usage(format!("{} is not a receipt: {error}", path.display())))?;
+    let receipt = receipt::read(path)?;
     for name in receipt.sources.iter().map(|source| &source.name) {
         if inputs.iter().all(|input| input.name != *name) {
             eprintln!("warning: the receipt's source `{name}` is not read; add -r {name}=FILE");
         }
-    }
-    // A cluster lists only its newest rule sets, and its very first holds from time 0.
-    if let Some(first) = receipt.rules.first().filter(|it| it.from_ns > 0 && !args.rules.given()) {
-        eprintln!(
-            "warning: the receipt no longer lists the rules from before {}, so alerts that rest on \
-             earlier frames can differ from the cluster's",
-            seine_detect::eve_timestamp(first.from_ns)
-        );
     }
     // Rules on the command line take the place of the receipt's first.
     for (index, scheduled) in receipt.rules.iter().enumerate() {
@@ -211,11 +214,11 @@ fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
 }
 
-fn exit_code(summary: &Summary) -> ExitCode {
+fn exit_code(summary: &Summary, doubts: &[Doubt]) -> ExitCode {
     let errors = || summary.sources.iter().filter_map(|source| source.error.as_ref());
-    if errors().any(|error| !error.is_cut()) {
+    if errors().any(|error| !error.is_cut()) || doubts.iter().any(|it| !it.is_only_partial) {
         ExitCode::FAILURE
-    } else if summary.refused > 0 || errors().next().is_some() {
+    } else if summary.refused > 0 || errors().next().is_some() || !doubts.is_empty() {
         exit::incomplete()
     } else {
         ExitCode::SUCCESS

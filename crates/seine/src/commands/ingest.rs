@@ -1,22 +1,19 @@
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use anyhow::Context;
 use indicatif::HumanCount;
 use seine_capture::Refusal;
 use seine_cluster::{Opener, Tap};
-use seine_detect::Receipt;
 use seine_node::{
     Client, IngestEvent, IngestOptions, Ingested, Interface, Schedule, Signals, Sources,
 };
 
 use crate::args::{ClusterArgs, Input, InputArgs, RingArgs, patience};
-use crate::exit;
 use crate::progress::{self, Progress};
 use crate::succession::{self, Succession, announce_capture};
+use crate::{exit, receipt};
 
 /// The sources' directions may take a sixteenth of the machine: about 30 million in each GiB.
 const MEMORY_PER_THINNING_BYTE: u64 = 16;
@@ -138,8 +135,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
     let sources = sources(&inputs)?;
-    // Written before the run too, so that a wrong path costs no frames.
-    write_receipt(args.receipt.as_deref(), &Receipt::default())?;
+    // Before the run, so that a wrong path costs no frames.
+    args.receipt.as_deref().map(receipt::check_writable).transpose()?;
     let mut signals = Signals::default();
     if !sources.interfaces.is_empty() {
         crate::logs::start()?;
@@ -174,21 +171,24 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 IngestEvent::Settled(receipt) => {
                     progress.finish();
                     // The wait that follows may be cut short. A failure shows at the last write.
-                    let _ = write_receipt(args.receipt.as_deref(), receipt);
+                    args.receipt.iter().for_each(|path| _ = receipt::write(path, receipt));
                 }
             }
         })?;
-    write_receipt(args.receipt.as_deref(), &ingested.receipt)?;
-    report(&ingested, began.elapsed().as_secs_f64(), inputs.iter().any(|input| input.live));
+    progress.finish();
+    let has_taps = inputs.iter().any(|input| input.live);
     let interrupted =
         signals.stop.load(Ordering::Relaxed) && inputs.iter().any(|input| !input.live);
-    Ok(if interrupted { ExitCode::FAILURE } else { exit_code(&ingested) })
-}
-
-fn write_receipt(path: Option<&Path>, receipt: &Receipt) -> anyhow::Result<()> {
-    let Some(path) = path else { return Ok(()) };
-    fs::write(path, serde_json::to_string(receipt)? + "\n")
-        .with_context(|| format!("cannot write the receipt {}", path.display()))
+    let code = if interrupted { ExitCode::FAILURE } else { exit_code(&ingested) };
+    // A run that failed before it knew where its sources stand must not take the last receipt back.
+    let counts = ingested.receipt.sources.iter().map(|source| source.offered);
+    let is_blank = code == ExitCode::FAILURE
+        && if has_taps { counts.max() } else { counts.min() }.unwrap_or(0) == 0;
+    if let Some(path) = args.receipt.filter(|path| !(is_blank && path.is_file())) {
+        receipt::write(&path, &ingested.receipt)?;
+    }
+    report(&ingested, began.elapsed().as_secs_f64(), has_taps);
+    Ok(code)
 }
 
 fn report(

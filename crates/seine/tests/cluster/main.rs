@@ -20,6 +20,7 @@ mod operate;
 mod overlap;
 mod problems;
 mod quorum;
+mod receipts;
 mod reload;
 mod restore;
 mod verdicts;

@@ -274,3 +274,131 @@ fn a_quiet_files_last_frame_counts_once_the_next_bears_it_out() {
         assert_eq!(counts, [nth + 1, nth + 1 - doubted, doubted]);
     }
 }
+
+#[test]
+fn a_busy_links_late_frames_count_after_a_rotation_and_its_repeats_do_not() {
+    // In whole seconds too, as some cards stamp frames.
+    for gap_us in [10, 0] {
+        let busy = |numbers: Range<u32>| {
+            let frame = |file: Capture, n| file.frame(u64::from(n) * gap_us, &u32::to_le_bytes(n));
+            numbers.fold(Capture::new(), frame)
+        };
+        let late = Capture::new().syn(0, 1).0;
+        let lab = Lab::up(Dir::new(), POOL);
+        fill_ring(&lab, &[("1", busy(0..40_000).0), ("2", busy(5..50_000).0)]);
+        fs::write(lab.path("late"), late).unwrap();
+        lab.dir.seine("detect -r ring --summary summary.json").exits(3);
+        assert_eq!(lab.dir.json("summary.json")["refused"], 39_995);
+        lab.seine("ingest -r ring --more").exits(3);
+        lab.seine("ingest -r ring=late --more --wait").exits(0);
+        assert_eq!(offered(&lab), [50_001, 39_995]);
+    }
+}
+
+#[test]
+fn a_copy_in_microseconds_is_a_repeat() {
+    // The same stamps in a file of nanoseconds, each a little later.
+    let mut exact = (0..20).fold(Capture::new(), |file, n| file.syn(n * 1_000 + 7, 1)).0;
+    exact[..4].copy_from_slice(&0xa1b2_3c4d_u32.to_le_bytes());
+    let copy = (0..20).fold(Capture::new(), |file, n| file.syn(n, 1)).0;
+    for files in [[&exact, &copy], [&copy, &exact]] {
+        let lab = Lab::up(Dir::new(), POOL);
+        fill_ring(&lab, &[("1", files[0].clone()), ("2", files[1].clone())]);
+        lab.seine("ingest -r tap=ring/1 --more").exits(0);
+        lab.seine("ingest -r tap=ring/2 --more --wait").exits(3);
+        assert_eq!(offered(&lab), [20, 20]);
+        lab.dir.seine("detect -r ring --sort --summary summary.json").exits(0);
+        assert_eq!(lab.dir.json("summary.json")["frames"], 20);
+    }
+}
+
+/// Starts a run on a pipe that stays open, and returns once the source has this many frames.
+fn feed(lab: &Lab, line: &str, bytes: &[u8], accepted: u64) -> Process {
+    let writer = Process::start(lab.command(line).stdin(Stdio::piped())).unwrap();
+    writer.child.stdin.as_ref().unwrap().write_all(bytes).unwrap();
+    lab.status_when("its frames", |status| {
+        let sources = status["sources"].as_array().unwrap();
+        sources.iter().any(|it| it["accepted"] == accepted && it["attended"] == true)
+    });
+    writer
+}
+
+/// An upgrade from 0.4.0 leaves the same gap.
+#[test]
+fn without_a_record_of_the_last_second_a_file_is_searched_for_the_last_frame() {
+    let early = Capture::new().syn(8_500, 99).syn(10_000, 10).0;
+    for (next, counts) in [(early, [13, 0]), (frames(5..11), [12, 5])] {
+        let lab = Lab::up(Dir::new().with("next", next).with("hold", frames(0..1)), POOL);
+        lab.seine("ingest -r hold --more").exits(0);
+        drop(feed(&lab, "ingest -r tap=-", &frames(0..10), 10));
+        lab.seine("seal tap").exits(0);
+        lab.status_when("the seal", |status| status["sources"][1]["standing"] == "ended");
+        lab.seine("ingest -r tap=next").exits(if counts[1] > 0 { 3 } else { 0 });
+        lab.status_when("the counts", |it| it["packets"]["offered"] == counts[0] + counts[1]);
+        assert_eq!(offered(&lab), counts);
+    }
+}
+
+#[test]
+fn frames_of_no_known_file_do_not_bar_the_unfinished_one_after_them() {
+    let slow = |from_s: u64| {
+        (0..200).fold(Capture::new(), |file, n| file.syn((from_s + n) * SECOND_US, n as u8))
+    };
+    let crash_at = |lab: &Lab, line: &str, accepted: u64| {
+        let _killed = lab.spawn(&format!("{line} --pace realtime"));
+        lab.status_when("frames", |it| it["packets"]["accepted"].as_u64() >= Some(accepted));
+    };
+
+    let lab = Lab::up(Dir::new(), POOL);
+    let doubted = Capture::new().syn(0, 1).syn(1, 2).syn(90 * SECOND_US, 3);
+    fill_ring(&lab, &[("1", doubted.0), ("2", slow(100).0)]);
+    lab.seine("ingest -r ring=ring/1 --more").exits(3);
+    crash_at(&lab, "ingest -r ring=ring/2", 3);
+    lab.seine("ingest -r ring --wait").exits(3).says("passed over 1 frames");
+    assert_eq!(offered(&lab), [202, 1]);
+
+    let lab = Lab::up(Dir::new(), POOL);
+    let interleaved = Capture::new().syn(0, 201).syn(SECOND_US + 1, 202);
+    fill_ring(&lab, &[("1", interleaved.0), ("2", slow(1).0)]);
+    crash_at(&lab, "ingest -r ring --sort", 4);
+    fs::remove_file(lab.path("ring/1")).unwrap();
+    lab.seine("ingest -r ring --sort --wait").exits(3);
+    assert_eq!(offered(&lab), [202, 0]);
+}
+
+#[test]
+fn no_run_that_is_refused_ends_the_present_writer() {
+    let dir = Dir::new().with("old", frames(0..10)).with("start", frames(10..15));
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r tap=old --more").exits(0);
+    let (start, whole) = (frames(10..20), frames(10..30));
+    let mut writer = feed(&lab, "ingest -r tap=- --wait", &start, 20);
+    lab.seine("ingest -r tap=start").exits(1);
+    for file in ["old", "start"] {
+        let mut piped = lab.command("ingest -r tap=-");
+        piped.stdin(fs::File::open(lab.path(file)).unwrap());
+        finish(Process::start(&mut piped).unwrap()).exits(1);
+    }
+    writer.child.stdin.take().unwrap().write_all(&whole[start.len()..]).unwrap();
+    finish(writer).exits(0);
+    assert_eq!(offered(&lab), [30, 0]);
+}
+
+#[test]
+fn a_pipe_that_goes_on_from_the_present_writers_frames_takes_over() {
+    let lab = Lab::up(Dir::new(), POOL);
+    let first = feed(&lab, "ingest -r tap=-", &frames(0..10), 10);
+    let _second = feed(&lab, "ingest -r tap=-", &frames(0..20), 20);
+    finish(first).exits(1).says("taken over");
+    assert_eq!(offered(&lab), [20, 0]);
+}
+
+#[test]
+fn a_source_that_has_ended_is_not_opened_while_its_known_files_are_read() {
+    let lab = Lab::up(Dir::new().with("old", frames(0..10)).with("new", frames(10..20)), POOL);
+    lab.seine("ingest -r tap=old --more").exits(0);
+    lab.seine("ingest -r tap=new --wait").exits(0);
+    let session = lab.status()["sources"][0]["session"].clone();
+    lab.seine("ingest -r tap=old").exits(1).says("ingested before");
+    assert_eq!(lab.status()["sources"][0]["session"], session);
+}

@@ -3,13 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use seine_capture::{Frame, MAX_STEP_BACK};
+use seine_capture::{Digests, Frame, MAX_STEP_BACK, Tail};
 use seine_model::Time;
 
 use super::v1;
-use crate::message::file_mark::{FileMark, frame_digest};
+use crate::message::file_mark::FileMark;
 use crate::message::ledger::Ledger;
-use crate::message::ledger::last_second::Tail;
 
 /// The journal's files as they were when this run began.
 #[derive(Default)]
@@ -19,13 +18,15 @@ pub(super) struct KnownFiles {
     /// The file that the journal's last frame is from, until that is met.
     pub newest: Option<FileMark>,
     /// Whether the run that read it was cut short.
-    pub is_unfinished: bool,
+    is_unfinished: bool,
     /// The time of the source's last accepted frame.
     pub last_time: Time,
+    /// That of its last frame, unless its last run accepted nothing.
+    pub last_digest: Option<u64>,
     /// How far its time has come, with the frames that it refused as overload.
     pub passed: Time,
-    pub last_met: Option<FileMark>,
-    /// Whether that has a frame at the source's latest time.
+    pub met: Vec<FileMark>,
+    /// Whether the last of those has a frame at the source's latest time.
     pub has_met_latest: bool,
     /// The end of the newest file, once that has been read again.
     pub newest_tail: Option<Tail>,
@@ -45,14 +46,20 @@ impl KnownFiles {
             newest: newest.filter(|_| has_frames),
             is_unfinished: has_frames && !ledger.file.finished,
             last_time: ledger.progress.last.unwrap_or(0),
+            last_digest: ledger.file.mark.last_digest.filter(|_| ledger.file.totals.accepted > 0),
             passed: ledger.progress.promised.max(ledger.progress.last.unwrap_or(0)),
             ..Self::default()
         }
     }
 
+    /// The file that must be met before any new frame, which would leave a hole.
+    pub fn unfinished(&self) -> Option<FileMark> {
+        self.newest.filter(|_| self.is_unfinished)
+    }
+
     /// With the files that begin with this frame, if there are any.
     pub fn compare_from(&self, first: &Frame) -> Option<Comparison> {
-        self.comparison(FileMark::default(), &[frame_digest(first), v1::fold(0, first)])
+        self.comparison(FileMark::default(), &[Digests::of(first).exact, v1::fold(0, first)])
     }
 
     /// The same, for a file of which some frames have been read.
@@ -61,6 +68,7 @@ impl KnownFiles {
     }
 
     fn comparison(&self, read: FileMark, first_digests: &[u64]) -> Option<Comparison> {
+        let read = FileMark { frames: read.own_frames(), frames_before: 0, ..read };
         let alike = first_digests.iter().filter_map(|digest| self.unmet.get(digest)).flatten();
         let mut candidates: Vec<_> =
             alike.filter(|known| known.own_frames() > read.frames).copied().collect();
@@ -80,8 +88,8 @@ impl KnownFiles {
     /// Whether a file that was read whole is one of these, which is then met.
     pub fn meet_alike(&mut self, read: &FileMark) -> bool {
         let mut alike = self.unmet.get(&read.first_digest).into_iter().flatten();
-        let known =
-            alike.find(|known| (known.own_frames(), known.digest) == (read.frames, read.digest));
+        let known = alike
+            .find(|known| (known.own_frames(), known.digest) == (read.own_frames(), read.digest));
         known.copied().map(|known| self.meet(known)).is_some()
     }
 
@@ -101,7 +109,7 @@ impl KnownFiles {
             alike.remove(place);
         }
         self.newest.take_if(|newest| *newest == mark);
-        self.last_met = Some(mark);
+        self.met.push(mark);
     }
 }
 
@@ -126,16 +134,12 @@ pub(super) enum Likeness {
 }
 
 impl Comparison {
-    pub fn may_be(&self, known: &FileMark) -> bool {
-        self.candidates.contains(known)
-    }
-
     /// Returns `None` until it can tell.
     #[inline]
     pub fn add(&mut self, frame: &Frame) -> Option<Likeness> {
-        let digest = self.read.add(frame);
+        let digests = self.read.add(frame);
         if self.last_time.checked_sub(frame.time).is_some_and(|age| age <= MAX_STEP_BACK) {
-            self.tail.add(frame.time, digest);
+            self.tail.add(digests);
             self.has_latest |= frame.time == self.last_time;
         }
         self.v1_digest = self.v1_digest.map(|digest| v1::fold(digest, frame));

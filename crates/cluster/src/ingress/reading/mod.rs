@@ -4,7 +4,9 @@ mod known;
 mod resuming;
 mod v1;
 
-use seine_capture::{Frame, Frames, Offered, Part, ReadError, Refusal, offer_bursts};
+use seine_capture::{
+    Digests, Frame, Frames, LastSecond, Offered, Part, ReadError, Refusal, Tail, offer_bursts,
+};
 use seine_model::Time;
 
 use self::known::KnownFiles;
@@ -12,8 +14,7 @@ use self::resuming::Place;
 pub(super) use self::resuming::Recognition;
 use super::admission::Permit;
 use super::intake::Intake;
-use crate::message::file_mark::{FileMark, frame_digest};
-use crate::message::ledger::last_second::{LastSecond, Tail};
+use crate::message::file_mark::FileMark;
 
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 16_384;
@@ -24,7 +25,7 @@ pub type Opener = Box<dyn FnMut() -> Result<Box<dyn Frames>, String> + Send>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cut {
     pub message: String,
-    /// It only ended in the middle of a frame.
+    /// Nothing failed: as a rule, it only ended in the middle of a frame.
     pub mid_frame: bool,
 }
 
@@ -98,6 +99,10 @@ pub struct Reading {
     has_begun_file: bool,
     pub(super) bytes: u64,
     pub(super) cut: Option<Cut>,
+    /// The frames of no known file that lay before the unfinished one.
+    strays: u64,
+    /// Whether the first new file was seen not to overlap the source, once that has been looked for.
+    is_apart: Option<bool>,
 }
 
 impl From<Tap> for Reading {
@@ -121,6 +126,8 @@ impl From<Tap> for Reading {
             has_begun_file: false,
             bytes: 0,
             cut: None,
+            strays: 0,
+            is_apart: None,
         }
     }
 }
@@ -191,9 +198,9 @@ impl Reading {
             let (mut clock, mut accepted, mut early) = (intake.clock(), 0, None);
             for place in 0..burst.len() {
                 let frame = burst[place];
-                let digest = frame_digest(&frame);
+                let digests = Digests::of(&frame);
                 match intake.admit_after(&clock, &frame) {
-                    Ok(_) if last_second.may_repeat(frame.time, digest) => {
+                    Ok(_) if last_second.may_repeat(digests) => {
                         intake.refuse(mark.frames + 1, 1, Refusal::OutOfOrder)
                     }
                     Ok(time) if time >= permit.gate => {
@@ -202,14 +209,14 @@ impl Reading {
                     }
                     Ok(time) if permit.takes(intake, &frame, mark.frames + 1, time) => {
                         clock.stamp(time);
-                        last_second.own.add(frame.time, digest);
+                        last_second.own.add(digests);
                         burst[accepted] = Frame { time, ..frame };
                         accepted += 1;
                     }
                     Ok(_) => {}
                     Err(reason) => before_doubted = refuse(intake, mark, &frame, reason),
                 }
-                mark.add_digest(digest);
+                mark.add_digest(digests.exact);
             }
             intake.accept(&burst[..accepted], &[]);
             let is_full = intake.bytes() >= permit.batch_bytes;
@@ -231,13 +238,21 @@ impl Reading {
         intake: &Intake,
         ends_run: bool,
     ) -> Option<Box<LastSecond>> {
-        (std::mem::take(&mut self.has_begun_file) || ends_run).then(|| {
-            self.last_second.forget_before(intake.clock().latest());
-            Box::new(self.last_second.clone())
-        })
+        (std::mem::take(&mut self.has_begun_file) || ends_run)
+            .then(|| Box::new(self.last_second.take_news(intake.clock().latest(), ends_run)))
     }
 
-    pub(super) fn is_pipe(&self) -> bool {
+    /// Why some of its frames were not offered.
+    pub(super) fn shortfall(&self) -> Option<Cut> {
+        let message = format!(
+            "{}: passed over {} frames that lie before the file which was unfinished, and are \
+             in no file as it was ingested",
+            self.name, self.strays
+        );
+        self.cut.clone().or((self.strays > 0).then_some(Cut { message, mid_frame: true }))
+    }
+
+    pub fn is_pipe(&self) -> bool {
         self.reopen.is_none()
     }
 

@@ -5,15 +5,15 @@
 //! followed, byte for byte. If it does not, the input is opened again and those frames are read
 //! as a new file's, which the source's last second may still refuse.
 
+use seine_capture::{Digests, Frame, Tail};
 use seine_model::Time;
 
 use super::known::{Comparison, KnownFiles, Likeness};
 use super::{Cut, ReadAhead, Reading, Stop};
 use crate::ingress::IngressError;
 use crate::ingress::intake::Intake;
-use crate::message::file_mark::{FileMark, frame_digest};
+use crate::message::file_mark::FileMark;
 use crate::message::ledger::Ledger;
-use crate::message::ledger::last_second::Tail;
 use crate::message::status;
 
 const SPENT_PIPE: &str =
@@ -35,12 +35,15 @@ pub(crate) enum Recognition {
 
 /// What is known of the next frames. Places in the input count its frames.
 pub(super) enum Place {
-    /// The journal has not been asked yet. A standby has read these files, the last one in part.
+    /// The journal has not been asked yet. A standby or a rehearsal has read these files, the
+    /// last one maybe in part.
     Waiting(Vec<FileMark>, Tail),
     /// A known file may begin here.
     Border,
     Comparing(Comparison),
-    /// The frames from this place on are new, and the input has been opened again to get there.
+    /// New frames begin here, with this digest, but the source's last second is not all on record.
+    Probing(u64, u64),
+    /// The frames from this place on are in no known file, and the input has been opened again to get there.
     /// The first of them had this digest.
     Returning(u64, u64),
     /// The frames from this place to the end of their file are new.
@@ -59,58 +62,104 @@ impl Reading {
         }
         let theirs = ledger.file.mark;
         let Some(from) = self.pass_known()? else { return Ok(None) };
-        let KnownFiles { newest, last_met, has_met_latest, .. } = self.known;
-        self.last_second = ledger.last_second();
-        // A run of which nothing was accepted has not taken the source on to another file.
-        let is_left_behind =
-            last_met.is_some() && !(has_met_latest && ledger.file.totals.accepted == 0);
-        let has_grown = self.held.is_some() && from > self.file_began_at;
-        // If it goes on with a frame that has counted, it was only cut up or sorted otherwise.
-        let next = self.held.as_ref().map(ReadAhead::frame);
-        let is_recut = next.is_some_and(|it| self.last_second.has(it.time, frame_digest(&it)));
-        if theirs.frames > 0 && newest.is_none() {
-            self.mark = theirs;
+        if self.is_apart.is_none() {
+            self.last_second = ledger.last_second();
             if let Some(tail) = self.known.newest_tail.take() {
                 self.last_second.own = tail;
             }
-            let goes_on = has_grown && last_met == Some(theirs) && theirs.last_digest.is_some();
-            if self.held.is_some() && !goes_on {
-                self.begin_file(ledger.progress.last);
+            self.is_apart = Some(false);
+            if let Some(first) = self.held.as_ref().filter(|_| self.needs_probe(ledger)) {
+                self.place = Place::Probing(from, Digests::of(&first.frame()).exact);
+                return Ok(None);
             }
-            Ok(Some(Recognition::Same))
-        } else if is_left_behind
-            && !is_recut
-            && (self.ended || has_grown && self.part.later_files == 0)
-        {
-            (self.mark, self.held, self.ended) = (theirs, None, true);
-            Ok(Some(Recognition::Earlier))
-        } else if self.held.is_none() && theirs.frames > 0 {
+        }
+        let recognition = self.verdict(from, ledger);
+        if recognition != Recognition::New {
             self.mark = theirs;
-            Ok(Some(Recognition::Empty))
+        }
+        let is_grown = self.known.met.last() == Some(&theirs) && self.has_grown(from);
+        let goes_on = is_grown && theirs.last_digest.is_some();
+        match recognition {
+            Recognition::Same if self.held.is_none() || goes_on => self.is_apart = Some(false),
+            Recognition::Same | Recognition::New => self.begin_file(ledger.progress.last),
+            Recognition::Earlier => (self.held, self.ended) = (None, true),
+            Recognition::Empty => {}
+        }
+        Ok(Some(recognition))
+    }
+
+    /// What the input is, if its new frames begin at `from`.
+    fn verdict(&self, from: u64, ledger: &Ledger) -> Recognition {
+        let KnownFiles { newest, met, has_met_latest, .. } = &self.known;
+        let has_frames = ledger.file.mark.frames > 0;
+        // A run of which nothing was accepted has not taken the source on to another file.
+        let is_left_behind =
+            !met.is_empty() && (!has_met_latest || ledger.file.totals.accepted > 0);
+        // If it goes on with a frame that has counted, it was only cut up or sorted otherwise.
+        let next = self.held.as_ref().map(ReadAhead::frame);
+        let is_recut = || next.is_some_and(|it| self.last_second.has(Digests::of(&it)));
+        if has_frames && newest.is_none() {
+            Recognition::Same
+        } else if is_left_behind
+            && (self.ended || self.has_grown(from) && self.part.later_files == 0)
+            && !is_recut()
+        {
+            Recognition::Earlier
+        } else if self.held.is_none() && has_frames {
+            Recognition::Empty
         } else {
-            self.begin_file(ledger.progress.last);
-            Ok(Some(Recognition::New))
+            Recognition::New
         }
     }
 
-    /// Reads on until the input may hold the file that is unfinished, and fails if it cannot. Says
-    /// whether it got there. The input is then as if it had not been read.
+    fn has_grown(&self, from: u64) -> bool {
+        self.held.is_some() && from > self.file_began_at
+    }
+
+    /// An upgrade or a seal leaves only the last frame on record.
+    fn needs_probe(&self, ledger: &Ledger) -> bool {
+        !self.is_pipe()
+            && self.known.last_digest.is_some()
+            && ledger.progress.last.is_some_and(|last| self.last_second.has_gap(last))
+    }
+
+    /// Input that overlaps the source's last second brings its last frame before any later one.
+    fn probe(&mut self, from: u64, digest: u64) -> Result<Place, IngressError> {
+        let (KnownFiles { last_digest, last_time, .. }, mut is_apart) = (&self.known, false);
+        let (last_digest, last_time) = (*last_digest, *last_time);
+        let stop = self.each(|frame, _| {
+            let is_last = Some(Digests::of(frame).exact) == last_digest;
+            is_apart = !is_last && frame.time > last_time;
+            (is_last || is_apart).then_some((Stop::Gate, false))
+        });
+        if stop == Stop::Yielded {
+            return Ok(Place::Probing(from, digest));
+        }
+        self.is_apart = Some(is_apart);
+        if self.taken == from {
+            return Ok(Place::New(from));
+        }
+        self.start_over().map(|()| Place::Returning(from, digest))
+    }
+
+    /// Reads on until it is plain that the input would not be refused, and fails if it would be.
+    /// Says whether it got there. What it has read is not read again.
     pub(crate) fn rehearse(&mut self, ledger: &Ledger) -> Result<bool, IngressError> {
         if let Place::Waiting(..) = self.place {
             (self.known, self.place) = (KnownFiles::of(ledger), Place::Border);
         }
-        let is_over = match (self.known.newest.filter(|_| self.known.is_unfinished), &self.place) {
-            (None, _) => true,
-            (Some(newest), Place::Comparing(it)) if self.is_pipe() || it.may_be(&newest) => true,
-            _ => self.pass_known()?.is_some(),
-        };
-        if is_over {
-            if self.taken > 0 {
-                self.start_over()?;
+        if self.known.newest.is_some() {
+            let Some(from) = self.pass_known()? else { return Ok(false) };
+            self.last_second = ledger.last_second();
+            match (self.verdict(from, ledger), &self.cut) {
+                (Recognition::Earlier, _) => return Err(IngressError::Repeated),
+                (Recognition::Same, Some(given_up)) => return Err(given_up.message.clone().into()),
+                _ => {}
             }
-            self.place = Place::Waiting(Vec::new(), Tail::default());
         }
-        Ok(is_over)
+        let tail = self.known.newest_tail.take().unwrap_or_default();
+        self.place = Place::Waiting(std::mem::take(&mut self.known.met), tail);
+        Ok(true)
     }
 
     /// Whether the next frames are known to be new. If not, it has taken a step towards them.
@@ -136,6 +185,7 @@ impl Reading {
 
     fn begin_file(&mut self, latest: Option<Time>) {
         self.last_second.begin_file(latest);
+        self.last_second.is_apart = self.is_apart.replace(false) == Some(true);
         self.has_begun_file = true;
         self.ended_files.extend((self.mark.own_frames() > 0).then_some(self.mark));
         self.mark = self.mark.next();
@@ -146,7 +196,8 @@ impl Reading {
         self.place = match std::mem::replace(&mut self.place, Place::Border) {
             Place::Border if self.peek() => self.look_up()?,
             Place::Comparing(comparison) => self.compare(comparison)?,
-            Place::Returning(to, digest) => self.return_to(to, digest),
+            Place::Probing(from, digest) => self.probe(from, digest)?,
+            Place::Returning(to, digest) => self.return_to(to, digest)?,
             place => place,
         };
         Ok(match self.place {
@@ -160,21 +211,35 @@ impl Reading {
         matches!(self.each(|_, _| Some((Stop::Gate, false))), Stop::Gate | Stop::Ended)
     }
 
-    fn look_up(&self) -> Result<Place, IngressError> {
+    fn look_up(&mut self) -> Result<Place, IngressError> {
         let first = self.held.as_ref().map(ReadAhead::frame);
-        if let Some(comparison) = first.and_then(|first| self.known.compare_from(&first)) {
-            return Ok(Place::Comparing(comparison));
+        match first.and_then(|first| self.known.compare_from(&first)) {
+            Some(comparison) => Ok(Place::Comparing(comparison)),
+            None => self.at_unknown_frame(),
         }
-        self.allow_new_frames()?;
-        Ok(Place::New(self.taken))
     }
 
-    /// They would leave a hole if the newest file were unfinished and not in this input.
-    fn allow_new_frames(&self) -> Result<(), IngressError> {
-        match self.known.newest.filter(|_| self.known.is_unfinished) {
-            Some(newest) => Err(IngressError::OtherFile { frames: newest.frames }),
-            None => Ok(()),
+    /// No frame is new before the unfinished file. That may still follow those that time has
+    /// passed: what an older file has gained, or what was sorted with a file that is gone.
+    fn at_unknown_frame(&mut self) -> Result<Place, IngressError> {
+        let Some(FileMark { frames, .. }) = self.known.unfinished() else {
+            return Ok(Place::New(self.taken));
+        };
+        let passed = self.known.passed;
+        let is_passed =
+            |frame: &Frame| frame.time.min(frame.next_time.unwrap_or(Time::MAX)) <= passed;
+        if !self.held.take().is_some_and(|held| is_passed(&held.frame())) {
+            return Err(IngressError::OtherFile { frames });
         }
+        let (known, from) = (std::mem::take(&mut self.known), self.taken);
+        self.taken += 1;
+        self.each(|frame, _| {
+            (!is_passed(frame) || known.compare_from(frame).is_some())
+                .then_some((Stop::Gate, false))
+        });
+        self.known = known;
+        self.strays += self.taken - from;
+        Ok(Place::Border)
     }
 
     fn compare(&mut self, mut comparison: Comparison) -> Result<Place, IngressError> {
@@ -189,16 +254,21 @@ impl Reading {
                 return Ok(Place::Border);
             }
             None if stop != Stop::Ended => return Ok(Place::Comparing(comparison)),
-            _ => self.allow_new_frames()?,
+            _ => {}
         }
-        if likeness.is_none() && comparison.times.iter().any(|&time| time <= self.known.passed) {
-            return Ok(self.give_up(SHORTER.into()));
+        let is_passed = comparison.times.iter().any(|&time| time <= self.known.passed);
+        match self.known.unfinished() {
+            Some(FileMark { frames, .. }) if self.is_pipe() => {
+                return Err(IngressError::OtherFile { frames });
+            }
+            None if likeness.is_none() && is_passed => return Ok(self.give_up(SHORTER.into())),
+            _ => {}
         }
         let from = self.taken - comparison.read.frames;
         self.start_over().map(|()| Place::Returning(from, comparison.read.first_digest))
     }
 
-    fn return_to(&mut self, place: u64, digest: u64) -> Place {
+    fn return_to(&mut self, place: u64, digest: u64) -> Result<Place, IngressError> {
         let mut left = place - self.taken;
         let stop = self.each(|_, _| {
             let Some(fewer) = left.checked_sub(1) else { return Some((Stop::Gate, false)) };
@@ -206,10 +276,11 @@ impl Reading {
             None
         });
         match &self.held {
-            _ if stop == Stop::Yielded => Place::Returning(place, digest),
-            Some(first) if frame_digest(&first.frame()) == digest => Place::New(self.taken),
-            // A ring has turned, so this place is now another.
-            _ => self.give_up(CHANGED.into()),
+            _ if stop == Stop::Yielded => Ok(Place::Returning(place, digest)),
+            Some(first) if Digests::of(&first.frame()).exact == digest => self.at_unknown_frame(),
+            // A ring has turned, so this place is now another. An unfinished file stays so.
+            _ if self.known.unfinished().is_some() => Err(CHANGED.to_owned().into()),
+            _ => Ok(self.give_up(CHANGED.into())),
         }
     }
 
@@ -234,9 +305,9 @@ impl Reading {
                 stop = self.each(|frame, _| {
                     let Some(fewer) = left.checked_sub(1) else { return Some((Stop::Gate, false)) };
                     left = fewer;
-                    let digest = read.add(frame);
+                    let digests = read.add(frame);
                     if frame.time <= source.end_ns {
-                        tail.add(frame.time, digest);
+                        tail.add(digests);
                     }
                     None
                 });
@@ -249,24 +320,25 @@ impl Reading {
         }
     }
 
-    /// Makes use of what a standby has read, if the journal has all of that.
+    /// Makes use of what a standby or a rehearsal has read, if the journal has all of that.
     fn place_after(
         &mut self,
         read: &[FileMark],
         tail: Tail,
         ledger: &Ledger,
     ) -> Result<Place, IngressError> {
-        self.known = KnownFiles::of(ledger);
+        let rehearsed = std::mem::replace(&mut self.known, KnownFiles::of(ledger));
+        self.known.has_met_latest = rehearsed.has_met_latest;
         let Some((&last, whole)) = read.split_last() else { return Ok(Place::Border) };
         if whole.iter().all(|file| self.known.meet_alike(file)) {
-            if last.frames == 0 {
+            if last.frames == 0 || self.known.meet_alike(&last) {
                 self.known.newest_tail = self.known.newest.is_none().then_some(tail);
                 return Ok(Place::Border);
             } else if let Some(comparison) = self.known.compare_after(last, tail) {
                 return Ok(Place::Comparing(comparison));
             }
         }
-        self.known = KnownFiles::of(ledger);
+        (self.known, self.strays) = (KnownFiles::of(ledger), 0);
         self.start_over().map(|()| Place::Border)
     }
 }

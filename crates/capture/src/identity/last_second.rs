@@ -1,0 +1,213 @@
+//! The frames of a source's last second, which another file could bring again.
+//!
+//! A source takes frames up to a second behind its latest time. In input that is not known to
+//! continue it, such a frame counts only if this record proves it new. Stamps here are microseconds.
+
+use std::collections::VecDeque;
+
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Digests, micros};
+use crate::MAX_STEP_BACK;
+
+/// How many frames are remembered of the present file, and of those before it: a full second of
+/// 10 Gbit/s in large frames.
+const REMEMBERED_FRAMES: usize = 1 << 20;
+/// Frames are forgotten a span at a time, and a span ends with either of these.
+const SPAN_FRAMES: usize = 4_096;
+const SPAN_MICROS: u64 = 125_000;
+
+/// Frames that came one after another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Span {
+    earliest: u64,
+    latest: u64,
+    /// Sorted, once their file is an earlier one.
+    digests: Vec<u64>,
+}
+
+impl Span {
+    /// Frames of one stamp stay together, so that a search has few spans to look in.
+    #[inline(always)]
+    fn takes(&self, stamp: u64) -> bool {
+        let most = if stamp == self.latest { REMEMBERED_FRAMES } else { SPAN_FRAMES };
+        self.digests.len() < most && stamp.saturating_sub(self.earliest) < SPAN_MICROS
+    }
+}
+
+/// The last frames of some files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tail {
+    spans: VecDeque<Span>,
+    /// It lacks no frame that is stamped at or after this.
+    whole_from: u64,
+}
+
+impl Tail {
+    /// Of frames that are not known, but for the latest time.
+    pub fn unknown(latest: Option<Time>) -> Self {
+        Self { whole_from: after(latest), ..Self::default() }
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, Digests { coarse, micros: stamp, .. }: Digests) {
+        match self.spans.back_mut() {
+            Some(span) if span.takes(stamp) => {
+                (span.earliest, span.latest) = (span.earliest.min(stamp), span.latest.max(stamp));
+                span.digests.push(coarse);
+            }
+            _ => {
+                self.forget_before(stamp);
+                self.spans.push_back(Span {
+                    earliest: stamp,
+                    latest: stamp,
+                    digests: vec![coarse],
+                });
+            }
+        }
+    }
+
+    fn append(&mut self, later: Self) {
+        self.spans.extend(later.spans);
+        self.whole_from = self.whole_from.max(later.whole_from);
+    }
+
+    /// Drops the frames that a source with this latest stamp refuses, and those beyond the limit.
+    #[inline(never)]
+    fn forget_before(&mut self, latest: u64) {
+        let mut frames: usize = self.spans.iter().map(|span| span.digests.len()).sum();
+        while let Some(oldest) = self
+            .spans
+            .pop_front_if(|span| span.latest < second_before(latest) || frames > REMEMBERED_FRAMES)
+        {
+            frames -= oldest.digests.len();
+            self.whole_from = self.whole_from.max(oldest.latest.saturating_add(1));
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LastSecond {
+    /// Of the files before the present one.
+    earlier: Tail,
+    /// No frame of those files is stamped at or after this.
+    until: u64,
+    /// The present file was seen not to overlap them, so only what is remembered bars its frames.
+    pub is_apart: bool,
+    /// A file may hold a frame twice, as a mirror gave it, so these bar only the next file's.
+    pub own: Tail,
+    /// How many of the last spans in `earlier` came after the last [`Self::take_news`].
+    #[serde(skip)]
+    untold: usize,
+}
+
+impl LastSecond {
+    /// Of a source that has kept no record.
+    pub fn unknown(latest: Option<Time>) -> Self {
+        Self { earlier: Tail::unknown(latest), own: Tail::unknown(latest), ..Self::default() }
+    }
+
+    /// Whether an earlier file may have brought this frame.
+    #[inline(always)]
+    pub fn may_repeat(&self, frame: Digests) -> bool {
+        frame.micros < self.until
+            && (frame.micros < self.earlier.whole_from && !self.is_apart || self.had_earlier(frame))
+    }
+
+    #[inline(never)]
+    fn had_earlier(&self, frame: Digests) -> bool {
+        self.earlier.spans.iter().any(|span| {
+            (span.earliest..=span.latest).contains(&frame.micros)
+                && span.digests.binary_search(&frame.coarse).is_ok()
+        })
+    }
+
+    pub fn has(&self, frame: Digests) -> bool {
+        let mut own = self.own.spans.iter();
+        self.had_earlier(frame) || own.any(|span| span.digests.contains(&frame.coarse))
+    }
+
+    /// Whether it lacks frames that a source with this time would take again.
+    pub fn has_gap(&self, latest: Time) -> bool {
+        self.earlier.whole_from.max(self.own.whole_from) > second_before(micros(latest))
+    }
+
+    /// The present file becomes an earlier one. `latest` is the source's time.
+    pub fn begin_file(&mut self, latest: Option<Time>) {
+        let mut own = std::mem::take(&mut self.own);
+        own.spans.iter_mut().for_each(|span| span.digests.sort_unstable());
+        self.untold += own.spans.len();
+        self.earlier.append(own);
+        (self.until, self.is_apart) = (after(latest), false);
+        self.earlier.forget_before(self.until.saturating_sub(1));
+    }
+
+    /// What a copy needs in order to [`Self::follow`]. A file that is read again needs no record
+    /// of its own frames until it is done.
+    pub fn take_news(&mut self, latest: Option<Time>, is_file_done: bool) -> Self {
+        let Tail { spans, whole_from } = &self.earlier;
+        let told = spans.len().saturating_sub(std::mem::take(&mut self.untold));
+        let earlier =
+            Tail { spans: spans.range(told..).cloned().collect(), whole_from: *whole_from };
+        let has_own = is_file_done || self.own.spans.is_empty();
+        let own = if has_own { self.own.clone() } else { Tail::unknown(latest) };
+        Self { earlier, own, ..*self }
+    }
+
+    /// Takes in what a source with this time has told, if anything, with its new frames.
+    pub fn follow(&mut self, news: Option<Self>, latest: Option<Time>) {
+        match news {
+            Some(news) => {
+                let told = std::mem::replace(self, news).earlier;
+                let untold = std::mem::replace(&mut self.earlier, told);
+                self.earlier.append(untold);
+            }
+            None => self.own = Tail::unknown(latest),
+        }
+        self.earlier.forget_before(latest.map_or(0, micros));
+    }
+}
+
+fn after(time: Option<Time>) -> u64 {
+    time.map_or(0, |time| micros(time) + 1)
+}
+
+fn second_before(stamp: u64) -> u64 {
+    stamp.saturating_sub(micros(MAX_STEP_BACK))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(micros: u64, coarse: u64) -> Digests {
+        Digests { exact: 0, coarse, micros }
+    }
+
+    #[test]
+    fn a_frame_is_new_only_where_all_of_its_time_are_remembered() {
+        // Two frames in each microsecond, and one span too many.
+        let count = (REMEMBERED_FRAMES + SPAN_FRAMES) as u64;
+        for frames_per_file in [count, 16 * SPAN_FRAMES as u64] {
+            let (mut last, mut copy) = (LastSecond::default(), LastSecond::default());
+            for nth in 0..count {
+                last.own.add(frame(nth / 2, nth));
+                assert!(!last.may_repeat(frame(nth / 2, nth)), "a file may repeat its own frames");
+                if (nth + 1) % frames_per_file == 0 || nth + 1 == count {
+                    let latest = Some(nth / 2 * 1_000);
+                    last.begin_file(latest);
+                    copy.follow(Some(last.take_news(latest, false)), latest);
+                }
+            }
+            for record in [last, copy] {
+                for nth in (0..count).step_by(97) {
+                    let is_forgotten = nth < SPAN_FRAMES as u64;
+                    assert!(record.may_repeat(frame(nth / 2, nth)));
+                    assert_eq!(record.may_repeat(frame(nth / 2, count)), is_forgotten);
+                }
+                assert!(!record.may_repeat(frame(count / 2, 7)));
+            }
+        }
+    }
+}

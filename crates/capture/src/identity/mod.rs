@@ -1,0 +1,64 @@
+//! How a frame is known again: by digests of all its bytes.
+
+mod last_second;
+mod nh;
+
+use seine_model::{GOLDEN_RATIO, Time};
+
+pub use self::last_second::{LastSecond, Tail};
+use self::nh::{BLOCK_BYTES, nh};
+use crate::Frame;
+
+/// Neither depends on the file's format or compression. They are stored, so they must never change.
+#[derive(Clone, Copy, Debug)]
+pub struct Digests {
+    pub exact: u64,
+    /// The same in a copy whose stamps were cut to microseconds.
+    coarse: u64,
+    micros: u64,
+}
+
+impl Digests {
+    #[inline(always)]
+    pub fn of(frame: &Frame) -> Self {
+        let (shape, micros) =
+            (u64::from(frame.link) << 32 | u64::from(frame.wire_len), micros(frame.time));
+        let head = |time| [time, shape, frame.data.len() as u64].into_iter().fold(0, fold_digest);
+        let mut digests = [frame.time, micros].map(head);
+        for block in frame.data.chunks(BLOCK_BYTES).map(nh) {
+            digests = digests.map(|digest| fold_digest(digest, block));
+        }
+        let [exact, coarse] = digests;
+        Self { exact, coarse, micros }
+    }
+}
+
+/// A stamp as plain pcap keeps it.
+#[inline(always)]
+pub(crate) fn micros(time: Time) -> u64 {
+    time / 1_000
+}
+
+/// A change of either argument alone always changes the result.
+#[inline(always)]
+pub fn fold_digest(digest: u64, word: u64) -> u64 {
+    (digest.rotate_left(29) ^ word).wrapping_mul(GOLDEN_RATIO)
+}
+
+/// Frames of one repeated byte are the hard case for a sum.
+#[test]
+fn no_two_lengths_or_changed_bits_share_a_digest() {
+    let mut seen = std::collections::HashSet::new();
+    let digest = |data: &[u8]| {
+        Digests::of(&Frame { time: 1, link: 1, data, wire_len: 300, next_time: None }).exact
+    };
+    for len in (0..200).chain([1514, BLOCK_BYTES, BLOCK_BYTES + 1, 2 * BLOCK_BYTES + 70]) {
+        let mut data = vec![0; len];
+        assert!(seen.insert(digest(&data)));
+        for bit in 0..8 * len {
+            data[bit / 8] = 1 << (bit % 8);
+            assert!(seen.insert(digest(&data)), "{len} {bit}");
+            data[bit / 8] = 0;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! A receipt on the disk: writing it whole, and holding a run of the reference against it.
+
+use std::path::Path;
+use std::{fs, io};
+
+use anyhow::Context;
+use indicatif::HumanCount;
+use seine_detect::{Mismatch, Receipt, RefusedRange, Summary, eve_timestamp};
+
+use crate::exit::usage;
+
+const MAX_BYTES: u64 = 256 << 20;
+
+pub fn read(path: &Path) -> anyhow::Result<Receipt> {
+    let text = seine_files::read(path, MAX_BYTES)
+        .with_context(|| format!("cannot read the receipt {}", path.display()))?;
+    serde_json::from_slice(&text)
+        .map_err(|error| usage(format!("{} is not a receipt: {error}", path.display())))
+}
+
+pub fn write(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
+    let text = serde_json::to_string(receipt)? + "\n";
+    let written = match is_stream(path) {
+        true => fs::write(path, text),
+        false => {
+            seine_files::replace(&fs::canonicalize(path).unwrap_or(path.into()), text.as_ref())
+        }
+    };
+    written.with_context(|| cannot_write(path))
+}
+
+/// Fails as [`write`] would, but leaves the last receipt alone.
+pub fn check_writable(path: &Path) -> anyhow::Result<()> {
+    let real = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+    let checked = match real.parent() {
+        _ if is_stream(path) => Ok(()),
+        Some(folder) if !real.is_dir() => tempfile::tempfile_in(folder).map(drop),
+        _ => Err(io::ErrorKind::IsADirectory.into()),
+    };
+    checked.with_context(|| cannot_write(path))
+}
+
+/// Such as `/dev/stdout`, which must not be replaced.
+fn is_stream(path: &Path) -> bool {
+    path.exists() && !path.is_file() && !path.is_dir()
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write the receipt {}", path.display())
+}
+
+/// A reason why the reference's alerts may not be the cluster's.
+pub struct Doubt {
+    pub message: String,
+    /// The alerts are right for the frames that the receipt describes.
+    pub is_only_partial: bool,
+}
+
+/// `has_own_rules` says that the command line replaced the receipt's first rules.
+pub fn doubts(receipt: &Receipt, summary: &Summary, has_own_rules: bool) -> Vec<Doubt> {
+    let wrong = |message| Doubt { message, is_only_partial: false };
+    let mut doubts = Vec::new();
+    for source in receipt.sources.iter().filter(|source| !source.files.is_empty()) {
+        let name = &source.name;
+        let read = summary.sources.iter().find(|read| read.name == *name);
+        doubts
+            .extend(read.map_or(Some(Mismatch::Files), |read| read.mismatch).map(|it| match it {
+            Mismatch::Files => wrong(format!(
+                "{name}: the input lacks frames that the receipt describes; give the files that \
+                 were ingested, and --sort only if they were sorted"
+            )),
+            Mismatch::Earlier(frames) => Doubt {
+                message: format!(
+                    "{name}: the cluster had {} frames from earlier files, which are not read",
+                    HumanCount(frames)
+                ),
+                is_only_partial: true,
+            },
+            Mismatch::Accepted(frames) => wrong(format!(
+                "{name}: the cluster had accepted {} frames, and the input has more or fewer",
+                HumanCount(frames)
+            )),
+        }));
+        let listed = source.refusals.iter().map(RefusedRange::count).fold(0, u64::saturating_add);
+        if listed < source.refused {
+            doubts.push(wrong(format!("{name}: the receipt no longer lists its first refusals")));
+        }
+    }
+    let began = summary.sources.iter().filter_map(|source| source.first_ns).min();
+    let ruled_from = receipt.rules.first().map_or(0, |first| first.from_ns);
+    if !has_own_rules && began.is_some_and(|began| began < ruled_from) {
+        let from = eve_timestamp(ruled_from);
+        doubts.push(wrong(format!("the receipt no longer lists the rules from before {from}")));
+    }
+    if !has_own_rules && receipt.lacks_settings {
+        doubts.push(wrong(
+            "the receipt lacks the cluster's rules, since the cluster was away; give --rules"
+                .into(),
+        ));
+    }
+    doubts
+}

@@ -1,0 +1,61 @@
+//! A receipt is whole or absent, and `seine detect` holds its input against it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::fixture::{Lab, until};
+use crate::offline::{Capture, Dir, SECOND_US};
+
+const POOL: &str = "--workers 2 --set address_scan.threshold=30";
+
+fn scan(hosts: std::ops::Range<u8>, from_s: u64) -> Capture {
+    hosts.fold(Capture::new(), |file, host| file.syn(from_s * SECOND_US + u64::from(host), host))
+}
+
+#[test]
+fn a_receipt_is_private_and_a_run_that_fails_leaves_it() {
+    let dir = Dir::new().with("a", scan(0..30, 0).0).with("b", scan(0..30, 9).0);
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r tap=a --more").exits(0);
+    lab.seine("ingest -r tap=b --receipt receipt.json --wait").exits(0);
+    let mode = fs::metadata(lab.path("receipt.json")).unwrap().permissions().mode();
+    let first = lab.dir.json("receipt.json");
+    lab.seine("ingest -r tap=a --receipt receipt.json").exits(1);
+    assert_eq!(lab.dir.json("receipt.json"), first);
+    assert_eq!(mode & 0o777, 0o600);
+    let printed = lab.seine("ingest -r tap=b --receipt /dev/stdout").exits(0).records();
+    assert_eq!(printed[0]["sources"][0]["accepted"], 30);
+}
+
+#[test]
+fn a_receipt_has_the_rules_while_its_run_waits_for_alerts() {
+    let dir = Dir::new().with("hold", scan(0..2, 0).0).with("a", scan(0..30, 9).0);
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r hold --more").exits(0);
+    let _waiting = lab.spawn("ingest -r a --receipt receipt.json --wait");
+    let text = || fs::read_to_string(lab.path("receipt.json")).unwrap_or_default();
+    until("the receipt", || text().contains("\"accepted\":30"));
+    assert!(text().contains("address_scan.threshold"));
+}
+
+#[test]
+fn a_receipts_frames_are_found_among_earlier_files_and_other_input_is_an_error() {
+    let lab = Lab::up(Dir::new().with("ring/1", scan(0..15, 5).0), POOL);
+    lab.seine("ingest -r ring=ring/1 --more").exits(0);
+    fs::write(lab.path("ring/2"), scan(15..20, 5).0).unwrap();
+    lab.seine("ingest -r ring=ring/2 --more").exits(0);
+    fs::write(lab.path("ring/3"), scan(20..30, 5).syn(0, 99).0).unwrap();
+    lab.seine("ingest -r ring --receipt receipt.json --wait").exits(3);
+    assert_eq!(lab.equals_reference("-r ring --receipt receipt.json"), 1);
+
+    let detect = || lab.dir.seine("detect -r ring --receipt receipt.json");
+    fs::write(lab.path("ring/4"), scan(30..32, 6).0).unwrap();
+    detect().exits(1).says("had accepted 30 frames");
+    ["ring/1", "ring/4"]
+        .map(|file| lab.path(file))
+        .iter()
+        .for_each(|it| fs::remove_file(it).unwrap());
+    detect().exits(3).says("15 frames from earlier files");
+    fs::write(lab.path("ring/3"), scan(20..30, 5).syn(0, 98).0).unwrap();
+    detect().exits(1).says("lacks frames");
+}
