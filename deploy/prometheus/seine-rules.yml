@@ -243,6 +243,13 @@ groups:
         annotations:
           summary: A second keeper named {{ $labels.subject }} keeps starting. `seine status` says where.
 
+      - alert: SeineKeeperForeign
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="keeper_foreign"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The keeper {{ $labels.subject }} has the data of another founding or restore, and is kept apart.
+
       - alert: SeineDiskFull
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="disk_full"}) == 1
         labels: { severity: critical }

@@ -101,6 +101,12 @@ impl<T> Calls<T> {
         self.map = Some(map);
     }
 
+    /// The same for a keeper, whose calls only that map's history may answer.
+    pub fn speak_for(&mut self, map: Arc<Map>) {
+        self.heard = Some(map.moment());
+        self.set_map(map);
+    }
+
     pub fn seeds(&self) -> &[Address] {
         &self.seeds
     }

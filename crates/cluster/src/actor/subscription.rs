@@ -29,7 +29,7 @@ pub(crate) struct Subscription {
     /// Whether the map has a live source.
     pub has_taps: bool,
     seen: u64,
-    /// Its data binds it to one cluster.
+    /// Its data binds it to one history.
     is_keeper: bool,
 }
 
@@ -66,7 +66,7 @@ impl Subscription {
         }
         let goes_on = known.is_none_or(|known| view.map.history.holds(known.moment()));
         let is_usable = match known {
-            Some(known) if self.is_keeper => view.map.may_replace(&known.map),
+            Some(known) if self.is_keeper => goes_on && view.map.may_replace(&known.map),
             Some(known) if goes_on => view.map.may_follow(&known.map),
             _ => view.map.is_sound(),
         };

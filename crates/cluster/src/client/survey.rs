@@ -9,6 +9,7 @@ use seine_replica::Membership;
 use serde::Serialize;
 
 use crate::actor::{Input, Now, Outbox, Peer};
+use crate::message::history::Moment;
 use crate::message::map::{Address, GroupId, KeeperId, Map, keeper_id};
 use crate::message::survey::Inspection;
 use crate::message::tuning::ms;
@@ -31,6 +32,8 @@ pub struct SurveyedKeeper {
     pub name: String,
     pub address: Address,
     pub up: bool,
+    /// It answers with the data of another founding or restore, and so is not up.
+    pub foreign: bool,
     /// The keepers whose silence keeps its replicas from rejoining.
     pub waiting_for: BTreeSet<String>,
     /// Its replicas that are silent, have no leader, or have yet to catch up.
@@ -53,9 +56,12 @@ pub(crate) struct Surveyor {
     /// Tells answers to this survey from late ones to an earlier.
     number: u64,
     lost: Vec<KeeperId>,
-    /// The newest that any keeper has.
+    /// The newest that any keeper of its history has.
     map: Option<Map>,
-    keepers: BTreeMap<KeeperId, Duration>,
+    /// Whether control answers in that history, which then counts before any other.
+    is_running: bool,
+    /// When each last answered, and the version of its map.
+    keepers: BTreeMap<KeeperId, (Duration, Moment)>,
     replicas: BTreeMap<(KeeperId, GroupId), (Duration, seine_replica::Status)>,
     refusal: Option<String>,
     due: Duration,
@@ -69,6 +75,7 @@ impl Surveyor {
             number,
             lost: lost.iter().map(|name| keeper_id(name)).collect(),
             map: None,
+            is_running: false,
             keepers: BTreeMap::new(),
             replicas: BTreeMap::new(),
             refusal: None,
@@ -89,10 +96,21 @@ impl Surveyor {
 
     fn hear(&mut self, now: Now, body: &Bytes) {
         match wire::unpack(body) {
-            Ok((Inspection::Keeper(keeper, map), _)) => {
-                self.keepers.insert(keeper, now.uptime);
-                if self.map.as_ref().is_none_or(|known| known.version < map.version) {
-                    (self.map, self.due) = (Some(*map), Duration::ZERO);
+            Ok((Inspection::Keeper { id, map, hears_control }, _)) => {
+                self.keepers.insert(id, (now.uptime, map.moment()));
+                let leads_to = |old: &Map, new: &Map| {
+                    old.version <= new.version && new.history.holds(old.moment())
+                };
+                match &self.map {
+                    Some(known) if leads_to(&map, known) => {
+                        self.is_running |= hears_control && map.version == known.version;
+                    }
+                    Some(known)
+                        if !leads_to(known, &map) && (self.is_running || !hears_control) => {}
+                    _ => {
+                        (self.map, self.is_running, self.due) =
+                            (Some(*map), hears_control, Duration::ZERO)
+                    }
                 }
             }
             Ok((Inspection::Replica(keeper, group, status), _)) => {
@@ -131,18 +149,25 @@ impl Surveyor {
         }
         let Some(map) = &self.map else { return Ok(Survey::default()) };
         let is_fresh = |at: &Duration| now.uptime.saturating_sub(*at) < FRESH_FOR;
-        let is_up = |id: &KeeperId| self.keepers.get(id).is_some_and(is_fresh);
+        let is_kin = |id: &KeeperId| {
+            let answer = self.keepers.get(id).filter(|(at, _)| is_fresh(at));
+            answer.map(|(_, version)| map.history.holds(*version))
+        };
+        let is_up = |id: &KeeperId| is_kin(id) == Some(true);
+        let replica =
+            |id, group| self.replicas.get(&(id, group)).filter(|_| is_kin(&id) != Some(false));
         let keepers = map.keepers.iter().filter_map(|(&id, keeper)| {
             let mut surveyed = SurveyedKeeper {
                 name: keeper.name.clone(),
                 address: keeper.address.clone(),
                 up: is_up(&id),
+                foreign: is_kin(&id) == Some(false),
                 waiting_for: BTreeSet::new(),
                 groups_not_ready: Vec::new(),
             };
             let held = map.groups.iter().filter(|(_, placed)| placed.holders().any(|k| k == id));
             for (&group, _) in held {
-                let heard = self.replicas.get(&(id, group)).filter(|(at, _)| is_fresh(at));
+                let heard = replica(id, group).filter(|(at, _)| is_fresh(at));
                 let status = heard.map(|(_, status)| status);
                 if status.is_none_or(|status| {
                     status.rejoining || status.is_behind || status.leader.is_none()
@@ -160,7 +185,7 @@ impl Surveyor {
         keepers.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         // A keeper that the group is only moving to has no say yet.
         let short = map.groups.iter().filter(|(group, placed)| {
-            let told = placed.holders().filter_map(|id| self.replicas.get(&(id, **group)));
+            let told = placed.holders().filter_map(|id| replica(id, **group));
             let states = told.map(|(_, status)| &status.group_state).chain(&placed.reached);
             let newest = states.map(|state| &state.members).max_by_key(|members| members.index);
             let founding = Membership::founding(&placed.founders);
@@ -197,11 +222,31 @@ mod tests {
         let has_majority = |up: &[&str]| {
             let mut surveyor = Surveyor::new(Vec::new(), 1, &[]);
             surveyor.map = Some(map.clone());
-            surveyor.keepers.extend(up.iter().map(|name| (keeper_id(name), ms(0))));
+            surveyor.keepers.extend(up.iter().map(|name| (keeper_id(name), (ms(0), map.moment()))));
             let survey = surveyor.survey(Now { uptime: ms(0), wall: 0 }).unwrap();
             survey.groups_without_majority.is_empty()
         };
         assert!(!has_majority(&["a", "d", "e"]));
         assert!(has_majority(&["a", "b"]));
+    }
+
+    #[test]
+    fn a_keeper_of_a_lost_history_is_not_counted_though_its_map_is_later() {
+        let now = Now { uptime: ms(0), wall: 0 };
+        let info = |name: &str| KeeperInfo { name: name.into(), address: name.into() };
+        let answer = |name, era, hears_control| {
+            let mut map = Box::new(Map { version: era, ..Map::guessed() });
+            map.history.begin(era, 1);
+            map.keepers.extend(["a", "b"].map(|name| (keeper_id(name), info(name))));
+            map.groups.values_mut().for_each(|placed| placed.wanted = vec![keeper_id("b")]);
+            wire::pack(&Inspection::Keeper { id: keeper_id(name), map, hears_control })
+        };
+        let (restored, lost) = (answer("a", 5, true), answer("b", 9, false));
+        for answers in [[&restored, &lost], [&lost, &restored]] {
+            let mut surveyor = Surveyor::new(Vec::new(), 1, &[]);
+            answers.into_iter().for_each(|answer| surveyor.hear(now, answer));
+            let keepers = surveyor.survey(now).unwrap().keepers.into_iter();
+            assert!(keepers.map(|it| (it.up, it.foreign)).eq([(true, false), (false, true)]));
+        }
     }
 }

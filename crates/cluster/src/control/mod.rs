@@ -175,14 +175,22 @@ impl StateMachine for Control {
         let now = context.now.uptime;
         match query {
             Query::Watch(watch) => {
-                if let Watcher::Keeper { cluster, me, .. } = &watch.who {
-                    leader.placer.admit(&self.map, *cluster, me, context)?;
+                if let Watcher::Keeper { me, .. } = &watch.who {
+                    leader.placer.admit(&self.map, me, context)?;
                 }
                 leader.watchers.add(caller, &watch, now);
                 match watch.who {
                     Watcher::Keeper {
-                        me: keeper, memory, disk_free_bytes, builds, time, ..
+                        me: keeper,
+                        strangers,
+                        memory,
+                        disk_free_bytes,
+                        builds,
+                        time,
                     } => {
+                        for stranger in strangers {
+                            leader.placer.strangers.hear(stranger, now);
+                        }
                         leader.clock.hear(keeper.id(), time, now);
                         leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
                         leader.gauge.hear_keeper(keeper.id(), memory);

@@ -9,7 +9,8 @@ use super::Control;
 use super::disks::Disks;
 use crate::group::state_machine::{Context, Rejection};
 use crate::message::control::Command;
-use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo, Map, Placement};
+use crate::message::history::Strangers;
+use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, Placement};
 use crate::message::tuning::ms;
 use crate::message::watch::POLL_FOR;
 
@@ -59,6 +60,7 @@ pub(super) struct Placer {
     pub unreached: BTreeMap<KeeperId, (GroupId, Duration)>,
     /// When a second keeper of each name was last turned away, and its address.
     doubled: BTreeMap<KeeperId, (Duration, Address)>,
+    pub strangers: Strangers,
     plan_at: Duration,
 }
 
@@ -67,16 +69,10 @@ impl Placer {
     pub fn admit(
         &mut self,
         map: &Map,
-        cluster: ClusterId,
         keeper: &KeeperInfo,
         context: &Context,
     ) -> Result<(), Rejection> {
         let (id, now) = (keeper.id(), context.now.uptime);
-        if cluster != 0 && ![0, cluster].contains(&map.cluster()) {
-            let why =
-                "this keeper's data is another cluster's; to join this one, empty its data folder";
-            return Err(Rejection(why.into()));
-        }
         let heard = self.heard.get(&id).map(|(known, at)| (known, *at));
         let known = heard.or(map.keepers.get(&id).map(|known| (known, context.since)));
         let other = known.filter(|(known, at)| *known != keeper && now - *at < DOWN_AFTER);

@@ -57,7 +57,8 @@ impl ReplicaEnv {
     fn report_stop(&self, error: String, out: &mut dyn Outbox) {
         let (group, keeper) = (self.group, self.keeper);
         let body = wire::pack(&Query::Note(Note::Stopped { group, keeper, error }));
-        let call = CallId::single(Port::Group(group), self.seed);
+        let heard = Some(self.view.map.moment());
+        let call = CallId { heard, ..CallId::single(Port::Group(group), self.seed) };
         for address in self.view.map.holders(GroupId::Control) {
             let (to, kind) = (Port::Group(GroupId::Control), Kind::Request(Verb::Query, call));
             out.send(Peer::Keeper(address.clone()), wire::frame(to, kind, [body.clone()]));

@@ -101,6 +101,11 @@ impl<M: StateMachine> Open<M> {
         body: Bytes,
         out: &mut dyn Outbox,
     ) {
+        // Such a keeper looks for its own leader, or has heard of a new era first.
+        let is_own_call = role == Role::Keeper && !matches!(caller.call.path, Path::For(..));
+        if is_own_call && caller.call.heard.is_some_and(|it| !env.view.map.history.holds(it)) {
+            return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
+        }
         let leading = self.replica.leading();
         let Some(term) = self.term.as_mut().filter(|term| Some(term.number) == leading) else {
             return match self.leader_address(env) {
@@ -123,7 +128,8 @@ impl<M: StateMachine> Open<M> {
         }
         // The caller is of a log that was lost, or has heard of a new era first. Control will say.
         let asks_control = env.group == GroupId::Control && verb != Verb::Command;
-        if !asks_control && caller.call.heard.is_some_and(|heard| !env.view.vouches_for(heard)) {
+        let heard = caller.call.heard.filter(|_| !asks_control && role != Role::Keeper);
+        if heard.is_some_and(|heard| !env.view.vouches_for(heard)) {
             return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
         }
         let forbidden = || forbidden(role);

@@ -23,14 +23,16 @@ impl ReplicaEnv {
     pub(super) fn route(&self, from: KeeperId, run: u64, to: KeeperId) -> Route {
         let map = &self.view.map;
         let from_address = map.address(from).map(|address| crc32fast::hash(address.as_bytes()));
-        Route { cluster: map.cluster(), from, from_address, run, to }
+        let descent = map.history.descent(map.version);
+        Route { cluster: map.cluster(), descent, from, from_address, run, to }
     }
 }
 
 impl Senders {
     pub fn admit(&mut self, env: &ReplicaEnv, route: Route, out: &mut dyn Outbox) -> bool {
-        let Route { from, run, .. } = route;
-        if route != env.route(from, run, env.keeper) {
+        let (Route { from, run, descent, .. }, map) = (route, &env.view.map);
+        let expected = Route { descent, ..env.route(from, run, env.keeper) };
+        if route != expected || !map.history.is_kin(map.version, descent) {
             return false;
         } else if self.latest.get(&from) == Some(&run) {
             return true;

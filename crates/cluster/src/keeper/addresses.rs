@@ -19,6 +19,8 @@ const BELIEVED_AFTER: Duration = ms(1_300);
 /// A keeper's word that it has moved, and how long that has stood unopposed.
 struct Move {
     keeper: KeeperInfo,
+    /// Where the map had it. Once that changes, control knows better.
+    listed: Option<Address>,
     heard: Range<Duration>,
 }
 
@@ -34,9 +36,10 @@ pub(super) struct Addresses(BTreeMap<KeeperId, Move>);
 impl Addresses {
     pub fn hear(&mut self, keeper: KeeperInfo, map: &Map, now: Duration) {
         let earlier = self.0.remove(&keeper.id()).filter(|earlier| earlier.keeper == keeper);
-        if map.address(keeper.id()) != Some(&keeper.address) {
+        let listed = map.address(keeper.id()).cloned();
+        if listed.as_ref() != Some(&keeper.address) {
             let heard = earlier.map_or(now, |earlier| earlier.heard.start)..now;
-            self.0.insert(keeper.id(), Move { keeper, heard });
+            self.0.insert(keeper.id(), Move { keeper, listed, heard });
         }
     }
 
@@ -50,7 +53,9 @@ impl Addresses {
     }
 
     pub fn correct(&mut self, mut map: Arc<Map>, me: &KeeperInfo, now: Duration) -> Arc<Map> {
-        self.0.retain(|_, it| now - it.heard.end < BELIEVED_FOR);
+        self.0.retain(|id, it| {
+            now - it.heard.end < BELIEVED_FOR && map.address(*id) == it.listed.as_ref()
+        });
         let believed = self.0.values().filter(|it| it.is_believed());
         for keeper in believed.map(|it| &it.keeper).chain([me]) {
             if map.address(keeper.id()).is_some_and(|known| *known != keeper.address) {
@@ -58,5 +63,22 @@ impl Addresses {
             }
         }
         map
+    }
+}
+
+#[test]
+fn a_move_is_believed_only_until_the_map_has_a_later_one() {
+    let at = |address: &str| KeeperInfo { name: "k".into(), address: address.into() };
+    let listing = |address| {
+        let keepers = [(at(address).id(), at(address))].into();
+        Arc::new(Map { keepers, ..Map::guessed() })
+    };
+    let (mut addresses, me) = (Addresses::default(), KeeperInfo { name: "me".into(), ..at("") });
+    for now in [ms(0), BELIEVED_AFTER] {
+        addresses.hear(at("second"), &listing("first"), now);
+    }
+    for (listed, believed) in [("first", "second"), ("third", "third")] {
+        let map = addresses.correct(listing(listed), &me, BELIEVED_AFTER);
+        assert_eq!(map.keepers[&at("").id()], at(believed));
     }
 }

@@ -5,6 +5,10 @@
 //!
 //! Founders with empty disks know only each other, and would found the cluster again. So the
 //! keepers that came later keep calling them.
+//!
+//! A keeper never leaves the history of its map, since its replicas' logs belong to that one. Those
+//! of another are strangers, and are only named. But a cluster that has never had a source has
+//! nothing to lose, and gives way to one that runs and has.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,23 +17,30 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::actor::{Now, Outbox, Peer};
+use crate::message::history::{Moment, Strangers};
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map};
 use crate::message::tuning::ms;
-use crate::message::wire::{self, Kind, Port};
+use crate::message::wire::{self, Introduction, Kind, Port};
 
 /// Longer than control holds a watch.
 const ASK_AFTER: Duration = ms(700);
 const CALL_FOUNDERS_EVERY: Duration = ms(300);
 /// How long a keeper with no map listens for such a call, with time for the caller to connect.
 pub(super) const FOUND_AFTER: Duration = ms(800);
+/// How long restored keepers have to form a quorum, before one that joined after their copy can
+/// make them look like old disks of the lost cluster.
+const BELIEVE_NEWCOMER_AFTER: Duration = ms(10_000);
 
 pub(crate) struct Gossip {
     me: KeeperInfo,
     seeds: Vec<Address>,
     /// Where others have heard keepers that the map has elsewhere. They are asked once.
     pub rumours: BTreeSet<Address>,
+    pub strangers: Strangers,
     ask_at: Option<Duration>,
-    has_asked: bool,
+    /// When it first asked since control's last answer.
+    asking_since: Option<Duration>,
+    has_heard_control: bool,
     /// Empty on a founder.
     founders: Vec<Address>,
     call_at: Duration,
@@ -40,59 +51,108 @@ impl Gossip {
         let came_later = charter.founders.iter().all(|founder| founder.id() != me.id());
         let founders = charter.founders.iter().filter(|_| came_later);
         let founders = founders.map(|founder| founder.address.clone()).collect();
-        let (rumours, ask_at, has_asked, call_at) = Default::default();
-        Self { me, seeds, rumours, ask_at, has_asked, founders, call_at }
+        let (rumours, strangers, ask_at, asking_since, has_heard_control, call_at) =
+            Default::default();
+        Self {
+            me,
+            seeds,
+            rumours,
+            strangers,
+            ask_at,
+            asking_since,
+            has_heard_control,
+            founders,
+            call_at,
+        }
     }
 
     pub fn control_answered(&mut self) {
-        (self.ask_at, self.has_asked) = (None, false);
+        (self.ask_at, self.asking_since, self.has_heard_control) = (None, None, true);
+    }
+
+    pub fn hears_control(&self) -> bool {
+        self.has_heard_control && self.asking_since.is_none()
     }
 
     pub fn drive(&mut self, now: Now, map: &Map, out: &mut dyn Outbox) -> Duration {
-        let ask_at = self.ask_at.get_or_insert(now.uptime + ASK_AFTER);
-        if *ask_at <= now.uptime {
-            (*ask_at, self.has_asked) = (now.uptime + ASK_AFTER, true);
+        let mut ask_at = *self.ask_at.get_or_insert(now.uptime + ASK_AFTER);
+        if ask_at <= now.uptime {
+            ask_at = *self.ask_at.insert(now.uptime + ASK_AFTER);
+            self.asking_since.get_or_insert(now.uptime);
             let known = map.keepers.values().map(|keeper| &keeper.address).chain(&self.seeds);
             let rumours = std::mem::take(&mut self.rumours);
             for keeper in known.chain(&rumours).collect::<BTreeSet<_>>() {
-                out.send(Peer::Keeper(keeper.clone()), frame(&self.me, map, None));
+                out.send(Peer::Keeper(keeper.clone()), self.frame(Kind::Gossip, map, None));
             }
         }
         // While control answers, its members call for all.
         let holds_control = map.groups[&GroupId::Control].holders().any(|id| id == self.me.id());
-        if self.founders.is_empty() || !(holds_control || self.has_asked) {
-            return *ask_at;
+        if self.founders.is_empty() || !(holds_control || self.asking_since.is_some()) {
+            return ask_at;
         }
         if self.call_at <= now.uptime {
             self.call_at = now.uptime + CALL_FOUNDERS_EVERY;
             for founder in &self.founders {
-                out.send(Peer::Keeper(founder.clone()), frame(&self.me, map, None));
+                out.send(Peer::Keeper(founder.clone()), self.frame(Kind::Gossip, map, None));
             }
         }
-        self.call_at.min(*ask_at)
+        self.call_at.min(ask_at)
     }
-}
 
-/// Returns the sender's map if that came and is newer. Only committed maps are ever handed out.
-pub(crate) fn hear(
-    me: &KeeperInfo,
-    mine: &Map,
-    (from, version, body): (Peer, u64, Bytes),
-    out: &mut dyn Outbox,
-) -> Option<Arc<Map>> {
-    if version < mine.version {
-        out.send(from, frame(me, mine, Some(wire::pack(mine))));
-    } else if version > mine.version && body.is_empty() {
-        out.send(from, frame(me, mine, None));
+    /// Returns the sender's map if that came and should replace `mine`. Only committed maps are ever
+    /// handed out. Of two keepers, the one with the later version can tell whether they have parted.
+    pub fn hear(
+        &mut self,
+        now: Now,
+        mine: &Map,
+        (from, sender, body): (Peer, Introduction, Bytes),
+        out: &mut dyn Outbox,
+    ) -> Option<Arc<Map>> {
+        let version = sender.version;
+        let gives_way = mine.sources.is_empty() && sender.has_sources && sender.hears_control;
+        if gives_way && sender.cluster == mine.cluster() {
+            if body.is_empty() {
+                let blank = Introduction { version: Moment::default(), ..self.introduction(mine) };
+                out.send(from, wire::frame(Port::Node, Kind::Gossip(blank), None));
+            }
+            let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
+            return (theirs.is_sound() && theirs.shape == mine.shape).then_some(theirs);
+        } else if version.index <= mine.version && !mine.history.holds(version) {
+            out.send(from, self.frame(Kind::Stranger, mine, None));
+            self.note_stranger(now, sender.keeper);
+            return None;
+        } else if version.index < mine.version {
+            out.send(from, self.frame(Kind::Gossip, mine, Some(wire::pack(mine))));
+        } else if version.index > mine.version && body.is_empty() {
+            out.send(from, self.frame(Kind::Gossip, mine, None));
+        }
+        let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
+        let is_believed = sender.hears_control
+            || mine.version == 0
+            || mine.keepers.contains_key(&sender.keeper.id())
+            || self.asking_since.is_some_and(|since| now.uptime >= since + BELIEVE_NEWCOMER_AFTER);
+        let is_newer = theirs.version > mine.version && theirs.history.holds(mine.moment());
+        (is_believed && is_newer && theirs.may_replace(mine)).then_some(theirs)
     }
-    let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
-    // Versions of two logs do not compare, but one that has forgotten a move was founded again.
-    let goes_on = theirs.history.holds(mine.moment()) || !mine.may_follow(&theirs);
-    let is_newer = theirs.version > mine.version && goes_on;
-    (is_newer && theirs.may_replace(mine)).then_some(theirs)
-}
 
-fn frame(me: &KeeperInfo, map: &Map, packed: Option<Bytes>) -> Vec<Bytes> {
-    let kind = Kind::Gossip { cluster: map.cluster(), from: me.clone(), version: map.version };
-    wire::frame(Port::Node, kind, packed)
+    pub fn note_stranger(&mut self, now: Now, keeper: KeeperInfo) {
+        if self.strangers.hear(keeper.clone(), now.uptime) {
+            let (name, address) = (&*keeper.name, &*keeper.address);
+            tracing::warn!(name, address, "that keeper's data is of another founding or restore");
+        }
+    }
+
+    fn frame(&self, kind: fn(Introduction) -> Kind, map: &Map, body: Option<Bytes>) -> Vec<Bytes> {
+        wire::frame(Port::Node, kind(self.introduction(map)), body)
+    }
+
+    fn introduction(&self, map: &Map) -> Introduction {
+        Introduction {
+            keeper: self.me.clone(),
+            cluster: map.cluster(),
+            version: map.moment(),
+            hears_control: self.hears_control(),
+            has_sources: !map.sources.is_empty(),
+        }
+    }
 }

@@ -32,7 +32,7 @@ use crate::message::status::Builds;
 use crate::message::stored;
 use crate::message::survey::Inspection;
 use crate::message::watch::Watcher;
-use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb};
+use crate::message::wire::{self, CallId, Introduction, Kind, Message, Path, Port, Response, Verb};
 use crate::store::{Central, Partition};
 
 /// Longer than a caller waits between two probes.
@@ -48,7 +48,7 @@ pub trait KeeperHost: Send {
     fn tell(&mut self, group: GroupId, input: Input);
     /// Stops the group's actor if it runs, and deletes its data if there is any.
     fn remove(&mut self, group: GroupId);
-    /// The map is only kept to find control again, so a lost or damaged one may be `None`.
+    /// A lost or damaged map may be `None`. The keeper then joins the first cluster that it finds.
     fn load_map(&mut self) -> Option<Bytes>;
     fn save_map(&mut self, map: &[u8]);
     /// The room left on the disk, if that is known.
@@ -136,7 +136,7 @@ impl Keeper {
         Self { memory: Some(limit), ..self }
     }
 
-    /// Why control has turned it away. It should then end.
+    /// Why it has been turned away. It should then end.
     pub fn refusal(&self) -> Option<&str> {
         self.refusal.as_deref()
     }
@@ -150,6 +150,25 @@ impl Keeper {
             }
             _ => {}
         }
+    }
+
+    /// It has been sent to a running cluster of another charter, and does not find its own.
+    fn check_cluster(&mut self, other: &Introduction) {
+        let (mine, theirs) = (self.map.cluster(), other.cluster);
+        let is_lost = other.hears_control && self.control.answers == 0;
+        if is_lost && mine != theirs && ![mine, theirs].contains(&0) {
+            let why =
+                "this keeper's data is another cluster's; to join this one, empty its data folder";
+            self.refusal = Some(why.into());
+        }
+    }
+
+    fn start_over(&mut self, map: &Map) {
+        tracing::warn!("leaving a second cluster that holds nothing, for the one that runs");
+        map.groups.keys().for_each(|&group| self.host.remove(group));
+        self.hosted.clear();
+        self.calls.cancel(|()| true);
+        (self.control, self.was_listed) = (Subscription::of_keeper(map.clone()), false);
     }
 
     fn save(&mut self, map: &Map) {
@@ -181,7 +200,11 @@ impl Keeper {
         let mut map = Box::new(Map::clone(&self.map));
         // Any role may ask.
         map.redact();
-        let seen = Inspection::Keeper(self.me.id(), map);
+        let seen = Inspection::Keeper {
+            id: self.me.id(),
+            map,
+            hears_control: self.gossip.hears_control(),
+        };
         caller.respond(Response::Done, vec![wire::pack(&seen)], out);
     }
 
@@ -241,22 +264,28 @@ impl Actor for Keeper {
             Input::Message {
                 connection,
                 role: Role::Keeper,
-                message: Message { kind: Kind::Gossip { cluster, from, version }, body, .. },
+                message: Message { kind: Kind::Gossip(sender), body, .. },
             } => {
+                self.check_cluster(&sender);
                 if let Some(view) = &self.control.view
-                    && cluster == view.map.cluster()
+                    && sender.cluster == view.map.cluster()
+                    && view.map.history.holds(sender.version)
                 {
-                    self.addresses.hear(from, &view.map, now.uptime);
+                    self.addresses.hear(sender.keeper.clone(), &view.map, now.uptime);
                 }
                 if let moved @ [_, _, ..] = &self.addresses.moved()[..] {
                     let frame = wire::frame(Port::Node, Kind::Moved(moved.into()), []);
                     out.send(Peer::Caller(connection), frame);
                 }
-                let heard = (Peer::Caller(connection), version, body);
+                let heard = (Peer::Caller(connection), sender, body);
                 if let Some(view) = &mut self.control.view
-                    && let Some(newer) = gossip::hear(&self.me, &view.map, heard, out)
+                    && let Some(newer) = self.gossip.hear(now, &view.map, heard, out)
                 {
-                    view.map = newer;
+                    if newer.history.holds(view.map.moment()) {
+                        view.map = newer;
+                    } else {
+                        self.start_over(&newer);
+                    }
                 }
             }
             Input::Message {
@@ -269,6 +298,14 @@ impl Actor for Keeper {
                 message: Message { kind: Kind::Moved(addresses), .. },
                 ..
             } => self.gossip.rumours.extend(addresses),
+            Input::Message {
+                role: Role::Keeper,
+                message: Message { kind: Kind::Stranger(sender), .. },
+                ..
+            } => {
+                self.check_cluster(&sender);
+                self.gossip.note_stranger(now, sender.keeper);
+            }
             Input::Lost(peer) => {
                 for &group in &self.hosted {
                     self.host.tell(group, Input::Lost(peer.clone()));
@@ -300,7 +337,7 @@ impl Actor for Keeper {
         let view = View { map: self.addresses.correct(heard.clone(), &self.me, now.uptime), clock };
         let before = std::mem::replace(&mut self.map, view.map.clone());
         let has_moves = !Arc::ptr_eq(&before, &view.map) && before.keepers != view.map.keepers;
-        self.calls.set_map(view.map.clone());
+        self.calls.speak_for(view.map.clone());
         let found_at = *self.found_at.get_or_insert(now.uptime + FOUND_AFTER);
         let word = match () {
             _ if view.clock.index > 0 => Word::Control,
@@ -326,8 +363,8 @@ impl Actor for Keeper {
         if !self.calls.any(|()| true) {
             let (me, memory) = (self.me.clone(), self.memory);
             let who = Watcher::Keeper {
-                cluster: view.map.cluster(),
                 me,
+                strangers: self.gossip.strangers.recent(now.uptime).cloned().collect(),
                 memory,
                 disk_free_bytes: self.host.free_bytes(),
                 builds: self.host.builds(),

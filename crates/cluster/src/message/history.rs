@@ -5,9 +5,17 @@
 //! first time since it opened begins an *era* with a random name. Two logs that have the same era at
 //! an index are the same up to there.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-/// Whoever has been away for more is taken to be of another log, which costs only a restart.
+use crate::message::map::{Address, KeeperInfo};
+use crate::message::tuning::ms;
+
+/// Longer than a keeper waits between two comparisons of its map.
+const STRANGER_SHOWS_FOR: Duration = ms(2_500);
+/// Whoever has been away for more is taken to be of another log.
 const REMEMBERED_ERAS: usize = 256;
 
 /// A place in one log. The era before the first, and before format 5, is 0.
@@ -15,6 +23,13 @@ const REMEMBERED_ERAS: usize = 256;
 pub(crate) struct Moment {
     era: u64,
     pub index: u64,
+}
+
+/// A moment, and the last one of the era before, for those who have yet to hear of the new era.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Descent {
+    moment: Moment,
+    parent: Moment,
 }
 
 /// Where each era began, oldest first.
@@ -44,6 +59,49 @@ impl History {
     pub fn holds(&self, moment: Moment) -> bool {
         self.at(moment.index) == moment
     }
+
+    pub fn descent(&self, index: u64) -> Descent {
+        let start = self.0.last().map_or(0, |start| start.index);
+        Descent { moment: self.at(index), parent: self.at(start.saturating_sub(1)) }
+    }
+
+    /// Whether that is known to be this log, which has come to `index`, or its next era.
+    pub fn is_kin(&self, index: u64, other: Descent) -> bool {
+        self.holds(other.moment) || self.holds(other.parent) && index <= other.parent.index
+    }
+}
+
+/// The keepers of other logs that have lately been heard.
+#[derive(Default)]
+pub(crate) struct Strangers(BTreeMap<Address, (KeeperInfo, Duration)>);
+
+impl Strangers {
+    /// Returns whether it is new.
+    pub fn hear(&mut self, keeper: KeeperInfo, now: Duration) -> bool {
+        self.0.retain(|_, (_, until)| now < *until);
+        self.0.insert(keeper.address.clone(), (keeper, now + STRANGER_SHOWS_FOR)).is_none()
+    }
+
+    pub fn recent(&self, now: Duration) -> impl Iterator<Item = &KeeperInfo> {
+        self.0.values().filter(move |(_, until)| now < *until).map(|(keeper, _)| keeper)
+    }
+}
+
+#[test]
+fn two_logs_are_kin_until_they_part() {
+    let mut copied = History::default();
+    copied.begin(1, 5);
+    let (mut lost, mut restored) = (copied.clone(), copied.clone());
+    lost.begin(2, 30);
+    restored.begin(3, 20);
+    let are_kin = |(one, at): (&History, u64), (other, other_at): (&History, u64)| {
+        [one.is_kin(at, other.descent(other_at)), other.is_kin(other_at, one.descent(at))]
+    };
+    assert_eq!(are_kin((&copied, 19), (&lost, 40)), [true; 2]);
+    assert_eq!(are_kin((&copied, 19), (&restored, 20)), [true; 2]);
+    assert_eq!(are_kin((&lost, 40), (&restored, 20)), [false; 2]);
+    assert_eq!(are_kin((&lost, 30), (&restored, 99)), [false; 2]);
+    assert_eq!(are_kin((&History::default(), 9), (&copied, 5)), [false; 2]);
 }
 
 #[test]

@@ -76,6 +76,7 @@ kinds! {
     NoLeader = "no_leader", Failing;
     KeeperDown = "keeper_down", AtRisk;
     KeeperDoubled = "keeper_doubled", AtRisk;
+    KeeperForeign = "keeper_foreign", Failing;
     DiskFull = "disk_full", Failing;
     ReplicaStopped = "replica_stopped", Failing;
     DisksTight = "disks_tight", AtRisk;

@@ -7,6 +7,6 @@ use crate::message::map::{GroupId, KeeperId, Map};
 /// The answer to an inspection.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Inspection {
-    Keeper(KeeperId, Box<Map>),
+    Keeper { id: KeeperId, map: Box<Map>, hears_control: bool },
     Replica(KeeperId, GroupId, Box<seine_replica::Status>),
 }

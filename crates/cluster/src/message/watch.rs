@@ -8,7 +8,7 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::history::Moment;
-use crate::message::map::{Clock, ClusterId, KeeperInfo, Map, Session, ShardId};
+use crate::message::map::{Clock, KeeperInfo, Map, Session, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
 use crate::message::tap::{TapNews, TapReport};
@@ -31,8 +31,9 @@ pub(crate) struct Watch {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Watcher {
     Keeper {
-        cluster: ClusterId,
         me: KeeperInfo,
+        /// The keepers of another history that it hears.
+        strangers: Vec<KeeperInfo>,
         memory: Option<MemoryLimit>,
         disk_free_bytes: Option<u64>,
         builds: Builds,

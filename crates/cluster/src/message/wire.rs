@@ -6,7 +6,7 @@ use seine_model::{ConnectionId, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::message::history::Moment;
+use crate::message::history::{Descent, Moment};
 use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo};
 
 /// The version of everything that this crate packs, on the wire and on disk.
@@ -94,6 +94,8 @@ pub(crate) enum Path {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub cluster: ClusterId,
+    /// Of the sender's map. Two foundings, or a restored cluster and the lost one, share all else.
+    pub descent: Descent,
     pub from: KeeperId,
     /// The checksum of the sender's address.
     pub from_address: Option<u32>,
@@ -113,12 +115,20 @@ pub(crate) enum Kind {
     Response(CallId, Response),
     /// The addresses of keepers that have moved, which may not know of each other.
     Moved(Vec<Address>),
-    /// The version of a keeper's map. The map follows if the receiver's is known to be older.
-    Gossip {
-        cluster: ClusterId,
-        from: KeeperInfo,
-        version: u64,
-    },
+    /// The map follows if the receiver's is known to be older.
+    Gossip(Introduction),
+    /// The answer to gossip from another history.
+    Stranger(Introduction),
+}
+
+/// A keeper, and the version of its map.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    pub keeper: KeeperInfo,
+    pub cluster: ClusterId,
+    pub version: Moment,
+    pub hears_control: bool,
+    pub has_sources: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

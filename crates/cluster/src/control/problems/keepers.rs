@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::control::Leader;
 use crate::control::disks::Room;
 use crate::control::placement::FULL_BELOW_BYTES;
-use crate::message::map::keeper_id;
+use crate::message::map::{KeeperInfo, keeper_id};
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::Status;
 
@@ -15,6 +15,14 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
         let ours = &status.builds.cluster;
         let text = format!("{peers}, which is refused: start it with the cluster's build, {ours}");
         problems.push(Kind::BuildMismatch.of(&namesakes[0].name, text));
+    }
+    for KeeperInfo { name, address } in leader.placer.strangers.recent(now) {
+        let text = format!(
+            "the keeper {name} at {address} is kept apart, since its data is of another founding \
+             or restore: stop the keepers whose data you give up, move their data folders away, \
+             and start them again"
+        );
+        problems.push(Kind::KeeperForeign.of(name, text));
     }
     for group in status.groups.iter().filter(|group| group.leader.is_none()) {
         let (name, members) = (&group.name, group.members.join(", "));

@@ -1,4 +1,5 @@
 use seine_cluster::GroupId;
+use seine_replica::{Disk, MemoryDisk};
 
 use super::*;
 use crate::check::check;
@@ -130,6 +131,117 @@ fn such_a_second_cluster_costs_the_first_nothing() {
     return_empty_and_cut_off(&mut run, &founders);
     wait(&mut run, 10);
     assert_nothing_lost(run);
+}
+
+/// They stay down until they are resumed.
+fn stop(run: &mut Run, keepers: &[ProcessId]) {
+    for &id in keepers {
+        run.site.world.kill(id);
+        run.site.down_until[id] = Duration::MAX;
+    }
+}
+
+fn resume(run: &mut Run, keepers: &[ProcessId], after: u64) {
+    keepers.iter().for_each(|&id| run.site.down_until[id] = run.site.world.now + seconds(after));
+}
+
+fn copy_disks(run: &Run, keepers: &[ProcessId]) -> Vec<Storage> {
+    keepers.iter().map(|&id| run.site.hardware(id).state().storage.copy()).collect()
+}
+
+fn put_back(run: &Run, keepers: &[ProcessId], copied: Vec<Storage>) {
+    keepers.iter().zip(copied).for_each(|(&id, copy)| run.site.hardware(id).state().storage = copy);
+}
+
+/// The map and all that its replicas hold.
+fn contents(storage: &Storage) -> impl PartialEq + use<> {
+    let files = |disk: &MemoryDisk| {
+        let mut disk = disk.deep_copy();
+        let names = disk.list().unwrap().into_iter();
+        Vec::from_iter(names.map(|name| disk.read(&name, 0, u32::MAX as usize).unwrap()))
+    };
+    (storage.map.clone(), Vec::from_iter(storage.disks.values().map(files)))
+}
+
+/// Lets them run beside a cluster of another history, which they must leave as whole as it leaves them.
+fn assert_kept_apart(run: &mut Run, strangers: &[ProcessId], after: u64) {
+    let before = copy_disks(run, strangers);
+    resume(run, strangers, after);
+    wait(run, 40);
+    let status = run.status();
+    assert!(is_whole(&status), "{:?}", status.problems);
+    assert_eq!((status.keepers.len(), status.problems.len()), (3, strangers.len()));
+    for ((&id, before), after) in strangers.iter().zip(before).zip(copy_disks(run, strangers)) {
+        let name = &run.site.world.processes[id].name;
+        assert!(status.problems.iter().any(|text| text.contains(&format!("keeper {name} at"))));
+        assert!(contents(&before) == contents(&after), "the data of {name} has changed");
+    }
+}
+
+#[test]
+fn a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it() {
+    let mut run = founded(3, 2);
+    let founders = run.members("control");
+    run.grow().unwrap();
+    run.retire(&founders[1..]);
+    run.wait_for_moves().unwrap();
+    let later = [3, 4].map(|number| run.site.the(Job::Keeper(number)));
+    // The follower would say that the log has stepped back, and the administrator that its totals have.
+    let follower = [run.site.the(Job::Follower)];
+    stop(&mut run, &[&later[..], &follower].concat());
+    run.site.record.lock().status = None;
+    wipe(&mut run, &founders);
+    wait(&mut run, 10);
+    assert_kept_apart(&mut run, &later, 0);
+
+    wipe(&mut run, &founders);
+    resume(&mut run, &follower, 5);
+    wait(&mut run, 10);
+    assert_nothing_lost(run);
+}
+
+#[test]
+fn two_histories_that_both_run_keep_their_data_and_name_each_other() {
+    let mut run = founded(3, 3);
+    let founders = run.members("control");
+    let copied = copy_disks(&run, &founders);
+    run.grow().unwrap();
+    run.retire(&founders);
+    run.wait_for_moves().unwrap();
+    let later = run.members("control");
+    stop(&mut run, &[&founders[..], &later].concat());
+    put_back(&run, &founders, copied);
+    resume(&mut run, &founders, 0);
+    resume(&mut run, &later, 5);
+    wait(&mut run, 40);
+    assert!(founders.iter().chain(&later).all(|&id| !copies(&run, id).is_empty()));
+    let problems = run.status().problems;
+    assert!(problems.len() == 3 && problems.iter().all(|text| text.contains("kept apart")));
+    assert_nothing_lost(run);
+}
+
+#[test]
+fn a_keeper_that_joined_after_the_copy_is_kept_apart_from_the_restored_cluster() {
+    // It starts after the others, with them, and before them.
+    for (has_replaced_one, restored_after, later_after) in
+        [(false, 0, 5), (true, 0, 5), (false, 0, 0), (true, 0, 0), (false, 5, 0)]
+    {
+        let mut run = founded(3, 1);
+        let (founders, later) = (run.members("control"), [run.site.the(Job::Keeper(3))]);
+        let copied = copy_disks(&run, &founders);
+        run.grow().unwrap();
+        run.retire(&founders[..usize::from(has_replaced_one)]);
+        run.wait_for_moves().unwrap();
+        stop(&mut run, &[&founders[..], &later].concat());
+        put_back(&run, &founders, copied);
+        resume(&mut run, &founders, restored_after);
+        assert_kept_apart(&mut run, &later, later_after);
+
+        wipe(&mut run, &later);
+        wait(&mut run, 20);
+        assert!(run.status().problems.is_empty() && !copies(&run, later[0]).is_empty());
+        assert_nothing_lost(run);
+    }
 }
 
 #[test]
