@@ -29,6 +29,8 @@ mod run;
 #[cfg(test)]
 mod sample;
 mod scenario;
+#[cfg(test)]
+mod shedding;
 mod site;
 mod slow_shard;
 #[cfg(test)]

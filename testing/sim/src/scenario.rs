@@ -171,12 +171,16 @@ impl Scenario {
     }
 
     /// Sources that cannot wait bring several times what the workers can take, for so long that
-    /// alerts stay timely only if frames are refused. The traffic then goes on at the same rate.
+    /// frames must be refused. The traffic then goes on at the same rate.
     pub fn draw_overloaded(rng: &mut Rng) -> Self {
+        Self::draw_overloaded_for(45, rng)
+    }
+
+    pub fn draw_overloaded_for(seconds: u64, rng: &mut Rng) -> Self {
         let mut scenario = Self::draw(rng);
         let Self { charter, trace, .. } = &mut scenario;
         (trace.rate, trace.seconds, trace.taps) =
-            (rng.u64(2_000..3_000), 55.0, rng.u8(1..=2).into());
+            (rng.u64(2_000..3_000), seconds as f64 + 10.0, rng.u8(1..=2).into());
         (charter.shape.tuning, charter.workers) =
             (Tuning::default(), Some(PoolSize { min: 2, max: 2 }));
         let feed = pick(rng, &[Feed::Live, Feed::Live, Feed::Shedding]);
@@ -197,7 +201,8 @@ impl Scenario {
         let for_each_node = frames as f64 / trace.seconds / 2.0;
         let packet_cost = Duration::from_secs_f64(pick(rng, &[1.5, 2.0, 3.0]) / for_each_node);
         let from = 2 * WARM_UP + up_to(Duration::from_secs(3), rng);
-        let overload = Some(Overload { span: from..from + Duration::from_secs(45), packet_cost });
+        let overload =
+            Some(Overload { span: from..from + Duration::from_secs(seconds), packet_cost });
         let (fault_level, worker_nodes) = (FaultLevel::OneFault, vec![1; 2]);
         Self {
             fault_level,

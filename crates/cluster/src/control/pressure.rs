@@ -18,8 +18,8 @@ use crate::message::tuning::ms;
 const READ_EVERY: Duration = ms(50);
 /// The share of the time on packets from which a worker node is the bottleneck.
 pub(super) const SATURATED: f32 = 0.7;
-/// Under this share, a node surely has room for a straggler's shards.
-const NEARLY_IDLE: f32 = 0.2;
+/// A quiet source brings this many times less than an even share of what the workers get through.
+const QUIET: u64 = 8;
 /// Once full, memory must fall to this share, so that frames are accepted in long runs.
 const RESUME_AT: f64 = 0.9;
 /// A hot shard has this many times the packets of the median one.
@@ -79,10 +79,11 @@ impl PressureGauge {
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         let full_from = if self.pressure.memory_is_full { RESUME_AT } else { 1.0 };
         self.disk_room = self.disks.room(&control.map, sources.checkpoint_bytes());
+        let applied_per_s = total(scheduler.packets_per_s.values().map(|&rate| rate.into()));
         self.pressure = Pressure {
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
-            has_straggler: has_straggler(control, scheduler),
+            quiet_frames_per_s: applied_per_s / (open * QUIET),
             hot_shards: hot_shards(control, scheduler),
             has_open_tap: (control.map.sources.values().zip(latest()))
                 .any(|(info, progress)| info.live && !progress.standing.is_sealed()),
@@ -113,14 +114,6 @@ impl PressureGauge {
         });
         fills.collect()
     }
-}
-
-fn has_straggler(control: &Control, scheduler: &Scheduler) -> bool {
-    let working =
-        scheduler.heard.iter().filter(|(id, _)| control.pool.owners.contains(&Some(**id)));
-    let mut busy = Vec::from_iter(working.map(|(_, heard)| heard.beat.busy));
-    busy.sort_by(f32::total_cmp);
-    matches!(busy[..], [.., next, most] if most >= SATURATED && next < NEARLY_IDLE)
 }
 
 /// Each node's memory, with the share of all new state that it gets.

@@ -37,8 +37,9 @@ pub(super) enum Manner {
     },
     /// A file at full speed, which is refused where it would wait long.
     ShedsUnpaced,
-    /// Its frames come at a pace of their own: on a schedule, or from a pipe. In an outage they
-    /// wait in memory, and beyond the credit in the file, until they amount to `spool_bytes`.
+    /// Its frames come at a pace of their own: on a schedule, or from a pipe. In an outage, and
+    /// while disks are full, they wait in memory, and beyond the credit in the file, until they
+    /// amount to `spool_bytes`.
     Sheds {
         can_wait: bool,
         spool_bytes: u64,
@@ -147,8 +148,8 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn starting(with_backlog: bool) -> Self {
-        Self { shedder: Shedder::starting(with_backlog), ..Self::default() }
+    pub fn starting(_: bool) -> Self {
+        Self::default()
     }
 
     /// `None` makes the source wait.
@@ -174,9 +175,9 @@ impl Admission {
             self.ration.take_if(|_| crate::planted::Bug::NeverShed.is_planted());
             if let Manner::Sheds { can_wait, spool_bytes } = manner {
                 let held = outgoing.unsaved_bytes();
-                if held >= spool_bytes.min(tuning.live_credit_bytes) || pressure.disks_are_full {
-                    let waits = can_wait && self.shedder.awaits_recovery(now.uptime);
-                    return (!(waits && held < spool_bytes)).then_some(permit);
+                if held >= spool_bytes.min(tuning.live_credit_bytes) {
+                    let waits = pressure.disks_are_full || self.shedder.awaits_recovery(now.uptime);
+                    return (!(can_wait && waits && held < spool_bytes)).then_some(permit);
                 }
             }
             permit.taken = self.ration.as_deref_mut().map_or(Taken::All, Taken::Ration);
@@ -256,6 +257,6 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
         batch: ms(view.map.shape.tuning.batch_ms),
         hot_shards: &pressure.hot_shards,
         is_saturated: pressure.saturated,
-        has_straggler: pressure.has_straggler,
+        quiet_frames_per_s: pressure.quiet_frames_per_s,
     }
 }

@@ -8,7 +8,7 @@ use seine_detect::{Grouper, RefusedRange, SourceReceipt};
 use seine_model::Time;
 
 use super::{Promise, Violation, tap};
-use crate::scenario::{Feed, Scenario, Source};
+use crate::scenario::{FaultLevel, Feed, Scenario, Source};
 use crate::traffic::{Captured, ROTATED_FRAMES};
 use crate::users::{Ingested, Record};
 
@@ -74,7 +74,10 @@ impl Account {
         let has_tap = scenario.sources.iter().any(|other| other.feed == Feed::Live);
         let may_be_passed = has_tap && ingested.idle_from.is_some();
         account.recount(&file_starts, |reason, has_begun| match reason {
-            Refusal::Overload => may_shed,
+            Refusal::Overload => {
+                may_shed
+                    && (scenario.overload.is_some() || scenario.fault_level == FaultLevel::Storm)
+            }
             Refusal::Late => {
                 may_shed
                     || ingested.was_sealed

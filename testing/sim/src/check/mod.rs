@@ -1,6 +1,7 @@
 //! One checker for each promise. They see only what users sent and got back.
 
 mod account;
+mod overload;
 mod silence;
 mod tap;
 #[cfg(test)]
@@ -16,9 +17,11 @@ use seine_model::Alert;
 
 use self::account::{Account, Input};
 use crate::scenario::{FaultLevel, Scenario};
-use crate::slow_shard::Overload;
 use crate::traffic::File;
 use crate::users::Record;
+
+/// The promised 15 s, less the second that is part of a verdict.
+pub const LONGEST_DELAY: Duration = Duration::from_secs(14);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -71,7 +74,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let accounts = sources.map(|source| Account::settle(scenario, record, source));
     let accounts = accounts.collect::<Result<Vec<_>, _>>()?;
     refusals_are_counted(&accounts, status)?;
-    only_overload_is_shed(scenario, record, &accounts)?;
+    overload::nothing_else_is_shed(scenario, record, &accounts)?;
     each_alert_is_saved_once(scenario, record, status)?;
     let sources = accounts.iter().map(|account| account.receipt.clone()).collect();
     let receipt = Receipt { sources, absences: status.absences.clone(), ..Receipt::default() };
@@ -83,7 +86,10 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     })?;
     silence::blind_spots_fit_the_losses(scenario, record, &accounts, &receipt)?;
     each_packet_is_applied_once(&accounts, status)?;
-    alerts_are_on_time(scenario, record)
+    match scenario.overload {
+        Some(_) => overload::is_shed_on_time(scenario, record, &accounts),
+        None => alerts_are_on_time(scenario, record),
+    }
 }
 
 /// The reference is given all that the wires of live taps carried, and no receipt.
@@ -114,25 +120,6 @@ fn refusals_are_counted(accounts: &[Account], status: &Status) -> Result<(), Vio
     let agrees = packets.refused_by_reason == by_reason
         && packets.offered == accounts.iter().map(|account| account.receipt.offered).sum::<u64>();
     Promise::RefusalsCounted.holds(agrees, || format!("{by_reason:?} but {packets:?}"))
-}
-
-/// Where the overload is known, the workers' time must go to packets, and none is refused outside it.
-fn only_overload_is_shed(
-    scenario: &Scenario,
-    record: &Record,
-    accounts: &[Account],
-) -> Result<(), Violation> {
-    let Some(Overload { span, packet_cost }) = &scenario.overload else { return Ok(()) };
-    let stray = accounts.iter().find(|account| !tap::is_shed_in_overload(&account.counted, record));
-    Promise::Whole
-        .holds(stray.is_none(), || format!("{:?}", stray.map(|it| &it.counted.blind_spots)))?;
-    let frames = accounts.iter().flat_map(|account| silence::losses_in_file(account).0);
-    let taken = frames.filter(|time| record.overloaded.contains(time)).count();
-    let room =
-        (span.end - span.start).div_duration_f64(*packet_cost) * scenario.worker_nodes.len() as f64;
-    Promise::Whole.holds(taken as f64 >= room / 2.0, || {
-        format!("{taken} frames were taken, with room for {room:.0}")
-    })
 }
 
 fn each_packet_is_applied_once(accounts: &[Account], status: &Status) -> Result<(), Violation> {
@@ -219,7 +206,7 @@ pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
 fn alerts_are_on_time(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let limit = match scenario.fault_level {
         FaultLevel::Calm => Duration::from_secs(1),
-        FaultLevel::OneFault => Duration::from_secs(14),
+        FaultLevel::OneFault => LONGEST_DELAY,
         FaultLevel::Storm => Duration::MAX,
     };
     let slowest = slowest_alert(scenario, record);

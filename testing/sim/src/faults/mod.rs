@@ -160,8 +160,6 @@ impl Nemesis {
         let shard = site.world.rng.u16(..site.scenario.charter.shape.shards);
         let turn = Duration::from_millis(pick(&mut site.world.rng, &[100, 1_000, 7_000]));
         let until = self.soon(site);
-        site.record.lock().overloaded =
-            site.scenario.wall(site.world.now)..site.scenario.wall(until);
         *site.slow_shard.lock() = SlowShard { shard, turn, until };
         Some(format!("shard {shard} takes {turn:?} a turn until {until:.3?}"))
     }

@@ -65,6 +65,8 @@ pub struct State {
     pub slow_sync_time: Duration,
     pub slow_until: Duration,
     pub full_until: Duration,
+    /// What a disk that is not full says is free, if there is a limit.
+    pub room_bytes: Option<u64>,
     /// How long it takes to run a job in the background.
     pub job_time: Duration,
     /// Each with the time at which it is done.
@@ -135,7 +137,8 @@ impl KeeperHost for Hardware {
 
     fn free_bytes(&mut self) -> Option<u64> {
         let state = self.state();
-        Some(if state.now < state.full_until { FULL_ROOM_BYTES } else { u64::MAX })
+        let room = state.room_bytes.unwrap_or(u64::MAX);
+        Some(if state.now < state.full_until { FULL_ROOM_BYTES } else { room })
     }
 
     fn load_map(&mut self) -> Option<Bytes> {

@@ -56,7 +56,7 @@ fn run(seconds: u64, weather: impl Fn(u64) -> Weather) -> Vec<Fate> {
             lag: ms(fates.get(saved).map_or(0, |oldest| now_ms - oldest.cut_ms)),
             batch: ms(BATCH_MS),
             hot_shards: &[],
-            has_straggler: false,
+            quiet_frames_per_s: 0,
             is_saturated: fates.len() - serving > (BATCH_MS / PART_MS) as usize,
         });
         if now_ms % BATCH_MS == 0 {
@@ -94,17 +94,35 @@ fn slowest_ms(fates: &[Fate], from_ms: u64) -> u64 {
     accepted.map(|fate| fate.delay_ms).max().unwrap()
 }
 
+/// How long the oldest frame had waited when the first was refused.
+fn lag_at_first_refusal_ms(fates: &[Fate]) -> Option<u64> {
+    let at = fates.iter().find(|fate| fate.refused > 0)?.cut_ms;
+    Some(at - fates.iter().find(|fate| fate.end_ms + fate.delay_ms > at).unwrap().end_ms)
+}
+
 #[test]
-fn overload_keeps_the_rate_and_the_promised_delay_and_ends_with_the_load() {
+fn overload_is_refused_from_a_lag_of_ten_seconds_keeps_the_rate_and_ends_with_the_load() {
     for (from_ms, times) in [(0, 2), (10_000, 2), (10_000, 4)] {
-        let fates = spell(from_ms, 40_000, Weather { offered_per_s: times * TOP, ..CALM });
-        let during = || fates.iter().filter(|it| (from_ms..from_ms + 40_000).contains(&it.cut_ms));
-        assert!(during().map(|fate| fate.accepted).sum::<u64>() >= 45 * TOP);
-        let (at_onset, later) = (slowest_ms(&fates, 0), slowest_ms(&fates, from_ms + 25_000));
-        assert!(at_onset <= 13_000 && later <= 10_000, "{at_onset} ms, then {later} ms");
+        let (surge, span) =
+            (Weather { offered_per_s: times * TOP, ..CALM }, from_ms..from_ms + 90_000);
+        let fates = run(120, |now| if span.contains(&now) { surge } else { CALM });
+        let during = || fates.iter().filter(|it| span.contains(&it.cut_ms));
+        assert!(during().map(|fate| fate.accepted).sum::<u64>() >= 95 * TOP);
+        let lag = lag_at_first_refusal_ms(&fates).unwrap();
+        assert!((10_000..11_500).contains(&lag), "{lag} ms");
+        let later = slowest_ms(&fates, from_ms + 70_000);
+        assert!(later <= 10_000, "{later} ms");
         let last = last_refusal_ms(&fates).unwrap() - from_ms;
-        assert!((39_000..42_000).contains(&last), "{last} ms");
-        assert!(during().all(|it| it.accepted * 4 * times > it.refused), "some pairs stay whole");
+        assert!((89_000..92_000).contains(&last), "{last} ms");
+        assert!(during().all(|it| it.accepted * 5 * times > it.refused), "some pairs stay whole");
+    }
+}
+
+#[test]
+fn no_rate_is_overload_while_the_lag_is_short() {
+    for percent in [1, 5, 20, 50] {
+        let fates = spell(10_000, 9_500, Weather { served_per_s: TOP * percent / 100, ..CALM });
+        assert_eq!(last_refusal_ms(&fates), None, "{percent}%");
     }
 }
 
@@ -118,7 +136,7 @@ fn refusals_end_within_five_seconds_of_the_capacity_whatever_the_latency() {
                 Weather { served_per_s, latency_ms, ..CALM }
             });
             let last = last_refusal_ms(&fates);
-            assert!(last.is_some() || percent == 1, "{latency_ms} ms, {percent}%");
+            assert!(last.is_some() || slow_ms < 10_000, "{latency_ms} ms, {percent}%");
             assert!(last <= Some(10_000 + slow_ms), "{latency_ms} ms, {percent}%: {last:?}");
         }
     }
@@ -161,12 +179,12 @@ fn an_outage_and_its_backlog_are_not_refused_even_if_the_recovery_is_slow_at_fir
 
 #[test]
 fn a_backlog_that_grows_is_overload() {
-    let fates = run(90, |now| match now {
+    let fates = run(120, |now| match now {
         ..5_000 => CALM,
         5_000..10_000 => Weather { served_per_s: 0, ..CALM },
         _ => TWICE,
     });
-    assert!(slowest_ms(&fates, 50_000) <= 9_000);
+    assert!(slowest_ms(&fates, 80_000) <= 9_000);
 }
 
 #[test]
@@ -177,8 +195,9 @@ fn a_slow_spell_at_a_rate_that_was_held_before_is_absorbed() {
 
 #[test]
 fn a_lasting_loss_of_capacity_is_overload_in_the_end() {
-    let fates = spell(10_000, 40_000, Weather { served_per_s: TOP / 4, ..CALM });
-    let late = fates.iter().filter(|fate| (35_000..50_000).contains(&fate.cut_ms));
+    let slow = Weather { served_per_s: TOP / 4, ..CALM };
+    let fates = run(120, |now| if (10_000..100_000).contains(&now) { slow } else { CALM });
+    let late = fates.iter().filter(|fate| (85_000..100_000).contains(&fate.cut_ms));
     assert!(late.clone().all(|fate| fate.accepted == 0 || fate.delay_ms <= 10_000));
     assert!(late.map(|fate| fate.accepted).sum::<u64>() >= 15 * TOP / 4 * 9 / 10);
 }
@@ -187,14 +206,14 @@ fn a_lasting_loss_of_capacity_is_overload_in_the_end() {
 fn a_cluster_that_saves_rarely_and_too_little_is_overloaded_before_alerts_are_overdue() {
     for every_ms in [1_000, 2_500, 4_000] {
         // It works for 100 ms at a time, and gets through half of the traffic.
-        let fates = run(70, |now| match now % every_ms {
+        let fates = run(80, |now| match now % every_ms {
             _ if now < 10_000 => CALM,
             ..100 => Weather { served_per_s: every_ms * TOP * 35 / 10_000, ..CALM },
             _ => Weather { served_per_s: 0, latency_ms: 0, ..CALM },
         });
-        let first = fates.iter().find(|fate| fate.refused > 0).map(|fate| fate.cut_ms);
-        assert!(first.is_some_and(|at| at < 27_000), "{every_ms} ms: {first:?}");
-        let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms > 45_000);
+        let lag = lag_at_first_refusal_ms(&fates);
+        assert!(lag.is_some_and(|lag| lag < 15_000), "{every_ms} ms: {lag:?}");
+        let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms > 55_000);
         let slowest = accepted.map(|fate| fate.delay_ms).max().unwrap();
         assert!(slowest <= 14_000, "{every_ms} ms: {slowest} ms");
     }
@@ -202,7 +221,9 @@ fn a_cluster_that_saves_rarely_and_too_little_is_overloaded_before_alerts_are_ov
 
 #[test]
 fn faults_that_follow_each_other_are_no_overload() {
-    for (stall_ms, between_ms) in [(3_000, 8_000), (20_000, 1_000), (60_000, 2_000)] {
+    for (stall_ms, between_ms) in
+        [(3_000, 8_000), (12_000, 2_000), (20_000, 1_000), (60_000, 2_000)]
+    {
         let fates = run(200, |now| match now.checked_sub(10_000) {
             Some(since) if since < 2 * stall_ms + between_ms => {
                 let works = since % (stall_ms + between_ms) >= stall_ms;
@@ -230,49 +251,43 @@ fn latency_is_not_overload_and_does_not_prolong_it() {
     assert_eq!(last_refusal_ms(&spell(10_000, 40_000, slow)), None);
     for latency_ms in [700, 2_500] {
         let fates =
-            run(60, |now| if now < 10_000 { TWICE } else { Weather { latency_ms, ..CALM } });
-        assert!(last_refusal_ms(&fates) < Some(15_000), "{latency_ms} ms");
+            run(90, |now| if now < 40_000 { TWICE } else { Weather { latency_ms, ..CALM } });
+        assert!(last_refusal_ms(&fates).unwrap() < 45_000, "{latency_ms} ms");
     }
 }
 
-/// The budget after ten seconds at half pace, with this much work queued.
-fn budget_with(
-    shedder: &mut Shedder,
-    per_s: u64,
-    queued_s: u64,
-    hot: &[ShardId],
-) -> Option<Budget> {
-    let mut budget = None;
-    for second in 100 * queued_s..100 * queued_s + 10 {
+/// The budget once a cluster at half pace is this far behind.
+fn budget_at(lag_s: u64, per_s: u64, hot: &[ShardId], quiet_frames_per_s: u64) -> Option<Budget> {
+    let mut shedder = Shedder::default();
+    let budgets = (0..=2 * lag_s).map(|second| {
         let (read, read_frames) = (second * 1_000_000_000, second * per_s);
         let (at, saved, saved_frames) = (ms(second * 1_000), read / 2, read_frames / 2);
         let position = Position {
             sample: Sample { at, saved, saved_frames, read, read_frames },
-            unsaved_frames: queued_s * per_s / 2,
-            lag: ms(queued_s * 500),
+            unsaved_frames: read_frames - saved_frames,
+            lag: at / 2,
             batch: ms(BATCH_MS),
             hot_shards: hot,
-            has_straggler: false,
             is_saturated: true,
+            quiet_frames_per_s,
         };
-        budget = shedder.budget(&position).cloned();
-    }
-    budget
+        shedder.budget(&position).cloned()
+    });
+    Vec::from_iter(budgets).pop().flatten()
 }
 
 #[test]
 fn hot_shards_pay_first_and_all_only_if_that_makes_no_room() {
-    let hot_shards = |queued_s, hot| {
-        let shedder = &mut Shedder::default();
-        budget_with(shedder, TOP, queued_s, hot).map(|budget| budget.hot_shards)
-    };
-    assert_eq!(hot_shards(8, &[]), None);
-    assert_eq!(hot_shards(8, &[7]), Some(vec![7]));
-    assert_eq!(hot_shards(13, &[7]), Some(vec![]));
+    let hot_shards = |lag_s, hot| budget_at(lag_s, TOP, hot, 0).map(|budget| budget.hot_shards);
+    assert_eq!(hot_shards(9, &[7]), None);
+    assert_eq!(hot_shards(11, &[7]), Some(vec![7]));
+    assert_eq!(hot_shards(11, &[]), Some(vec![]));
+    assert_eq!(hot_shards(16, &[7]), Some(vec![]));
 }
 
 #[test]
 fn a_quiet_source_loses_nothing() {
-    assert_eq!(budget_with(&mut Shedder::default(), 20, 60, &[]), None);
-    assert!(budget_with(&mut Shedder::default(), 1_500, 60, &[]).is_some());
+    assert_eq!(budget_at(30, 20, &[], 0), None);
+    assert!(budget_at(30, 1_500, &[], 100).is_some());
+    assert_eq!(budget_at(30, 1_500, &[], 10_000), None, "beside one that keeps the cluster busy");
 }

@@ -1,0 +1,86 @@
+//! What must cost a source that cannot wait no frame, and what a lasting overload costs.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::check::{self, LONGEST_DELAY};
+use crate::run::Run;
+use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
+use crate::site::{Job, Site};
+use crate::taps::outcome;
+use crate::world::ProcessId;
+
+const FAULT_AT: Duration = WARM_UP.saturating_add(Duration::from_secs(2));
+
+/// Runs with 20 s of traffic from one source, at the fault's start.
+fn runs(feed: Feed) -> impl Iterator<Item = Run> {
+    let suits = move |it: &Scenario| it.sources.len() == 1 && it.sources[0].feed == feed;
+    Scenario::all_long_and_calm(suits).map(|(mut scenario, rng)| {
+        scenario.fault_level = FaultLevel::OneFault;
+        let mut run = Run::new(Site::new(scenario, rng));
+        run.wait_until(FAULT_AT, |_| None).unwrap();
+        run
+    })
+}
+
+/// For 12 s the process stands still for `still_ms` at a time, and runs for 30 ms in between.
+fn stutter(run: &mut Run, id: ProcessId, still_ms: u64) {
+    while run.site.world.now < FAULT_AT + Duration::from_secs(12) {
+        let until = run.site.world.now + Duration::from_millis(still_ms);
+        run.site.world.processes[id].paused_until = until;
+        run.wait_until(until + Duration::from_millis(30), |_| None).unwrap();
+    }
+}
+
+#[test]
+fn no_frame_is_refused_for_a_node_that_stutters() {
+    for (job, still_ms) in [(Job::Worker(0), 1_200), (Job::Keeper(0), 450), (Job::Keeper(0), 700)] {
+        for mut run in runs(Feed::Live).take(4).chain(runs(Feed::Shedding).take(2)) {
+            let id = run.site.the(job);
+            stutter(&mut run, id, still_ms);
+            assert_eq!(outcome(run).0, None, "{job:?}, {still_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_sheds_is_whole_while_disks_are_tight() {
+    for mut run in runs(Feed::Shedding).take(3) {
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.hardware(id).state().room_bytes = Some(480 << 20);
+        }
+        run.wait_until(run.site.scenario.traffic_end(), |_| None).unwrap();
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.hardware(id).state().room_bytes = None;
+        }
+        assert_eq!(outcome(run).0, None);
+    }
+}
+
+fn overloaded_for(seconds: u64, seed: u64) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let mut run = Run::new(Site::new(Scenario::draw_overloaded_for(seconds, &mut rng), rng));
+    run.play().unwrap();
+    run
+}
+
+#[test]
+fn alerts_are_on_time_again_in_an_overload_that_lasts() {
+    for seed in 0..3 {
+        let run = overloaded_for(120, seed);
+        check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+        assert!(run.status().packets.refused > 0);
+    }
+}
+
+/// Frames are accepted until the lag shows the overload, and then wait for one another.
+#[test]
+#[should_panic(expected = "an alert took")]
+fn known_issue_alerts_are_late_at_the_onset_of_an_overload() {
+    for seed in 0..3 {
+        let run = overloaded_for(45, seed);
+        let slowest = check::slowest_alert(&run.site.scenario, &run.site.record.lock());
+        assert!(slowest <= LONGEST_DELAY, "an alert took {slowest:?}");
+    }
+}
