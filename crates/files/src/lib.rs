@@ -19,9 +19,14 @@ pub fn read(path: &Path, most_bytes: u64) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// The same for settings. A comment in Latin-1 is no reason to refuse them.
+/// The same for settings, which are UTF-8.
 pub fn read_text(path: &Path) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&read(path, MAX_SETTINGS_BYTES)?).into_owned())
+    String::from_utf8(read(path, MAX_SETTINGS_BYTES)?).map_err(|error| {
+        let sound = &error.as_bytes()[..error.utf8_error().valid_up_to()];
+        let line = sound.split(|&byte| byte == b'\n').count();
+        let message = format!("line {line} is not UTF-8; save the file as UTF-8");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })
 }
 
 /// Neither a crash nor a concurrent reader sees half of the file, and only its owner can read it.

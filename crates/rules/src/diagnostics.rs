@@ -9,6 +9,9 @@ use crate::Line;
 /// More errors than this are only counted.
 const MAX_ERRORS_SHOWN: usize = 20;
 
+/// The name of a source that is one setting.
+pub const FLAG: &str = "--set";
+
 /// A range of bytes in one of the [`Sources`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Span {
@@ -89,6 +92,8 @@ struct Source {
     name: String,
     text: String,
     line_starts: Vec<usize>,
+    /// The number that a report gives its first line.
+    first_line: usize,
 }
 
 impl Sources {
@@ -98,7 +103,7 @@ impl Sources {
         let breaks = text.match_indices('\n').map(|(at, _)| at + 1);
         let line_starts = std::iter::once(0).chain(breaks).collect();
         let span = Span { file: self.0.len(), start: 0, end: text.len() };
-        self.0.push(Source { name: name.to_owned(), text, line_starts });
+        self.0.push(Source { name: name.to_owned(), text, line_starts, first_line: 1 });
         span
     }
 
@@ -143,6 +148,16 @@ impl Diagnostics {
         Self { sources, errors }
     }
 
+    /// Shows each `RULE.NAME=VALUE` that came from a file under that file's name and line.
+    pub fn placed(mut self, place_of: impl Fn(&str) -> Option<(String, usize)>) -> Self {
+        for source in self.sources.0.iter_mut().filter(|source| source.name == FLAG) {
+            if let Some(place) = place_of(&source.text) {
+                (source.name, source.first_line) = place;
+            }
+        }
+        self
+    }
+
     /// The report, with a terminal's colours.
     pub fn colored(&self) -> String {
         self.render(&Renderer::styled())
@@ -163,7 +178,8 @@ impl Diagnostics {
         let mut kind = AnnotationKind::Primary;
         for labels in error.labels.chunk_by(|a, b| a.0.file == b.0.file) {
             let source = &self.sources.0[labels[0].0.file];
-            let mut snippet = Snippet::source(&source.text).path(&source.name);
+            let mut snippet =
+                Snippet::source(&source.text).path(&source.name).line_start(source.first_line);
             for (span, label) in labels {
                 let label = Some(label).filter(|label| !label.is_empty());
                 snippet = snippet.annotation(kind.span(span.start..span.end).label(label));

@@ -134,7 +134,7 @@ fn read_files(path: &Path) -> Result<Vec<(String, String)>, LoadError> {
 fn rule_files_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let entries = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
     let mut paths = entries.collect::<io::Result<Vec<PathBuf>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == FILE_EXTENSION));
+    paths.retain(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case(FILE_EXTENSION)));
     paths.sort();
     Ok(paths)
 }

@@ -109,6 +109,19 @@ impl fmt::Display for Escaped<'_> {
     }
 }
 
+/// Undoes [`Escaped`]. Any other `\` stands for itself.
+pub fn unescape(text: &str) -> Vec<u8> {
+    let mut pieces = text.split("\\x");
+    let mut bytes = Vec::from(pieces.next().unwrap_or_default());
+    for piece in pieces {
+        match piece.get(..2).and_then(|hex| u8::from_str_radix(hex, 16).ok()) {
+            Some(byte) => bytes.extend([&[byte], &piece.as_bytes()[2..]].concat()),
+            None => bytes.extend([b"\\x", piece.as_bytes()].concat()),
+        }
+    }
+    bytes
+}
+
 /// Nanoseconds, printed as seconds.
 pub struct Seconds(pub i64);
 

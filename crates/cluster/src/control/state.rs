@@ -26,8 +26,9 @@ use crate::message::wire::WireError;
 
 const MAX_SOURCES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 255;
-/// Replaced rule sets that are still listed, for receipts.
+/// Replaced rule sets are still listed for receipts: so many, or as many as fit in so many bytes.
 const PAST_RULES: usize = 64;
+const PAST_RULES_BYTES: usize = 32 << 20;
 /// Of the rule sets that have come since the oldest one that a replay needs. The map holds them all,
 /// and must fit in a frame.
 const MAX_NEW_RULES_BYTES: usize = 128 << 20;
@@ -286,7 +287,9 @@ impl Control {
             let kept = map.rules.split_off(&ruled);
             let mut past = std::mem::replace(&mut map.rules, kept);
             self.past_rules.append(&mut past);
-            while self.past_rules.len() > PAST_RULES {
+            while self.past_rules.len() > PAST_RULES
+                && packed_bytes(&self.past_rules) > PAST_RULES_BYTES
+            {
                 self.past_rules.pop_first();
             }
         }
@@ -338,4 +341,20 @@ impl Control {
 pub(super) fn merged_time<'a>(sources: impl Iterator<Item = &'a Progress> + Clone) -> Time {
     let open = sources.clone().filter(|source| !source.standing.is_sealed());
     open.map(|source| source.promised).min().or(sources.map(Progress::end).max()).unwrap_or(0)
+}
+
+#[test]
+fn replaced_rules_are_listed_while_they_fit() {
+    for (bytes, listed) in [(40 << 10, 200), (1 << 20, PAST_RULES + 1)] {
+        let (shape, founders, rules) = (crate::Shape::smallest(), Vec::new(), Default::default());
+        let mut control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
+        let rules = Arc::new(RuleSet {
+            files: vec![(String::new(), " ".repeat(bytes))],
+            ..RuleSet::default()
+        });
+        let version = |number: u32| (number.into(), RulesVersion { number, rules: rules.clone() });
+        control.edit_map().rules = (0..200).map(version).collect();
+        control.forget_before(200);
+        assert_eq!(control.past_rules.len() + control.map.rules.len(), listed);
+    }
 }

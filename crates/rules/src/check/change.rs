@@ -7,9 +7,9 @@ use seine_model::Limits;
 use super::constants::Constants;
 use super::settings::{Addition, Settings};
 use crate::constant::Constant;
-use crate::diagnostics::{Checked, Error, Sources, Span};
+use crate::diagnostics::{Checked, Error, FLAG, Sources, Span};
 use crate::syntax::ast::{self, Name};
-use crate::types::Type;
+use crate::types::{Type, unescape};
 
 /// In place of a rule's name: every rule that has the setting.
 pub const EVERY_RULE: &str = "all";
@@ -27,7 +27,7 @@ pub struct Change {
 
 /// A value that is still to be checked against its setting's type.
 pub struct Given {
-    /// A flag gives bare text, with commas between a list's members.
+    /// A flag gives bare text, with commas or line breaks between a list's members.
     form: Result<Constant, String>,
     pub span: Span,
 }
@@ -46,7 +46,7 @@ impl Change {
 
     /// `key` is `RULE.NAME`, or `RULE.NAME@PREFIXES`.
     pub fn of_flag(key: &str, value: &str, sources: &mut Sources) -> Checked<Self> {
-        let whole = sources.add("--set", &format!("{key}={value}"));
+        let whole = sources.add(FLAG, &format!("{key}={value}"));
         let split = |span: Span, separator: char| match sources.text(span).find(separator) {
             Some(at) => {
                 let end = span.start + at;
@@ -127,7 +127,11 @@ impl Given {
     /// A list of `ty`, or of its first member's type.
     pub fn list(&self, ty: Option<Type>) -> Checked<Vec<Constant>> {
         let list = self.form.clone().unwrap_or_else(|text| {
-            let members = text.split(',').map(str::trim).filter(|member| !member.is_empty());
+            let members = text
+                .trim_start_matches('\u{feff}')
+                .split([',', '\n', '\r'])
+                .map(str::trim)
+                .filter(|member| !member.is_empty());
             Constant::List(members.map(|member| bare(member, ty.as_ref())).collect())
         });
         let ty = ty.or(list.member_type()).unwrap_or(Type::Text);
@@ -149,8 +153,8 @@ impl Given {
     }
 }
 
-/// Reads a flag's value, in which text has no quotes.
+/// Reads a flag's value, in which text has no quotes, and is spelt as in alerts.
 fn bare(text: &str, ty: Option<&Type>) -> Constant {
     let parsed = text.parse().ok().map(Constant::Bool).or_else(|| Constant::parse(text));
-    parsed.filter(|_| ty != Some(&Type::Text)).unwrap_or_else(|| Constant::Text(text.into()))
+    parsed.filter(|_| ty != Some(&Type::Text)).unwrap_or_else(|| Constant::Text(unescape(text)))
 }

@@ -119,7 +119,7 @@ impl ShapeArgs {
             replicas,
             zones: Zones::default().with(self.zones, self.mirror_port),
             retain_alerts: self.retain_alerts,
-            tuning: self.tuning()?,
+            tuning: self.tuning(&Tuning::default())?,
         };
         Ok(Charter { id: random(), shape, founders, rules, workers })
     }
@@ -128,7 +128,8 @@ impl ShapeArgs {
         (2 * keepers).div_ceil(3)
     }
 
-    pub fn given(&self) -> bool {
+    /// The flags that ask for something else than this shape.
+    pub fn against(&self, shape: &Shape) -> anyhow::Result<Vec<&'static str>> {
         let Self {
             replicas,
             shards,
@@ -137,21 +138,28 @@ impl ShapeArgs {
             zones,
             mirror_port,
             retain_alerts,
-            tune,
-        } = self;
-        let counts = shards.or(*journals).or(*partitions);
-        replicas.is_some()
-            || counts.is_some()
-            || zones.is_some()
-            || mirror_port.is_some()
-            || retain_alerts.is_some()
-            || !tune.is_empty()
+            tune: _,
+        } = *self;
+        let differences = [
+            ("--replicas", replicas.is_some_and(|it| it != shape.replicas)),
+            ("--shards", shards.is_some_and(|it| it != shape.shards)),
+            ("--journals", journals.is_some_and(|it| it != shape.journals)),
+            ("--partitions", partitions.is_some_and(|it| it != shape.partitions)),
+            ("--zones", shape.zones.with(zones, None) != shape.zones),
+            ("--mirror-port", shape.zones.with(None, mirror_port) != shape.zones),
+            ("--retain-alerts", retain_alerts.is_some_and(|it| Some(it) != shape.retain_alerts)),
+            ("--tune", self.tuning(&shape.tuning)? != shape.tuning),
+        ];
+        Ok(differences.into_iter().filter_map(|(flag, differs)| differs.then_some(flag)).collect())
     }
 
-    fn tuning(&self) -> anyhow::Result<Tuning> {
+    fn tuning(&self, base: &Tuning) -> anyhow::Result<Tuning> {
         let mut settings: serde_json::Map<_, _> =
-            serde_json::from_value(serde_json::to_value(Tuning::default())?)?;
+            serde_json::from_value(serde_json::to_value(base)?)?;
         for setting in &self.tune {
+            let place =
+                crate::config::place_of(setting).map(|(file, line)| format!("{file}:{line}: "));
+            let usage = |why: String| usage(place.clone().unwrap_or_default() + &why);
             let parsed = setting
                 .split_once('=')
                 .and_then(|(name, value)| Some((name, value.parse::<u64>().ok()?)));

@@ -5,14 +5,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use clap::ArgGroup;
 use seine_capture::{Frames, RING_BYTES, default_ring_bytes};
 use seine_trace::Spec;
 
 use crate::exit::usage;
 
 #[derive(Clone, Debug, Default, clap::Args)]
-#[group(id = "sources", required = true, multiple = true)]
 #[command(about = None, long_about = None)]
+#[command(group = ArgGroup::new("sources").args(["read", "interfaces"]).required(true).multiple(true))]
 pub struct InputArgs {
     /// A source: a capture, a directory of rotated captures, - for standard input, or gen:SPEC
     ///

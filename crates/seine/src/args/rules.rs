@@ -40,7 +40,7 @@ impl RuleArgs {
 
 pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
     let detector = Detector::compile(rules).map(Arc::new).map_err(|error| match error {
-        CompileError::Rules(diagnostics) => report(&diagnostics),
+        CompileError::Rules(diagnostics) => report(diagnostics),
         error => usage(error),
     })?;
     // A file that was saved empty must not turn all detection off.
@@ -52,10 +52,11 @@ pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
 
 /// Refuses what only rules that a cluster has already stored may do.
 pub fn check_new(rules: &RuleSet) -> anyhow::Result<()> {
-    Program::check_new(rules).map_err(|diagnostics| report(&diagnostics))
+    Program::check_new(rules).map_err(report)
 }
 
-fn report(diagnostics: &Diagnostics) -> anyhow::Error {
+fn report(diagnostics: Diagnostics) -> anyhow::Error {
+    let diagnostics = diagnostics.placed(crate::config::place_of);
     let colored = io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
     usage(if colored { diagnostics.colored() } else { diagnostics.to_string() })
 }

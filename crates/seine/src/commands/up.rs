@@ -2,9 +2,10 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use seine_cluster::PoolSize;
 use seine_cluster::status::Status;
+use seine_cluster::{Charter, PoolSize};
 use seine_local::Local;
+use seine_net::Role;
 use seine_node::{Access, Client};
 
 use super::rules;
@@ -62,14 +63,10 @@ pub struct Pool {
 
 pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<ExitCode> {
     let local = if Access::exists(&dir) {
-        if pool.shape.given() || pool.keepers.is_some() || pool.worker_nodes.is_some() {
-            eprintln!(
-                "note: the cluster exists, and keeps its shape and its nodes; \
-                 `seine scale` and `seine keepers` change the nodes"
-            );
-        }
-        Local::open(&dir)?
-            .ok_or_else(|| usage("this cluster runs on other machines; use `seine node`"))?
+        let local = Local::open(&dir)?
+            .ok_or_else(|| usage("this cluster runs on other machines; use `seine node`"))?;
+        pool.check_against(&local)?;
+        local
     } else {
         pool.create(&dir)?
     };
@@ -100,6 +97,25 @@ impl Pool {
         let keepers = self.keepers.unwrap_or(self.shape.replicas.unwrap_or(3).into());
         let charter = self.shape.charter(seine_local::founders(keepers), rules, Some(size))?;
         Ok(Local::create(dir, &charter, &sizes, per_node)?)
+    }
+
+    /// Refuses what only a new cluster can have. The flags that made this one always pass.
+    fn check_against(&self, local: &Local) -> anyhow::Result<()> {
+        let Charter { shape, founders, .. } = local.access.charter()?;
+        let mut flags = self.shape.against(&shape)?;
+        let keepers = local.roster.nodes()?.iter().filter(|node| node.role == Role::Keeper).count();
+        let is_other = |asked: u16| ![founders.len(), keepers].contains(&asked.into());
+        flags.extend(self.keepers.is_some_and(is_other).then_some("--keepers"));
+        if !flags.is_empty() {
+            return Err(usage(format!(
+                "the cluster exists, and was made with another {}; leave that out, or give a new \
+                 --dir. Only its nodes can change, with `seine scale` and `seine keepers`",
+                flags.join(" and ")
+            )));
+        } else if self.worker_nodes.is_some() {
+            eprintln!("note: the cluster exists, so only `seine scale` changes its worker nodes");
+        }
+        Ok(())
     }
 
     /// The flags that made a cluster change nothing, even if the built-in rules have changed since.

@@ -18,6 +18,7 @@ pub struct Setting {
     pub section: Option<String>,
     pub long: String,
     pub value: OsString,
+    pub line: usize,
 }
 
 struct Mistake(Range<usize>, String);
@@ -29,26 +30,31 @@ pub fn read(path: &Path, root: &Command) -> anyhow::Result<Vec<Setting>> {
     let name = path.display();
     let text = seine_files::read_text(path)
         .map_err(|error| usage(format!("cannot read the config {name}: {error}")))?;
-    let mut reader =
-        ConfigParser { root, folder: path.parent().unwrap_or(path), settings: Vec::new() };
+    let mut reader = ConfigParser {
+        root,
+        text: &text,
+        folder: path.parent().unwrap_or(path),
+        settings: Vec::new(),
+    };
     DeTable::parse(&text)
         .map_err(|error| Mistake(error.span().unwrap_or_default(), error.message().into()))
         .and_then(|table| reader.section(table.get_ref(), None))
         .map_err(|Mistake(span, why)| {
-            let number = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
-            let line = text.lines().nth(number).unwrap_or_default().trim();
-            usage(format!(
-                "{name}:{}: {why}\n  {}",
-                number + 1,
-                line.replace(char::is_control, " ")
-            ))
+            let number = line_of(&text, span);
+            let line = text.lines().nth(number - 1).unwrap_or_default().trim();
+            usage(format!("{name}:{number}: {why}\n  {}", line.replace(char::is_control, " ")))
         })?;
     reader.settings.sort_by_key(|setting| setting.section.is_some());
     Ok(reader.settings)
 }
 
+fn line_of(text: &str, span: Range<usize>) -> usize {
+    1 + text.bytes().take(span.start).filter(|&byte| byte == b'\n').count()
+}
+
 struct ConfigParser<'a> {
     root: &'a Command,
+    text: &'a str,
     /// Relative paths start here.
     folder: &'a Path,
     settings: Vec<Setting>,
@@ -71,7 +77,12 @@ impl ConfigParser<'_> {
                 Mistake(key.span(), self.unknown(key.get_ref(), value, &flags, section))
             })??;
             let section = section.map(|command| command.get_name().to_owned());
-            let setting = |value| Setting { section: section.clone(), long: long.clone(), value };
+            let setting = |(span, value)| Setting {
+                section: section.clone(),
+                long: long.clone(),
+                value,
+                line: line_of(self.text, span),
+            };
             self.settings.extend(values.into_iter().map(setting));
         }
         Ok(())
@@ -93,11 +104,11 @@ impl ConfigParser<'_> {
         }
     }
 
-    fn values(&self, arg: &Arg, value: &Value) -> Result<Vec<OsString>, Mistake> {
+    fn values(&self, arg: &Arg, value: &Value) -> Result<Vec<(Range<usize>, OsString)>, Mistake> {
         let wrong = |why: &str| Err(Mistake(value.span(), why.into()));
         let texts = match value.get_ref() {
             DeValue::Boolean(on) if !arg.get_action().takes_values() => {
-                return Ok(vec![on.to_string().into()]);
+                return Ok(vec![(value.span(), on.to_string().into())]);
             }
             _ if !arg.get_action().takes_values() => return wrong("expected true or false"),
             DeValue::Array(members) if is_repeatable(arg) => {
@@ -107,8 +118,8 @@ impl ConfigParser<'_> {
             _ => Ok(vec![(value.span(), scalar(value)?)]),
         };
         let checked = texts?.into_iter().map(|(span, text)| {
-            check(arg, &text).map_err(|why| Mistake(span, why))?;
-            Ok(self.resolve(arg, text))
+            check(arg, &text).map_err(|why| Mistake(span.clone(), why))?;
+            Ok((span, self.resolve(arg, text)))
         });
         checked.collect()
     }

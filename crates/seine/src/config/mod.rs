@@ -4,6 +4,7 @@ mod file;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
@@ -11,6 +12,16 @@ use clap::{Arg, ArgMatches, Command};
 use self::file::Setting;
 
 pub const FLAG: &str = "config";
+
+/// The file and its settings for this command, some of which only the command can check.
+static READ: OnceLock<(PathBuf, Vec<Setting>)> = OnceLock::new();
+
+/// The file and the line that gave a `NAME=VALUE`, unless the command line did.
+pub fn place_of(pair: &str) -> Option<(String, usize)> {
+    let (path, settings) = READ.get()?;
+    let setting = settings.iter().find(|setting| setting.value == pair)?;
+    Some((path.display().to_string(), setting.line))
+}
 
 /// The command line, with the flags that its config file adds.
 pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec<OsString>> {
@@ -30,6 +41,8 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
     }
     let Some(&section) = names.first() else { return Ok(words) };
     settings.retain(|setting| setting.section.as_deref().is_none_or(|name| name == section));
+    settings.retain(|setting| !is_cancelled(setting, given));
+    let (_, settings) = READ.get_or_init(|| (path.clone(), settings));
     let in_section =
         |long: &str| settings.iter().any(|other| other.section.is_some() && other.long == long);
     let flags = settings.iter().filter_map(|setting| {
@@ -47,6 +60,17 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
         expanded.extend(words.iter().position(|word| word == name).map(|at| words.remove(at)));
     }
     Ok(expanded.into_iter().chain(flags).chain(words).collect())
+}
+
+/// `--unset` beats the file's `set`, and interfaces in place of its captures leave nothing to sort.
+fn is_cancelled(Setting { long, value, .. }: &Setting, given: &ArgMatches) -> bool {
+    let words = |id| given.try_get_raw(id).ok().flatten().into_iter().flatten();
+    let name = value.to_str().and_then(|pair| pair.split('=').next()).unwrap_or_default();
+    match long.as_str() {
+        "set" => words("unset").any(|unset| unset == name),
+        "sort" => words("interfaces").next().is_some() && words("read").next().is_none(),
+        _ => false,
+    }
 }
 
 /// Whether it is a list of settings, in which the command line overrides only those that it names.

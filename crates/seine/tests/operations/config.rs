@@ -47,9 +47,42 @@ fn flags_override_the_file_one_setting_at_a_time() {
 #[test]
 fn files_from_other_editors_read_the_same() {
     let windows = format!("\u{feff}{}", CONFIG.replace('\n', "\r\n")).into_bytes();
-    let latin_1 = [b"# R\xe9glages\n", CONFIG.as_bytes()].concat();
-    for config in [windows, latin_1] {
-        assert_eq!(alerts(&site(config), ""), 1);
+    assert_eq!(alerts(&site(windows), ""), 1);
+}
+
+#[test]
+fn settings_that_are_not_utf_8_are_refused_with_their_line() {
+    let utf_16 = "\u{feff}# x\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (text, line) in [(b"# x\n# m\xfcller\n".to_vec(), 2), (utf_16, 1)] {
+        for flag in ["--config", "--rules"] {
+            let run = Dir::new().with("file", &text).seine(&format!("rules check {flag} file"));
+            run.exits(2).says(&format!("line {line} is not UTF-8"));
+        }
+    }
+}
+
+#[test]
+fn a_list_may_have_a_member_on_each_line_and_spell_it_as_alerts_do() {
+    let show = |list| Dir::new().seine(&format!("rules show --set all.ignore_users={list}")).stdout;
+    assert!(show("bob,müller").contains(r"bob,m\xc3\xbcller"));
+    for list in ["bob\nmüller", "\u{feff}bob\r\nmüller\r\n", r"bob,m\xc3\xbcller"] {
+        assert_eq!(show(list), show("bob,müller"));
+    }
+}
+
+#[test]
+fn a_folders_rule_files_count_in_any_case() {
+    let dir = Dir::new().with("r/a.seine", "use builtin");
+    let dir = dir.with("r/SITE.SEINE", "set address_scan.threshold = 7");
+    assert!(dir.seine("rules show --rules r").stdout.contains("address_scan.threshold=7"));
+}
+
+#[test]
+fn sorting_and_the_sources_may_come_from_different_places() {
+    let falling = Capture::new().syn(5_000_000, 1).syn(5_000_001, 2).syn(0, 3);
+    for (setting, flags) in [("sort = true", "-r a.pcap"), ("read = \"a.pcap\"", "--sort")] {
+        let dir = Dir::new().with("a.pcap", &falling.0).with("c.toml", setting);
+        dir.seine(&format!("detect --config c.toml {flags}")).exits(0);
     }
 }
 
@@ -70,6 +103,7 @@ fn a_mistake_in_any_section_names_its_line_and_the_fix() {
         ("[ingest]", "[injest]", ":13: unknown section [injest]; did you mean `ingest`?"),
         ("dir =", "dri =", ":2: unknown key `dri`; did you mean `dir`?"),
         ("threshold", "treshold", "did you mean `threshold`?"),
+        ("threshold", "treshold", "etc/seine.toml:5:"),
         ("set.address_scan", "set.adress_scan", "did you mean `address_scan`?"),
         ("shards = 16", "shards = 0", ":10: `0` is no value for `shards`"),
         ("wait = true", "pace = \"real-time\"", "did you mean `realtime`?"),
@@ -82,7 +116,10 @@ fn a_mistake_in_any_section_names_its_line_and_the_fix() {
     }
     Dir::new().seine("detect --config none.toml").exits(2).says("cannot read the config none.toml");
     let dir = site(CONFIG.replace("batch_ms", "bach_ms"));
-    dir.seine("up --config etc/seine.toml").exits(2).says("did you mean `batch_ms`?");
+    dir.seine("up --config etc/seine.toml")
+        .exits(2)
+        .says("did you mean `batch_ms`?")
+        .says("seine.toml:11:");
 }
 
 #[test]
@@ -96,6 +133,13 @@ fn one_file_runs_a_cluster_and_its_reference() {
     assert_eq!((&status["workers"], &status["shards"]), (&2.into(), &16.into()));
     assert_eq!(status["sources"][0]["name"], "east");
     lab.dir.seine("rules apply --config etc/seine.toml --reset").exits(0).says("Nothing changed");
+
+    lab.dir.seine("rules apply --config etc/seine.toml --unset address_scan.threshold").exits(0);
+    assert!(!lab.seine("rules show").stdout.contains("address_scan.threshold=10"));
+    lab.dir.seine("up --config etc/seine.toml --workers 2 --keepers 3").exits(0);
+    for flags in ["--shards 64", "--zones vlan", "--keepers 5", "--tune batch_ms=60"] {
+        lab.dir.seine(&format!("up --config etc/seine.toml {flags}")).exits(2).says("made with");
+    }
 }
 
 #[test]

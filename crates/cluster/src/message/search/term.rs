@@ -185,14 +185,7 @@ fn readable(word: &str) -> Cow<'_, str> {
     if word.bytes().all(|byte| byte.is_ascii() && byte != b'\\' && !byte.is_ascii_uppercase()) {
         return word.into();
     }
-    let mut pieces = word.split("\\x");
-    let mut bytes = Vec::from(pieces.next().unwrap_or_default());
-    for piece in pieces {
-        match piece.get(..2).and_then(|hex| u8::from_str_radix(hex, 16).ok()) {
-            Some(byte) => bytes.extend([&[byte], &piece.as_bytes()[2..]].concat()),
-            None => bytes.extend([b"\\x", piece.as_bytes()].concat()),
-        }
-    }
+    let bytes = seine_rules::unescape(word);
     let latin_1 = |_| bytes.iter().copied().map(char::from).collect::<String>().to_lowercase();
     str::from_utf8(&bytes).map_or_else(latin_1, str::to_lowercase).into()
 }
