@@ -147,11 +147,13 @@ impl Client {
         request: Request,
         mut done: impl FnMut(&Status) -> bool,
     ) -> Result<Status, Error> {
-        let index = match self.request(request)? {
-            Reply::Done { index } => index,
-            _ => 0,
-        };
+        let index = self.make_change(request)?;
         self.wait_until(|status| status.index >= index && done(status))
+    }
+
+    /// Returns the change's index in control's log.
+    pub fn make_change(&mut self, request: Request) -> Result<u64, Error> {
+        Ok(if let Reply::Done { index } = self.request(request)? { index } else { 0 })
     }
 
     pub fn status(&mut self) -> Result<Status, Error> {

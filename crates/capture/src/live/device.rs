@@ -19,6 +19,11 @@ const LOOKS_FOR_A_SURVEY: usize = 4;
 /// These count all that their parts receive, also what they discard.
 const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 
+/// Whether captures of these two interfaces would see some of the same frames.
+pub fn share_frames(one: &str, other: &str) -> bool {
+    one == other || one == ANY || other == ANY
+}
+
 /// What has become of a named interface.
 pub enum Change {
     None,
@@ -122,7 +127,8 @@ impl Device {
 
     /// Whether each frame that it counts as received should reach a capture, and by itself.
     pub fn shows_all_it_counts(&self) -> bool {
-        self.passed.iter().all(|link| {
+        // Loopback has the flag for merging, and merges nothing.
+        self.passed.iter().filter(|link| !link.is_loopback()).all(|link| {
             !(link.kind.as_deref().is_some_and(|kind| KINDS_THAT_COUNT_MORE.contains(&kind))
                 || self.ethtool(link).is_merging())
         })

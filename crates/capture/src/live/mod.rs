@@ -23,6 +23,7 @@ mod watcher;
 use std::time::Duration;
 
 pub use self::counters::Counters;
+pub use self::device::share_frames;
 pub use self::memory::{RING_BYTES, default_ring_bytes};
 use self::reader::Reader;
 use self::watcher::Watcher;

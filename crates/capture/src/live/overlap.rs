@@ -7,8 +7,9 @@ use seine_model::{SECOND, Time};
 
 use crate::Frame;
 
-/// All captures give a received frame one stamp. A hook stamps a sent one by itself.
-const SENT_STAMPS_DIFFER_BY: Time = SECOND / 5_000;
+/// Each capture stamps by itself the frames that this machine has sent, even where it receives them
+/// again. This is well within the time for which two feeds overlap.
+const STAMPS_DIFFER_BY: Time = SECOND / 200;
 const COMPARED_BYTES: usize = 128;
 
 /// The last frames of a feed, by their digests and stamps.
@@ -21,10 +22,10 @@ impl Overlap {
     }
 
     /// Whether the frame was noted. It is then forgotten.
-    pub fn take(&mut self, frame: &Frame, is_sent: bool) -> bool {
+    pub fn take(&mut self, frame: &Frame) -> bool {
         let (digest, time) = (digest(frame), frame.time);
-        let leeway = if is_sent { SENT_STAMPS_DIFFER_BY } else { 0 };
-        let near = (digest, time.saturating_sub(leeway))..=(digest, time.saturating_add(leeway));
+        let near = (digest, time.saturating_sub(STAMPS_DIFFER_BY))
+            ..=(digest, time.saturating_add(STAMPS_DIFFER_BY));
         let nearest = self.0.range(near).min_by_key(|(_, noted)| noted.abs_diff(time)).copied();
         nearest.is_some_and(|noted| self.0.remove(&noted))
     }
@@ -40,7 +41,7 @@ fn a_noted_frame_is_taken_once_and_its_twin_on_the_wire_is_not() {
     let at = |time, data| Frame { time, link: 1, data, wire_len: 3, next_time: None };
     let mut overlap = Overlap::default();
     [at(1_000, b"one"), at(2_000, b"two")].iter().for_each(|frame| overlap.note(frame));
-    assert!(!overlap.take(&at(1_001, b"one"), false) && !overlap.take(&at(1_000, b"two"), false));
-    assert!(overlap.take(&at(1_000, b"one"), false) && !overlap.take(&at(1_000, b"one"), false));
-    assert!(!overlap.take(&at(SECOND, b"two"), true) && overlap.take(&at(9_000, b"two"), true));
+    assert!(overlap.take(&at(1_000, b"one")) && !overlap.take(&at(1_001, b"one")));
+    assert!(!overlap.take(&at(1_000, b"six")) && !overlap.take(&at(SECOND, b"two")));
+    assert!(overlap.take(&at(900_000, b"two")), "another capture's own stamp");
 }

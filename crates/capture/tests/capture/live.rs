@@ -284,7 +284,7 @@ fn an_interface_is_made_fit_for_capture() {
             output("ethtool", &format!("-K {name} gro on"));
             assert!(merges(name) && !is_promiscuous(name));
         }
-        let _named = open("tap");
+        let mut named = open("tap");
         assert!(output("ip", "link show tap").contains(",UP"));
         assert!(!merges("tap") && is_promiscuous("tap") && merges("far"));
 
@@ -293,7 +293,8 @@ fn an_interface_is_made_fit_for_capture() {
         assert!(ip("link add later type veth peer name other"));
         await_counters(&mut *any, |_| is_promiscuous("later"));
         drop(any);
-        assert!(!is_promiscuous("later"));
+        // Another test's child holds the socket too, from its fork until its exec.
+        await_counters(&mut *named, |_| !is_promiscuous("later"));
     });
 }
 

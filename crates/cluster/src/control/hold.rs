@@ -24,8 +24,8 @@ const REGISTERS_WITHIN: Time = SECOND / 2;
 
 #[derive(Default)]
 pub(super) struct Hold {
-    /// How far each open tap had come when it was missed.
-    away: BTreeMap<SourceId, Time>,
+    /// How far each open tap had come when it was missed. `None` until this leader first looks.
+    away: Option<BTreeMap<SourceId, Time>>,
     /// The same for those that have just returned, and when they did.
     returns: Vec<(Time, Duration)>,
     /// Where the last source ended, and when that was heard.
@@ -58,13 +58,16 @@ impl Hold {
 
     fn note_returns(&mut self, control: &Control, sources: &SourceTracker, context: &Context) {
         let now = context.now.uptime;
+        // A new leader has missed every tap, though it may have heard some again by now.
+        let (is_first_look, away) = (self.away.is_none(), self.away.get_or_insert_default());
         for (&source, known) in &control.progress {
             let is_open_tap = control.map.sources[&source].live && !known.standing.is_sealed();
-            if is_open_tap && known.next_batch > 0 && sources.is_away(control, source, now) {
-                self.away.entry(source).or_insert(known.observed());
+            let is_missed = is_first_look || sources.is_away(control, source, now);
+            if is_open_tap && known.next_batch > 0 && is_missed {
+                away.entry(source).or_insert(known.observed());
             }
         }
-        self.away.retain(|&source, &mut observed| {
+        away.retain(|&source, &mut observed| {
             let latest = sources.latest(control, source);
             let is_sealed = latest.standing.is_sealed();
             // A seal may be what another of its ingresses has waited for.

@@ -142,6 +142,9 @@ impl StateMachine for Control {
             Command::Request(Request::SetRules(rules) | Request::AmendRules { rules, .. }) => {
                 self.check_room_for(rules)
             }
+            Command::Request(Request::Register { sources, .. }) => {
+                sources.iter().try_for_each(|claim| self.check_spares_taps(claim))
+            }
             _ => Ok(()),
         }
     }

@@ -8,7 +8,7 @@ use seine_model::Time;
 use super::disks::Room;
 use super::hold::Hold;
 use super::state::merged_time;
-use super::taps::{Candidates, Taps};
+use super::taps::{Candidates, Patience, Taps};
 use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, Saved};
@@ -172,8 +172,18 @@ impl SourceTracker {
             Some((&(session, at), progress)) if session == progress.session => at,
             _ => now,
         };
-        let is_patient = control.map.shape.tuning.leave_source_after_ms.is_none();
-        let news = |taps: &Candidates| taps.news(capture, progress, opened_at, is_patient, now);
+        let patience = match source.zip(progress) {
+            Some((file, progress)) if !control.map.sources[&file].live => {
+                let heard_at = self.writers.get(&file).map_or(opened_at, |(at, ..)| *at);
+                let is_read =
+                    progress.standing == Standing::Open && now - heard_at < UNATTENDED_AFTER;
+                if is_read { Patience::Endless } else { Patience::None }
+            }
+            Some((_, progress)) if !progress.may_have_spool() => Patience::None,
+            _ if control.map.shape.tuning.leave_source_after_ms.is_some() => Patience::Limited,
+            _ => Patience::Endless,
+        };
+        let news = |taps: &Candidates| taps.news(capture, progress, opened_at, patience, now);
         self.taps.of(name).map(news).unwrap_or_default()
     }
 

@@ -157,6 +157,20 @@ impl Control {
         Ok(Reply::Sessions(sessions))
     }
 
+    /// A file would end the tap, and all its frames would be late.
+    pub(super) fn check_spares_taps(&self, claim: &Claim) -> Result<(), Rejection> {
+        let Claim { name, live, .. } = claim;
+        match self.map.source_named(name) {
+            Some((id, info)) if info.live && !live && !self.progress[&id].standing.is_sealed() => {
+                Err(Rejection(format!(
+                    "the source {name:?} is a live tap; give the file another name, or stop the \
+                     tap or `seine seal` it first"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn open_session(&mut self, Claim { name, live, .. }: Claim, writer: u64) -> Session {
         let (start, number) = (self.horizon, self.index);
         let source = match self.map.source_named(&name) {

@@ -27,6 +27,16 @@ const FORGOTTEN_AFTER: Duration = ms(60_000);
 const OFFSET_SHOWS_FOR: Duration = ms(60_000);
 const MAX_INGRESSES_OF_A_SOURCE: usize = 16;
 
+/// How long an ingress with a gap waits for a writer that is not among the candidates.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Patience {
+    /// That writer cannot have the missing frames.
+    None,
+    Limited,
+    /// Until its own spool is pressed.
+    Endless,
+}
+
 pub(super) struct Candidate {
     pub report: TapReport,
     /// `None` once it has closed.
@@ -154,9 +164,12 @@ impl Candidates {
         self.by_capture.values().find(|it| it.report.session == Some(source.session))
     }
 
-    /// Whether the writer is unheard, and may only be cut off.
+    /// Whether the writer is unheard, and may be cut off or have left frames in its spool.
     fn is_writer_silent(&self, source: &Progress, now: Duration) -> bool {
-        let has_left = |it: &Candidate| it.report.leaving && it.connection.is_none();
+        let has_left = |it: &Candidate| {
+            let has_backlog = it.report.health.spooled_for > Duration::from_nanos(FAR);
+            it.report.leaving && it.connection.is_none() && !has_backlog
+        };
         self.writer(source, now).is_none()
             && !self.last_writer(source).is_some_and(has_left)
             && self.dead_session != Some(source.session)
@@ -187,13 +200,12 @@ impl Candidates {
     }
 
     /// `source` is `None` until it has been registered, and `opened_at` is when its session was.
-    /// A patient cluster gives up no frames that a silent writer may hold.
     pub fn news(
         &self,
         capture: CaptureId,
         source: Option<&Progress>,
         opened_at: Duration,
-        is_patient: bool,
+        patience: Patience,
         now: Duration,
     ) -> TapNews {
         let since = self.by_capture.get(&capture).and_then(|me| me.report.capturing_since);
@@ -206,7 +218,7 @@ impl Candidates {
             settled_until: source.map(|source| source.observed()),
             holds_time: source.is_some_and(|source| !source.standing.is_sealed()),
             has_ended: source.is_some_and(|source| source.standing == Standing::Ended),
-            chosen: self.choose(source, opened_at, is_patient, now) == Some(capture),
+            chosen: self.choose(source, opened_at, patience, now) == Some(capture),
             relieved_by: relief.map(|writer| match writer.standby {
                 true => Successor::Standby,
                 false if since.is_some() && writer.capturing_since > since => Successor::Newer,
@@ -220,7 +232,7 @@ impl Candidates {
         &self,
         source: Option<&Progress>,
         opened_at: Duration,
-        is_patient: bool,
+        patience: Patience,
         now: Duration,
     ) -> Option<CaptureId> {
         let settled = source.map_or(0, |source| source.observed());
@@ -265,8 +277,24 @@ impl Candidates {
         // After a cut of both, the writer may only be a little slower to return.
         let is_long_gone =
             last_writer.is_none() && best.unsettled_for(settled) >= GAP_PAST_SILENT_WRITER_AFTER;
-        let (heard_for, silent_for) = match (has_gap, self.is_writer_silent(source, now)) {
-            (true, true) if is_patient && !best.report.health.is_pressed => return None,
+        // So may a standby that has the missing frames. Nothing proves its death, so the wait ends.
+        let is_cut_off = |it: &Candidate| {
+            (HEARD_WITHIN..FORGOTTEN_AFTER).contains(&(now - it.heard_at))
+                && it.report.session.is_none()
+                && !it.report.leaving
+                && it.has_seen_since(settled)
+        };
+        if has_gap
+            && best.unsettled_for(settled) < GAP_PAST_SILENT_WRITER_AFTER
+            && self.by_capture.values().any(is_cut_off)
+        {
+            return None;
+        }
+        let is_awaited = patience != Patience::None && self.is_writer_silent(source, now);
+        let (heard_for, silent_for) = match (has_gap, is_awaited) {
+            (true, true) if patience == Patience::Endless && !best.report.health.is_pressed => {
+                return None;
+            }
             (true, true) if is_long_gone => (HEARD_WITHIN, GAP_UNDER_NEW_LEADER_AFTER),
             (true, true) => (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER),
             (true, false) => (GAP_AFTER, Duration::ZERO),

@@ -92,6 +92,9 @@ pub trait SourceIngress: Actor {
     /// that one has taken over, or the cluster is silent.
     fn hand_over(&mut self) {}
 
+    /// Tells a live tap to end while its process goes on, so it waits for the cluster to take all.
+    fn retire(&mut self, _now: Now) {}
+
     fn is_stopping(&self) -> bool;
 
     /// Whether its input can wait for its next turn.

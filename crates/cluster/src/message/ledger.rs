@@ -236,7 +236,7 @@ pub(crate) struct Progress {
     pub stored: u64,
     pub rules: u32,
     pub totals: Totals,
-    /// See [`Self::observed`]. Format 1 has 0.
+    /// See [`Self::observed`]. It is 0 after a batch with no tap's mark.
     #[serde(default, deserialize_with = "bounded")]
     observed: Time,
     #[serde(default)]
@@ -381,11 +381,8 @@ impl Ledger {
             span.join(&mut file.blind_spans, LISTED_BLIND_SPANS);
             span.join(&mut self.progress.blind_spans, SHOWN_BLIND_SPANS);
         }
-        let observed = match &batch.tap {
-            Some(tap) => tap.mark.until,
-            None => batch.last.map_or(0, |last| last + 1).max(batch.promised),
-        };
-        self.progress.observed = self.progress.observed().max(observed);
+        self.progress.observed =
+            batch.tap.as_ref().map_or(0, |tap| self.progress.observed().max(tap.mark.until));
         let was_one_way = self.progress.is_one_way == Some(true);
         self.progress.is_one_way =
             batch.tap.as_ref().map(|tap| tap.is_one_way.unwrap_or(was_one_way));
@@ -468,6 +465,11 @@ impl Progress {
         self.observed = self.observed();
         (self.session, self.standing, self.rules) = (session, Standing::Open, 0);
         self.promised = self.promised.max(start);
+    }
+
+    /// Whether its writer may keep frames in a spool. A file's does not, nor one of format 1.
+    pub fn may_have_spool(&self) -> bool {
+        self.observed > 0 || self.next_batch == 0
     }
 
     /// Its ingress has accounted for all frames before this time. A source that time has gone on

@@ -67,12 +67,14 @@ impl SpoolFolder {
     }
 
     /// A lock file that showed before it was locked would look like that of a dead process.
-    fn create_locked(&self, name: &str) -> io::Result<File> {
+    fn create_locked(&mut self, name: &str) -> io::Result<File> {
         let unfinished = unfinished(name);
         let (file, from) = (self.create(&unfinished)?, self.path.join(unfinished));
         file.lock()?;
         let linked = fs::hard_link(&from, self.path.join(name));
-        fs::remove_file(from).and(linked).map(|()| file)
+        fs::remove_file(from).and(linked)?;
+        // It must also prove a death by loss of power.
+        self.sync_soon(self.path.join(name)).map(|()| file)
     }
 
     /// Only a lock that is left behind proves to the next ingress that this one is dead.

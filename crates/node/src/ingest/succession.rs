@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Signals;
 use super::builds::CapturingBuilds;
-use crate::driver::Driver;
+use crate::driver::{Driver, now};
 use crate::program;
 
 /// A predecessor may end as soon as this build shows, so the captures must overlap by then.
@@ -32,13 +32,14 @@ pub(super) struct Watch {
     builds: CapturingBuilds,
     show_at: Option<Instant>,
     has_switched: bool,
+    is_retired: bool,
 }
 
 impl Watch {
     /// The tap must be capturing.
     pub fn new(source: String, is_standby: bool, builds: CapturingBuilds) -> Self {
         let show_at = Some(Instant::now() + SHOW_BUILD_AFTER);
-        Self { source, is_standby, builds, show_at, has_switched: false }
+        Self { source, is_standby, builds, show_at, has_switched: false, is_retired: false }
     }
 
     /// Says whether a successor captures the source.
@@ -55,9 +56,9 @@ impl Watch {
         }
         let Some(successor) = signals.successor.lock().clone() else { return self.has_switched };
         if !successor.taps.contains_key(&self.source) {
-            if !driver.actor.is_stopping() {
+            if !driver.actor.is_stopping() && !std::mem::replace(&mut self.is_retired, true) {
                 tracing::warn!("{}: the successor has no such tap, so it ends", self.source);
-                driver.stop_actor();
+                driver.actor.retire(now());
             }
             return false;
         }

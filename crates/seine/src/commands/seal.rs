@@ -19,8 +19,12 @@ pub struct Args {
 }
 
 pub fn run(Args { cluster, source }: Args) -> anyhow::Result<ExitCode> {
-    cluster.client()?.change(Request::Seal { source: source.clone() }, |status| {
-        status.sources.iter().any(|known| known.name == source && known.standing.is_sealed())
+    let mut client = cluster.client()?;
+    let index = client.make_change(Request::Seal { source: source.clone() })?;
+    client.wait_until(|status| {
+        let mut named = status.sources.iter().filter(|known| known.name == source);
+        // An ingress that waited for the seal opens the source again at once.
+        status.index >= index && named.any(|it| it.standing.is_sealed() || it.session > index)
     })?;
     eprintln!("Sealed {source:?}.");
     Ok(ExitCode::SUCCESS)

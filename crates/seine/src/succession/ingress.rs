@@ -15,6 +15,7 @@ use std::{env, fs};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
+use seine_capture::share_frames;
 use seine_node::{Roster, Signals, program};
 use signal_hook::consts::SIGHUP;
 
@@ -80,7 +81,7 @@ pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<()> {
     let (theirs, ours) = (theirs?.taps, roster(inputs, false).taps);
     for (was, interface) in theirs.iter().filter(|(name, its)| ours.get(*name) != Some(its)) {
         let is_renamed = |(name, its): &(&String, &String)| {
-            *its == interface && theirs.get(*name) != Some(interface)
+            *name != was && share_frames(its, interface) && theirs.get(*name) != Some(its)
         };
         if let Some((name, _)) = ours.iter().find(is_renamed) {
             anyhow::bail!(
@@ -110,7 +111,7 @@ fn watch(
     is_over: &AtomicBool,
 ) -> Option<Child> {
     let had_terminal = io::stderr().is_terminal();
-    let (mut successor, mut retry_at) = (None::<Child>, Instant::now());
+    let (mut successor, mut retry_at, mut has_crashed) = (None::<Child>, Instant::now(), false);
     loop {
         let is_last_look = is_over.load(Relaxed);
         // One that ends in good order has stopped the taps on purpose, or handed them on.
@@ -118,13 +119,15 @@ fn watch(
             && !ended.wait().is_ok_and(|status| matches!(status.code(), Some(0 | 3)))
         {
             eprintln!("warning: the successor {} has ended", ended.id());
-            *signals.successor.lock() = None;
+            (*signals.successor.lock(), has_crashed) = (None, true);
         }
         if is_last_look {
             return successor;
         }
         let is_asked = hung_up.swap(false, Relaxed);
-        let is_needed = signals.superseded.swap(false, Relaxed) && successor.is_none();
+        // The supervisor restarts only this process, and the successor may have had more taps.
+        let is_needed =
+            (signals.superseded.swap(false, Relaxed) || has_crashed) && successor.is_none();
         if is_asked && had_terminal && !io::stderr().is_terminal() {
             // This SIGHUP says that the terminal has closed.
             signals.stop.store(true, Relaxed);
@@ -134,7 +137,7 @@ fn watch(
             match start(own) {
                 Ok((started, its)) => {
                     eprintln!("The successor {} is capturing.", started.id());
-                    *signals.successor.lock() = Some(its.into());
+                    (*signals.successor.lock(), has_crashed) = (Some(its.into()), false);
                     if let Some(earlier) = successor.replace(started) {
                         dismiss(earlier);
                     }

@@ -236,7 +236,7 @@ fn a_tap_that_is_displaced_comes_back_and_one_that_is_sealed_ends_alone() {
     in_own_network(|| {
         let lab = Lab::new(Dir::new());
         let mut tap = configured(&lab, &["idle", "west"], "");
-        let _standby = lab.spawn("ingest -i west --standby --ring 96MiB");
+        let standby = lab.spawn("ingest -i west --standby --ring 96MiB");
         let west = |status: &serde_json::Value, key: &str| source(status, "west")[key].as_u64();
         lab.status_when("the standby", |status| west(status, "standbys") == Some(1));
         let session = west(&lab.status(), "session").unwrap();
@@ -246,6 +246,8 @@ fn a_tap_that_is_displaced_comes_back_and_one_that_is_sealed_ends_alone() {
         tap.first.signal(Signal::CONT).unwrap();
         lab.status_when("its return", |status| west(status, "session") > west(&taken, "session"));
 
+        // It would open the source again, perhaps before the first has heard of the seal.
+        drop(standby);
         lab.seine("seal west").exits(0);
         until("the seal", || tap.first.stderr().contains("west: this source was sealed"));
         // Longer than an ingress that is stopped goes on.

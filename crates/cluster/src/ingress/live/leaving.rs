@@ -32,6 +32,14 @@ pub(super) enum Leaving {
 }
 
 impl TapIngress {
+    pub(super) fn stop(&mut self, now: Now) {
+        if !matches!(self.leaving, Some(Leaving::Stopped { .. })) {
+            self.leaving = Some(Leaving::Stopped { at: now.uptime });
+            // Its successor may have only just started.
+            self.adopt_at = now.uptime;
+        }
+    }
+
     /// Whether it was stopped together with a writer that has ended the source.
     pub(super) fn has_nothing_to_add(&self) -> bool {
         let Some(recorder) = &self.recorder else { return false };
@@ -72,7 +80,7 @@ impl TapIngress {
         let has_successor = self.spool.has_sibling || self.is_in_touch(now) && self.news.others > 0;
         let told_at = if let Leaving::Stopped { at } = leaving { at } else { Duration::ZERO };
         let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
-        let gives_up = is_stuck && (has_successor || !self.options.patient);
+        let gives_up = is_stuck && (has_successor || !(self.options.patient || self.is_retiring));
         let recorded = self.recorder.as_ref().map_or(time_now, |recorder| recorder.cut_until());
         let is_level = self.writer.is_some() && self.settled.0.saturating_add(SECOND) >= recorded;
         let ends = match leaving {

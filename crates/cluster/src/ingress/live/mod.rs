@@ -140,6 +140,8 @@ pub struct TapIngress {
     /// The journal's account, as of the last session.
     ledger: Option<Ledger>,
     leaving: Option<Leaving>,
+    /// It is to end while its process goes on, so it can wait for the cluster.
+    is_retiring: bool,
     /// The uptime at which the capture is to end.
     ends_at: Option<Duration>,
     cut: Option<Cut>,
@@ -203,6 +205,7 @@ impl TapIngress {
             settled: (0, now.uptime),
             ledger: None,
             leaving: None,
+            is_retiring: false,
             ends_at: None,
             cut: None,
             outcome: None,
@@ -218,6 +221,10 @@ impl TapIngress {
         self.clock.read_wall(now);
         while let Some((tag, answer)) = self.calls.poll_answer() {
             self.take_answer(now, tag, answer)?;
+        }
+        // A writer that was last heard of before an outage may have left its frames to this one.
+        if !self.is_in_touch(now) {
+            self.news.relieved_by = None;
         }
         self.tend_spool(now);
         if let Some(view) = self.control.view.clone() {
@@ -322,10 +329,9 @@ impl Actor for TapIngress {
 
     fn handle_queued(&mut self, now: Now, since: Duration, input: Input, _: &mut dyn Outbox) {
         self.input_at = self.input_at.max(since);
-        if matches!(input, Input::Stop) && !matches!(self.leaving, Some(Leaving::Stopped { .. })) {
-            self.leaving = Some(Leaving::Stopped { at: now.uptime });
-            // Its successor may have only just started.
-            self.adopt_at = now.uptime;
+        if matches!(input, Input::Stop) {
+            self.is_retiring = false;
+            self.stop(now);
         }
         self.calls.handle(now, input);
     }

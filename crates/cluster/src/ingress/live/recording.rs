@@ -32,7 +32,8 @@ impl TapIngress {
         let everything = Permit::all(recorder.batch_bytes());
         let permit = match (&self.writer, &self.control.view) {
             _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
-            (Some(writer), Some(view)) if in_touch && !writer.is_seeking() => {
+            // A refused frame leaves no hash, so none may lie where a seam could yet fall.
+            (Some(writer), Some(view)) if in_touch && writer.capture() == self.id => {
                 let oldest = self.spool.oldest_after(writer.until()).unwrap_or(time_now);
                 let waited = Duration::from_nanos(time_now.saturating_sub(oldest));
                 let (intake, outgoing) = (recorder.intake(), &writer.outgoing);

@@ -62,8 +62,13 @@ impl SourceIngress for TapIngress {
         self.leaving = self.leaving.max(Some(Leaving::HandingOver));
     }
 
+    fn retire(&mut self, now: Now) {
+        self.is_retiring = true;
+        self.stop(now);
+    }
+
     fn is_stopping(&self) -> bool {
-        matches!(self.leaving, Some(Leaving::Stopped { .. }))
+        matches!(self.leaving, Some(Leaving::Stopped { .. })) && !self.is_retiring
     }
 
     fn standing_by(&self, now: Now) -> Duration {

@@ -123,12 +123,16 @@ impl Segment {
         let header = Header::parse(&header).ok_or_else(damaged)?;
         let cipher = keys.open_file(&name, header).map_err(io::Error::other)?;
         let (segment, mut chunks) = (Self { name, cipher, is_harmed: false.into() }, Vec::new());
-        let mut next = Some(Header::BYTES as u64);
+        // Nothing proves a whole's length but the next outline, so a search begins before it.
+        let (mut next, mut proved) = (Some(Header::BYTES as u64), Header::BYTES as u64);
         while let Some(at) = next {
             let chunk = segment.chunk_at(disk, at)?;
             next = match chunk {
-                Some((_, whole)) => Some(whole.offset + whole.len as u64),
-                None => segment.outline_after(disk, at)?,
+                Some((_, whole)) => {
+                    proved = whole.offset;
+                    Some(whole.offset + whole.len as u64)
+                }
+                None => segment.outline_after(disk, proved, at)?.inspect(|found| proved = *found),
             };
             chunks.extend(chunk);
         }
@@ -152,10 +156,16 @@ impl Segment {
         }
     }
 
-    /// Where the next sound outline is, beyond a chunk that is not. A record decrypts only in its
-    /// own place, so no other bytes can pass for one.
-    fn outline_after(&self, disk: &mut dyn SpoolDisk, at: u64) -> io::Result<Option<u64>> {
+    /// Where the next sound outline after `at` is, other than that of the unsound chunk at `failed`.
+    /// A record decrypts only in its own place, so no other bytes can pass for one.
+    fn outline_after(
+        &self,
+        disk: &mut dyn SpoolDisk,
+        at: u64,
+        failed: u64,
+    ) -> io::Result<Option<u64>> {
         let rest = disk.read(&self.name, at, MAX_RECORD_BYTES)?;
+        let failed = ((failed - at) as usize).min(rest.len());
         let is_outline = |&start: &usize| {
             let Some((length, after)) = rest[start..].split_first_chunk() else { return false };
             let (offset, len) = (at + (start + LENGTH_BYTES) as u64, u32::from_le_bytes(*length));
@@ -163,9 +173,10 @@ impl Segment {
             (1..=MAX_OUTLINE_BYTES.min(after.len())).contains(&len)
                 && self.decode::<Outline>(Extent { offset, len }, after[..len].to_vec()).is_ok()
         };
-        let found = (1..rest.len()).find(is_outline);
+        let found = (1..rest.len()).filter(|start| *start != failed).find(is_outline);
         // A crash only cuts the last chunk short.
-        let is_torn = rest.len() <= LENGTH_BYTES + MAX_OUTLINE_BYTES || is_outline(&0);
+        let is_torn =
+            rest.len() - failed <= LENGTH_BYTES + MAX_OUTLINE_BYTES || is_outline(&failed);
         self.is_harmed.fetch_or(found.is_some() || !is_torn, Relaxed);
         Ok(found.map(|start| at + start as u64))
     }

@@ -47,7 +47,7 @@ impl TapIngress {
         let (time_now, knows_time) = (self.clock.time_at(now.uptime), self.clock.is_calibrated());
         let offers = knows_time && self.spool.is_listed();
         let source = self.control.view.as_ref().and_then(|view| self.source_in(view));
-        let is_dead = |writer: u64| self.spool.has_adopted(|id| has_claimed(id, writer));
+        let is_dead = |writer: u64| self.spool.dead().any(|id| has_claimed(id, writer));
         let runs =
             self.spool.runs().iter().filter(|run| recorder.is_none() || run.capture != self.id);
         let oldest = self.spool.oldest_after(self.settled.0).unwrap_or(time_now);
@@ -57,8 +57,9 @@ impl TapIngress {
             standby: self.options.standby,
             leaving: self.leaving.is_some(),
             session: self.session.map(|session| session.number),
+            // The news would let another ingress pass over the frames that it has yet to offer.
             dead_session: source
-                .filter(|(_, info)| is_dead(info.writer))
+                .filter(|(_, info)| offers && is_dead(info.writer))
                 .map(|(_, info)| info.session),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
             link_up_since,
@@ -108,7 +109,7 @@ impl TapIngress {
                     // Until the journal has its mark, another capture could still come before it.
                     if was_empty
                         && tap.as_ref().is_some_and(|mark| mark.capture == self.id)
-                        && !self.spool.has_adopted(|_| true)
+                        && !self.spool.has_adopted()
                         && let Some(recorder) = &mut self.recorder
                     {
                         recorder.begin_source();
@@ -230,6 +231,7 @@ impl TapIngress {
     fn claim(&mut self, after_session: Option<u64>) {
         (self.claims, self.joins) = (self.claims.wrapping_add(1), !self.news.holds_time);
         self.leaving.take_if(|leaving| *leaving == Leaving::Displaced);
+        self.spool.enlist();
         let sources = vec![Claim { name: self.options.source.clone(), live: true, after_session }];
         let writer = self.id >> CLAIM_BITS << CLAIM_BITS | u64::from(self.claims);
         let register = Command::Request(Request::Register { sources, writer });

@@ -20,6 +20,9 @@ use crate::message::wire::pack;
 
 /// The last map that an ingress of this source heard, which says how to encode.
 const MAP_FILE: &str = "map";
+/// The last captures that have claimed the source from this folder.
+const WRITERS_FILE: &str = "writers";
+const LISTED_WRITERS: usize = 1_024;
 const PROBE_FILE: &str = "probe";
 const PROBE_BYTES: usize = 64 << 10;
 /// Room comes back a segment at a time, so the spool has at least so many.
@@ -101,6 +104,8 @@ pub(super) struct Spool {
     dead_locks: BTreeSet<CaptureId>,
     /// Their segments that are yet to be listed. The next is last.
     unlisted: Vec<String>,
+    /// Earlier writers whose locks had gone when this process began. A restored cluster may name one.
+    ended_writers: Vec<CaptureId>,
     /// The segment that takes this process's chunks, and its length.
     open: Option<(Arc<Segment>, u64)>,
     dating: Option<Dating>,
@@ -110,6 +115,8 @@ pub(super) struct Spool {
     pub write_error: Option<String>,
     /// Whether another running process captures this source here.
     pub has_sibling: bool,
+    /// All that have done so, unless they were adopted since.
+    siblings: BTreeSet<CaptureId>,
 }
 
 impl Spool {
@@ -128,6 +135,7 @@ impl Spool {
             runs: Vec::new(),
             adopted: BTreeSet::new(),
             dead_locks: BTreeSet::new(),
+            ended_writers: Vec::new(),
             unlisted: Vec::new(),
             open: None,
             dating: None,
@@ -135,7 +143,12 @@ impl Spool {
             memory_bytes: 0,
             write_error: None,
             has_sibling: false,
+            siblings: BTreeSet::new(),
         };
+        // Before the listing, since a writer has its lock before it is listed here.
+        spool.ended_writers = spool.writers();
+        let names = spool.disk.list()?;
+        spool.ended_writers.retain(|&capture| !names.contains(&segment::lock_name(capture)));
         spool.adopt()?;
         spool.disk.set_urgent(true);
         Ok(spool)
@@ -152,10 +165,26 @@ impl Spool {
     }
 
     pub fn save_map(&mut self, map: &Map) {
-        if let Err(error) =
-            self.disk.replace(MAP_FILE, &self.keys.encrypt_file(MAP_FILE, &pack(map)))
-        {
-            tracing::warn!(%error, "cannot save the cluster's settings in the spool");
+        self.save_small(MAP_FILE, &pack(map));
+    }
+
+    fn writers(&mut self) -> Vec<CaptureId> {
+        let bytes = segment::read_small(&mut *self.disk, &self.keys, WRITERS_FILE);
+        bytes.unwrap_or_default().as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
+    }
+
+    /// Notes that this capture is about to claim the source.
+    pub fn enlist(&mut self) {
+        let (own, mut writers) = (self.own, self.ended_writers.clone());
+        writers.extend(self.adopted.iter().chain(&self.siblings).chain([&own]));
+        let newest = &writers[writers.len().saturating_sub(LISTED_WRITERS)..];
+        let bytes = Vec::from_iter(newest.iter().flat_map(|capture| capture.to_le_bytes()));
+        self.save_small(WRITERS_FILE, &bytes);
+    }
+
+    fn save_small(&mut self, name: &str, bytes: &[u8]) {
+        if let Err(error) = self.disk.replace(name, &self.keys.encrypt_file(name, bytes)) {
+            tracing::warn!(%error, name, "cannot save a file in the spool");
         }
     }
 
@@ -170,6 +199,7 @@ impl Spool {
                 continue;
             } else if !self.disk.try_lock(&segment::lock_name(capture))? {
                 self.has_sibling = true;
+                self.siblings.insert(capture);
                 continue;
             }
             // Listed again, since it may have written more before it ended.
@@ -179,14 +209,20 @@ impl Spool {
             });
             self.unlisted.extend(names);
             self.unlisted.sort_by(|a, b| b.cmp(a));
+            self.siblings.remove(&capture);
             self.adopted.insert(capture);
             self.dead_locks.insert(capture);
         }
         Ok(())
     }
 
-    pub fn has_adopted(&self, is_it: impl Fn(CaptureId) -> bool) -> bool {
-        self.adopted.iter().any(|capture| is_it(*capture))
+    pub fn has_adopted(&self) -> bool {
+        !self.adopted.is_empty()
+    }
+
+    /// The captures of this folder that are known to have ended.
+    pub fn dead(&self) -> impl Iterator<Item = CaptureId> {
+        self.adopted.iter().chain(&self.ended_writers).copied()
     }
 
     pub fn is_listed(&self) -> bool {

@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""A tap's standby, which has a spool folder of its own, is cut off for 10 s. Meanwhile the writer crashes, and is started again 4 s later. The standby has
+every frame, and a tap that is cut off is waited for, so no scanner may go unnamed. With `control` the writer is started again only after the cut."""
+
+import threading
+import time
+
+from lib.cluster import CONTROL, cut, ingest, links, main, run, sig, status, tap, until, up
+from lib.small import compare, counts, scanners, source
+
+
+def body():
+    up(rules=None)
+    tap("east")
+    ingest("writer", "east")
+    until(lambda: source("east"), 20, "the source")
+    run("standby", "ingest --dir c/access/ingress -i east=east --ring 96MiB --spool-dir spool-other --standby")
+    until(lambda: source("east").get("standbys"), 20, "the standby")
+    stop = threading.Event()
+    scanners("east", 1, every=0.25, stop=stop)
+    time.sleep(5)
+    cure = cut(links("standby"))
+    time.sleep(1)
+    sig("KILL", "writer")
+    time.sleep(4)
+    CONTROL or ingest("again", "east")
+    time.sleep(5)
+    cure()
+    time.sleep(4)
+    CONTROL and ingest("again", "east")
+    time.sleep(2)
+    stop.set()
+    end = time.time() + 2
+    until(lambda: status().get("saved_ns", 0) > end * 1e9, 40, "the cluster to catch up")
+    missing, _ = compare()
+    return missing and f"{len(missing)} scans are not named; {counts('east')}"
+
+
+main(body)
