@@ -90,6 +90,10 @@ pub(crate) fn read(
         let sum = if bits & HAS_SUM != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
         let urgent = if flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
         (body.ttl, body.tcp_header) = (ttl, TcpHeader::Decoded { ack, urgent, checksum, sum });
+    } else if has_header(protocol, is_fragment, body.len) {
+        // Its writer doubted no segment, and kept nothing that could settle a doubt.
+        body.tcp_header =
+            TcpHeader::Decoded { ack: 0, urgent: 0, checksum: Checksum::Right, sum: 0 };
     }
     let payload = StoredPayload { captured, pieces: shape >> 1, at: fields.at };
     let mut end = 0;

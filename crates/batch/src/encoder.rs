@@ -124,7 +124,6 @@ impl Encoder {
                     drafter.draft(source.decode(frame, headers.stamp(place)).as_ref(), spill);
                 drafts.set(place, &draft);
             }
-            caught |= sieve.sift_again(drafter.thinner(), place);
         }
         drafts.spill.extend([0; SHORT_TAIL_BYTES]);
     }

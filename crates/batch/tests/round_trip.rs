@@ -3,8 +3,8 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use seine_batch::{Batch, Cursor, Encoder, Record, Sharder, SliceError, Sum, Unpacked};
 use seine_model::{
-    Addr, Bodies, Body, Endpoints, EventKind, Fragment, Needs, Packet, SECOND, Stamp, TcpHeader,
-    mark, proto, tcp,
+    Addr, Bodies, Body, Checksum, Endpoints, EventKind, Fragment, Needs, Packet, SECOND, Stamp,
+    TcpHeader, mark, proto, tcp,
 };
 use seine_protocols::{FILLER, Thinner};
 
@@ -266,7 +266,11 @@ const VERSION_1: &[u8] =
 
 #[test]
 fn opens_a_saved_slice() {
-    assert_eq!(decode(VERSION_1, &mut 0), Ok(login()));
+    let mut frames = login();
+    // A segment whose checksum were unknown would be in doubt.
+    frames[1].packet.as_mut().unwrap().0.tcp_header =
+        TcpHeader::Decoded { ack: 0, urgent: 0, checksum: Checksum::Right, sum: 0 };
+    assert_eq!(decode(VERSION_1, &mut 0), Ok(frames));
 }
 
 #[test]

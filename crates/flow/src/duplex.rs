@@ -1,7 +1,7 @@
 //! A flow's two streams, where each of them starts, and their readers.
 
 use seine_model::{Packet, tcp};
-use seine_protocols::{Context, Conversation, Finding, Readers, STRANGER_BYTES};
+use seine_protocols::{Context, Conversation, Finding, Readers};
 use serde::{Deserialize, Serialize};
 
 use crate::stream::{Payload, Read, Stream};
@@ -146,19 +146,6 @@ impl Duplex {
             && self.conversation.awaits_start(from_client)
     }
 
-    /// Stops waiting for a direction's first bytes, unless this segment brings them and is short or
-    /// known. Ingress may have forgotten the SYN, and would then ship no other in full.
-    pub fn start_late(&mut self, readers: &Readers, from_client: bool, packet: &Packet) {
-        let is_shipped = || {
-            self.next_seq(from_client) == Some(first_seq(packet))
-                && (packet.len as usize <= STRANGER_BYTES
-                    || self.conversation.would_recognise(readers, from_client, packet.payload))
-        };
-        if self.awaits_start(from_client) && !is_shipped() {
-            self.conversation.stop_awaiting_start(from_client);
-        }
-    }
-
     /// Whether a direction's next segment is certain to be shipped.
     #[inline]
     pub fn is_followed(&self, readers: &Readers, from_client: bool) -> bool {
@@ -271,6 +258,12 @@ impl Duplex {
         let Self { directions, conversation, gap, .. } = self;
         let stream = &mut directions[usize::from(from_client)].stream;
         stream.give_up(seq, &mut |read| reading.read((conversation, gap), from_client, read));
+    }
+
+    pub fn skip_to(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {
+        let Self { directions, conversation, gap, .. } = self;
+        let stream = &mut directions[usize::from(from_client)].stream;
+        stream.skip_to(seq, &mut |read| reading.read((conversation, gap), from_client, read));
     }
 
     /// Takes the client's stream back to `seq`. Its readers lose their place.

@@ -11,7 +11,7 @@ const MAX_SEGMENTS: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
-    /// It acknowledges bytes that the other direction has not shown yet.
+    /// It acknowledges bytes that the other direction has not shown yet, or must follow one that does.
     Early,
     /// The server may never take it.
     Doubtful,
@@ -40,6 +40,10 @@ impl Header {
     #[inline]
     pub fn end(&self) -> u32 {
         self.seq.wrapping_add(self.len)
+    }
+
+    pub fn acknowledges(&self, seq: u32) -> bool {
+        self.ack.is_some_and(|ack| distance(seq, ack) > 0)
     }
 
     pub fn overlaps(&self, seq: u32, len: u32) -> bool {
@@ -83,10 +87,22 @@ impl Held {
         self.0.iter()
     }
 
-    pub fn take_first(&mut self, test: impl Fn(&Segment) -> bool) -> Option<Segment> {
-        let segment = self.0.remove(self.0.iter().position(test)?);
+    /// How far those of one direction go on from `seq` without a hole.
+    #[inline]
+    pub fn whole_from(&self, from_client: bool, seq: u32) -> u32 {
+        let headers = self.iter().map(|each| each.header).filter(|h| h.from_client == from_client);
+        let mut spans = Vec::from_iter(headers.map(|each| (distance(seq, each.seq), each.len)));
+        spans.sort_unstable();
+        let join = |end: i64, (start, len): (i64, u32)| {
+            if start <= end { end.max(start + i64::from(len)) } else { end }
+        };
+        seq.wrapping_add(spans.into_iter().fold(0, join) as u32)
+    }
+
+    pub fn take(&mut self, nth: usize) -> Segment {
+        let segment = self.0.remove(nth);
         self.trim();
-        Some(segment)
+        segment
     }
 
     #[inline]

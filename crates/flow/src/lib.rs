@@ -9,6 +9,7 @@
 
 mod config;
 mod contact;
+mod copies;
 mod counts;
 mod credit;
 mod duplex;

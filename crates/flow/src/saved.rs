@@ -20,7 +20,7 @@ use crate::sessions::Sessions;
 use crate::timers::{Purpose, Timer};
 use crate::{Counts, Flows, saved_v3};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
@@ -115,8 +115,8 @@ impl Flows {
         let (&version, bytes) = saved.split_first().ok_or(LoadError::Damaged)?;
         let input = &mut Input { version, bytes };
         let mut flows = match version {
-            1..VERSION => saved_v3::load(input, limits)?,
-            VERSION => Self::load_tables(input)?,
+            1..=3 => saved_v3::load(input, limits)?,
+            4..=VERSION => Self::load_tables(input)?,
             other => return Err(LoadError::Version(other)),
         };
         (flows.fragments, flows.swept_at) = (input.value()?, flows.now);
@@ -196,7 +196,7 @@ fn save_flow(flow: &Flow, sessions: &Sessions, now: Time, out: &mut Vec<u8>) {
     }
     out.extend_from_slice(&flow.serial.to_le_bytes());
     if let Some(session) = sessions.get(flow) {
-        put(out, session);
+        put(out, &(session, &session.copies));
     } else {
         // A store and a truncation cost less than a branch on a coin toss.
         out.extend_from_slice(&flow.reading.to_le_bytes());
@@ -277,7 +277,11 @@ impl<'a> Input<'a> {
         }
         if flow.has(bit::HAS_SESSION) {
             let session = match self.version {
-                VERSION => self.value()?,
+                VERSION => {
+                    let mut session: Session = self.value()?;
+                    session.copies = self.value()?;
+                    session
+                }
                 _ => saved_v3::session(self)?,
             };
             let session = Some(session).filter(Session::is_sound).ok_or(LoadError::Damaged)?;

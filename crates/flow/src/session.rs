@@ -9,6 +9,7 @@ use seine_protocols::{Finding, Readers};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::copies::Copies;
 use crate::credit::Credit;
 use crate::duplex::{Duplex, Reading, first_seq};
 use crate::held::{Header, Held, Reason, Segment};
@@ -36,6 +37,9 @@ pub struct Session {
     /// The sequence number of the client's next urgent byte.
     urgent_seq: Option<u32>,
     latest: Option<Fingerprint>,
+    /// Saved after the rest, from version 5 on.
+    #[serde(skip)]
+    pub copies: Copies,
 }
 
 /// Enough of the client's latest segment to tell a copy that disagrees with it.
@@ -69,6 +73,7 @@ impl From<Duplex> for Session {
             trusted: Credit::AMPLE,
             urgent_seq: None,
             latest: None,
+            copies: Copies::default(),
         }
     }
 }
@@ -97,17 +102,12 @@ impl Session {
         self.is_silent[usize::from(from_client)] = false;
         let limits = &reading.config.limits;
         let header = self.appraise(from_client, packet, reading);
-        if !self.replace_copies(&header, packet.payload) {
-            return None;
-        }
+        let outdone = self.replace_copies(&header, packet.payload)?;
         let wait = match self.reason_to_hold(&header, packet.payload, reading) {
             Some(reason) => {
-                // Verdicts come from the server, so only its wait is worth keeping short.
-                let is_next = reason == Reason::Early
-                    && !from_client
-                    && self.shown_to(from_client).is_some_and(|end| distance(end, header.seq) <= 0);
+                let is_brief = !from_client && self.waits_briefly(&header, reason, packet, reading);
                 self.held.push(Segment { header, reason, captured: packet.payload.into() });
-                let delay = if is_next { limits.attempt.min(limits.hole) } else { limits.hole };
+                let delay = if is_brief { limits.attempt.min(limits.hole) } else { limits.hole };
                 Some(Wait { seq: header.seq, delay })
             }
             None => {
@@ -115,8 +115,32 @@ impl Session {
                 waiting.map(|seq| Wait { seq, delay: limits.hole })
             }
         };
+        for segment in outdone {
+            if self.held.has_room(segment.header.len, limits.hole_bytes) {
+                self.held.push(Segment { reason: Reason::Outdone, ..segment });
+            }
+        }
         self.catch_up(reading);
         wait
+    }
+
+    /// Of a server's segment that is held. Verdicts come from the server, so only its wait is worth
+    /// keeping short.
+    fn waits_briefly(
+        &self,
+        header: &Header,
+        why: Reason,
+        packet: &Packet,
+        reading: &Reading,
+    ) -> bool {
+        if why == Reason::Early {
+            return self.shown_to(false).is_some_and(|end| distance(end, header.seq) <= 0)
+                || self.follows_early(header);
+        }
+        // Junk can hide a refusal that comes seconds later, but no guesser gains by forging one.
+        let (readers, context) = (reading.config.readers(), reading.context);
+        self.duplex.stream(false).ahead(header.seq) == 0
+            && self.duplex.conversation.would_refuse(readers, packet.payload, context)
     }
 
     fn appraise(&mut self, from_client: bool, packet: &Packet, reading: &mut Reading) -> Header {
@@ -126,6 +150,7 @@ impl Session {
         let header =
             Header { from_client, seq, len, ack, urgent: None, credit: Credit::AMPLE, time };
         if !from_client {
+            self.copies.acknowledge(ack);
             return Header { credit: Credit::of_reply(packet.checksum()), ..header };
         }
         let readers = reading.config.readers();
@@ -146,20 +171,24 @@ impl Session {
 
         let is_proven = self.duplex.synchronised[0] && is_recent == Some(true);
         let new = Fingerprint { seq, len, sum, is_flawed: credit.is_flawed(), is_proven };
-        if let Some(old) = self.latest.replace(new)
-            && header.overlaps(old.seq, old.len)
-            && (old.is_proven || new.is_proven)
-            && old.disagrees_with(new)
-            && self.duplex.has_all_copies(readers)
-        {
+        let differs_in_sum = self.latest.replace(new).is_some_and(|old| {
+            header.overlaps(old.seq, old.len)
+                && (old.is_proven || new.is_proven)
+                && old.disagrees_with(new)
+        });
+        let is_whole = self.duplex.stream(true).ahead(seq).max(0) + i64::from(len)
+            <= self.duplex.conversation.whole_depth([packet.src_port, packet.dst_port]).into();
+        let differs_in_bytes = is_proven && is_whole && self.copies.add(seq, packet.payload);
+        if (differs_in_sum || differs_in_bytes) && self.duplex.has_all_copies(readers) {
             (reading.found)(Finding { data: EventData::OverlapConflict {}, from_client });
         }
         header
     }
 
-    /// Drops the held copies of a segment that it outranks, or says that it is junk itself. The
-    /// server takes the first copy to arrive, and a decoy is the one without credentials.
-    fn replace_copies(&mut self, new: &Header, bytes: &[u8]) -> bool {
+    /// Takes out the held copies of a segment that it outranks, and gives those that have more bytes,
+    /// or `None` if it is junk itself. The server takes the first copy to arrive, and a decoy is the one
+    /// without credentials.
+    fn replace_copies(&mut self, new: &Header, bytes: &[u8]) -> Option<Vec<Segment>> {
         let is_outranked = |Segment { header: old, .. }: &Segment| {
             old.from_client == new.from_client
                 && old.overlaps(new.seq, new.len)
@@ -172,10 +201,13 @@ impl Session {
                 && holds_try(&old.captured)
                 && !holds_try(bytes)
         });
-        if !is_decoy {
-            self.held.take_all(is_outranked);
-        }
-        !is_decoy
+        let mut outdone = (!is_decoy).then(|| self.held.take_all(is_outranked))?;
+        outdone.retain(|Segment { header: old, reason, .. }| {
+            *reason == Reason::Doubtful
+                && old.credit.is_acceptable()
+                && (distance(old.seq, new.seq) > 0 || distance(new.end(), old.end()) > 0)
+        });
+        Some(outdone)
     }
 
     /// An urgent pointer may lie beyond its segment, where only one that is beyond doubt is believed.
@@ -200,7 +232,7 @@ impl Session {
         if header.urgent.is_some() && ahead == 0 {
             self.duplex.conversation.expect(readers, from_client, bytes);
         }
-        let is_early = self.is_early(readers, from_client, header.ack);
+        let is_early = self.is_early(header, self.acknowledged_to(readers, !from_client));
         // What an early segment acknowledges is sound once the other direction has caught up.
         let credit = if is_early { header.credit.with_sound_ack() } else { header.credit };
         let reason = if ahead + i64::from(header.len) <= 0 {
@@ -257,17 +289,33 @@ impl Session {
         !self.is_silent[usize::from(from_client)] && self.duplex.is_followed(readers, from_client)
     }
 
-    /// Whether the other direction has yet to show what this one acknowledges.
+    /// Whether the other direction, which is `shown` so far, has yet to show what a segment acknowledges,
+    /// or waits for the hole before it.
     #[inline]
-    fn is_early(&self, readers: &Readers, from_client: bool, ack: Option<u32>) -> bool {
-        self.acknowledged_to(readers, !from_client).is_exceeded_by(ack)
+    fn is_early(&self, header: &Header, shown: Shown) -> bool {
+        shown.is_exceeded_by(header.ack) || self.follows_early(header)
+    }
+
+    /// Whether a segment that cannot be read yet acknowledges one that is early.
+    #[inline]
+    fn follows_early(&self, header: &Header) -> bool {
+        let comes_first = |Segment { header: held, reason, .. }: &Segment| {
+            *reason == Reason::Early
+                && held.from_client != header.from_client
+                && header.acknowledges(held.seq)
+                && !held.acknowledges(header.seq)
+        };
+        self.duplex.stream(header.from_client).ahead(header.seq) > 0
+            && self.held.iter().any(comes_first)
     }
 
     /// How much of a direction a segment may acknowledge without being early.
     #[inline]
     fn acknowledged_to(&self, readers: &Readers, from_client: bool) -> Shown {
-        match self.shown_to(from_client) {
-            Some(end) if self.is_awaited(readers, from_client) => Shown::To(end),
+        match self.duplex.next_seq(from_client) {
+            Some(seq) if self.is_awaited(readers, from_client) => {
+                Shown::To(self.held.whole_from(from_client, seq))
+            }
             // Half of a handshake promises the other half.
             None if self.duplex.synchronised[usize::from(!from_client)]
                 && !self.is_silent[usize::from(from_client)] =>
@@ -284,6 +332,9 @@ impl Session {
         if !self.held.is_empty() || self.duplex.gap.is_some() {
             self.acknowledge(header, reading);
         }
+        if self.duplex.stream(!header.from_client).has_hole() {
+            self.pass_holes(header, reading);
+        }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let place = (header.from_client, header.seq);
         let waiting = self.duplex.segment(place, header.payload(bytes), reading);
@@ -291,14 +342,25 @@ impl Session {
         waiting
     }
 
+    /// What a segment of a dialogue acknowledges is read before it, even from behind a hole. The
+    /// missing bytes have reached their receiver, and will not be sent again. But a gap would drop a
+    /// login that awaits its verdict, so that comes first.
+    #[cold]
+    fn pass_holes(&mut self, &Header { from_client, ack, .. }: &Header, reading: &mut Reading) {
+        let other = self.duplex.stream(!from_client);
+        if let Some(ack) = ack.filter(|&ack| other.ahead(ack) <= other.waiting_to())
+            && [false, true].into_iter().all(|side| self.duplex.conversation.is_dialogue(side))
+            && (from_client || !self.duplex.conversation.has_try())
+        {
+            self.duplex.skip_to(!from_client, ack, reading);
+        }
+    }
+
     /// Reads the other direction's held segments that this one acknowledges or decides.
     #[cold]
-    fn acknowledge(
-        &mut self,
-        &Header { from_client, seq, ack, .. }: &Header,
-        reading: &mut Reading,
-    ) {
-        let is_acknowledged = |seq: u32| ack.is_some_and(|ack| distance(seq, ack) > 0);
+    fn acknowledge(&mut self, header: &Header, reading: &mut Reading) {
+        let &Header { from_client, seq, ack, .. } = header;
+        let is_acknowledged = |seq: u32| header.acknowledges(seq);
         if let Some(gap) = self.duplex.gap.filter(|gap| !from_client && is_acknowledged(gap.seq)) {
             let refills = self.held.iter().filter(|each| each.reason == Reason::InGap);
             let refills = refills.map(|each| each.header.seq);
@@ -322,6 +384,16 @@ impl Session {
             if is_taken && self.duplex.stream(!from_client).ahead(segment.header.end()) > 0 {
                 self.trusted = self.trusted.least(segment.header.credit.with_sound_ack());
             }
+            // The hole before this segment came before that one too.
+            if segment.reason == Reason::Early
+                && segment.header.ack == Some(seq)
+                && self
+                    .duplex
+                    .next_seq(from_client)
+                    .is_some_and(|next_seq| self.held.whole_from(from_client, next_seq) == next_seq)
+            {
+                self.duplex.skip_to(from_client, seq, reading);
+            }
             self.release(segment, is_taken, reading);
         }
     }
@@ -336,16 +408,12 @@ impl Session {
     #[inline]
     pub fn catch_up(&mut self, reading: &mut Reading) {
         let readers = reading.config.readers();
-        if !self.held.is_empty() {
-            let shown = [true, false].map(|other| self.acknowledged_to(readers, other));
-            let is_due = |Segment { header, reason, .. }: &Segment| {
-                *reason == Reason::Early
-                    && !shown[usize::from(header.from_client)].is_exceeded_by(header.ack)
-            };
-            // One at a time, since each may come after some that are still held.
-            while let Some(segment) = self.held.take_first(is_due) {
-                self.release(segment, false, reading);
-            }
+        // One at a time, since each may come after some that are still held.
+        while !self.held.is_empty()
+            && let Some(nth) = self.first_due(readers)
+        {
+            let segment = self.held.take(nth);
+            self.release(segment, false, reading);
         }
         if self.is_ending && self.held.iter().all(|each| each.reason == Reason::InGap) {
             self.is_ending = false;
@@ -353,16 +421,23 @@ impl Session {
         }
     }
 
+    fn first_due(&self, readers: &Readers) -> Option<usize> {
+        let shown = [true, false].map(|other| self.acknowledged_to(readers, other));
+        self.held.iter().position(|Segment { header, reason, .. }| {
+            *reason == Reason::Early
+                && !self.is_early(header, shown[usize::from(header.from_client)])
+        })
+    }
+
     /// Reads those of a direction's held segments that pass `test`, as of now.
     fn stop_waiting(
         &mut self,
         from_client: bool,
-        test: impl Fn(u32) -> bool,
+        test: impl Fn(&Header) -> bool,
         reading: &mut Reading,
     ) {
-        let is_meant = |Segment { header, .. }: &Segment| {
-            header.from_client == from_client && test(header.seq)
-        };
+        let is_meant =
+            |Segment { header, .. }: &Segment| header.from_client == from_client && test(header);
         for segment in self.held.take_all(is_meant) {
             self.is_silent[usize::from(!from_client)] |= segment.reason == Reason::Early;
             self.release(segment, false, reading);
@@ -371,7 +446,11 @@ impl Session {
 
     /// Stops waiting for whatever the bytes at `seq` wait for.
     pub fn give_up(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {
-        self.stop_waiting(from_client, |held| held == seq, reading);
+        // Those that are held before it are no hole.
+        let next_seq = self.duplex.stream(from_client).next_seq();
+        let is_before =
+            |held: &Header| distance(next_seq, held.end()) > 0 && distance(held.seq, seq) > 0;
+        self.stop_waiting(from_client, |held| held.seq == seq || is_before(held), reading);
         self.catch_up(reading);
         self.duplex.give_up(from_client, seq, reading);
     }
@@ -391,11 +470,11 @@ impl Session {
     /// The memory of the bytes that wait to be read.
     #[inline]
     pub fn buffered_bytes(&self) -> usize {
-        self.duplex.buffered_bytes() + self.held.memory_bytes()
+        self.duplex.buffered_bytes() + self.held.memory_bytes() + self.copies.memory_bytes()
     }
 
     pub fn is_sound(&self) -> bool {
-        self.duplex.is_sound() && self.held.is_sound()
+        self.duplex.is_sound() && self.held.is_sound() && self.copies.is_sound()
     }
 }
 

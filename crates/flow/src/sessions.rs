@@ -2,12 +2,12 @@
 
 use std::ops::{Deref, DerefMut};
 
-use seine_model::{Packet, SECOND, prefetch, prefetch_whole, tcp};
-use seine_protocols::{Context, Finding, PasswordKey, Readers, START_WAIT};
+use seine_model::{Packet, prefetch, prefetch_whole, tcp};
+use seine_protocols::{Context, Finding, PasswordKey, Readers};
 
 use crate::Counts;
 use crate::duplex::{Duplex, Reading, is_copy};
-use crate::flow::{Flow, bit, of, serial};
+use crate::flow::{Flow, bit, of};
 use crate::key::{Ends, Side};
 use crate::output::{Output, has_only_replies};
 use crate::session::{Session, Wait};
@@ -179,12 +179,7 @@ impl Sessions {
                 .map(|client| output.key.endpoints(client).server_port);
             self.open(flow, output.config.readers(), packet, sender, ports)?;
         }
-        let is_late = serial(packet.stamp.time, None).wrapping_sub(flow.serial) as i32
-            >= (START_WAIT / (SECOND / 1000)) as i32;
         self.read(flow, sender, counts, output, |session, from_client, reading| {
-            if is_late {
-                session.duplex.start_late(reading.config.readers(), from_client, packet);
-            }
             let wait = session.segment(from_client, packet, reading);
             let limits = &reading.config.limits;
             // A server speaks in answer, so the client is there to acknowledge it at once.
@@ -234,10 +229,16 @@ impl Sessions {
             && readers.knows(!from_client, !is_late, packet.payload)
             && !is_known();
         let port = if is_port_done { 0 } else { ports[usize::from(is_reversed)] };
-        let is_awaited = !is_late && flow.has(bit::HAS_SESSION | bit::HAS_SEQ);
+        // Ingress need not ship a segment just because the other direction's start is awaited.
+        let is_awaited = match self.get(flow) {
+            Some(session) => session.duplex.next_seq(from_client).is_some(),
+            None => {
+                !is_late && flow.has(bit::HAS_SEQ) && from_client == flow.has(bit::BEGAN_WITH_SYN)
+            }
+        };
         if !is_awaited && !readers.has_port(port) {
             let is_repeated =
-                !from_client && flow.has(bit::HAS_SEQ) && is_copy(packet, flow.reading);
+                is_late && !from_client && flow.has(bit::HAS_SEQ) && is_copy(packet, flow.reading);
             (!is_repeated && (is_reversed || is_known())).then_some(())?;
         }
         let conversation = if is_late { readers.open(port).midway() } else { readers.open(port) };

@@ -211,6 +211,17 @@ impl Stream {
         }
     }
 
+    /// Turns whatever is missing before `seq` into gaps.
+    pub fn skip_to(&mut self, seq: u32, reader: &mut impl FnMut(Read)) {
+        let passed = self.waiting.as_ref().map_or(0, |waiting| waiting.passed);
+        let to = passed + self.ahead(seq).max(0) as u64;
+        self.read_while(|waiting| waiting.pieces.range(..=to).next().is_some(), reader);
+        if let Ok(len @ 1..) = u32::try_from(self.ahead(seq)) {
+            reader(Read::Hole { seq: std::mem::replace(&mut self.next_seq, seq), len });
+            self.waiting.iter_mut().for_each(|waiting| waiting.passed = to);
+        }
+    }
+
     /// Reads waiting pieces up to the first hole that `skips` does not allow.
     fn read_while(&mut self, skips: impl Fn(&Waiting) -> bool, reader: &mut impl FnMut(Read)) {
         let Some(waiting) = &mut self.waiting else { return };

@@ -1,5 +1,6 @@
 //! The state of one flow's readers.
 
+use seine_model::EventKind;
 use serde::{Deserialize, Serialize};
 
 use crate::patterns::Searches;
@@ -8,6 +9,9 @@ use crate::protocol::{Emit, Reads, Segment};
 use crate::registry::{Reader, Sides};
 use crate::signature::limited;
 use crate::{Context, Finding, Probe, Readers, Service};
+
+/// A larger conversation is not copied to try a segment out.
+const MAX_TRIED_BYTES: usize = 2048;
 
 /// Reads both directions of one flow. It outlives a change of [`Readers`].
 ///
@@ -250,6 +254,25 @@ impl Conversation {
         self.readers.iter().filter(reads).any(|each| each.reader.service().is_dialogue())
     }
 
+    /// How many of the client's next bytes a dialogue has from every tap with none left out. With a port
+    /// of TLS among `ports`, only a reader that is on its own port has.
+    pub fn whole_depth(&self, ports: [u16; 2]) -> u32 {
+        let mut of_tls = Service::Tls.registration().tcp.iter().flat_map(|tcp| tcp.encrypted_ports);
+        let is_clear = !of_tls.any(|port| ports.contains(port));
+        let needs_all = |each: &&Attached| {
+            let service = each.reader.service();
+            service.is_dialogue()
+                && matches!(service.reads(true), Reads::All)
+                && (is_clear || each.left[1] == u32::MAX)
+        };
+        self.readers.iter().filter(needs_all).map(|each| each.left[1]).max().unwrap_or(0)
+    }
+
+    /// Whether some credentials wait for their verdict.
+    pub fn has_try(&self) -> bool {
+        self.readers.iter().any(|each| each.reader.get().has_try())
+    }
+
     pub fn has_dialogue(&self) -> bool {
         self.readers.iter().any(|each| each.reader.service().is_dialogue())
     }
@@ -298,6 +321,17 @@ impl Conversation {
             reader.get_mut().data(true, bytes, Context::default(), &mut |_| {});
             reader.get().has_try()
         })
+    }
+
+    /// Whether the server's next bytes would refuse a login. It says no if they are dear to try out.
+    pub fn would_refuse(&self, readers: &Readers, bytes: &[u8], context: Context) -> bool {
+        let mut refuses = false;
+        if self.memory_bytes() <= MAX_TRIED_BYTES {
+            self.clone().data(readers, false, bytes, context, &mut |finding| {
+                refuses |= finding.data.kind() == EventKind::LoginFailed;
+            });
+        }
+        refuses
     }
 
     pub fn is_searched(&self, readers: &Readers) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use crate::probe::PROBE_BYTES;
-use crate::protocol::{Reads, Segment, is_text};
+use crate::protocol::{Reads, Segment};
 use crate::registry::Sides;
 use crate::{Probe, Service};
 
@@ -43,16 +43,14 @@ pub(crate) fn limited(service: Service, from_client: bool, answer: Probe) -> Pro
 }
 
 impl Prefilter {
-    /// Among the marks: the directions of TCP, a bit for each protocol of UDP, and one for text.
+    /// Among the marks: the directions of TCP, and a bit for each protocol of UDP.
     pub const STREAMS: u64 = (1 << Sides::BITS) - 1;
-    pub const DATAGRAMS: u64 = !(Self::STREAMS | Self::TEXT);
-    pub const TEXT: u64 = 1 << 63;
+    pub const DATAGRAMS: u64 = !Self::STREAMS;
 
     pub fn new(wanted: Sides) -> Box<Self> {
         static OF_STREAMS: LazyLock<Prefilter> = LazyLock::new(Prefilter::of_streams);
         let mut all =
             Box::new(Self(OF_STREAMS.0.map(|by_byte| by_byte.map(|marks| marks & wanted.0))));
-        all.mark(Self::TEXT, |_, byte| is_text(byte) || byte == 0x7f);
         let udp = wanted.services().flat_map(|service| &service.registration().udp);
         (Sides::BITS..).zip(udp).for_each(|(bit, udp)| all.mark(1 << bit, udp.may_have));
         all

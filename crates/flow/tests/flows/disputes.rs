@@ -1,9 +1,11 @@
 //! Segments that a server may or may not accept, and urgent bytes.
 
+use std::ops::Range;
+
 use seine_flow::{Config, Flows};
 use seine_model::EventKind::*;
 use seine_model::tcp::URG;
-use seine_model::{Checksum, Direction, Needs, Pattern, proto};
+use seine_model::{Checksum, Direction, Needs, Pattern, TcpHeader, proto};
 
 use crate::harness::*;
 
@@ -88,6 +90,13 @@ fn a_sound_copy_of_a_reply_may_come_seconds_later() {
     copies(&mut talk, DOWN, &[("230 no\r\n", CORRUPT), ("530 no\r\n", SOUND)]);
     talk.last().header.stamp.time = 3000 * MS;
     assert_eq!(talk.guesses(), ["ann@3000"]);
+}
+
+#[test]
+fn a_corrupt_refusal_waits_only_a_second_for_a_sound_copy() {
+    let mut talk = connected(80);
+    copies(talk.say(UP, GUESS), DOWN, &[(REFUSAL, CORRUPT)]);
+    assert_eq!(talk.guesses(), ["ann@1000"]);
 }
 
 #[test]
@@ -281,4 +290,56 @@ fn the_rest_of_longer_junk_hides_no_later_guess() {
     talk.send(UP, ACK, seq, junk.as_bytes()).last().header.ttl = 3;
     talk.say(DOWN, REFUSAL).at(1).say(UP, GUESS).say(DOWN, REFUSAL);
     assert_eq!(talk.guesses(), ["ann@0", "ann@1"]);
+}
+
+fn ftp_conflicts(sent: &[(usize, &str)]) -> usize {
+    let mut talk = Talk::ftp();
+    let seq = talk.say(UP, "USER ann\r\n").say(DOWN, "331 go on\r\n").skip(UP, 8);
+    for &(at, text) in sent {
+        talk.send(UP, ACK, seq.wrapping_add(at as u32), text.as_bytes());
+        // As if all had one sum.
+        if let TcpHeader::Decoded { sum, .. } = &mut talk.last().header.tcp_header {
+            *sum = 1;
+        }
+    }
+    let events = talk.say(DOWN, "530 no\r\n").events(&[LoginFailed, OverlapConflict]);
+    events.iter().filter(|(kind, _)| *kind == OverlapConflict).count()
+}
+
+#[test]
+fn sound_junk_is_named_however_it_is_cut_and_summed() {
+    assert_eq!(ftp_conflicts(&[(0, "SSPA x\r\n"), (0, "PASS x\r\n")]), 1);
+    assert_eq!(ftp_conflicts(&[(0, "NOOP"), (4, " x\r\n"), (0, "PASS x\r\n")]), 1);
+    assert_eq!(ftp_conflicts(&[(0, "PAXS x\r\n"), (0, "PA"), (2, "S"), (3, "S x\r\n")]), 1);
+    assert_eq!(ftp_conflicts(&[(0, "PASS"), (2, "SS x\r\n"), (0, "PASS x\r\n"), (7, "\0")]), 0);
+}
+
+#[test]
+#[should_panic(expected = "the junk goes unnamed")]
+fn known_issue_sound_junk_that_is_cut_differently_hides_a_guess_over_http() {
+    let found = conflicts(connected(80), &[(&DECOY[..20], SOUND), (GUESS, SOUND)]);
+    assert_eq!(found, 1, "the junk goes unnamed");
+}
+
+/// Sends parts of a guess with these qualities, and then its refusal.
+fn guesses_in_parts(parts: &[(Range<usize>, Quality)], refused_at: u64) -> Vec<String> {
+    let mut talk = connected(80);
+    let seq = talk.skip(UP, GUESS.len());
+    for (part, (ttl, checksum)) in parts {
+        let at = seq.wrapping_add(part.start as u32);
+        talk.send(UP, ACK, at, GUESS[part.clone()].as_bytes()).last().header.ttl = *ttl;
+        *talk.last().tcp_fields().2 = *checksum;
+    }
+    talk.at(refused_at).say(DOWN, REFUSAL).guesses()
+}
+
+#[test]
+fn doubtful_segments_out_of_order_leave_no_gap_when_the_server_is_slow() {
+    let parts = [(20..GUESS.len(), OFFLOADED), (0..20, OFFLOADED)];
+    assert_eq!(guesses_in_parts(&parts, 9000), ["ann@9000"]);
+}
+
+#[test]
+fn a_better_copy_of_part_of_a_segment_does_not_cost_the_rest() {
+    assert_eq!(guesses_in_parts(&[(0..GUESS.len(), OFFLOADED), (0..20, SOUND)], 1), ["ann@1"]);
 }

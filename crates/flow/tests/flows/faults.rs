@@ -69,12 +69,10 @@ fn a_forged_reset_and_syn_do_not_hide_later_logins() {
     for seq_error in [0, 50, 1_000_000, i32::MAX, -50, -1_000_000, i32::MIN + 100] {
         let mut talk = Talk::ftp();
         forge(talk.guess("a").flags(UP, RST), SYN, seq_error).at(1).guess("b");
-        // Data ahead of the forged number waits out its hole, while the replies to it pass by.
-        let waits = seq_error < 0;
         talk.at(5001).say(DOWN, "200 ok\r\n200 ok\r\n").at(6000).guess("c").at(60_000).guess("d");
-        let mut expected = vec!["a@0", "b@1", "c@6000", "d@60000"];
-        expected.retain(|&guess| !(waits && guess == "b@1"));
-        assert_eq!(talk.guesses(), expected, "{seq_error}");
+        // A reply waits for a small hole before its command.
+        let second = if seq_error == -50 { "b@1001" } else { "b@1" };
+        assert_eq!(talk.guesses(), ["a@0", second, "c@6000", "d@60000"], "{seq_error}");
     }
 }
 

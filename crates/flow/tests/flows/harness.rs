@@ -40,9 +40,9 @@ pub struct Seen {
 impl Seen {
     pub fn of(event: &Event) -> Self {
         let &Event { moment, endpoints: ends, flow_serial, data } = event;
-        let field = |names: [&str; 2]| names.into_iter().find_map(|name| data.field(name));
-        let text = field(["user", "domain"]).map_or(&[][..], Value::text).into();
-        let number = field(["flags", "pattern"]).map_or(0, Value::number) as u32;
+        let field = |names: &[&str]| names.iter().find_map(|name| data.field(name));
+        let text = field(&["user", "domain", "name"]).map_or(&[][..], Value::text).into();
+        let number = field(&["flags", "pattern"]).map_or(0, Value::number) as u32;
         let mut marks =
             vec!["answered", "late", "stray", "refused", "followed_up", "repeated", "routine"];
         marks.retain(|name| data.field(name).is_some_and(|value| value.number() != 0));
@@ -119,7 +119,6 @@ pub fn sharded(config: &Config, trace: &[Sent], end: Time, rarity: u32) -> (Vec<
     let mut events = Vec::new();
     let mut emit = |event: &Event| events.push(Seen::of(event));
     let mut thinner = Thinner::new(config.needs(), 0).unwrap();
-    thinner.begin_source();
     for sent in trace.iter().map(|sent| sent.shipped(&mut thinner)) {
         let packet = sent.packet();
         let index = ((packet.src.0 ^ packet.dst.0) % 3) as usize;

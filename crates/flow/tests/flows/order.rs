@@ -107,3 +107,69 @@ fn a_tap_that_sees_only_replies_counts_verdicts_after_the_syn_ack() {
         }
     }
 }
+
+fn refused_users(talk: &Talk) -> Vec<String> {
+    Vec::from_iter(talk.guesses().iter().map(|guess| guess.split('@').next().unwrap().into()))
+}
+
+#[test]
+fn a_missing_segment_costs_no_other_login() {
+    for (step_ms, missing) in [1, 300, 7000].into_iter().flat_map(|ms| (0..4).map(move |n| (ms, n)))
+    {
+        let mut talk = Talk::ftp();
+        talk.guess("ann");
+        let lost = talk.trace.len() + missing;
+        for (nth, user) in (1..).zip(["bob", "cy", "di"]) {
+            talk.at(nth * step_ms).guess(user);
+        }
+        talk.trace.remove(lost);
+        let mut found = refused_users(&talk);
+        // Without its USER, a PASS goes under the name before.
+        found.dedup();
+        let expected: &[_] =
+            if missing == 1 { &["ann", "bob", "cy", "di"] } else { &["ann", "cy", "di"] };
+        assert_eq!(found, expected, "{step_ms} {missing}");
+    }
+}
+
+#[test]
+fn a_segment_that_a_slower_tap_brings_after_later_ones_costs_nothing() {
+    for late in 0..4 {
+        let mut talk = Talk::ftp();
+        let at = talk.trace.len() + late;
+        talk.guess("ann").guess("bob").guess("cy");
+        let mut sent = talk.trace.remove(at);
+        sent.header.stamp.time = 500 * MS;
+        talk.trace.push(sent);
+        assert_eq!(refused_users(&talk), ["ann", "bob", "cy"], "{late}");
+    }
+}
+
+#[test]
+fn a_forged_reset_and_syn_hide_no_later_login() {
+    for (behind, guesses) in [(1000, 3), (1000, 200), (1 << 20, 3), (u32::MAX - 999, 3)] {
+        let mut talk = Talk::ftp();
+        let seq = talk.seq[1].wrapping_sub(behind);
+        talk.flags(UP, RST).send(UP, SYN, seq, &[]);
+        let names = Vec::from_iter((0..guesses).map(|nth| format!("u{nth}")));
+        names.iter().for_each(|name| _ = talk.at(1).guess(name));
+        assert_eq!(refused_users(&talk), names, "{behind}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the password is forgotten")]
+fn known_issue_a_forged_reset_and_syn_hide_the_login_that_awaits_its_verdict() {
+    let mut talk = Talk::ftp();
+    talk.say(UP, "USER ann\r\nPASS x\r\n").flags(UP, RST).flags(UP, SYN);
+    talk.say(DOWN, "331 go on\r\n530 no\r\n");
+    assert_eq!(refused_users(&talk), ["ann"], "the password is forgotten");
+}
+
+#[test]
+fn a_hole_after_pipelined_commands_does_not_cost_their_verdict() {
+    let mut talk = Talk::ftp();
+    talk.say(UP, "USER ann\r\nPASS x\r\n").skip(UP, 6);
+    talk.say(UP, "QUIT\r\n").say(DOWN, "331 go on\r\n530 no\r\n");
+    assert_eq!(refused_users(&talk), ["ann"]);
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use memmap2::{MmapOptions, MmapRaw};
-use seine_model::{SECOND, Time, prefetch};
+use seine_model::{Time, prefetch};
 
 use super::direction::{Direction, Phase};
 
@@ -32,16 +32,6 @@ const CLOSED_TICKS: u32 = 3;
 const AWAITED_TICKS: u32 = 15;
 const IDLE_TICKS: u32 = 141;
 
-/// For this long after a flow begins, a source is sure to remember that a direction's first bytes
-/// are still to come.
-pub const START_WAIT: Time = 29 * SECOND;
-const _: () = assert!(START_WAIT <= (AWAITED_TICKS as Time - 1) << TICK_BITS);
-
-/// Few enough to stay in the cache, and far more than are watched at once.
-const WATCH_COUNTS: usize = 1 << 15;
-/// Uploads have counts of their own, since the SYNs of any scan crowd them.
-const UPLOAD: u64 = 1 << 20;
-
 /// What the tables of this process may take together, and what they have taken.
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(1 << 30);
 static TAKEN_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -57,18 +47,13 @@ pub(super) struct Key(u64);
 
 impl Key {
     #[inline(always)]
-    pub fn new(hash: u64, is_upload: bool) -> Self {
-        Self(hash & !(flag::ALL | UPLOAD) | (u64::from(is_upload) * UPLOAD))
+    pub fn new(hash: u64) -> Self {
+        Self(hash & !flag::ALL)
     }
 
     #[inline(always)]
     fn home(self) -> usize {
         (self.0 >> 8) as usize % SEGMENT_SLOTS
-    }
-
-    #[inline(always)]
-    fn watch(self) -> usize {
-        (self.0 / UPLOAD) as usize % WATCH_COUNTS
     }
 }
 
@@ -77,7 +62,6 @@ mod flag {
     pub const PHASE: u64 = 7;
     pub const KEEPS_DOUBT: u64 = 1 << 3;
     pub const CLOSED: u64 = 1 << 4;
-    pub const WATCHED: u64 = 1 << 5;
     /// The direction does not fit, and `seq` is its place among the details.
     pub const DETAILED: u64 = 1 << 6;
     pub const KNOWN: u64 = 1 << 7;
@@ -133,14 +117,6 @@ fn tick(now: Time) -> u32 {
 #[derive(Clone, Copy)]
 pub(super) struct Place(usize);
 
-/// What was forgotten for want of room.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Loss {
-    Harmless,
-    /// A direction that is in use, and that a reader may have.
-    OfReader,
-}
-
 #[derive(Clone, Copy)]
 struct Segment {
     used: u16,
@@ -157,10 +133,6 @@ pub(super) struct Table {
     segments: Vec<Segment>,
     full_slots: usize,
     details: Details,
-    /// How many watched slots have each hash.
-    watched: Box<[u16; WATCH_COUNTS]>,
-    /// It changes whenever a key may have come to be watched.
-    pub watches_begun: u32,
 }
 
 impl Default for Table {
@@ -175,7 +147,7 @@ impl Clone for Table {
         copy.slots_mut()[..used].copy_from_slice(&self.slots()[..used]);
         (copy.directory, copy.depth) = (self.directory.clone(), self.depth);
         (copy.segments, copy.full_slots) = (self.segments.clone(), self.full_slots);
-        (copy.details, copy.watched) = (self.details.clone(), self.watched.clone());
+        copy.details = self.details.clone();
         TAKEN_BYTES.fetch_add(copy.taken_bytes(), Relaxed);
         copy
     }
@@ -207,8 +179,6 @@ impl Table {
             segments: vec![Segment { used: 0, depth: 0 }],
             full_slots: FULL_SLOTS,
             details: Details::default(),
-            watched: Box::new([0; WATCH_COUNTS]),
-            watches_begun: 0,
         }
     }
 
@@ -254,12 +224,6 @@ impl Table {
         [0, 4, 8].into_iter().for_each(|slot| prefetch(home.wrapping_add(slot)));
     }
 
-    /// Says no for most keys that are not watched, without waiting for their slots.
-    #[inline(always)]
-    pub fn may_be_watched(&self, key: Key) -> bool {
-        self.watched[key.watch()] != 0
-    }
-
     #[inline(always)]
     pub fn find(&self, key: Key) -> Option<Place> {
         let at = self.probe(key);
@@ -295,7 +259,7 @@ impl Table {
     pub fn set(&mut self, Place(at): Place, direction: &Direction, now: Time) {
         let old = self.slots()[at];
         let bit = |is_set: bool, flag: u64| u64::from(is_set) * flag;
-        let mut head = old.head & (!flag::ALL | flag::WATCHED)
+        let mut head = old.head & !flag::ALL
             | direction.phase as u64
             | bit(direction.keeps_doubt, flag::KEEPS_DOUBT)
             | bit(direction.is_closed, flag::CLOSED);
@@ -310,20 +274,12 @@ impl Table {
 
     /// For a key that it lacks.
     #[inline]
-    pub fn insert(&mut self, key: Key, direction: &Direction, is_watched: bool, now: Time) -> Loss {
-        let mut loss = Loss::Harmless;
+    pub fn insert(&mut self, key: Key, direction: &Direction, now: Time) {
         while usize::from(self.segments[self.home(key) / SEGMENT_SLOTS].used) >= self.full_slots {
-            if self.make_room(key, now) == Loss::OfReader {
-                loss = Loss::OfReader;
-            }
+            self.make_room(key, now);
         }
-        let count = &mut self.watched[key.watch()];
-        self.watches_begun = self.watches_begun.wrapping_add((is_watched & (*count == 0)).into());
-        *count = count.saturating_add(is_watched.into());
-        let head = key.0 | (u64::from(is_watched) * flag::WATCHED);
-        let place = self.put(Slot { head, ..Slot::default() });
+        let place = self.put(Slot { head: key.0, ..Slot::default() });
         self.set(place, direction, now);
-        loss
     }
 
     #[inline(always)]
@@ -334,27 +290,8 @@ impl Table {
         Place(at)
     }
 
-    /// Moves later slots of its run up, so that no mark is left.
-    #[inline]
-    pub fn remove(&mut self, Place(mut gap): Place) {
-        self.release(self.slots()[gap]);
-        self.segments[gap / SEGMENT_SLOTS].used -= 1;
-        let (slots, mut at) = (self.slots_mut(), next(gap));
-        let behind = |at: usize, earlier: usize| at.wrapping_sub(earlier) % SEGMENT_SLOTS;
-        while slots[at].head != 0 {
-            if behind(at, slots[at].key().home()) >= behind(at, gap) {
-                (slots[gap], gap) = (slots[at], at);
-            }
-            at = next(at);
-        }
-        slots[gap] = Slot::default();
-    }
-
     #[inline(always)]
     fn release(&mut self, slot: Slot) {
-        let count = &mut self.watched[slot.key().watch()];
-        // A count that is full stays so.
-        *count -= u16::from(slot.has(flag::WATCHED) & (*count < u16::MAX));
         if slot.has(flag::DETAILED) {
             self.details.free.push(slot.seq);
         }
@@ -362,7 +299,7 @@ impl Table {
 
     /// Empties the key's segment, and puts back what is still needed.
     #[cold]
-    fn make_room(&mut self, key: Key, now: Time) -> Loss {
+    fn make_room(&mut self, key: Key, now: Time) {
         let index = self.home(key) / SEGMENT_SLOTS;
         let has_spare_room = self.segments.len() <= SPARE_SEGMENTS;
         let mut slots = Vec::with_capacity(SEGMENT_SLOTS);
@@ -376,20 +313,13 @@ impl Table {
             }
             stays
         });
-        let mut loss = Loss::Harmless;
         if slots.len() > self.full_slots * 2 / 3 && !self.split(index, key) {
             // It gives up the half that would have gone first, so a flood pushes out itself.
             let kept = slots.len() / 2;
             slots.select_nth_unstable_by_key(kept, |slot| (!slot.ticks_left(now, true), slot.head));
-            for slot in slots.split_off(kept) {
-                if slot.has(flag::KNOWN) && slot.age(now) < IDLE_TICKS {
-                    loss = Loss::OfReader;
-                }
-                self.release(slot);
-            }
+            slots.split_off(kept).into_iter().for_each(|slot| self.release(slot));
         }
         slots.into_iter().for_each(|slot| _ = self.put(slot));
-        loss
     }
 
     /// Gives half of a segment's keys to a new one, if there is room.
@@ -465,10 +395,12 @@ impl Details {
 mod tests {
     use std::collections::HashMap;
 
+    use seine_model::SECOND;
+
     use super::*;
 
     fn key(nth: u64) -> Key {
-        Key::new(seine_model::split_mix::<1>(nth)[0], false)
+        Key::new(seine_model::split_mix::<1>(nth)[0])
     }
 
     fn seen(seq: u32) -> Direction {
@@ -483,17 +415,10 @@ mod tests {
             let nth = rng.u64(..60_000);
             let place = table.find(key(nth));
             assert_eq!(place.map(|place| table.get(place).next_seq), map.get(&nth).copied());
-            assert!(nth % 2 == 0 || place.is_none() || table.may_be_watched(key(nth)));
             map.insert(nth, step);
             match place {
-                None => {
-                    assert!(table.insert(key(nth), &seen(step), nth % 2 == 1, 0) == Loss::Harmless)
-                }
-                Some(place) if rng.bool() => table.set(place, &seen(step), 0),
-                Some(place) => {
-                    table.remove(place);
-                    map.remove(&nth);
-                }
+                None => table.insert(key(nth), &seen(step), 0),
+                Some(place) => table.set(place, &seen(step), 0),
             }
         }
         assert!(table.segments.len() >= 16);
@@ -503,7 +428,7 @@ mod tests {
     fn what_has_expired_makes_room_and_nothing_else_does() {
         let mut table = Table::new(1 << 24);
         for nth in 0..300_000 {
-            table.insert(key(nth), &Direction::awaited(0), true, nth * SECOND / 500);
+            table.insert(key(nth), &Direction::awaited(0), nth * SECOND / 500);
         }
         assert!((300_000 - 29 * 500..300_000).all(|nth| table.find(key(nth)).is_some()));
         assert!(table.segments.len() <= 16, "{}", table.segments.len());
@@ -512,9 +437,8 @@ mod tests {
     #[test]
     fn a_flood_that_fills_it_pushes_out_itself() {
         let mut table = Table::new(4 * SEGMENT_BYTES);
-        (0..2000).for_each(|nth| _ = table.insert(key(nth), &seen(1), false, 0));
-        (2000..200_000)
-            .for_each(|nth| _ = table.insert(key(nth), &Direction::awaited(0), true, SECOND));
+        (0..2000).for_each(|nth| table.insert(key(nth), &seen(1), 0));
+        (2000..200_000).for_each(|nth| table.insert(key(nth), &Direction::awaited(0), SECOND));
         assert!((0..2000).all(|nth| table.find(key(nth)).is_some()));
         assert_eq!(table.segments.len(), 4);
     }
