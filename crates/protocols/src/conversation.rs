@@ -3,11 +3,12 @@
 use seine_model::EventKind;
 use serde::{Deserialize, Serialize};
 
+use crate::lines::is_blank;
 use crate::patterns::Searches;
 use crate::probe::PROBE_BYTES;
 use crate::protocol::{Emit, Reads, Segment};
 use crate::registry::{Reader, Sides};
-use crate::signature::limited;
+use crate::signature::{limited, probe};
 use crate::{Context, Finding, Probe, Readers, Service};
 
 /// A larger conversation is not copied to try a segment out.
@@ -24,7 +25,8 @@ pub struct Conversation {
     pub(crate) started: [bool; 2],
     /// Whether its first bytes cannot be told, for want of a SYN.
     pub(crate) missed_start: [bool; 2],
-    /// The first bytes of a stream, while some probe wants more.
+    /// The first bytes of a stream, while some probe wants more. After as many blanks as a probe sees,
+    /// they go on with the first bytes that are none.
     pub(crate) undecided: [Option<Box<Undecided>>; 2],
     pub(crate) readers: Vec<Attached>,
     pub(crate) searches: Option<Box<Searches>>,
@@ -140,8 +142,10 @@ impl Conversation {
         }
         let side = usize::from(from_client);
         let earlier = self.undecided[side].take();
-        if earlier.is_some() || self.awaits_start(from_client) {
-            let before = earlier.as_ref().map_or(&[][..], |earlier| &earlier.0);
+        let before = earlier.as_ref().map_or(&[][..], |earlier| &earlier.0);
+        if let Some(word) = before.get(PROBE_BYTES..) {
+            self.judge_after_padding(from_client, word, bytes);
+        } else if earlier.is_some() || self.awaits_start(from_client) {
             self.recognise_start(readers, from_client, (before, bytes), context, emit);
         }
         if starts_segment && !self.awaits_start(from_client) && self.skips(from_client) == 0 {
@@ -209,6 +213,33 @@ impl Conversation {
         }
         self.undecided[usize::from(from_client)] =
             wants_more.then(|| Box::new(Undecided(segment.bytes.into())));
+        if len == PROBE_BYTES && start.iter().all(|&byte| is_blank(byte)) {
+            self.judge_after_padding(from_client, &[], &bytes[len - before.len()..]);
+        }
+    }
+
+    /// Padding gives a stream to every protocol that allows it, and many readers make each line dear.
+    /// So those that read every byte leave again unless they know what follows, which begins as `word`.
+    fn judge_after_padding(&mut self, from_client: bool, word: &[u8], bytes: &[u8]) {
+        let side = usize::from(from_client);
+        let rest = word.iter().chain(bytes).copied().skip_while(|&byte| is_blank(byte));
+        let word = Vec::from_iter(rest.take(PROBE_BYTES));
+        let mut wants_more = false;
+        for Attached { reader, left } in &mut self.readers {
+            let is_on_trial = (1..u32::MAX).contains(&left[side])
+                && matches!(reader.service().reads(from_client), Reads::All);
+            match probe(reader.service(), Segment { bytes: &word, from_client, is_start: true }) {
+                _ if !is_on_trial => {}
+                _ if word.is_empty() => wants_more = true,
+                Probe::No => {
+                    left[side] = 0;
+                    reader.get_mut().leave(from_client);
+                }
+                answer => wants_more |= answer == Probe::More && word.len() < PROBE_BYTES,
+            }
+        }
+        self.undecided[side] =
+            wants_more.then(|| Box::new(Undecided([&[b' '; PROBE_BYTES], &word[..]].concat())));
     }
 
     /// Gives a protocol at least the next `depth` bytes of a direction.

@@ -176,3 +176,19 @@ fn what_a_session_has_freed_is_not_counted() {
     assert!(cost(buffered.send(UP, ACK, hole, b"x"), 1) < 5000);
     assert!(cost(pipelined.say(DOWN, "331 go on\r\n530 no\r\n".repeat(1000)), 2 * SECOND) < 5000);
 }
+
+#[test]
+fn padding_keeps_no_readers_that_do_not_know_what_follows() {
+    let config = config(&[LoginFailed]);
+    let memory_after = |start: &str| {
+        let (mut talk, mut flows) = (Talk::tcp(443), Flows::new(1));
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, start).say(UP, "\x17\x03\n");
+        // This acknowledges the client's bytes, of which no copy is then kept.
+        talk.say(DOWN, "\x17\x03\n");
+        for packet in talk.trace.iter().map(Sent::packet) {
+            flows.packet(&config, &packet, &mut |_| {});
+        }
+        flows.memory_bytes()
+    };
+    assert!(memory_after(&"\n".repeat(1460)) <= memory_after("GET / HTTP/1.1\r\n"));
+}
