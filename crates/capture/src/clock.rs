@@ -1,6 +1,5 @@
 use std::fmt;
 use std::hint::select_unpredictable;
-use std::time::UNIX_EPOCH;
 
 use seine_model::{SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
@@ -11,8 +10,6 @@ use crate::Frame;
 pub const MAX_STEP_BACK: Time = SECOND;
 /// A frame further ahead than this is believed only if the next frame bears it out.
 const MAX_JUMP: Time = 60 * SECOND;
-/// Made-up traces and wrong clocks are often days ahead. A wild stamp is mostly decades ahead.
-const MAX_AHEAD_OF_PRESENT: Time = 365 * 86_400 * SECOND;
 
 /// Why a frame was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,20 +45,12 @@ pub(crate) fn is_jump(from: Time, to: Time) -> bool {
     to.saturating_sub(from) > MAX_JUMP
 }
 
-/// The `next_time` of a frame that no other bears out. A source's only frame jumps from nowhere,
-/// so only the present can show it wrong.
-#[cold]
-pub(crate) fn no_next(time: Time) -> Time {
-    let present = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Time;
-    if time.saturating_sub(present) > MAX_AHEAD_OF_PRESENT { present } else { Frame::NO_NEXT }
-}
-
 /// The `next_time` of an input's last frame. The one before bears it out, even if that was late.
 pub(crate) fn at_end(before: Option<Time>, time: Time) -> Time {
     if before.is_some_and(|before| before.abs_diff(time) <= MAX_JUMP) {
         time
     } else {
-        no_next(time)
+        Frame::NO_NEXT
     }
 }
 

@@ -7,7 +7,7 @@ use std::io::{self, BufWriter, Write};
 use memmap2::Mmap;
 use seine_model::Time;
 
-use crate::clock::{at_end, is_jump, no_next};
+use crate::clock::{at_end, is_jump};
 use crate::identity::micros;
 use crate::{Borrower, Frame, Frames, Next, Part, ReadError, lend};
 
@@ -116,7 +116,7 @@ impl Sorted {
     fn frame(&self, nth: usize) -> Option<Frame<'_>> {
         let frame @ Frame { time, .. } = copied_frame(&self.copy, *self.places.get(nth)?)?;
         let next_time = match self.places.get(nth + 1) {
-            _ if nth >= self.wild_from => no_next(time),
+            _ if nth >= self.wild_from => Frame::NO_NEXT,
             Some(next) => next.0,
             None => at_end(nth.checked_sub(1).map(|before| self.places[before].0), time),
         };

@@ -146,7 +146,7 @@ impl Frames for File {
     }
 }
 
-/// A file whose frames come only when they are due.
+/// A file whose frames come as tcpdump hands them over: at the end of the second in which they are due.
 pub struct Pipe {
     pub file: File,
     pub wall: Arc<AtomicU64>,
@@ -155,7 +155,12 @@ pub struct Pipe {
 impl Frames for Pipe {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
         match self.file.frames.get(self.file.read) {
-            Some(next) if next.due() > self.wall.load(Ordering::Relaxed) => Ok(Next::Idle),
+            Some(next)
+                if next.due().next_multiple_of(1_000_000_000)
+                    > self.wall.load(Ordering::Relaxed) =>
+            {
+                Ok(Next::Idle)
+            }
             _ => self.file.next(),
         }
     }

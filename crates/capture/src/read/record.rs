@@ -3,7 +3,7 @@
 use seine_model::Time;
 
 use crate::Frame;
-use crate::clock::{Clock, is_jump, no_next};
+use crate::clock::{Clock, is_jump};
 
 /// A longer record is taken for damage. This also bounds the read buffer.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
@@ -37,7 +37,7 @@ impl Record {
     #[inline(always)]
     pub fn witness(self, next: &Self) -> Time {
         let is_noise = is_jump(self.time, next.time) && !(self.is_sound() && next.is_sound());
-        if is_noise { no_next(self.time) } else { next.time }
+        if is_noise { Frame::NO_NEXT } else { next.time }
     }
 
     fn is_sound(&self) -> bool {

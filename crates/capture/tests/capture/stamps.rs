@@ -42,12 +42,10 @@ fn a_jump_at_the_end_or_before_damage_or_a_cut_is_refused() {
 }
 
 #[test]
-fn a_sources_only_frame_is_held_against_the_present_and_the_time_at_which_it_joined() {
-    let next_week = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 7 * 86_400;
+fn a_sources_only_frame_is_held_only_against_the_time_at_which_it_joined() {
     for (second, joined, verdict) in [
-        (next_week, 0, Ok(next_week)),
         (YEAR, 0, Ok(YEAR)),
-        (AFTER_THE_PRESENT, 0, Err(Future)),
+        (AFTER_THE_PRESENT, 0, Ok(AFTER_THE_PRESENT)),
         (160, 100, Ok(160)),
         (161, 100, Err(Future)),
         (99, 100, Err(Late)),

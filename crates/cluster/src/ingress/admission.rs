@@ -28,22 +28,23 @@ const EXPIRY_STEP: Time = SECOND;
 const EXPIRY_WAIT: Duration = ms(1_000);
 /// A shedding file with no schedule waits for a cluster that is less behind than this.
 const UNPACED_PATIENCE: Duration = ms(1_000);
+/// A cluster that has had no work for this long waits for another source.
+pub(super) const HELD_AFTER: Duration = ms(1_000);
 
 /// What a source does when the cluster is behind.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Manner {
     Waits {
         paced: bool,
+        /// Its caller has further files, and may have those that the cluster waits for.
+        more: bool,
     },
     /// A file at full speed, which is refused where it would wait long.
     ShedsUnpaced,
     /// Its frames come at a pace of their own: on a schedule, or from a pipe. In an outage, and
     /// while disks are full, they wait in memory, and beyond the credit in the file, until they
     /// amount to `spool_bytes`.
-    Sheds {
-        can_wait: bool,
-        spool_bytes: u64,
-    },
+    Sheds { can_wait: bool, spool_bytes: u64 },
     /// A tap, whose spool holds what the cluster cannot take yet.
     Live,
 }
@@ -145,11 +146,19 @@ pub(super) struct Admission {
     ration: Option<Box<Ration>>,
     /// The end of the stretch that a file is refused for lack of memory, and when it was set.
     expiry: (Time, Duration),
+    /// The horizon at which another source was found to hold time.
+    held_at: Option<Time>,
 }
 
 impl Admission {
     pub fn starting(_: bool) -> Self {
         Self::default()
+    }
+
+    /// Whether no credit comes back until another source goes on. That one may be waiting for this
+    /// run to return, so the file goes on as far as memory has room.
+    pub fn is_held(&self, view: &View) -> bool {
+        self.held_at == Some(view.clock.horizon)
     }
 
     /// `None` makes the source wait.
@@ -182,8 +191,18 @@ impl Admission {
             }
             permit.taken = self.ration.as_deref_mut().map_or(Taken::All, Taken::Ration);
         } else {
-            let paced = manner == Manner::Waits { paced: true };
-            let credit = credit_bytes(view, paced);
+            let paced = matches!(manner, Manner::Waits { paced: true, .. });
+            let is_held = view.clock.saved >= view.clock.horizon
+                && outgoing.ledger().progress.promised > view.clock.horizon
+                && outgoing.is_settled();
+            if matches!(manner, Manner::Waits { more: true, .. })
+                && is_held
+                && source.blocked >= HELD_AFTER
+            {
+                self.held_at = Some(view.clock.horizon);
+            }
+            let credit =
+                if self.is_held(view) { room_bytes(view) } else { credit_bytes(view, paced) };
             if credit < tuning.file_credit_bytes {
                 permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
             }
@@ -221,10 +240,14 @@ impl Admission {
 /// How much may be accepted ahead of the saved alerts. What is accepted must be applied, so it is
 /// no more than memory has room for.
 fn credit_bytes(view: &View, paced: bool) -> u64 {
-    let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX);
     let credits = if paced { PACED_CREDITS } else { 1 };
     let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
-    most.min((room / STATE_PER_JOURNAL_BYTE).max(LEAST_CREDIT_BYTES))
+    most.min(room_bytes(view))
+}
+
+fn room_bytes(view: &View) -> u64 {
+    let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX);
+    (room / STATE_PER_JOURNAL_BYTE).max(LEAST_CREDIT_BYTES)
 }
 
 /// Whether a live tap's next chunk may leave its spool.

@@ -32,6 +32,8 @@ pub(super) struct Intake {
     ended_at: Option<Time>,
     /// Frames after this are refused as `future`.
     not_after: Time,
+    /// The same for a first frame that no other bears out.
+    lone_not_after: Time,
     /// What the next batch could promise.
     passed: Time,
     refusals: VecDeque<RefusedRun>,
@@ -58,6 +60,7 @@ impl Intake {
                 .map(|last| last + SECOND)
                 .filter(|&end| end < ledger.progress.promised),
             not_after: Time::MAX,
+            lone_not_after: Time::MAX,
             passed: ledger.progress.promised,
             refusals: VecDeque::new(),
             blind_spots: Vec::new(),
@@ -98,6 +101,10 @@ impl Intake {
         self.not_after = time;
     }
 
+    pub fn doubt_lone_frame_after(&mut self, time: Time) {
+        self.lone_not_after = time;
+    }
+
     pub fn admit(&self, frame: &Frame) -> Result<Time, Refusal> {
         self.admit_after(&self.clock(), frame)
     }
@@ -109,7 +116,8 @@ impl Intake {
 
     #[inline(always)]
     pub fn admit_after(&self, clock: &Clock, frame: &Frame) -> Result<Time, Refusal> {
-        if frame.time > self.not_after {
+        let is_lone = clock.latest().is_none() && frame.next_time == Some(Frame::NO_NEXT);
+        if frame.time > self.not_after || is_lone && frame.time > self.lone_not_after {
             return Err(Refusal::Future);
         }
         clock.admit_from(self.promised, frame).map_err(|reason| match reason {

@@ -3,6 +3,7 @@
 
 mod admission;
 mod backlog;
+mod closing;
 mod intake;
 mod lanes;
 mod live;
@@ -36,20 +37,22 @@ use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::journal::Query;
-use crate::message::ledger::{Batch, Close};
+use crate::message::ledger::Batch;
 use crate::message::map::{Address, GroupId, Session, View};
 use crate::message::tuning::ms;
 use crate::message::watch::{Schedule, Watcher};
 use crate::message::wire::{Port, pack};
 
-/// A file may be this far ahead of the time of a cluster with live taps. Packet time never goes
-/// back, so a later frame would take the taps' time with it.
-const AHEAD_OF_TAPS: Time = 60 * SECOND;
+/// A file beside live taps, or a source's only frame, may be this far ahead. Packet time never goes
+/// back, so a later frame would make all that is captured now late.
+const AHEAD_OF_PRESENT: Time = 60 * SECOND;
 /// A paced file with batches this large is read as its frames fall due, like a tap. To read a
 /// whole batch at its end would delay its alerts.
 const BUSY_FROM_FRAMES: u64 = 100_000;
 const BUSY_READS_PER_BATCH: u32 = 8;
-/// A pipe that has been empty for this long is idle. tcpdump holds frames back for a second.
+/// tcpdump holds frames back for a second, so an idle pipe's time stays this far behind the taps'.
+const PIPE_HOLDS_BACK: Time = 5 * SECOND / 4;
+/// A pipe that has been empty for this long is idle.
 const PIPE_IDLE_AFTER: Duration = ms(1_500);
 
 #[derive(Clone, Debug)]
@@ -63,6 +66,10 @@ pub struct IngressOptions {
     pub spool_bytes: u64,
     /// Keep the source open for its next file.
     pub more: bool,
+    /// The caller waits for all alerts, so even input that breaks off ends its source.
+    pub waits: bool,
+    /// The source held time before this run, and still does if the run is refused.
+    pub was_open: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -173,8 +180,9 @@ impl Ingress {
         });
         if has_taps {
             let Some(time_now) = time_now else { return Ok(Duration::MAX) };
-            intake.refuse_after(time_now.saturating_add(AHEAD_OF_TAPS));
+            intake.refuse_after(time_now.saturating_add(AHEAD_OF_PRESENT));
         }
+        intake.doubt_lone_frame_after(now.wall.saturating_add(AHEAD_OF_PRESENT));
         intake.follow_rules(&view.map, 0)?;
         outgoing.release_credit(view.clock.saved);
         let due = match (self.recognition, self.pace) {
@@ -201,7 +209,8 @@ impl Ingress {
         if self.is_idle_pipe(now)
             && let Some(time_now) = time_now.filter(|_| view.clock.pressure.has_open_tap)
         {
-            self.keep_up_with_taps(now, view.map.shape.tuning.on_grid(time_now));
+            let passed = time_now.saturating_sub(PIPE_HOLDS_BACK);
+            self.keep_up_with_taps(now, view.map.shape.tuning.on_grid(passed));
         }
         // One that sheds reads on while the disks are full, and holds its batches as a spool would.
         let holds = self.options.shed && view.clock.pressure.disks_are_full;
@@ -252,7 +261,7 @@ impl Ingress {
         }
         let applicant = Applicant {
             manner: match self.options.shed {
-                false => Manner::Waits { paced: schedule.is_some() },
+                false => Manner::Waits { paced: schedule.is_some(), more: self.options.more },
                 true if schedule.is_none() && !self.reading.is_pipe() => Manner::ShedsUnpaced,
                 true => Manner::Sheds {
                     can_wait: !self.reading.is_pipe(),
@@ -302,10 +311,9 @@ impl Ingress {
     }
 
     fn cut_batch(&mut self, now: Now, promise: Time, ended: bool) {
-        let Some((intake, outgoing)) = &mut self.writing else { return };
-        let close = if self.options.more { Close::More } else { Close::End };
         // A file that is interrupted stays unfinished, for a later run to resume.
-        let close = (ended && !self.stopping).then_some(close);
+        let close = (ended && !self.stopping).then(|| self.close());
+        let Some((intake, outgoing)) = &mut self.writing else { return };
         let starts_file = self.recognition == Some(Recognition::New) && self.first_batch.is_none();
         let last_second = self.reading.last_second(intake, ended);
         let (batch, slices) = intake.cut(promise);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use seine_detect::SourceReceipt;
 use seine_model::Time;
 
+use super::admission::HELD_AFTER;
 use super::reading::{Cut, Recognition};
 use super::{Ingress, Pace};
 use crate::actor::subscription::NewsError;
@@ -57,6 +58,11 @@ pub enum IngressError {
          founded anew; start this ingress again to go on from what the cluster has"
     )]
     SteppedBack,
+    #[error(
+        "it is so far ahead of a source which waits for its next file that the cluster has no room \
+         for the rest; ingest it again with that file, or `seine seal` that source"
+    )]
+    Held,
     #[error("stopped before any frame was offered")]
     NeverStarted,
     #[error("{0}")]
@@ -115,6 +121,11 @@ pub trait SourceIngress: Actor {
 
     /// How long it has waited for the cluster to catch up.
     fn blocked(&self, now: Now) -> Duration;
+
+    /// Whether it can send no more until another source goes on.
+    fn is_held(&self, _now: Now) -> bool {
+        false
+    }
 
     /// Covers what the journal has settled of this file or tap, from its first frame.
     fn receipt(&self) -> SourceReceipt;
@@ -179,6 +190,12 @@ impl SourceIngress for Ingress {
 
     fn blocked(&self, now: Now) -> Duration {
         self.blocked_at.map_or(Duration::ZERO, |at| now.uptime - at)
+    }
+
+    fn is_held(&self, now: Now) -> bool {
+        self.control.view.as_ref().is_some_and(|view| self.admission.is_held(view))
+            && self.waited(now).is_zero()
+            && self.blocked(now) >= HELD_AFTER
     }
 
     fn receipt(&self) -> SourceReceipt {

@@ -111,6 +111,8 @@ pub(crate) enum Close {
     /// The file is done, and the source waits for its next one.
     More,
     End,
+    /// Its input broke off. It holds no other source back, and leaves its last second open.
+    Cut,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -244,6 +246,9 @@ pub(crate) struct Progress {
     /// See [`TapBatch::is_one_way`]. `None` unless the newest batch was a live tap's.
     #[serde(default)]
     pub is_one_way: Option<bool>,
+    /// See [`Close::Cut`].
+    #[serde(default)]
+    pub is_cut: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -309,8 +314,9 @@ impl Ledger {
 
     pub fn seal(&mut self, session: u64, next_batch: u64, standing: Standing) {
         let unheard = next_batch == self.progress.next_batch || standing == Standing::Ended;
-        if session == self.progress.session && unheard && !self.progress.standing.is_sealed() {
-            self.progress.standing = standing;
+        let is_open = !self.progress.standing.is_sealed() || self.progress.is_cut;
+        if session == self.progress.session && unheard && is_open {
+            (self.progress.standing, self.progress.is_cut) = (standing, false);
             self.file.finished |= standing == Standing::Ended;
         }
     }
@@ -409,8 +415,9 @@ impl Ledger {
         self.progress.standing = match batch.close {
             None => Standing::Open,
             Some(Close::More) => Standing::Waiting,
-            Some(Close::End) => Standing::Ended,
+            Some(Close::End | Close::Cut) => Standing::Ended,
         };
+        self.progress.is_cut = batch.close == Some(Close::Cut);
         spots
     }
 
@@ -464,7 +471,7 @@ impl Progress {
     pub fn open(&mut self, session: u64, start: Time) {
         self.observed = self.observed();
         (self.session, self.standing, self.rules) = (session, Standing::Open, 0);
-        self.promised = self.promised.max(start);
+        (self.promised, self.is_cut) = (self.promised.max(start), false);
     }
 
     /// Whether its writer may keep frames in a spool. A file's does not, nor one of format 1.
@@ -485,11 +492,12 @@ impl Progress {
 
     /// The time up to which timers fire if this is the last source to end.
     pub fn end(&self) -> Time {
-        self.last.map_or(0, |last| last.saturating_add(SECOND + 1)).max(self.promised)
+        let last = self.last.filter(|_| !self.is_cut);
+        last.map_or(0, |last| last.saturating_add(SECOND + 1)).max(self.promised)
     }
 
     /// Orders what successive leaders of a journal have said.
-    pub fn rank(&self) -> (u64, u64, bool) {
-        (self.session, self.next_batch, self.standing.is_sealed())
+    pub fn rank(&self) -> (u64, u64, bool, bool) {
+        (self.session, self.next_batch, self.standing.is_sealed(), !self.is_cut)
     }
 }

@@ -22,7 +22,7 @@ rule odd_name {
     }
 }`;
 
-/** A pcap of raw IP that holds one DNS query. */
+/** A pcap of raw IP that holds one DNS query, and a frame with no IP that bears its stamp out. */
 function query(label, unixSeconds) {
   const name = [label.length, ...Buffer.from(label), 4, ...Buffer.from("test"), 0];
   const dns = [0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0, ...name, 0, 1, 0, 1];
@@ -33,6 +33,7 @@ function query(label, unixSeconds) {
   return Buffer.concat([
     Buffer.from(new Uint32Array(headers).buffer),
     Buffer.from([...ip, ...udp]),
+    Buffer.from(new Uint32Array([unixSeconds, 0, 4, 4, 0]).buffer),
   ]);
 }
 

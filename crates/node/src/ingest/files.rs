@@ -25,29 +25,31 @@ pub(super) fn open(
     }
     let claim = |file: &Tap| Claim { name: file.name.clone(), live: false, after_session: None };
     let claims = files.iter().map(claim).collect();
+    let names = Vec::from_iter(files.iter().map(|file| file.name.clone()));
     let mut files: Vec<_> = files.into_iter().map(Reading::from).collect();
-    let sessions = register(client, claims, &mut files, options.standby, stop)?;
-    let IngestOptions { shed, more, spool_bytes, .. } = *options;
-    let ingress = |(file, session)| {
+    let (sessions, before) = register(client, claims, &mut files, options.standby, stop)?;
+    let IngestOptions { shed, more, wait: waits, spool_bytes, .. } = *options;
+    let ingress = |((file, name), session)| {
+        let was_open = before.sources.iter().any(|it| it.name == name && !it.standing.is_sealed());
         let (seeds, spool_bytes) =
             (client.operator().seeds().to_vec(), spool_bytes.unwrap_or(u64::MAX));
         Ingress::new(
             file,
             session,
-            IngressOptions { seeds, nonce: random(), shed, spool_bytes, more },
+            IngressOptions { seeds, nonce: random(), shed, spool_bytes, more, waits, was_open },
         )
     };
-    Ok(files.into_iter().zip(sessions).map(ingress).collect())
+    Ok(files.into_iter().zip(names).zip(sessions).map(ingress).collect())
 }
 
-/// A standby registers once all their writers have gone quiet.
+/// A standby registers once all their writers have gone quiet. Also returns the status before.
 fn register(
     client: &mut Client,
     mut claims: Vec<Claim>,
     taps: &mut [Reading],
     is_standby: bool,
     stop: &AtomicBool,
-) -> Result<Vec<Session>, Error> {
+) -> Result<(Vec<Session>, Status), Error> {
     let goes_on = || match stop.load(Ordering::Relaxed) {
         true => Err(Error::Other("stopped before any frame was offered".into())),
         false => Ok(()),
@@ -63,7 +65,7 @@ fn register(
         }
         let sources = claims.clone();
         match client.request(Request::Register { sources, writer: random() }) {
-            Ok(Reply::Sessions(sessions)) => return Ok(sessions),
+            Ok(Reply::Sessions(sessions)) => return Ok((sessions, status)),
             Ok(_) => return Err(unexpected()),
             Err(Error::Denied(why)) if is_standby && why.contains("taken over") => {}
             Err(error) => return Err(error),

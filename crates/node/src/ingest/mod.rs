@@ -123,7 +123,7 @@ pub fn ingest(
         Err(error) if taps.is_empty() => return Err(error),
         Err(error) => {
             tracing::error!("{}: {error}; the taps go on", names.join(", "));
-            ingested.failures.extend(names.into_iter().map(|it| (it, error.to_string().into())));
+            ingested.failures.extend(names.iter().map(|it| (it.clone(), error.to_string().into())));
         }
     }
     let (pace, ends) = threads.run(client, options.schedule, on_event);
@@ -131,11 +131,19 @@ pub fn ingest(
     // What is left is then the successor's, and the cluster may refuse this build.
     let is_stopped = signals.stop.load(Ordering::Relaxed);
     let has_handed_over = !is_stopped && ends.iter().any(|end| end.has_heir);
+    let has_failed = ends.iter().any(|end| matches!(end.ingress.phase(), Phase::Failed(_)));
     for Ended { ingress, has_heir, inherited_refusals } in ends {
         client.operator().learn(ingress.keepers());
         let (receipt, spooled) = (ingress.receipt(), ingress.left_in_spool());
         match ingress.phase() {
             Phase::Failed(error) => ingested.failures.push((receipt.name.clone(), error)),
+            _ if names.contains(&receipt.name)
+                && ingress.is_stopping()
+                && !is_stopped
+                && !has_failed =>
+            {
+                ingested.failures.push((receipt.name.clone(), IngressError::Held))
+            }
             Phase::Done { cut: Some(cut) } => ingested.cuts.push((receipt.name.clone(), cut)),
             _ => {}
         }

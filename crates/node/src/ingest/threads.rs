@@ -30,6 +30,7 @@ struct Shown {
     why: String,
     /// The successor that this process has started captures the source.
     is_passed_on: bool,
+    is_held: bool,
 }
 
 pub(super) struct Ended {
@@ -81,7 +82,8 @@ impl<'a> Threads<'a> {
     ) -> Result<Running<'a>, Error> {
         let (name, (tap, watch)) = (ingress.receipt().name, tap.unzip());
         let (phase, waited, why) = (ingress.phase(), Duration::ZERO, String::new());
-        let shown = Shown { phase, progress: (0, 0), waited, why, is_passed_on: false };
+        let shown =
+            Shown { phase, progress: (0, 0), waited, why, is_passed_on: false, is_held: false };
         let (shown, abort) = (Arc::new(Mutex::new(shown)), Arc::<AtomicBool>::default());
         let (driver, (start, starts)) =
             (self.lines.connect(ingress, self.access)?, crossbeam_channel::bounded(1));
@@ -116,7 +118,10 @@ impl<'a> Threads<'a> {
             // Files are merged as one input, so they stop together.
             let files = || self.running.iter().zip(&shown).filter(|(it, _)| it.tap.is_none());
             let failed = files().any(|(_, file)| matches!(file.phase, Phase::Failed(_)));
-            files().for_each(|(file, _)| file.abort.store(failed, Ordering::Relaxed));
+            // Only the next run can bring more of a file that is done.
+            let is_stuck = files().any(|(_, file)| file.phase.is_over())
+                && files().all(|(_, file)| file.phase.is_over() || file.is_held);
+            files().for_each(|(file, _)| file.abort.store(failed || is_stuck, Ordering::Relaxed));
             let stops = failed || self.signals.stop.load(Ordering::Relaxed);
             if !started && (stops || shown.iter().all(|source| source.phase != Phase::Opening)) {
                 let firsts = shown
@@ -259,7 +264,9 @@ impl Source {
             };
             let (phase, progress) = (driver.actor.phase(), driver.actor.progress());
             let is_passed_on = has_heir && signals.successor.lock().is_some();
-            let current = Shown { phase: phase.clone(), progress, waited, why, is_passed_on };
+            let is_held = driver.actor.is_held(now());
+            let current =
+                Shown { phase: phase.clone(), progress, waited, why, is_passed_on, is_held };
             if std::mem::replace(&mut *shown.lock(), current).phase != phase {
                 let _ = changed.send(());
             }

@@ -7,6 +7,7 @@ use std::process::{Command, ExitCode};
 use anyhow::Context;
 use seine_drill::{Limits, Record, record};
 use serde::Serialize;
+use serde_json::Value;
 
 use crate::exit::usage;
 
@@ -93,7 +94,12 @@ fn run_reference(dir: &Path, arguments: &[String]) -> anyhow::Result<()> {
     fs::write(&receipt, merged).with_context(|| format!("cannot write in {}", dir.display()))?;
     let mut detect = Command::new(std::env::current_exe()?);
     detect.arg("detect").args(arguments).arg("--receipt").arg(receipt);
-    detect.arg("--summary").arg(dir.join(record::SUMMARY)).stdout(File::create(&partial)?);
-    anyhow::ensure!(matches!(detect.status()?.code(), Some(0 | 3)), "the reference failed");
+    let summary = dir.join(record::SUMMARY);
+    File::create(&summary)?;
+    detect.arg("--summary").arg(&summary).stdout(File::create(&partial)?).status()?;
+    // Its exit code also tells of input that does not fit the receipt, which is for the verdict.
+    let summary: Value = serde_json::from_slice(&fs::read(summary)?).unwrap_or_default();
+    let is_read = |sources: &Vec<Value>| sources.iter().all(|source| source["error"].is_null());
+    anyhow::ensure!(summary["sources"].as_array().is_some_and(is_read), "the reference failed");
     Ok(fs::rename(partial, dir.join(record::REFERENCE))?)
 }

@@ -199,7 +199,7 @@ pub fn explain_refusal(reason: Refusal, frames: u64, first_frame: u64) -> String
         }
         Refusal::Future => {
             "its stamp jumps over 60 s ahead and no later frame bears that out, or it lies after \
-             the present time of a cluster with live taps"
+             the present, beside live taps or as its source's only frame"
         }
         Refusal::Late => "it came after the merged time had passed it",
         Refusal::Overload => {

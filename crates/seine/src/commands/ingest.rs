@@ -188,6 +188,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         receipt::write(&path, &ingested.receipt)?;
     }
     report(&ingested, began.elapsed().as_secs_f64(), has_taps);
+    if !ingested.cuts.is_empty() && !args.wait && !args.more {
+        eprintln!(
+            "note: the same command on the whole input resumes it. The alerts of its last second \
+             wait for that, for other input or for `seine seal`"
+        );
+    }
     Ok(code)
 }
 

@@ -144,7 +144,12 @@ fn neither_a_wild_stamp_nor_a_second_file_header_moves_the_clusters_time() {
     for (input, code) in
         [("only.pcap", 3), ("joined.pcap", 0), ("last.pcap", 3), ("twice.pcap --sort", 3)]
     {
-        lab.dir.seine(&format!("detect -r {input}")).exits(code);
+        // Only a cluster has a time to lose, so only ingress asks the clock.
+        lab.dir.seine(&format!("detect -r {input}")).exits(if input == "only.pcap" {
+            0
+        } else {
+            code
+        });
         lab.seine(&format!("ingest -r tap={input} --more")).exits(code);
     }
     lab.seine("ingest -r tap=rest.pcap --wait").exits(0);
@@ -303,4 +308,51 @@ fn one_ingest_paces_hundreds_of_sources() {
     assert_eq!(status["sources"].as_array().unwrap().len(), 200);
     assert!(status["packets"]["offered"].as_u64() > Some(1_000));
     assert_eq!(status["packets"]["applied"], status["packets"]["offered"]);
+}
+
+#[test]
+fn a_sources_only_frame_does_not_move_time_beyond_the_present() {
+    let mut lone = Capture::new().syn(0, 1).0;
+    let tomorrow = seine_drill::unix_now() as u32 + 86_400;
+    lone[24..28].copy_from_slice(&tomorrow.to_le_bytes());
+    let lab = Lab::up(Dir::new().with("lone.pcap", lone), POOL);
+    lab.seine("ingest -r lone.pcap --wait").exits(3).says("future");
+    assert_eq!(lab.status()["horizon_ns"], 0);
+}
+
+#[test]
+fn a_run_that_is_refused_does_not_end_its_source() {
+    let part = |hosts| scan(hosts, 0, 1_000).0;
+    let dir = Dir::new().with("1", part(0..10)).with("2", part(10..20)).with("3", part(20..30));
+    let lab = Lab::up(dir.with("start", part(10..15)), POOL);
+    lab.seine("ingest -r tap=1 --more").exits(0);
+    lab.seine("ingest -r tap=2 --more").exits(0);
+    lab.seine("ingest -r tap=1").exits(1).says("ingested before");
+    lab.seine("ingest -r tap=start --wait").exits(1).says("is shorter");
+    lab.seine("ingest -r tap=3 --wait").exits(0);
+    assert_eq!(lab.seine("alerts").alerts(), [SCAN]);
+}
+
+#[test]
+fn a_run_with_more_to_come_returns_though_another_source_holds_time() {
+    let flags = "--workers 1 --tune batch_bytes=50000 --tune file_credit_bytes=200000";
+    let west = "-r west=gen:rate=50k,seconds=4,taps=1,start=1800000000";
+    let lab = Lab::up(Dir::new().with("east", scan(0..2, 0, 1).0), flags);
+    lab.seine(&format!("ingest -r east {west} --more")).exits(0);
+    lab.seine(&format!("ingest -r east {west} --wait")).exits(0);
+    lab.equals_reference(&format!("-r east {west}"));
+}
+
+#[test]
+fn input_that_broke_off_resumes_exactly_or_is_ended_by_a_seal() {
+    let whole = scan(0..32, 0, 1_000).0;
+    for (rest, accepted) in [("ingest -r tap=whole --wait", 32), ("seal tap", 31)] {
+        let dir = Dir::new().with("cut", &whole[..whole.len() - 5]).with("whole", &whole);
+        let lab = Lab::up(dir, POOL);
+        lab.seine("ingest -r tap=cut").exits(3).says("resumes");
+        lab.status_when("its end", |status| status["sources"][0]["standing"] == "ended");
+        lab.seine(rest).exits(0);
+        until("the alert", || lab.seine("alerts").alerts() == [SCAN]);
+        assert_eq!(lab.status()["packets"]["accepted"], accepted);
+    }
 }

@@ -263,7 +263,7 @@ fn a_refused_run_leaves_the_present_writer_alone() {
 
 #[test]
 fn a_quiet_files_last_frame_counts_once_the_next_bears_it_out() {
-    let (lab, mut file) = (Lab::up(Dir::new(), POOL), Capture::new());
+    let (lab, mut file) = (Lab::up(Dir::new(), POOL), Capture::new().frame(0, b"no IP"));
     for nth in 0..5 {
         file = file.syn(u64::from(nth) * 90 * SECOND_US, nth);
         fs::write(lab.path("tap"), &file.0).unwrap();
@@ -271,7 +271,7 @@ fn a_quiet_files_last_frame_counts_once_the_next_bears_it_out() {
         lab.seine("ingest -r tap --more --wait --receipt receipt.json").exits((3 * doubted).into());
         let receipt = &lab.dir.json("receipt.json")["sources"][0];
         let counts = ["offered", "accepted", "refused"].map(|count| &receipt[count]);
-        assert_eq!(counts, [nth + 1, nth + 1 - doubted, doubted]);
+        assert_eq!(counts, [nth + 2, nth + 2 - doubted, doubted]);
     }
 }
 
@@ -327,8 +327,11 @@ fn feed(lab: &Lab, line: &str, bytes: &[u8], accepted: u64) -> Process {
 #[test]
 fn without_a_record_of_the_last_second_a_file_is_searched_for_the_last_frame() {
     let early = Capture::new().syn(8_500, 99).syn(10_000, 10).0;
-    for (next, counts) in [(early, [13, 0]), (frames(5..11), [12, 5])] {
-        let lab = Lab::up(Dir::new().with("next", next).with("hold", frames(0..1)), POOL);
+    for (next, counts) in [(early, [14, 0]), (frames(5..11), [13, 5])] {
+        let lab = Lab::up(
+            Dir::new().with("next", next).with("hold", Capture::new().syn(0, 1).syn(0, 2).0),
+            POOL,
+        );
         lab.seine("ingest -r hold --more").exits(0);
         drop(feed(&lab, "ingest -r tap=-", &frames(0..10), 10));
         lab.seine("seal tap").exits(0);

@@ -129,6 +129,8 @@ impl Feeder {
             shed: *feed == Feed::Shedding,
             spool_bytes: *spool_bytes,
             more: file + 1 < files.len(),
+            waits: true,
+            was_open: file > 0,
         };
         self.env.tell(now, format!("opens file {file} in session {}", session.number));
         let ingested = &mut self.env.record.lock().sources[self.source];

@@ -99,6 +99,8 @@ pub struct Reading {
     has_begun_file: bool,
     pub(super) bytes: u64,
     pub(super) cut: Option<Cut>,
+    /// Nothing was wrong with reading it, but the rest of it cannot be taken.
+    pub(super) is_refused: bool,
     /// The frames of no known file that lay before the unfinished one.
     strays: u64,
     /// Whether the first new file was seen not to overlap the source, once that has been looked for.
@@ -126,6 +128,7 @@ impl From<Tap> for Reading {
             has_begun_file: false,
             bytes: 0,
             cut: None,
+            is_refused: false,
             strays: 0,
             is_apart: None,
         }

@@ -82,7 +82,7 @@ impl Reading {
         match recognition {
             Recognition::Same if self.held.is_none() || goes_on => self.is_apart = Some(false),
             Recognition::Same | Recognition::New => self.begin_file(ledger.progress.last),
-            Recognition::Earlier => (self.held, self.ended) = (None, true),
+            Recognition::Earlier => (self.held, self.ended, self.is_refused) = (None, true, true),
             Recognition::Empty => {}
         }
         Ok(Some(recognition))
@@ -178,7 +178,7 @@ impl Reading {
 
     fn give_up(&mut self, message: String) -> Place {
         // The run must still close the source, as one with nothing new does.
-        self.known.newest = None;
+        (self.known.newest, self.is_refused) = (None, true);
         (self.held, self.ended, self.cut) = (None, true, Some(Cut { message, mid_frame: false }));
         Place::New(self.taken)
     }

@@ -84,7 +84,15 @@ fn a_files_malformed_batch_is_refused_and_the_file_can_be_read_again() {
     let frames = seine_capture::open(&lab.path("a")).unwrap();
     let tap = Tap { name: "a".into(), frames, reopen: None };
     let (seeds, nonce) = (access.seeds.clone(), random());
-    let options = IngressOptions { seeds, nonce, shed: false, spool_bytes: 0, more: false };
+    let options = IngressOptions {
+        seeds,
+        nonce,
+        shed: false,
+        spool_bytes: 0,
+        more: false,
+        waits: true,
+        was_open: false,
+    };
     let mut ingress = Ingress::new(tap, sessions[0], options);
     ingress.start(Pace::Max);
     let damage: Damage = |_, slice| slice.rchunks_mut(40).next().unwrap().fill(0xff);
