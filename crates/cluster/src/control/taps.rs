@@ -239,7 +239,14 @@ impl Candidates {
         let writer = source.and_then(|source| self.writer(source, now));
         let is_writer = |candidate: &Candidate| writer.is_some_and(|w| std::ptr::eq(w, candidate));
         let may_write = |candidate: &&Candidate| match source {
-            Some(source) => source.standing != Standing::Ended || !is_writer(candidate),
+            Some(source) if source.standing == Standing::Ended => !is_writer(candidate),
+            // The first chunks may be on their way, and no frame would tie a young standby to them.
+            Some(_) => {
+                !(candidate.report.standby
+                    && settled == 0
+                    && writer.is_some()
+                    && !is_writer(candidate))
+            }
             None => !candidate.report.standby,
         };
         let last_writer = source.and_then(|source| self.last_writer(source));

@@ -20,10 +20,9 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
     for &BlindSpan { from_ns, until_ns, frames, cause } in
         batch.tap.iter().flat_map(|tap| &tap.blind_spans)
     {
-        let silent = BlindSpot::of_all(from_ns..until_ns).reaching(Reach::Handshakes);
-        spots.extend((frames == Some(0)).then_some(silent));
         match (cause, frames) {
-            (Blindness::NoCapture, Some(1..)) | (_, None) => {
+            (_, Some(0)) => {}
+            (Blindness::NoCapture, _) | (_, None) => {
                 spots.push(BlindSpot::of_all(from_ns..until_ns))
             }
             (_, Some(lost)) => spots.extend(BlindSpot::of_drops(from_ns..until_ns, lost, arrived)),
@@ -57,7 +56,7 @@ mod tests {
     use super::*;
     use crate::message::tap::TapBatch;
 
-    /// A tap's batch that has sampled this much, and has shed, dropped and been silent.
+    /// A tap's batch that has sampled this much, and has shed and dropped heavily.
     fn eventful(is_one_way: Option<bool>) -> Batch {
         let drop =
             BlindSpan { from_ns: 0, until_ns: 9, frames: Some(2), cause: Blindness::KernelDrops };

@@ -254,18 +254,8 @@ fn only_a_loss_excuses(wires: &[Wire], all: &[Alert], seen: &[Alert]) -> Result<
     let is_excused = |alert: &Alert| {
         let wait = wait_of(alert);
         let any_lost = |span| wires.iter().any(|wire| wire.has_loss_in(&span));
-        // A tap that has nothing to carry cannot be told from one whose mirror has stopped.
-        let is_quiet = |wire: &Wire| {
-            let starts = wire.accepted.range(..wait.end).rev().map(|time| time + 1).chain([0]);
-            let mut end = wait.end;
-            let pauses = starts.map(|start| start..std::mem::replace(&mut end, start));
-            let mut recent = pauses.take_while(|pause| pause.end + SLACK >= wait.start);
-            wire.accepted.last() < Some(&wait.end)
-                || recent.any(|pause| pause.end - pause.start >= SECOND / 2)
-        };
         match alert.rule.as_str() {
             "failed" | "missed" => carriers(wires, alert).any(|wire| wire.has_loss_in(&wait)),
-            "followed_up" => any_lost(wait.clone()) || wires.iter().any(is_quiet),
             "probe" => any_lost(wait.start.saturating_sub(REPLY_WITHIN)..wait.end),
             _ => any_lost(wait),
         }

@@ -1,0 +1,14 @@
+# K21: a silent one-way tap hid scanners
+**Found by** the check of recorded faults. While the tap that carries answers had nothing to carry, five of five scanners that forge their ACKs went unnamed, with no frame lost.
+
+**Cause.** Half a second of silence was a blind spot, in case the mirror had stopped. So was a gap in which the interface counted no frame.
+
+**Fix.** Both are deleted. A blind spot now needs a loss, or a time that nothing captured.
+
+**Cost.** A mirror that stops while its link stays up gets honest clients named, as the reference would name them.
+
+**What has no fix.** A lost answer and no answer leave the same frames. So while a link is down, or an ingress is away, tries that still wait are withheld (`live/link-down-*`,
+`live/missing-reply-*`). And a tap that has only ever shown whole conversations, or that loses frames without any sign, can lose an answer to another tap's try (`live/lost-answers-*`).
+Each cure for one of the two kinds is the other.
+
+**Tests.** `known/silent-reply-tap-hides-scanners.py`. The simulator's `Vigilant` excused a withheld miss whenever any source was quiet, and no longer does.
