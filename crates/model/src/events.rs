@@ -54,6 +54,7 @@ declare_events! {
         spoofable: bool,
         refused_tries: u16,
         sent_bytes: u32 = "by the client, after the handshake",
+        alike_tries: u16 = "those that took the same steps as the one before",
     }
     LongSession "long_session" "an encrypted session goes further than a refused login does" {
         service: ServiceId,
@@ -106,10 +107,15 @@ declare_events! {
     UserAccepted "user_accepted" "such a server goes on with a name or a number" {
         service: ServiceId,
         user: &'a [u8],
+        doubtful: bool = "if it only takes the credentials that it asked for",
     }
     CommunitySent "community_sent" "a request of SNMP 1 or 2" { password: Digest }
     CommunityAccepted "community_accepted" "a response of SNMP 1 or 2" { password: Digest }
     SnmpRefused "snmp_refused" "an agent of SNMP 3 reports an unknown user or a wrong key" { user: &'a [u8] }
+    LoginPutOff "login_put_off" "a server sends a client back, and may have judged no password" {
+        service: ServiceId,
+        user: &'a [u8] = "or `\"\"`",
+    }
 }
 
 impl EventData<'_> {

@@ -30,12 +30,18 @@ const TLS12_FLIGHT_BYTES: &[u32] = &[51, 93, 126, 158, 194, 318, 358];
 const TLS12_CHACHA_FLIGHT_BYTES: &[u32] = &[43, 85, 118];
 /// The longest of TLS 1.3 that a command can follow.
 const OPEN_FLIGHT_BYTES: u32 = 80;
+/// ChangeCipherSpec and application data. A full flight of TLS 1.2 starts with neither.
+const TLS13_FLIGHT_STARTS: [u8; 2] = [20, 23];
 /// The alert that closes a session.
 const CLOSE_NOTIFY_BYTES: u32 = 2;
 /// A command of four letters, such as QUIT, holds no credentials.
 const MIN_ARGUMENT_BYTES: u32 = 7;
 /// A shorter reply is a prompt or a plain "OK", and a longer one lists capabilities or mail.
 const TEXT_REFUSAL_BYTES: RangeInclusive<u32> = 21..=200;
+/// `334 `, "Username:" in Base64 and a line end.
+const SMTP_PROMPT_BYTES: u32 = 18;
+/// Passwords differ by no more, while a change of mechanism mostly does.
+const MAX_PASSWORD_SPREAD_BYTES: u32 = 16;
 /// Servers delay a refusal by a second or more, and no round trip takes this long.
 const PAUSE: Time = SECOND * 9 / 10;
 /// What one try takes of a request that holds several.
@@ -52,6 +58,8 @@ pub(crate) struct Limits {
     /// The least that holds credentials, unless the server has prompted for them.
     login_bytes: u32,
     refusal_bytes: RangeInclusive<u32>,
+    /// The commands that name a mechanism and no more, if its prompt can be as long as a refusal.
+    mechanism_bytes: &'static [u32],
     /// Whether two refusals in a row are as long as each other, so that another reply shows a login.
     has_one_refusal: bool,
     /// The most replies of different lengths.
@@ -70,14 +78,20 @@ impl Limits {
         opens_with_login: false,
         login_bytes: MIN_ARGUMENT_BYTES,
         refusal_bytes: TEXT_REFUSAL_BYTES,
+        mechanism_bytes: &[],
         has_one_refusal: false,
         replies: 4,
         bytes: 900,
         server_closes: false,
         takes_retries: true,
     };
-    /// The replies to a pipelined mail are as long as refusals. `AUTH CRAM-MD5` holds no credentials.
-    pub const SMTP: Self = Self { has_one_refusal: true, login_bytes: 16, ..Self::POP3 };
+    /// The replies to a pipelined mail are as long as refusals.
+    pub const SMTP: Self = Self {
+        has_one_refusal: true,
+        login_bytes: 16,
+        mechanism_bytes: &["AUTH LOGIN\r\n".len() as u32, "AUTH CRAM-MD5\r\n".len() as u32],
+        ..Self::POP3
+    };
     /// Each command has a tag, so CAPABILITY takes up to 18 bytes.
     pub const IMAP: Self = Self { opens_with_login: true, login_bytes: 19, ..Self::POP3 };
     pub const FTP: Self = Self { replies: 5, ..Self::POP3 };
@@ -108,13 +122,15 @@ enum Handshake {
     Retried,
     Tls12,
     Tls12Chacha,
+    /// So its last flight may have any length, together with a first command.
+    Tls13,
 }
 
 impl Handshake {
     /// The text in a record, without its header and tag, and its type in TLS 1.3 or its nonce under AES.
     fn text(self, record_bytes: u32) -> u32 {
         record_bytes.saturating_sub(match self {
-            Self::Usual | Self::Retried => 22,
+            Self::Usual | Self::Retried | Self::Tls13 => 22,
             Self::Tls12 => 29,
             Self::Tls12Chacha => 21,
         })
@@ -140,6 +156,17 @@ struct Progress {
     /// When either side last sent anything, if that is known.
     heard_at: Option<Time>,
     retries: Retries,
+    steps: Steps,
+}
+
+/// The prompts of each try, by which a client that goes through its mechanisms differs from one that
+/// goes through passwords.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Steps {
+    prompts: u8,
+    last_prompts: u8,
+    /// The retries that were like the try before them.
+    alike: u16,
 }
 
 /// The tries that got an earlier refusal again. Commands that only repeat are none, unless the server
@@ -152,7 +179,7 @@ struct Retries {
     is_delayed: bool,
 }
 
-/// Up to version 3, the saved flows hold a bare [`Stage`].
+/// Up to version 3, the saved flows hold a bare [`Stage`], and those of 0.4.0 no [`Steps`].
 #[derive(Serialize, Deserialize)]
 enum SavedProgress {
     Opening,
@@ -161,11 +188,12 @@ enum SavedProgress {
     Leaving,
     LoggedIn,
     Timed(Stage, Option<Time>, Retries),
+    Stepped(Stage, Option<Time>, Retries, Steps),
 }
 
 impl From<Progress> for SavedProgress {
-    fn from(Progress { stage, heard_at, retries }: Progress) -> Self {
-        Self::Timed(stage, heard_at, retries)
+    fn from(Progress { stage, heard_at, retries, steps }: Progress) -> Self {
+        Self::Stepped(stage, heard_at, retries, steps)
     }
 }
 
@@ -173,7 +201,10 @@ impl From<SavedProgress> for Progress {
     fn from(saved: SavedProgress) -> Self {
         let stage = match saved {
             SavedProgress::Timed(stage, heard_at, retries) => {
-                return Self { stage, heard_at, retries };
+                return Self { stage, heard_at, retries, ..Self::default() };
+            }
+            SavedProgress::Stepped(stage, heard_at, retries, steps) => {
+                return Self { stage, heard_at, retries, steps };
             }
             SavedProgress::Opening => Stage::Opening,
             SavedProgress::Done => Stage::Done,
@@ -204,6 +235,14 @@ impl Encrypted {
     /// One that has nothing more to tell.
     pub fn done() -> Self {
         Self { progress: Progress { stage: Stage::Done, ..Progress::default() }, ..Self::default() }
+    }
+
+    /// Comes before [`Self::data`], where more than lengths is shipped.
+    pub fn look_at(&mut self, from_client: bool, bytes: &[u8], limits: &Limits) {
+        let starts_flight = from_client && self.reply > 0 && self.turns == limits.turns_before_tls;
+        if starts_flight && bytes.first().is_some_and(|kind| TLS13_FLIGHT_STARTS.contains(kind)) {
+            self.handshake = Handshake::Tls13;
+        }
     }
 
     pub fn data(
@@ -259,19 +298,22 @@ impl Encrypted {
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
-            let (service, refused_tries) =
-                (service.into(), whole.progress.retries.count.saturating_add(1));
-            let sent_bytes = whole.client_bytes;
-            self.tell(
-                EventData::ShortSession { service, spoofable: false, refused_tries, sent_bytes },
-                emit,
-            );
+            let session = EventData::ShortSession {
+                service: service.into(),
+                spoofable: false,
+                refused_tries: whole.progress.retries.count.saturating_add(1),
+                sent_bytes: whole.client_bytes,
+                alike_tries: whole.progress.steps.alike,
+            };
+            self.tell(session, emit);
         }
     }
 
     /// Gives the bytes of its request that were no part of TLS itself.
     fn end_exchange(&mut self, limits: &Limits) -> u32 {
         let (request, reply) = (std::mem::take(&mut self.request), std::mem::take(&mut self.reply));
+        // A resumed session of TLS 1.2 starts its flight as TLS 1.3 does, but that is shorter than any.
+        let may_be_tls12 = self.handshake != Handshake::Tls13 || request < TLS13_FLIGHT_BYTES[0];
         let client_bytes = match self.turns.checked_sub(limits.turns_before_tls) {
             None => 0,
             Some(0) if reply <= MAX_RETRY_REQUEST_BYTES => {
@@ -280,14 +322,14 @@ impl Encrypted {
             }
             Some(0) => 0,
             Some(1) if self.handshake == Handshake::Retried && request >= MIN_HELLO_BYTES => {
-                self.handshake = Handshake::Usual;
+                self.handshake = Handshake::Tls13;
                 return 0;
             }
-            Some(1) if TLS12_FLIGHT_BYTES.contains(&request) => {
+            Some(1) if may_be_tls12 && TLS12_FLIGHT_BYTES.contains(&request) => {
                 self.handshake = Handshake::Tls12;
                 0
             }
-            Some(1) if TLS12_CHACHA_FLIGHT_BYTES.contains(&request) => {
+            Some(1) if may_be_tls12 && TLS12_CHACHA_FLIGHT_BYTES.contains(&request) => {
                 self.handshake = Handshake::Tls12Chacha;
                 0
             }
@@ -300,7 +342,13 @@ impl Encrypted {
         if client_bytes > 0 && reply > 0 {
             // The reply to the last flight holds tickets too.
             let has_tickets = self.turns == limits.turns_before_tls + 1;
-            self.progress.stage = self.next_stage(client_bytes, reply, has_tickets, limits);
+            let mut reply = reply;
+            if self.asks_for_prompt(request, reply, limits) {
+                // Prompts differ in their words, and are all one reply.
+                reply = reply - self.handshake.text(reply) + SMTP_PROMPT_BYTES;
+            } else {
+                self.progress.stage = self.next_stage(client_bytes, reply, has_tickets, limits);
+            }
             self.count_retry(request, reply, limits);
             if !self.replies.contains(&reply) && self.replies.len() <= limits.replies {
                 self.replies.push(reply);
@@ -314,15 +362,30 @@ impl Encrypted {
         client_bytes
     }
 
+    /// A prompt has its code, Base64 in groups of four, and a line end.
+    fn asks_for_prompt(&self, request: u32, reply: u32, limits: &Limits) -> bool {
+        self.client_bytes > 0
+            && self.progress.stage != Stage::Leaving
+            && limits.mechanism_bytes.contains(&self.handshake.text(request))
+            && self.handshake.text(reply) % 4 == SMTP_PROMPT_BYTES % 4
+    }
+
     fn count_retry(&mut self, request: u32, reply: u32, limits: &Limits) {
-        let Progress { stage, retries, .. } = &mut self.progress;
-        if limits.takes_retries
+        let Progress { stage, retries, steps, .. } = &mut self.progress;
+        let text = self.handshake.text(reply);
+        if text < *limits.refusal_bytes.start() {
+            steps.prompts = steps.prompts.saturating_add(1);
+        } else if limits.takes_retries
             && *stage == Stage::Refused
-            && limits.refusal_bytes.contains(&self.handshake.text(reply))
+            && limits.refusal_bytes.contains(&text)
         {
-            let differs = std::mem::replace(&mut retries.last_bytes, request) != request;
-            let is_retry = self.replies.contains(&reply) && (differs || retries.is_delayed);
+            let change = std::mem::replace(&mut retries.last_bytes, request).abs_diff(request);
+            let is_retry = self.replies.contains(&reply) && (change > 0 || retries.is_delayed);
             retries.count = retries.count.saturating_add(is_retry.into());
+            let prompts = std::mem::take(&mut steps.prompts);
+            let is_alike = std::mem::replace(&mut steps.last_prompts, prompts) == prompts
+                && change <= MAX_PASSWORD_SPREAD_BYTES;
+            steps.alike = steps.alike.saturating_add((is_retry && is_alike).into());
         }
     }
 

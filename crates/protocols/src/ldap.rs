@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ber::{self, INTEGER, OCTETS, SEQUENCE};
 use crate::credentials::{Credentials, Password, extend_user};
+use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp, take};
 use crate::{PasswordKey, Probe, Service};
@@ -19,12 +20,14 @@ const BIND_REQUEST: u8 = 0x60;
 const BIND_RESPONSE: u8 = 0x61;
 const ENUMERATED: u8 = 0x0a;
 const SIMPLE: u8 = 0x80;
+/// The steps of Microsoft's own NTLM bind that come before the password (MS-ADTS, 5.1.1.1.3).
+const NTLM_OPENINGS: [u8; 2] = [0x89, 0x8a];
 const SUCCESS: u64 = 0;
+const IN_PROGRESS: u64 = 14;
 const INVALID_CREDENTIALS: u64 = 49;
-/// The starts of the names of SASL's mechanisms that hold no password, unless they wrap NTLM.
-const WITHOUT_PASSWORD: [&[u8]; 2] = [b"GSS", b"EXT"];
-/// A tag, a length and such a start.
-const MECHANISM_BYTES: usize = 5;
+/// The starts of the names of SASL's mechanisms that hold no password, except in NTLM's last message.
+const WITHOUT_PASSWORD: &str = "ANO EXT GS2 GSS KER NTL";
+const MECHANISM_LETTERS: usize = 3;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ldap {
@@ -46,6 +49,7 @@ struct Message {
     code: u64,
     user: Vec<u8>,
     password: Password,
+    /// Its tag, its length and the start of its name.
     mechanism: Vec<u8>,
     ntlm: Ntlm,
 }
@@ -63,6 +67,7 @@ enum Field {
     OtherAuthentication,
     Code,
     Rest,
+    MatchedName,
 }
 
 impl Ldap {
@@ -87,7 +92,18 @@ impl Ldap {
             }
             (Field::Operation, BIND_RESPONSE) if !from_client => message.field = Field::Code,
             (Field::Operation, _) => message.start(Field::Rest, u64::MAX),
+            (Field::Simple, _) if NTLM_OPENINGS.contains(&tag) => {
+                message.start(Field::Rest, u64::MAX);
+                self.waiting.back_mut().into_iter().for_each(|bind| bind.1 = None);
+            }
             (Field::Simple, _) if tag != SIMPLE => message.start(Field::OtherAuthentication, len),
+            // Those steps succeed with their answer here, which shows even if the bind did not.
+            (Field::MatchedName, _) => {
+                if len > 0 && self.waiting.iter().all(|bind| bind.0 != message.id) {
+                    message.code = if message.code == SUCCESS { IN_PROGRESS } else { message.code };
+                }
+                message.start(Field::MatchedName, 0);
+            }
             (field, _) => message.start(field, len),
         }
     }
@@ -102,11 +118,15 @@ impl Ldap {
             Field::Name => extend_user(&mut message.user, piece),
             Field::Simple => message.password.extend(key, piece),
             Field::OtherAuthentication => {
-                let room = MECHANISM_BYTES.saturating_sub(message.mechanism.len());
-                message.mechanism.extend(piece.iter().take(room));
+                let mut bytes = piece.iter();
+                while message.mechanism().len() < MECHANISM_LETTERS
+                    && let Some(&byte) = bytes.next()
+                {
+                    message.mechanism.push(byte);
+                }
                 message.ntlm.read(piece);
                 // A ticket can be longer than what is read.
-                if WITHOUT_PASSWORD.iter().any(|start| message.mechanism.ends_with(start)) {
+                if is_one_of(message.mechanism(), WITHOUT_PASSWORD) {
                     self.waiting.back_mut().into_iter().for_each(|bind| bind.1 = None);
                 }
             }
@@ -133,7 +153,8 @@ impl Ldap {
                     note((!user.is_empty()).then(|| Credentials::of_user(user)));
                 }
             }
-            Field::Code => {
+            Field::Code => return message.field = Field::MatchedName,
+            Field::MatchedName => {
                 let asked = self.waiting.iter().position(|bind| bind.0 == message.id);
                 let bind = asked.and_then(|at| self.waiting.remove(at));
                 let succeeded = message.code == SUCCESS;
@@ -157,6 +178,11 @@ impl Ldap {
 }
 
 impl Message {
+    fn mechanism(&self) -> &[u8] {
+        let mut name = &self.mechanism[..];
+        ber::header(&mut name).map_or(&[], |_| name)
+    }
+
     fn start(&mut self, field: Field, len: u64) {
         (self.field, self.left) = (field, len.min(self.left_after));
         self.left_after -= self.left;

@@ -193,8 +193,14 @@ impl<'a> Finding<'a> {
         Self { data, from_client: false }
     }
 
-    pub(crate) fn user_accepted(service: Service, user: &'a [u8]) -> Self {
-        let data = EventData::UserAccepted { service: service.into(), user: cut_user(user) };
+    pub(crate) fn user_accepted(service: Service, user: &'a [u8], doubtful: bool) -> Self {
+        let data =
+            EventData::UserAccepted { service: service.into(), user: cut_user(user), doubtful };
+        Self { data, from_client: false }
+    }
+
+    pub(crate) fn put_off(service: Service, user: &'a [u8]) -> Self {
+        let data = EventData::LoginPutOff { service: service.into(), user: cut_user(user) };
         Self { data, from_client: false }
     }
 

@@ -61,6 +61,7 @@ impl<C: Cleartext> Protocol for StartTls<C> {
                     }
                 }
                 Self::Encrypted(session) => {
+                    session.look_at(from_client, bytes, &C::LIMITS);
                     let sent = (from_client, bytes.len(), context.now);
                     return session.data(sent, C::SERVICE, &C::LIMITS, emit);
                 }

@@ -1,10 +1,11 @@
 //! VNC logins: the password of RFB's own authentication (RFC 6143, 7.1 and 7.2.2).
 
+use seine_model::Digest;
+use seine_model::EventKind::{LoginFailed, LoginPutOff, LoginSucceeded};
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::Credentials;
 use crate::lines::contains;
-use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Finding, Protocol, Registration, Segment, Tcp};
 use crate::{Probe, Service};
 
 const VERSION: &[u8] = b"RFB 00#.###\n";
@@ -28,16 +29,17 @@ pub(crate) struct Vnc {
 impl Vnc {
     pub const REGISTRATION: Registration = Registration {
         name: "vnc",
-        events: LOGINS,
+        events: &[LoginFailed, LoginSucceeded, LoginPutOff],
         tcp: Some(Tcp { probe, may_have: |at, byte| byte == VERSION[at], ..Tcp::DEFAULT }),
         udp: None,
     };
 
-    /// Whether the client was let in, once the server has said so.
-    fn verdict(&self) -> Option<bool> {
+    fn verdict(&self) -> Option<Finding<'static>> {
         let from_challenge = match self.heard.get(VERSION.len()..)? {
-            // It has locked this client out.
-            [0, 0, 0, 0, reason @ ..] => return contains(reason, "failures").then_some(false),
+            // A lock-out meets whoever has connected too often, with or without a password.
+            [0, 0, 0, 0, reason @ ..] => {
+                return contains(reason, "failures").then(|| Finding::put_off(Service::Vnc, &[]));
+            }
             // In RFB 3.3 the server chooses.
             [0, 0, 0, PASSWORD, rest @ ..] => rest,
             [count, rest @ ..] => {
@@ -48,10 +50,11 @@ impl Vnc {
             }
             [] => return None,
         };
-        match from_challenge.get(CHALLENGE_BYTES..)? {
-            [0, 0, 0, result @ 0..=2, ..] => Some(*result == 0),
-            _ => None,
-        }
+        let [0, 0, 0, result @ 0..=2, ..] = *from_challenge.get(CHALLENGE_BYTES..)? else {
+            return None;
+        };
+        let is_unasked = (self.sent_bytes as usize) < VERSION.len();
+        Some(Finding::login(Service::Vnc, result == 0, &[], Digest::UNKNOWN).unasked_if(is_unasked))
     }
 }
 
@@ -69,9 +72,8 @@ impl Protocol for Vnc {
         }
         let room = (DEPTH_BYTES as usize).saturating_sub(self.heard.len());
         self.heard.extend(bytes.iter().take(room));
-        if let Some(succeeded) = self.verdict() {
-            let is_unasked = (self.sent_bytes as usize) < VERSION.len();
-            emit(Credentials::of_user([]).judged(Service::Vnc, succeeded).unasked_if(is_unasked));
+        if let Some(verdict) = self.verdict() {
+            emit(verdict);
             self.is_done = true;
         }
     }

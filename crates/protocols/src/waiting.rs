@@ -106,6 +106,11 @@ impl<T> Waiting<T> {
         self.notable.iter().any(|(_, command)| test(command))
     }
 
+    /// Whether there is room for at most one more notable command.
+    pub fn is_nearly_full(&self) -> bool {
+        self.notable.len() >= MAX_NOTABLE - 1
+    }
+
     pub fn is_empty(&self) -> bool {
         self.notable.is_empty() && self.plain_after == 0
     }

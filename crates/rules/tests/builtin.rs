@@ -2,8 +2,8 @@
 
 mod common;
 
-use common::{NOTHING, Run, START, compile, event, host, with_texts};
-use seine_model::{Addr, EventKind, SECOND, proto};
+use common::{NOTHING, Run, START, compile, event, host, with_fields, with_texts};
+use seine_model::{Addr, EventKind, SECOND, Value, proto};
 use seine_rules::Tier;
 
 fn sweep(run: &mut Run, client: Addr, servers: std::ops::Range<u32>) {
@@ -175,5 +175,25 @@ fn a_slow_scan_counts_from_its_first_miss_that_another_follows_within_a_minute()
             run.now += if nth == 0 { first_gap } else { 4 } * SECOND;
         }
         assert_eq!(run.raised(), ["slow_scan 10.0.0.1"]);
+    }
+}
+
+#[test]
+fn a_sweep_of_a_busy_port_is_named_by_refusals_that_no_answers_explain() {
+    let named = |port, refused: u64, answers| {
+        let mut run = Run::new("", &[]);
+        for nth in 0..200 {
+            let kinds = [EventKind::ContactMissed, EventKind::ContactMade];
+            for kind in (0..=answers).map(|at: usize| kinds[at.min(1)]) {
+                let mut contact = event(kind, host(1), host(1000 + nth * 300), port);
+                contact.endpoints.proto = proto::UDP;
+                let fields = [("refused", Value::Number(refused)), ("answered", Value::Number(1))];
+                run.send(with_fields(contact, &fields));
+            }
+        }
+        run.raised() == [format!("udp_sweep 10.0.0.1 {port}")]
+    };
+    for port in [443, 3478] {
+        assert!(named(port, 1, 0) && !named(port, 0, 0) && !named(port, 1, 4));
     }
 }

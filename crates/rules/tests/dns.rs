@@ -3,10 +3,10 @@
 mod common;
 
 use common::price::Price;
-use common::{NOTHING, Run, event, host, with_fields};
+use common::{NOTHING, Run, START, event, host, with_fields, with_texts};
 use fastrand::Rng;
-use seine_model::EventKind::{self, DnsAnswered, DnsQuery, Nxdomain};
-use seine_model::{SECOND, Value};
+use seine_model::EventKind::{self, ContactMissed, DnsAnswered, DnsQuery, Nxdomain};
+use seine_model::{SECOND, Time, Value, proto};
 
 const WORDS: [&str; 8] = ["shop", "night", "star", "works", "cloud", "sports", "blue", "market"];
 const LETTERS: &str = "abcdefghijklmnopqrstuvwxyz";
@@ -241,4 +241,41 @@ fn a_short_session_of_a_tunnel_is_named_by_its_few_long_names() {
         send(run, DnsQuery, 0, TXT, &(data.join(".") + ".t.example"));
     });
     assert_eq!(named, ["dns_tunnel"]);
+}
+
+/// Whether it is a flood to ask for so many names, `gap` apart, if each is answered after `delay`.
+fn is_flood(port: u16, (count, gap): (u64, Time), delay: Option<Time>) -> bool {
+    let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
+    let outcome = delay.map_or((SECOND, ContactMissed), |delay| (delay, DnsAnswered));
+    let steps =
+        (0..count).flat_map(|nth| [(nth * gap, DnsQuery), (nth * gap + outcome.0, outcome.1)]);
+    let mut steps = Vec::from_iter(steps);
+    steps.sort_by_key(|step| step.0);
+    for (time, kind) in steps {
+        let name = random(rng, LETTERS, 10) + ".victim.com";
+        let mut step = event(kind, host(1), host(100), port);
+        (step.endpoints.proto, run.now) = (proto::UDP, START + time);
+        run.send(with_texts(
+            step,
+            &[("name", name.as_bytes()), ("registered_domain", b"victim.com")],
+        ));
+    }
+    run.raised() == ["domain_flood victim.com"]
+}
+
+#[test]
+fn queries_that_are_on_their_way_are_no_flood() {
+    const MS: Time = SECOND / 1000;
+    for (pace, delay) in
+        [((900, MS / 100), 30 * MS), ((9000, MS), 30 * MS), ((2000, 5 * MS), 900 * MS)]
+    {
+        assert!(!is_flood(53, pace, Some(delay)) && is_flood(53, pace, None), "{pace:?}");
+    }
+    // Its answers are not read.
+    assert!(!is_flood(5300, (900, 20 * MS), None));
+}
+
+#[test]
+fn a_floods_names_count_though_some_pass_for_words() {
+    assert!(is_flood(53, (240, SECOND / 10), None) && !is_flood(53, (199, SECOND / 10), None));
 }

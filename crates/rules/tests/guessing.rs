@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use common::{NOTHING, Run, addr, event, host, with_fields};
 use seine_model::EventKind::{
-    self, LoginFailed, LoginRedirected, LoginSucceeded, LongSession, ShortSession,
+    self, LoginFailed, LoginPutOff, LoginRedirected, LoginSucceeded, LongSession, ShortSession,
 };
 use seine_model::{Addr, Event, SECOND, Time, Value};
 use seine_protocols::Service;
@@ -20,26 +20,34 @@ struct Logins {
     run: Run,
     sent: Vec<(Addr, Addr, String, u64)>,
     routine_until: HashMap<(Addr, Addr, String), Time>,
+    shares_connection: bool,
 }
 
 impl Logins {
     fn new() -> Self {
-        Self { run: Run::new("", &[]), sent: Vec::new(), routine_until: HashMap::new() }
+        Self {
+            run: Run::new("", &[]),
+            sent: Vec::new(),
+            routine_until: HashMap::new(),
+            shares_connection: false,
+        }
     }
 
     /// A password of 0 does not show.
     fn send(&mut self, kind: EventKind, pair: (Addr, Addr), user: &str, password: u64) {
         let credentials = (pair.0, pair.1, user.to_owned(), password);
         let repeated = password != 0 && self.sent.contains(&credentials);
-        self.sent.push(credentials);
+        self.sent.extend((kind != LoginRedirected).then_some(credentials));
         let until = self.routine_until.entry((pair.0, pair.1, user.to_owned())).or_default();
         let routine = self.run.now < *until;
         if kind == LoginSucceeded && !routine {
             *until = self.run.now + 300 * SECOND;
         }
         let mut login = event(kind, pair.0, pair.1, 143);
-        login.flow_serial = self.sent.len() as u32;
-        login.endpoints.client_port = self.sent.len() as u16;
+        if !self.shares_connection {
+            login.flow_serial = self.sent.len() as u32;
+            login.endpoints.client_port = self.sent.len() as u16;
+        }
         let fields = [
             ("user", Value::Text(user.as_bytes())),
             ("password", Value::Number(password)),
@@ -392,4 +400,87 @@ fn encrypted_guessing_is_told_from_polling_and_from_a_nat() {
     };
     assert!(is_named(Service::Imap, 1, 1000) && is_named(Service::Imap, 5, 50));
     assert!(!is_named(Service::Imap, 10, 1000) && !is_named(Service::Imap, 1, 5));
+}
+
+#[test]
+fn a_server_may_check_all_its_people_in_one_connection() {
+    let mut logins = Logins { shares_connection: true, ..Logins::new() };
+    (0..1000).for_each(|nth| logins.person(NAT, nth));
+    assert_eq!(logins.rules(), NOTHING);
+    for guess in 10..15 {
+        (0..20).for_each(|nth| logins.person(NAT, guess * 100 + nth));
+        logins.send(LoginFailed, (NAT, SERVER), "boss", guess.into());
+    }
+    assert_eq!(logins.rules(), ["flow_guessing"]);
+}
+
+#[test]
+fn a_program_may_try_each_password_under_four_forms_of_the_name() {
+    for (clients, gap_s, shares_connection) in
+        [(1, 1, false), (1, 1, true), (1, 60, false), (40, 1, false)]
+    {
+        let mut logins = Logins { shares_connection, ..Logins::new() };
+        for nth in 0..200 {
+            let (pair, password) = ((host(nth % clients), SERVER), 1 + u64::from(nth));
+            for (form, kind) in
+                [LoginFailed, LoginFailed, LoginFailed, LoginSucceeded].into_iter().enumerate()
+            {
+                logins.send(kind, pair, &format!("{nth}@{form}"), password);
+            }
+            logins.run.now += gap_s * SECOND;
+        }
+        assert_eq!(logins.rules(), NOTHING);
+    }
+}
+
+#[test]
+fn a_sprayer_gains_little_by_giving_each_password_to_an_account_of_its_own() {
+    let mut logins = Logins::new();
+    for password in 1..=8 {
+        (0..3).for_each(|nth| {
+            logins.send(LoginFailed, (NAT, SERVER), &format!("{password}.{nth}"), password)
+        });
+        logins.send(LoginSucceeded, (NAT, SERVER), "mine", password);
+    }
+    assert!(logins.rules().contains(&"password_guessing".into()));
+}
+
+#[test]
+fn a_redirect_is_no_break_in_where_wrong_passwords_get_one_too() {
+    type Try = fn(u32) -> (Addr, String, u64);
+    let attacks: [Try; 3] = [
+        |nth| (NAT, "admin".into(), (2 + nth).into()),
+        |nth| (host(nth * 256), "admin".into(), (2 + nth).into()),
+        |nth| (NAT, format!("user{nth}"), 2),
+    ];
+    for attack in attacks {
+        let mut logins = Logins::new();
+        for (client, user, password) in (0..30).map(attack) {
+            logins.send(LoginRedirected, (client, SERVER), &user, password);
+            logins.send(LoginFailed, (client, SERVER), &user, password);
+        }
+        assert!(!logins.rules().contains(&"guess_succeeded".into()));
+        let (client, user, password) = attack(30);
+        logins.send(LoginRedirected, (client, SERVER), &user, password);
+        logins.send(LoginSucceeded, (client, SERVER), &user, password);
+        assert!(logins.rules().contains(&"guess_succeeded".into()));
+    }
+}
+
+#[test]
+fn a_client_that_is_put_off_guesses_if_it_was_refused_or_never_gets_in() {
+    let named = |user: &str, refusals, gets_in| {
+        let mut logins = Logins::new();
+        (0..refusals).for_each(|_| logins.send(LoginFailed, (NAT, SERVER), user, 0));
+        for _ in 0..30 {
+            let put_off = event(LoginPutOff, NAT, SERVER, 143);
+            logins.run.send(with_fields(put_off, &[("user", Value::Text(user.as_bytes()))]));
+            if gets_in {
+                logins.send(LoginSucceeded, (NAT, SERVER), user, 0);
+            }
+        }
+        logins.rules() == ["password_guessing"]
+    };
+    assert!(named("", 5, false) && !named("", 1, false) && !named("", 0, false));
+    assert!(named("phone", 0, false) && !named("phone", 0, true));
 }

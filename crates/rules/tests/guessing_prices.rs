@@ -52,23 +52,26 @@ fn price(rule: &str, limit: u32, successes: u32, failures: u32) -> Price<'_> {
 }
 
 #[test]
-fn nothing_excuses_guesses_in_one_connection_or_on_one_account() {
+fn nothing_excuses_guesses_on_one_account() {
     let pay = &|run: &mut Run, nth| enter(run, CLIENT, nth);
-    price("flow_guessing", 5, 0, 1).holds(&|run, nth| guess(run, CLIENT, nth), pay);
     price("account_guessing", 15, 0, 1)
         .holds(&|run, nth| login(run, LoginFailed, (host(nth), SERVER), "root", nth), pay);
-    price("password_guessing", 20, 0, 1).holds(
-        &|run, nth| {
-            (0..9).for_each(|more| pay(run, nth * 9 + more));
-            login(run, LoginFailed, (CLIENT, SERVER), "root", nth);
-        },
-        pay,
-    );
+    for (rule, limit) in [("flow_guessing", 5), ("password_guessing", 20)] {
+        price(rule, limit, 0, 1).holds(
+            &|run, nth| {
+                (0..9).for_each(|more| pay(run, nth * 9 + more));
+                login(run, LoginFailed, (CLIENT, SERVER), "root", nth);
+            },
+            pay,
+        );
+    }
 }
 
 #[test]
 fn a_client_pays_8_accounts_for_a_guess() {
-    for (rule, limit) in [("password_guessing", 20), ("password_spraying", 25)] {
+    for (rule, limit) in
+        [("flow_guessing", 5), ("password_guessing", 20), ("password_spraying", 25)]
+    {
         price(rule, limit, 8, 1).holds(&own_guess, &|run, nth| enter(run, CLIENT, nth));
     }
 }

@@ -68,7 +68,12 @@ fn a_known_community_excuses_no_guess_and_a_stale_password_is_none() {
         ask(run, nth);
         hear(run, nth);
     };
-    Price { rule: "snmp_guessing", limit: 20, successes: 0, failures: 1 }.holds(&ask, &poll);
+    let guess = |run: &mut Run, nth| {
+        run.now += if nth == 1 { SECOND } else { 0 };
+        ask(run, nth);
+    };
+    Price { rule: "snmp_guessing", limit: 20, successes: 0, failures: 1 }
+        .holds(&guess, &|run, nth| poll(run, !nth));
     let between_polls = |run: &mut Run, nth| {
         poll(run, u32::MAX);
         ask(run, nth);
@@ -80,6 +85,80 @@ fn a_known_community_excuses_no_guess_and_a_stale_password_is_none() {
     assert_eq!(fired(1000, 5 * SECOND, refuse), NOTHING);
     assert_eq!(fired(95, SECOND, refuse), NOTHING);
     assert_eq!(fired(96, SECOND, refuse), ["snmp_guessing"]);
+}
+
+#[test]
+fn a_community_has_a_second_to_be_answered_and_one_that_was_outlasts_an_outage() {
+    let with = |run: &mut Run, kind, communities: u64| {
+        (0..communities).for_each(|nth| send(run, kind, &[("password", Value::Number(nth))]));
+    };
+    let poll = |run: &mut Run, round| {
+        with(run, CommunitySent, 100);
+        with(run, CommunityAccepted, if round < 5 { 90 } else { 0 });
+    };
+    assert_eq!(fired(300, 60 * SECOND, poll), NOTHING);
+    assert_eq!(fired(1, SECOND, |run, _| with(run, CommunitySent, 200)), ["snmp_guessing"]);
+    let burst = |run: &mut Run, _| {
+        with(run, CommunitySent, 20);
+        run.now += SECOND;
+        let mut silence = event(ContactMissed, host(1), host(2), 161);
+        silence.endpoints.proto = seine_model::proto::UDP;
+        run.send(silence);
+    };
+    assert_eq!(fired(1, SECOND, burst), ["snmp_guessing"]);
+}
+
+fn call(run: &mut Run, kind: EventKind, number: &str, doubtful: bool) {
+    let (sip, doubtful) = (Value::Number(Service::Sip as u64), Value::Number(doubtful.into()));
+    send(
+        run,
+        kind,
+        &[("service", sip), ("user", Value::Text(number.as_bytes())), ("doubtful", doubtful)],
+    );
+}
+
+#[test]
+fn a_number_takes_the_place_of_its_start() {
+    for (keys, numbers, doubtful) in
+        [(1, 1000, false), (1, 1000, true), (2, 1000, false), (1, 3, false)]
+    {
+        let dial = |run: &mut Run, nth: u32| {
+            let whole = format!("0{}", 100_000_000 + nth % numbers * 7_654_321);
+            (1..10).step_by(keys).for_each(|len| call(run, UserRefused, &whole[..len], doubtful));
+            call(run, UserAccepted, &whole, false);
+        };
+        assert_eq!(fired(100, 8 * SECOND, dial), NOTHING);
+    }
+    let under_one_start = |run: &mut Run, nth: u32| {
+        call(run, UserRefused, "1", false);
+        call(run, UserRefused, &(1000 + nth).to_string(), false);
+    };
+    assert_eq!(fired(25, SECOND, under_one_start), ["user_enumeration"]);
+}
+
+#[test]
+fn a_challenge_that_is_met_counts_no_more_and_excuses_nothing() {
+    let meet = |run: &mut Run, nth: u32| {
+        call(run, UserRefused, &format!("5{nth:04}"), true);
+        call(run, UserAccepted, &format!("5{nth:04}"), true);
+    };
+    assert_eq!(fired(500, SECOND, meet), NOTHING);
+    let among_calls = |run: &mut Run, nth| {
+        meet(run, nth);
+        [UserRefused, UserAccepted]
+            .into_iter()
+            .for_each(|kind| about(run, kind, nth, kind == UserAccepted));
+    };
+    assert_eq!(fired(25, SECOND, among_calls), ["user_enumeration"]);
+}
+
+#[test]
+fn each_try_by_one_mechanism_counts() {
+    let tries =
+        [("refused_tries", 3), ("alike_tries", 2)].map(|(name, n)| (name, Value::Number(n)));
+    let sessions = |count| fired(count, 10 * SECOND, |run, _| send(run, ShortSession, &tries));
+    assert_eq!(sessions(9), ["encrypted_guessing"]);
+    assert_eq!(sessions(8), NOTHING);
 }
 
 fn session(run: &mut Run, service: Service, tries: u64, bytes: u32) {

@@ -1,14 +1,17 @@
 //! FTP logins.
 
+mod overflow;
 mod ports;
 pub(crate) mod v1;
 
 use seine_model::{Digest, EventData, EventKind};
 use serde::{Deserialize, Serialize};
 
+use self::overflow::Overflow;
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::Limits;
+use crate::lines::is_one_of;
 use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
 use crate::replies::{self, Replies, Reply};
 use crate::starttls::{Cleartext, Next, StartTls};
@@ -26,6 +29,10 @@ const GRAMMAR: &Grammar = grammar!(
 
 /// How many commands a 331 may pass over on the way to its USER. It may find none, again and again.
 const MAX_SKIPPED: usize = 16;
+
+/// By these words a 530 says that the server wants TLS, or is full.
+const NO_VERDICT: &str =
+    "TLS SSL FTPS FTPES encryption encrypted secure cleartext plaintext maximum";
 
 pub(crate) type Ftp = StartTls<Control>;
 
@@ -79,6 +86,7 @@ enum Sent {
     Empty(u32),
     User(Box<[u8]>),
     Pass(Digest),
+    Overflow(Overflow),
 }
 
 impl Control {
@@ -95,12 +103,21 @@ impl Control {
         if let (Shape::Empty, Some(Sent::Empty(lines))) = (shape, self.waiting.back_mut()) {
             return *lines = lines.saturating_add(1);
         }
-        self.waiting.push(match (verb, argument) {
+        let sent = match (verb, argument) {
             ("USER", user) => Some(Sent::User(user.text().into())),
             (_, Argument::Password(password)) => Some(Sent::Pass(password.digest())),
             ("AUTH", _) => Some(Sent::Auth),
             _ => (shape == Shape::Empty).then_some(Sent::Empty(1)),
-        });
+        };
+        if !self.waiting.is_nearly_full() {
+            return self.waiting.push(sent);
+        }
+        if !matches!(self.waiting.back_mut(), Some(Sent::Overflow(_))) {
+            self.waiting.push(Some(Sent::Overflow(Overflow::default())));
+        }
+        if let Some(Sent::Overflow(overflow)) = self.waiting.back_mut() {
+            overflow.add(sent);
+        }
     }
 
     fn reply(&mut self, reply: &Reply, is_one_way: bool, emit: Emit) -> Next {
@@ -117,6 +134,13 @@ impl Control {
             *lines -= 1;
             return Next::Cleartext;
         }
+        if let Some(Sent::Overflow(overflow)) = self.waiting.front_mut() {
+            let sent = overflow.take(code);
+            if overflow.is_empty() {
+                self.waiting.pop();
+            }
+            return self.judge(sent, reply, is_one_way, emit);
+        }
         // Only USER gets 331, so that reply puts the order right where a server has answered a line
         // twice, or not at all.
         if code == 331
@@ -127,15 +151,23 @@ impl Control {
         {
             return Next::Cleartext;
         }
-        match (self.waiting.pop(), code) {
+        let sent = self.waiting.pop();
+        self.judge(sent, reply, is_one_way, emit)
+    }
+
+    fn judge(&mut self, sent: Option<Sent>, reply: &Reply, is_one_way: bool, emit: Emit) -> Next {
+        let code = reply.code;
+        match (sent, code) {
             (Some(Sent::User(user)), _) => {
                 match code {
+                    530 if judges_nothing(reply, &user) => {}
                     530 => emit(Finding::user_refused(Service::Ftp, &user, false)),
-                    230 | 331 => emit(Finding::user_accepted(Service::Ftp, &user)),
+                    230 | 331 => emit(Finding::user_accepted(Service::Ftp, &user, false)),
                     _ => {}
                 }
                 self.user = user;
             }
+            (_, 530) if judges_nothing(reply, &self.user) => {}
             (Some(Sent::Pass(password)), 230 | 530) => {
                 let login = Finding::login(Service::Ftp, code == 230, &self.user, password);
                 emit(login.unasked_if(is_one_way))
@@ -150,6 +182,15 @@ impl Control {
         }
         Next::Cleartext
     }
+}
+
+/// Some servers repeat the user's name, which may hold any word.
+fn judges_nothing(refusal: &Reply, user: &[u8]) -> bool {
+    fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+        text.split(|byte| !byte.is_ascii_alphanumeric())
+    }
+    let is_in_name = |word: &[u8]| words(user).any(|part| part.eq_ignore_ascii_case(word));
+    words(refusal.text()).any(|word| is_one_of(word, NO_VERDICT) && !is_in_name(word))
 }
 
 fn announce(port: Option<u16>, from_client: bool, emit: Emit) {
@@ -194,6 +235,7 @@ impl Cleartext for Control {
     fn heap_bytes(&self) -> usize {
         let user = |sent: &Sent| match sent {
             Sent::User(user) | Sent::PassV2(Credentials { user, .. }) => user.len(),
+            Sent::Overflow(overflow) => overflow.heap_bytes(),
             _ => 0,
         };
         let lines = self.commands.heap_bytes() + self.replies.heap_bytes();

@@ -4,7 +4,7 @@ mod head;
 mod target;
 mod transactions;
 
-use seine_model::EventKind::{LoginFailed, LoginSucceeded, UserAccepted, UserRefused};
+use seine_model::EventKind::{LoginFailed, LoginPutOff, LoginSucceeded, UserAccepted, UserRefused};
 use serde::{Deserialize, Serialize};
 
 use self::head::{Head, keep};
@@ -33,7 +33,7 @@ struct Stream {
 impl Sip {
     pub const REGISTRATION: Registration = Registration {
         name: "sip",
-        events: &[LoginFailed, LoginSucceeded, UserRefused, UserAccepted],
+        events: &[LoginFailed, LoginSucceeded, LoginPutOff, UserRefused, UserAccepted],
         tcp: Some(Tcp { ports: PORTS, probe: |segment| head::probe(segment.bytes), ..Tcp::TEXT }),
         udp: Some(Udp {
             ports: PORTS,
@@ -65,7 +65,7 @@ impl Protocol for Sip {
         while !bytes.is_empty() {
             if let Some(head) = stream.next(&mut bytes) {
                 if let Some(status) = head.status.filter(|_| !from_client) {
-                    head.target.judge(status, emit);
+                    head.target.judge(status, self.transactions.awaits(from_client, &head), emit);
                 }
                 self.transactions.message(from_client, head, context.now, emit);
             }
@@ -86,7 +86,9 @@ impl Protocol for Sip {
             .map(|line| line.strip_suffix(b"\r").unwrap_or(line));
         let mut head = Head::new(lines.next().unwrap_or_default());
         lines.take_while(|line| !line.is_empty()).chain([&[][..]]).for_each(|line| head.line(line));
-        head.status.into_iter().for_each(|status| head.target.judge(status, emit));
+        if let Some(status) = head.status {
+            head.target.judge(status, self.transactions.awaits(forward, &head), emit);
+        }
         self.transactions.message(forward, head, context.now, emit);
     }
 

@@ -31,7 +31,8 @@ impl Target {
         self.user = cut_user(user).into();
     }
 
-    pub fn judge(&self, status: u16, emit: Emit) {
+    pub fn judge(&self, status: u16, had_credentials: bool, emit: Emit) {
+        let accepted = |doubtful| Finding::user_accepted(Service::Sip, &self.user, doubtful);
         let refused = |doubtful| Finding::user_refused(Service::Sip, &self.user, doubtful);
         match status {
             _ if !self.is_asked_for || self.user.is_empty() => {}
@@ -39,7 +40,9 @@ impl Target {
             // A careful server challenges or forbids every stranger alike.
             401 | 403 | 407 | 488 => emit(refused(true)),
             // It rings, answers, is away or is busy.
-            180..300 | 480 | 486 | 600 => emit(Finding::user_accepted(Service::Sip, &self.user)),
+            180..300 | 480 | 486 | 600 => emit(accepted(false)),
+            // Whatever else becomes of the call, its challenge has been met.
+            _ if had_credentials => emit(accepted(true)),
             _ => {}
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A phone opens each registration with the credentials of the last, and many servers challenge it
 //! without saying that the nonce is stale. So a challenge is a refusal only if the credentials
-//! answered a fresh one, or if their nonce has been turned down before.
+//! answered a fresh one, or if their nonce has been turned down before. Any other challenge only puts
+//! the client off, unless the flow has shown that it can meet one.
 
 use std::collections::VecDeque;
 
@@ -38,9 +39,19 @@ struct Request {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Nonce {
     value: u64,
-    /// 401 from the registrar, or 407 from a proxy on the way.
+    /// 401 from the registrar, or 407 from a proxy on the way. Any other is the response that took it.
     status: u16,
     time: Time,
+}
+
+impl Request {
+    fn is_answered_by(&self, forward: bool, response: &Head) -> bool {
+        self.transaction == response.transaction && self.forward != forward && self.judged.is_none()
+    }
+}
+
+fn challenges(status: u16) -> bool {
+    matches!(status, 401 | 407)
 }
 
 fn remember<T>(list: &mut VecDeque<T>, entry: T) {
@@ -61,6 +72,11 @@ impl Transactions {
         }
     }
 
+    /// Whether a response is to a request with credentials.
+    pub fn awaits(&self, forward: bool, response: &Head) -> bool {
+        self.requests.iter().any(|request| request.is_answered_by(forward, response))
+    }
+
     fn request(&mut self, forward: bool, transaction: u64, answer: &Answer) {
         let is_same = |earlier: &Request| {
             (earlier.transaction, earlier.answer.response) == (transaction, answer.response)
@@ -74,30 +90,31 @@ impl Transactions {
     }
 
     fn response(&mut self, forward: bool, status: u16, head: &Head, now: Time, emit: Emit) {
-        let is_answered = |request: &Request| {
-            request.transaction == head.transaction
-                && request.forward != forward
-                && request.judged.is_none()
-        };
+        let is_answered = |request: &Request| request.is_answered_by(forward, head);
         if let Some(index) = self.requests.iter().position(is_answered) {
             let request = &mut self.requests[index];
             request.judged = Some(now);
             let (value, user) = (request.answer.nonce, std::mem::take(&mut request.answer.user));
             let was_fresh =
                 self.nonces.iter().any(|nonce| (nonce.value, nonce.status) == (value, status));
+            let has_met_one = self.nonces.iter().any(|nonce| !challenges(nonce.status));
             self.nonces.retain(|nonce| nonce.value != value);
-            let is_challenge = matches!(status, 401 | 407) && !head.is_stale;
-            if is_challenge {
+            let is_challenge = challenges(status) && !head.is_stale;
+            // A request that was let in stays, and so says that by itself.
+            if is_challenge || status >= 300 && !challenges(status) {
                 remember(&mut self.nonces, Nonce { value, status, time: now });
             }
             // Whoever has been let in is forbidden for some other reason than the password.
             let was_let_in = |earlier: &Request| {
                 earlier.judged.is_some() && !user.is_empty() && earlier.answer.user == user
             };
-            let is_forbidden = status == FORBIDDEN && !self.requests.iter().any(was_let_in);
+            let is_stranger = !self.requests.iter().any(was_let_in);
+            let is_forbidden = status == FORBIDDEN && is_stranger;
             if status < 300 || is_forbidden || (is_challenge && was_fresh) {
                 let login = Finding::login(Service::Sip, status < 300, &user, Digest::UNKNOWN);
                 emit(login.unless_let_in(is_forbidden));
+            } else if is_challenge && is_stranger && !has_met_one {
+                emit(Finding::put_off(Service::Sip, &user));
             }
             if status < 300 {
                 for earlier in self.requests.iter_mut().filter(|earlier| was_let_in(earlier)) {

@@ -51,8 +51,18 @@ pub(crate) struct Telnet {
     user: Vec<u8>,
     after_return: bool,
     password: Password,
+    client: Client,
+}
+
+/// Earlier releases saved the first two as a `bool`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Client {
     /// Off its ports, a client that negotiates no options is not known for Telnet.
-    hears_client: bool,
+    #[default]
+    Unheard,
+    Heard,
+    /// It has logged in, and has since answered a prompt for a user.
+    Inside,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +114,11 @@ impl Telnet {
         if std::mem::replace(&mut self.after_return, byte == b'\r') && byte == b'\n' {
             return;
         }
+        // A session may show any text, and `su` and `ssh` ask for passwords too. So a further login
+        // starts only where the client answers a prompt for a user.
+        if self.phase == Phase::LoggedIn && ends_with(self.recent.trim_ascii_end(), USER_PROMPTS) {
+            (self.phase, self.user, self.client) = (Phase::AskedUser, Vec::new(), Client::Inside);
+        }
         match (self.phase, byte) {
             (Phase::AskedUser, b'\r' | b'\n') => {
                 (self.phase, self.password) = (Phase::GaveUser, Password::default());
@@ -126,17 +141,23 @@ impl Telnet {
     fn shown(&mut self, byte: u8, emit: Emit) {
         self.recent.copy_within(1.., 0);
         self.recent[RECENT_BYTES - 1] = byte.to_ascii_lowercase();
+        if self.phase == Phase::LoggedIn {
+            return;
+        }
         let recent = self.recent;
-        let says = |phrases: &[&str]| phrases.iter().any(|text| recent.ends_with(text.as_bytes()));
+        let says = |phrases| ends_with(&recent, phrases);
         let asks_user = byte == b':' && says(USER_PROMPTS);
         let asks_password = byte == b':' && says(PASSWORD_PROMPTS);
         let gave_password = self.phase == Phase::GavePassword;
-        if gave_password || (self.phase == Phase::AskedPassword && !self.hears_client) {
+        if gave_password || (self.phase == Phase::AskedPassword && self.client == Client::Unheard) {
             if says(REFUSALS) || (gave_password && (asks_user || asks_password)) {
                 self.verdict(false, emit);
             } else if says(WELCOMES) || is_device_prompt(&recent) {
                 return self.verdict(true, emit);
             }
+        } else if self.client == Client::Inside && (says(WELCOMES) || is_device_prompt(&recent)) {
+            // The client is back at its shell.
+            self.phase = Phase::LoggedIn;
         }
         if asks_user {
             (self.phase, self.user) = (Phase::AskedUser, Vec::new());
@@ -149,11 +170,17 @@ impl Telnet {
 
     fn verdict(&mut self, succeeded: bool, emit: Emit) {
         let password = std::mem::take(&mut self.password);
-        let password = if self.hears_client { password } else { Password::unknown() };
+        let is_unheard = self.client == Client::Unheard;
+        let password = if is_unheard { Password::unknown() } else { password };
         let login = Finding::login(Service::Telnet, succeeded, &self.user, password.digest());
-        emit(login.unasked_if(!self.hears_client));
-        self.phase = if succeeded { Phase::LoggedIn } else { Phase::Idle };
+        emit(login.unasked_if(is_unheard));
+        let is_in = succeeded || self.client == Client::Inside;
+        self.phase = if is_in { Phase::LoggedIn } else { Phase::Idle };
     }
+}
+
+fn ends_with(text: &[u8], phrases: &[&str]) -> bool {
+    phrases.iter().any(|phrase| text.ends_with(phrase.as_bytes()))
 }
 
 /// Whether the text ends in a line such as `Router>`.
@@ -191,11 +218,10 @@ impl Telnet {
 
 impl Protocol for Telnet {
     fn data(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) {
-        self.hears_client |= from_client;
+        if from_client {
+            self.client = self.client.max(Client::Heard);
+        }
         for &byte in bytes {
-            if self.phase == Phase::LoggedIn {
-                return;
-            }
             match self.options[usize::from(from_client)].is_text(byte) {
                 true if from_client => self.typed(byte, context.key, emit),
                 true => self.shown(byte, emit),
@@ -205,14 +231,9 @@ impl Protocol for Telnet {
     }
 
     fn gap(&mut self, _from_client: bool, _len: u32) {
-        if self.phase != Phase::LoggedIn {
-            *self = Self { hears_client: self.hears_client, ..Self::default() };
-        }
-    }
-
-    /// It stays, so that no probe takes the prompts of `su` or `ssh` for a new session.
-    fn skips(&self, _from_client: bool) -> u64 {
-        if self.phase == Phase::LoggedIn { u64::MAX } else { 0 }
+        let is_in = self.phase == Phase::LoggedIn || self.client == Client::Inside;
+        let phase = if is_in { Phase::LoggedIn } else { Phase::Idle };
+        *self = Self { client: self.client, phase, ..Self::default() };
     }
 
     fn heap_bytes(&self) -> usize {

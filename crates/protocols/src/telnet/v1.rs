@@ -23,7 +23,7 @@ impl From<Telnet> for super::Telnet {
             user,
             after_return,
             password: Password::unknown(),
-            hears_client: true,
+            client: super::Client::Heard,
         }
     }
 }

@@ -130,6 +130,68 @@ fn pipelined_commands_are_tries_if_the_server_delays_its_replies() {
     play(995, 1, 300, &[]);
 }
 
+/// That field of what the close of such a session of IMAP gives.
+fn at_close(script: &[Step], field: &str) -> Vec<u64> {
+    let (readers, mut numbers) = (readers(&[]), Vec::new());
+    let mut conversation = readers.open(993);
+    Player { reloads: true, ..Player::plain() }.resume(&readers, &mut conversation, 993, script);
+    conversation.end(&readers, Default::default(), &mut |finding| {
+        numbers.push(finding.data.field(field).unwrap().number());
+    });
+    numbers
+}
+
+#[test]
+fn tries_by_one_mechanism_are_alike_and_those_by_three_are_not() {
+    let alike = |tries: [&[(usize, usize)]; 3]| {
+        let mut script = session(&[(36, 210)]);
+        script.pop();
+        for &(request, reply) in &tries.concat() {
+            let milliseconds = if reply == 74 { 2000 } else { 0 };
+            script.extend([
+                up(vec![7; request]),
+                Step::Wait { milliseconds },
+                down(vec![7; reply]),
+            ]);
+        }
+        at_close(&script, "alike_tries")
+    };
+    let (prompted, command) = (&[(44, 38), (28, 38), (40, 74)][..], &[(50, 74)][..]);
+    assert_eq!(alike([prompted; 3]), [2]);
+    assert_eq!(alike([command, &[(55, 74)], command]), [2]);
+    assert_eq!(alike([&[(44, 26), (48, 74)], prompted, command]), [0]);
+    assert_eq!(alike([&[(70, 74)], command, prompted]), [0]);
+}
+
+#[test]
+fn the_prompts_of_smtp_are_one_reply_and_end_no_guessing() {
+    let (ehlo, quit) = ((25, 211), (6, 9));
+    let (plain, login) = (&[(33, 46)][..], &[(12, 22), (6, 18), (10, 46)][..]);
+    let cram = &[(15, 62), (50, 46)][..];
+    for tls in [(80, 22), (93, 29)] {
+        for tries in [[login, &[]], [login, login], [plain, login], [cram, cram], [cram, plain]] {
+            let exchanges = [&[ehlo][..], &tries.concat(), &[quit]].concat();
+            dialogue(465, tls, &exchanges, &["short_session"]);
+        }
+        let mail = [ehlo, (12, 22), (6, 18), (10, 37), (62, 65), (21, 37), quit];
+        dialogue(465, tls, &mail, &["long_session"]);
+    }
+}
+
+#[test]
+fn a_login_that_follows_the_handshake_at_once_counts_whatever_their_length() {
+    // Together they can be as long as the last flight of TLS 1.2.
+    for request in 125..400 {
+        let start = [up("a STARTTLS\r\n"), down("a OK go\r\n"), up([22; 517]), down([22; 2400])];
+        let rest = [up(vec![20; request]), down([23; 575]), Step::Close];
+        let found = Player::plain().play(&readers(&[]), 143, &[&start[..], &rest].concat());
+        assert_eq!(names(&found), ["short_session"], "{request}");
+    }
+    let retried = [up([7; 300]), down([7; 99]), up([7; 517]), down([7; 2400])];
+    let rest = [up([7; 126]), down([7; 575]), Step::Close];
+    check(993, &[&retried[..], &rest].concat(), &["short_session"]);
+}
+
 #[test]
 fn a_try_counts_again_if_its_length_changes_or_its_refusal_is_delayed() {
     let tries = |requests: &[usize], milliseconds| {
@@ -138,13 +200,7 @@ fn a_try_counts_again_if_its_length_changes_or_its_refusal_is_delayed() {
         for &request in requests {
             script.extend([up(vec![7; request]), Step::Wait { milliseconds }, down([7; 75])]);
         }
-        let (readers, mut tries) = (readers(&[]), Vec::new());
-        let mut conversation = readers.open(993);
-        Player::plain().resume(&readers, &mut conversation, 993, &script);
-        conversation.end(&readers, Default::default(), &mut |finding| {
-            tries.push(finding.data.field("refused_tries").unwrap().number());
-        });
-        tries
+        at_close(&script, "refused_tries")
     };
     assert_eq!(tries(&[60, 62, 59, 64], 0), [4]);
     assert_eq!(tries(&[60; 4], 2000), [4]);

@@ -101,3 +101,40 @@ fn the_reply_to_user_says_whether_the_server_goes_on() {
     check_with(&user_readers(), 21, &script, &["?eve", "=bob"]);
     check(21, &script, &["-bob"]);
 }
+
+#[test]
+fn a_server_that_wants_tls_or_is_full_has_judged_nothing() {
+    let refusals = [
+        ("Non-anonymous sessions must use encryption.", false),
+        ("This server does not allow plain FTP. You have to use FTP over TLS.", false),
+        ("Sorry, the maximum number of clients (9) are already connected.", false),
+        ("Permission denied.", true),
+        ("User ssl-admin may not log in.", true),
+    ];
+    for (text, is_verdict) in refusals {
+        let (user, refusal) = (up("USER ssl-admin\r\n"), down(format!("530 {text}\r\n")));
+        let count = usize::from(is_verdict);
+        check_with(&user_readers(), 21, &[user.clone(), refusal.clone()], &["?ssl-admin"][..count]);
+        let login = [user, down("331 x\r\n"), up("PASS a\r\n"), refusal];
+        check(21, &login, &["-ssl-admin"][..count]);
+    }
+}
+
+#[test]
+fn logins_keep_their_verdicts_however_many_wait() {
+    let cases = [("", "bob", "+bob"), ("SYST\r\nUSER a\r\n", "bob", "+bob"), ("", "eve", "+")];
+    for (before, last_user, entered) in cases {
+        let tries = "USER bob\r\nPASS a\r\n".repeat(5000);
+        let replies = "331 x\r\n".repeat(usize::from(!before.is_empty()));
+        let replies = replies.replace("331", "215 x\r\n331") + &"331 x\r\n530 no\r\n".repeat(5000);
+        let script = [
+            up(format!("{before}{tries}USER {last_user}\r\nPASS b\r\n")),
+            down(replies + "331 x\r\n230 in\r\n"),
+            up("USER ann\r\nPASS c\r\n"),
+            down("331 x\r\n530 no\r\n"),
+        ];
+        let mut player = Player { reloads: true, ..Player::plain() };
+        let found = player.play(&readers(&[]), 21, &script);
+        assert_eq!(names(&found)[5000..], [entered, "-ann"]);
+    }
+}

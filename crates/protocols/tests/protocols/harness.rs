@@ -44,12 +44,16 @@ pub fn readers(patterns: &[Pattern]) -> Readers {
 
 /// Those that only say which users exist.
 pub fn user_readers() -> Readers {
-    Readers::new(&Needs { events: [UserAccepted, UserRefused].into(), ..Needs::default() }).unwrap()
+    readers_of(&[UserAccepted, UserRefused])
+}
+
+pub fn readers_of(events: &[seine_model::EventKind]) -> Readers {
+    Readers::new(&Needs { events: events.iter().copied().collect(), ..Needs::default() }).unwrap()
 }
 
 pub fn needs(patterns: &[Pattern]) -> Needs {
-    // Every login of FTP and SIP raises these too, so they have tests of their own.
-    let is_wanted = |kind: &_| ![UserAccepted, UserRefused].contains(kind);
+    // Ordinary logins of FTP and SIP raise these too, so they have tests of their own.
+    let is_wanted = |kind: &_| ![UserAccepted, UserRefused, LoginPutOff].contains(kind);
     let events = seine_model::EventKind::ALL.iter().copied().filter(is_wanted).collect();
     Needs { events, patterns: patterns.to_vec(), ..Needs::default() }
 }
@@ -68,6 +72,8 @@ pub fn describe(finding: Finding) -> String {
     match finding.data.kind() {
         UserRefused if number("doubtful") == 1 => format!("??{}", text("user")),
         UserRefused => format!("?{}", text("user")),
+        UserAccepted if number("doubtful") == 1 => format!("=?{}", text("user")),
+        LoginPutOff => format!("~{}", text("user")),
         UserAccepted => format!("={}", text("user")),
         LoginFailed | SnmpRefused => format!("-{}", text("user")),
         LoginSucceeded => format!("+{}", text("user")),

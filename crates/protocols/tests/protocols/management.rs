@@ -1,5 +1,6 @@
 //! LDAP, VNC and SNMP, in the ways that the recorded clients do not speak them.
 
+use seine_model::EventKind::{LoginFailed, LoginPutOff};
 use seine_model::{Packet, proto};
 
 use crate::harness::*;
@@ -62,11 +63,17 @@ fn only_a_judged_password_is_an_ldap_login() {
     let ntlm =
         [&b"NTLMSSP\0\x03\0\0\0"[..], &[0; 24], &[3, 0, 3, 0, 64, 0, 0, 0], &[0; 20], b"eve"]
             .concat();
-    let cases: [(Vec<u8>, u8, &[&str]); 8] = [
+    let cases: [(Vec<u8>, u8, &[&str]); 14] = [
         (simple(""), 0, &[]),
         (simple("x"), 51, &[]),
         (sasl("GSSAPI", &[7; 3000]), 49, &[]),
         (sasl("EXTERNAL", b""), 0, &[]),
+        (sasl("ANONYMOUS", b"trace"), 0, &[]),
+        (element(0xa3, 0, &[&element(4, 2, &[b"anonymous"])]), 0, &[]),
+        (sasl("NTLM", b"NTLMSSP\0\x01\0\0\0"), 49, &[]),
+        (sasl("NTLM", &ntlm), 49, &["-eve"]),
+        (element(0x89, 0, &[]), 0, &[]),
+        (element(0x8a, 2, &[b"NTLMSSP\0\x01\0\0\0"]), 0, &[]),
         (sasl("DIGEST-MD5", b""), 14, &[]),
         (sasl("DIGEST-MD5", b"response=1"), 49, &["-"]),
         (sasl("GSS-SPNEGO", &ntlm), 49, &["-eve"]),
@@ -75,6 +82,27 @@ fn only_a_judged_password_is_an_ldap_login() {
     for (authentication, code, expected) in cases {
         check(389, &[up(bind(1, 0, "ann", &authentication)), result(1, code)], expected);
     }
+}
+
+#[test]
+fn a_step_of_ntlm_is_no_login_where_only_the_server_is_seen() {
+    let logins = |matched: &[u8]| {
+        let (readers, mut found) = (readers(&[]), Vec::new());
+        let reply = message(1, 2, 0x61, &[&[10, 1, 0], &element(4, 0, &[matched]), &[4, 0]]);
+        let context = seine_protocols::Context { is_one_way: true, ..Default::default() };
+        readers
+            .open(389)
+            .data(&readers, false, &reply, context, &mut |it| found.push(describe(it)));
+        found
+    };
+    assert_eq!(logins(b""), ["+"]);
+    assert_eq!(logins(b"NTLMSSP\0\x02\0\0\0"), [""; 0]);
+}
+
+#[test]
+fn a_lock_out_of_vnc_judges_no_password() {
+    let script = [down(b"RFB 003.003\n\0\0\0\0\0\0\0\x1aToo many security failures")];
+    check_with(&readers_of(&[LoginFailed, LoginPutOff]), 5900, &script, &["~"]);
 }
 
 #[test]
@@ -96,7 +124,7 @@ fn each_version_of_vnc_gives_its_verdict() {
     with(&[2, 1, 2], &[2], b"\0\0\0\x01\0\0\0\x02No", &["-"]);
     with(&[2, 1, 2], &[1], &[0; 4], &[]);
     with(&[0, 0, 0, 1], &[], &[0; 4], &[]);
-    with(b"\0\0\0\0\x1aToo many security failures", &[], &[], &["-"]);
+    with(b"\0\0\0\0\x1aToo many security failures", &[], &[], &[]);
     with(b"\0\0\0\0\x14Too many connections", &[], &[], &[]);
 }
 

@@ -201,3 +201,25 @@ fn a_response_says_whether_its_user_exists() {
         check_with(&user_readers(), 5060, &script, expected);
     }
 }
+
+#[test]
+fn any_response_to_credentials_but_a_refusal_meets_the_challenge() {
+    for (status, expected) in [(100, "=?100"), (302, "=?100"), (503, "=?100"), (403, "??100")] {
+        let script = [answer(2, "ann", "a"), response(2, status, "To: <sip:100@a>\r\n")];
+        assert_eq!(over_udp_with(&user_readers(), 5060, &script), [expected]);
+        check_with(&user_readers(), 5060, &script, &[expected]);
+    }
+}
+
+#[test]
+fn a_nonce_from_elsewhere_puts_off_a_client_that_has_met_no_challenge() {
+    let put_off = |script: &[Step]| {
+        over_udp_with(&readers_of(&[seine_model::EventKind::LoginPutOff]), 5060, script)
+    };
+    let foreign = |nth: u32| [answer(nth, "ann", &format!("old{nth}")), challenge(nth, "new")];
+    assert_eq!(put_off(&[foreign(1), foreign(2)].concat()), ["~ann"; 2]);
+    for status in [200, 503] {
+        let met = [answer(2, "ann", "new"), response(2, status, "")];
+        assert_eq!(put_off(&[foreign(1), met, foreign(3)].concat()), ["~ann"]);
+    }
+}

@@ -55,3 +55,23 @@ fn off_its_ports_the_server_alone_shows_a_refusal() {
     check_with(&readers(&[]), 23, &script.concat(), &["-a"]);
     assert_eq!(names(&Player::plain().play(&readers(&[]), 4242, &script.concat())), ["-"]);
 }
+
+#[test]
+fn a_session_can_log_in_again_but_its_other_prompts_are_no_logins() {
+    let su =
+        [up("su\r\n"), down("Password: "), up("a\r\n"), down("su: Authentication failure\n$ ")];
+    let script = [
+        vec![down("login: ")],
+        try_as("ann\r\n", "\r\nLast login: Sun\r\n$ "),
+        su.to_vec(),
+        vec![up("login\r\n"), down("host login: ")],
+        try_as("root\r\n", "\r\nLogin incorrect\r\nhost login: "),
+        try_as("root\r\n", "\r\nLogin incorrect\r\n$ "),
+        su.to_vec(),
+        vec![up("login\r\n"), down("host login: "), up("\x03"), down("\r\n$ "), up("ls\r\n")],
+        su.to_vec(),
+        vec![up("login\r\n"), down("host login: ")],
+        try_as("root\r\n", "\r\n# "),
+    ];
+    check(23, &script.concat(), &["+ann", "-root", "-root", "+root"]);
+}

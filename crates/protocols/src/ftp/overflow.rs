@@ -1,0 +1,46 @@
+//! Commands for which there was no room while they await their replies. The replies then say what they were.
+
+use seine_model::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::Sent;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Overflow {
+    commands: u32,
+    /// The name in each USER, which is empty if they differ.
+    user: Option<Box<[u8]>>,
+    is_password_next: bool,
+}
+
+impl Overflow {
+    pub fn add(&mut self, sent: Option<Sent>) {
+        match sent {
+            Some(Sent::User(user)) => {
+                let is_same = self.user.as_ref().is_none_or(|earlier| *earlier == user);
+                self.user = Some(if is_same { user } else { Box::default() });
+            }
+            Some(Sent::Pass(_)) if self.commands == 0 => self.is_password_next = true,
+            _ => {}
+        }
+        self.commands = self.commands.saturating_add(1);
+    }
+
+    /// The oldest command, as far as the code of its reply shows it.
+    pub fn take(&mut self, code: u64) -> Option<Sent> {
+        self.commands = self.commands.saturating_sub(1);
+        let was_asked = std::mem::replace(&mut self.is_password_next, code == 331);
+        match code {
+            331 => Some(Sent::User(self.user.clone().unwrap_or_default())),
+            _ => was_asked.then_some(Sent::Pass(Digest::UNKNOWN)),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.commands == 0
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.user.as_ref().map_or(0, |user| user.len())
+    }
+}
