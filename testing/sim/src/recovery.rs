@@ -224,6 +224,10 @@ fn checkpoints_of_many_pieces_are_saved_and_loaded() {
     lose_a_worker_node(&mut run);
     run.site.world.kill(run.leader_of("vault-0"));
     run.play().unwrap();
-    assert!(run.status().trimmed_ns > status.horizon_ns);
+    // A storm may leave no quorum until just before the end, and a checkpoint takes up to its period.
+    let period_ms = run.site.scenario.charter.shape.tuning.checkpoint_after_ms;
+    let by = run.site.world.now + Duration::from_millis(period_ms);
+    let is_trimmed = |run: &Run| (run.status().trimmed_ns > status.horizon_ns).then_some(());
+    assert!(run.wait_until(by, is_trimmed).unwrap());
     crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
