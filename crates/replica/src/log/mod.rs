@@ -49,6 +49,8 @@ pub struct LogStore {
     saving: Option<SnapshotWriter>,
     /// Files in which the disk could not read all. While there are any, nothing may be written.
     unreadable: BTreeSet<String>,
+    /// Where the log ended when they were whole, if that is known.
+    pub former_end: Option<Position>,
     /// The disk was too full to rewrite its outdated files. It takes no entry, but the others need to
     /// hear how long its log is.
     awaits_room: bool,
@@ -92,7 +94,10 @@ impl LogStore {
             None => LogMetadata::new(Position::default(), Membership::founding(&config.founders)),
         };
         let mut wal = Wal::recover(&mut salvage, &mut metadata, config.segment_bytes)?;
-        let unreadable = salvage.unreadable;
+        let former_end =
+            if salvage.unreadable.is_empty() { None } else { Wal::former_end(&mut salvage)? };
+        let former_end = former_end.map(|end| end.max(metadata.base()));
+        let unreadable = BTreeSet::from_iter(salvage.unreadable.into_keys());
         if unreadable.is_empty() && wal.commit_seen > metadata.last().index {
             if metadata.members_at(metadata.last().index).voters.iter().eq([&config.id]) {
                 return Err(Error::Lost);
@@ -120,6 +125,7 @@ impl LogStore {
             snapshot,
             saving: None,
             unreadable,
+            former_end,
             awaits_room: false,
             sync_time: Duration::ZERO,
             #[cfg(feature = "planted-bugs")]

@@ -1,6 +1,6 @@
 //! The disk as recovery sees it: a sector that cannot be read is zeros, and so damage like any other.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
 use seine_encryption::Keyring;
@@ -14,12 +14,13 @@ const MOST_BAD_PAGES: usize = 16;
 
 pub struct Salvage<'a> {
     disk: &'a mut dyn Disk,
-    pub unreadable: BTreeSet<String>,
+    /// The files that have such sectors, and the offset of the last in each.
+    pub unreadable: BTreeMap<String, u64>,
 }
 
 impl<'a> Salvage<'a> {
     pub fn new(disk: &'a mut dyn Disk) -> Self {
-        Self { disk, unreadable: BTreeSet::new() }
+        Self { disk, unreadable: BTreeMap::new() }
     }
 
     fn try_read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Option<Bytes>> {
@@ -43,7 +44,8 @@ impl Disk for Salvage<'_> {
                 Some(page) if page.is_empty() => break,
                 Some(page) => bytes.extend_from_slice(&page),
                 None => {
-                    self.unreadable.insert(name.to_owned());
+                    let last = self.unreadable.entry(name.to_owned()).or_default();
+                    *last = at.max(*last);
                     bytes.resize(bytes.len() + wanted, 0);
                     bad_pages += 1;
                 }

@@ -9,6 +9,7 @@ use super::{
     file_name::FileName,
     metadata::LogMetadata,
     record::RecordFile,
+    salvage::Salvage,
     segment::{HardState, KIND, Record, Segment},
 };
 use crate::{
@@ -63,7 +64,7 @@ impl Wal {
             wal.state = state;
             segment.scan(disk, |record| match record {
                 Record::Entry(entry) => chain.push(&entry),
-                Record::State(state) => wal.state = state,
+                Record::State(state) | Record::End(state, _) => wal.state = state,
             })?;
             commit_seen = commit_seen.max(segment.commit_beyond(disk)?);
             wal.last = chain.last();
@@ -75,6 +76,14 @@ impl Wal {
         }
         wal.commit_seen = commit_seen;
         Ok(wal)
+    }
+
+    /// Where the log ended before any of it became unreadable, if its newest file shows that.
+    pub fn former_end(disk: &mut Salvage) -> Result<Option<Position>, Error> {
+        let Some(name) = FileName::list(disk, KIND)?.pop() else { return Ok(None) };
+        let Some((segment, _)) = Segment::open(disk, &name)? else { return Ok(None) };
+        let Some((last, after)) = segment.end(disk)? else { return Ok(None) };
+        Ok(disk.unreadable.get(&name.text).is_none_or(|at| *at < after).then_some(last))
     }
 
     /// Removes from the disk all that recovery left out.
@@ -96,14 +105,15 @@ impl Wal {
         entries: impl Iterator<Item = Entry>,
         state: HardState,
     ) -> Result<(), Error> {
+        let follows = previous;
         for entry in entries {
             let term = entry.term;
             self.segment_after(disk, previous)?.put(Record::Entry(entry));
             previous = Position { term, index: previous.index + 1 };
             self.last = previous;
         }
-        if state != self.state {
-            self.segment_after(disk, previous)?.put(Record::State(state));
+        if state != self.state || previous != follows {
+            self.segment_after(disk, previous)?.put(Record::End(state, previous));
             self.state = state;
         }
         self.append(disk)

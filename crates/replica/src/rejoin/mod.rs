@@ -146,6 +146,11 @@ impl Rejoin {
             && self.heard.values().any(|heard| heard.log.index >= least)
     }
 
+    /// Whether some answer's log has all that a log which ends at `last` has helped to commit.
+    pub fn another_reaches(&self, last: Position) -> bool {
+        self.heard.values().any(|heard| heard.log >= last)
+    }
+
     /// Settles if the answers allow, without those of the voters that are `lost` for good. A
     /// settled member's floor only sinks, when the entry at the floor has left every disk.
     ///

@@ -18,7 +18,8 @@ impl Replica {
     pub(super) fn give_up_unreadable_if_safe(&mut self) -> Result<(), Error> {
         let store = self.consensus.store_mut();
         let Some(file) = store.unreadable().cloned() else { return Ok(()) };
-        if self.rejoin.others_hold(store.commit_seen()) {
+        let is_surpassed = store.former_end.is_some_and(|end| self.rejoin.another_reaches(end));
+        if is_surpassed || self.rejoin.others_hold(store.commit_seen()) {
             store.give_up_unreadable()?;
             Err(Error::Corrupt(file))
         } else if self.now >= self.opened_at + self.config.election * PATIENCE_ELECTIONS {

@@ -29,6 +29,44 @@ fn a_bad_sector_in_any_file_is_repaired_even_when_all_restart() {
     }
 }
 
+/// The third log is whole, and reaches as far as the damaged ones show that they did.
+#[test]
+fn bad_sectors_on_two_of_three_disks_are_repaired() {
+    for segment_bytes in [20_000, 1 << 20] {
+        let mut group = running(3);
+        group.config.segment_bytes = segment_bytes;
+        (1..=3).for_each(|id| group.stop(id, ms(0)));
+        assert!(group.converges(ms(5_000)));
+        (0..50).for_each(|_| _ = commit(&mut group, 1_000));
+        group.run(ms(500));
+        (1..=3).for_each(|id| group.stop(id, ms(0)));
+        assert!([2, 3].iter().all(|&id| group.member(id).disk.spoil_sector(id)));
+        assert_recovers(group);
+    }
+}
+
+/// No record shows the last entry to be committed, and only the damaged logs have it.
+#[test]
+fn the_files_stay_while_the_whole_log_lacks_one_entry() {
+    for sector in 0..12 {
+        let mut group = running(3);
+        group.config.segment_bytes = 1 << 20;
+        (1..=3).for_each(|id| group.stop(id, ms(0)));
+        assert!(group.converges(ms(5_000)));
+        (0..30).for_each(|_| _ = commit(&mut group, 1_000));
+        group.run(ms(500));
+        let lagging = group.member(1).disk.deep_copy();
+        commit(&mut group, 10_000);
+        group.run(ms(500));
+        (1..=3).for_each(|id| group.stop(id, ms(0)));
+        group.member(1).disk.roll_back(&lagging);
+        assert!([2, 3].iter().all(|&id| group.member(id).disk.spoil_sector(sector)));
+        group.run(ms(10_000));
+        assert!([2, 3].iter().all(|&id| group.member(id).disk.heal_sectors()), "{sector}");
+        assert_recovers(group);
+    }
+}
+
 #[test]
 fn errors_that_pass_cost_nothing_though_no_other_copy_is_good() {
     for seed in 0..90 {
