@@ -76,7 +76,10 @@ fn entries_of_every_size_outlive_restarts_compaction_and_reused_files() {
 /// The power fails while the last entry is written, and leaves junk in the sectors that it changes.
 #[test]
 fn a_torn_sector_loses_no_entry_that_was_synced() {
-    for (count, torn) in (1..40).flat_map(|count| ["log", "last-block"].map(|torn| (count, torn))) {
+    // What the power loss leaves of the log's last write, and of the copy that is made beside it.
+    let fates =
+        [["torn", "old"], ["torn", "torn"], ["torn", "new"], ["old", "torn"], ["old", "new"]];
+    for (count, [log, copy]) in (1..40).flat_map(|count| fates.map(|fate| (count, fate))) {
         let directory = tempfile::tempdir().unwrap();
         let (mut replica, mut synced) = lead(disk(&directory), 1 << 20).unwrap();
         for number in 0..count {
@@ -85,21 +88,39 @@ fn a_torn_sector_loses_no_entry_that_was_synced() {
         }
         let before = contents(&directory);
         replica.propose("never confirmed".into()).unwrap();
-        drive(&mut replica);
+        let written = [synced.clone(), drive(&mut replica)].concat();
         drop(replica);
         for (path, mut bytes) in contents(&directory) {
             let old = before.get(&path).cloned().unwrap_or_default();
-            if path.to_string_lossy().ends_with(torn) {
-                let sectors = bytes.chunks_mut(4096).zip(old.chunks(4096));
-                sectors.filter(|(new, old)| new != old).for_each(|(new, _)| new.fill(0x5a));
-                fs::write(path, bytes).unwrap();
-            } else if torn == "last-block" {
-                fs::write(path, old).unwrap();
+            match if path.to_string_lossy().ends_with("log") { log } else { copy } {
+                "torn" => {
+                    let sectors = bytes.chunks_mut(4096).zip(old.chunks(4096));
+                    sectors.filter(|(new, old)| new != old).for_each(|(new, _)| new.fill(0x5a));
+                }
+                "old" => bytes = old,
+                _ => {}
             }
+            fs::write(path, bytes).unwrap();
         }
         for _ in 0..2 {
-            assert!(lead(disk(&directory), 1 << 20).unwrap().1 == synced, "{torn}, {count}");
+            let kept = lead(disk(&directory), 1 << 20).unwrap().1;
+            assert!(kept == synced || copy == "new" && kept == written, "{log}, {copy}, {count}");
         }
+    }
+}
+
+#[test]
+fn an_append_after_a_sync_waits_for_no_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = disk(&directory);
+    disk.append("1.log", &[b"first"]).unwrap();
+    for _ in 0..3 {
+        disk.sync("1.log").unwrap();
+        let before = contents(&directory);
+        disk.append("1.log", &[b"next"]).unwrap();
+        let changed =
+            contents(&directory).into_iter().filter(|(path, now)| before.get(path) != Some(now));
+        assert_eq!(Vec::from_iter(changed.map(|(path, _)| path)), [directory.path().join("1.log")]);
     }
 }
 

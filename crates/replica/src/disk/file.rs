@@ -4,7 +4,9 @@ use std::{
     collections::VecDeque,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
+    panic::resume_unwind,
     path::{Path, PathBuf},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -143,9 +145,8 @@ impl Disk for FileDisk {
         let start = Instant::now();
         self.drop_old_spare()?;
         let slot = self.find(name).map_or_else(|| self.create(name), Ok)?;
-        let (offset, tail) = self.appenders[slot].1.tail();
-        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) && !tail.is_empty() {
-            self.last_block.save(name, offset, tail)?;
+        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) {
+            self.last_block.save(name, self.appenders[slot].1.tail())?;
         }
         self.appenders[slot].1.append(&mut self.buffer, parts)?;
         self.append_time += start.elapsed();
@@ -193,8 +194,16 @@ impl Disk for FileDisk {
 
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
         let start = Instant::now();
-        match self.find(name) {
-            Some(slot) => self.appenders[slot].1.file().sync_data()?,
+        let has_grown = self.unsynced.as_deref() == Some(name);
+        match self.find(name).map(|slot| &self.appenders[slot].1) {
+            // The copy that the next append needs is made meanwhile, so a commit waits for one sync.
+            Some(appender) if has_grown => thread::scope(|scope| {
+                let copy = || self.last_block.save(name, appender.tail());
+                let copying = thread::Builder::new().spawn_scoped(scope, copy)?;
+                appender.file().sync_data()?;
+                copying.join().unwrap_or_else(|panic| resume_unwind(panic))
+            })?,
+            Some(appender) => appender.file().sync_data()?,
             None => File::open(self.path.join(name))?.sync_data()?,
         }
         self.unsynced.take_if(|unsynced| unsynced == name);

@@ -1,8 +1,8 @@
 //! A second copy of the synced bytes that an append is about to write over.
 //!
 //! An append rewrites the block that its file ends in, and a power loss may leave a sector that was
-//! being written as neither old nor new. So those bytes are first synced here. Only one of the two
-//! places is ever being written, and the other is whole.
+//! being written as neither old nor new. So those bytes are first synced here. That is done
+//! while the append before is being synced, which still needs its own copy, so two files take turns.
 
 use std::{
     fs::{self, File},
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::direct::MIN_BLOCK_BYTES;
 use crate::encoding::serialize;
 
-const NAME: &str = "last-block";
+const NAMES: [&str; 2] = ["last-block", "last-block-2"];
 
 /// Stored after its checksum.
 #[derive(Serialize, Deserialize)]
@@ -53,16 +53,53 @@ impl<'a> Block<'a> {
 }
 
 pub struct LastBlock {
+    /// The newer comes first.
+    copies: [BlockCopy; 2],
+    /// Where the bytes that this run has saved last end, in the newer one's file.
+    saved_end: Option<u64>,
+}
+
+impl LastBlock {
+    /// Puts each copy back if its original differs.
+    pub fn recover(directory: &Path) -> io::Result<Self> {
+        let [one, other] = NAMES.map(|name| BlockCopy::recover(directory, name));
+        Ok(Self { copies: [one?, other?], saved_end: None })
+    }
+
+    /// Does nothing if those bytes are the last that were saved.
+    pub fn save(&mut self, file: &str, (offset, bytes): (u64, &[u8])) -> io::Result<()> {
+        let end = Some(offset + bytes.len() as u64);
+        if bytes.is_empty() || self.saved_end == end && self.copies[0].is_of(file) {
+            return Ok(());
+        }
+        let body = serialize(&Block { file, offset, bytes });
+        self.copies.swap(0, 1);
+        (self.copies[0].of, self.saved_end) = (Some(file.to_owned()), None);
+        self.copies[0].write([&crc32fast::hash(&body).to_le_bytes()[..], &body].concat())?;
+        self.saved_end = end;
+        Ok(())
+    }
+
+    /// Must come before anything but an append changes that file.
+    pub fn forget(&mut self, file: &str) -> io::Result<()> {
+        for copy in self.copies.iter_mut().filter(|copy| copy.is_of(file)) {
+            copy.write(vec![0xff; fs::metadata(&copy.path)?.len() as usize])?;
+            copy.of = None;
+        }
+        Ok(())
+    }
+}
+
+struct BlockCopy {
     path: PathBuf,
     file: Option<File>,
     /// The file that the copy is of.
     of: Option<String>,
 }
 
-impl LastBlock {
-    /// Puts the copy back if its original differs.
-    pub fn recover(directory: &Path) -> io::Result<Self> {
-        let path = directory.join(NAME);
+impl BlockCopy {
+    fn recover(directory: &Path, name: &str) -> io::Result<Self> {
+        let path = directory.join(name);
         let stored = match fs::read(&path) {
             Ok(stored) => stored,
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -74,19 +111,8 @@ impl LastBlock {
         Ok(Self { path, file: None, of: block.map(|block| block.file.to_owned()) })
     }
 
-    pub fn save(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let body = serialize(&Block { file, offset, bytes });
-        self.of = Some(file.to_owned());
-        self.write([&crc32fast::hash(&body).to_le_bytes()[..], &body].concat())
-    }
-
-    /// Must come before anything but an append changes that file.
-    pub fn forget(&mut self, file: &str) -> io::Result<()> {
-        if self.of.as_deref() == Some(file) {
-            self.write(vec![0xff; fs::metadata(&self.path)?.len() as usize])?;
-            self.of = None;
-        }
-        Ok(())
+    fn is_of(&self, file: &str) -> bool {
+        self.of.as_deref() == Some(file)
     }
 
     fn write(&mut self, mut stored: Vec<u8>) -> io::Result<()> {
