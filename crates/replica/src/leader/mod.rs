@@ -137,10 +137,10 @@ impl Leader {
                 && progress.next > consensus.committed().index
     }
 
-    pub fn has_never_answered(&self, config: &Config, now: Duration, id: MemberId) -> bool {
+    pub fn is_out_of_reach(&self, config: &Config, now: Duration, id: MemberId) -> bool {
         self.followers.get(&id).is_some_and(|follower| {
-            follower.heard_at.is_none()
-                && now >= follower.steady_since + config.election * JOINING_ELECTIONS
+            let silent_since = follower.heard_at.unwrap_or(follower.steady_since);
+            now >= silent_since + config.election * JOINING_ELECTIONS
         })
     }
 

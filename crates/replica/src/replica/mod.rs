@@ -127,7 +127,8 @@ impl Replica {
 
     #[cfg(feature = "planted-bugs")]
     fn with_planted_bugs(mut self) -> Self {
-        if self.config.skip_rejoin {
+        // An unreadable one runs no timers, so it would spin once settled.
+        if self.config.skip_rejoin && !self.is_unreadable() {
             self.rejoin.trust_disk();
         }
         self
@@ -295,9 +296,7 @@ impl Replica {
             })
         };
         let is_out_of_reach = |id: &MemberId| {
-            self.leader
-                .as_ref()
-                .is_some_and(|it| it.has_never_answered(&self.config, self.now, *id))
+            self.leader.as_ref().is_some_and(|it| it.is_out_of_reach(&self.config, self.now, *id))
         };
         let mut group_state = consensus.group_state();
         group_state.learn(self.rejoin.group_state().clone());

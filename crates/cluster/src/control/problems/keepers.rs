@@ -52,7 +52,7 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
         if let Some((group, _)) = leader.placer.unreached.get(&keeper_id(&keeper.name)) {
             let (name, address) = (&keeper.name, &keeper.address);
             let text = format!(
-                "the keeper {name} is up, but has not answered {group}: check that the other \
+                "the keeper {name} is up, but does not answer {group}: check that the other \
                  keepers can reach it at {address}"
             );
             problems.push(Kind::KeeperDown.of(name, text));

@@ -281,3 +281,27 @@ fn a_rebuild_onto_a_disk_that_fills_goes_to_another_keeper() {
     assert!(is_whole(&run.status()));
     assert_eq!(copies(&run, roomy).len(), run.status().groups.len());
 }
+
+#[test]
+fn a_rebuild_onto_a_keeper_that_is_cut_off_in_mid_copy_goes_to_another() {
+    let mut run = founded(3, 2);
+    let [dead, hidden, sound] = [2, 3, 4].map(|number| run.site.the(Job::Keeper(number)));
+    stop(&mut run, &[dead]);
+    wait(&mut run, 10);
+    // It has answered by its first write, and is too slow to be done by then.
+    run.site.hardware(hidden).state().sync_time = Duration::from_millis(200);
+    resume(&mut run, &[hidden], 0);
+    let is_copying = |run: &Run| {
+        let disks = copy_disks(run, &[hidden]).remove(0).disks;
+        disks.values().any(|disk| disk.used_bytes() > 1_000).then_some(())
+    };
+    assert!(run.wait_until(run.site.world.now + seconds(10), is_copying).unwrap());
+    let leader = run.leader_of("control");
+    let (side, others) = (Side::from_iter([hidden]), Side::from_iter([hidden, leader]).others());
+    run.site.world.links.add_fault(others, side, LinkFault::Cut, Duration::MAX);
+    wait(&mut run, 10);
+    assert!(run.status().problems.iter().any(|text| text.contains("keeper3 is up, but")));
+    resume(&mut run, &[sound], 0);
+    wait(&mut run, 30);
+    assert!(run.status().groups.iter().all(|group| !group.rebuilding));
+}

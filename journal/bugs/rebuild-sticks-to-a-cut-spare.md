@@ -1,0 +1,10 @@
+# A rebuild stuck to a spare that was cut off in mid-copy
+**Found by** the check of the fix for [K1](k1-groups-founded-twice.md): `record/rebuild-sticks-to-a-spare-that-is-cut-midway.py`.
+
+**How it showed.** The move never ended, blocked all others, and was not named.
+
+**Cause.** Only a learner that had never answered counted as out of reach.
+
+**Fix.** Any learner that has been silent for 4.8 s does. The copy that was begun is the only cost.
+
+**Test.** The simulator's `a_rebuild_onto_a_keeper_that_is_cut_off_in_mid_copy_goes_to_another`.
