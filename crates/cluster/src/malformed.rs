@@ -80,6 +80,7 @@ impl<M: StateMachine> LoneReplica<M> {
         let view = View { map: Arc::new(Map::founding(&charter())), clock: Default::default() };
         let disk = Box::new(|| Ok(Box::new(MemoryDisk::default()) as _));
         let env = ReplicaEnv {
+            placed_before_upgrade: None,
             group,
             keeper: charter().founders[0].id(),
             memory: None,

@@ -47,6 +47,8 @@ pub(crate) struct ReplicaEnv {
     pub keeper: KeeperId,
     pub memory: Option<MemoryLimit>,
     pub view: View,
+    /// The group's `since` in the map that this keeper has saved, if that was before format 5.
+    pub placed_before_upgrade: Option<u64>,
     pub disk: DiskOpener,
     pub background: Background,
     pub seed: u64,

@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_replica::{Committed, GroupState, Replica};
+use seine_replica::{Committed, GroupState, Replica, Status};
 
 use super::term::Term;
 use super::{ReplicaEnv, is_near};
 use crate::actor::{Now, Outbox, Peer};
 use crate::group::state_machine::{LeaderTag, Rejection, StateMachine};
 use crate::message::control::{Note, Query};
-use crate::message::map::GroupId;
+use crate::message::map::{GroupId, KeeperId, Placement};
 use crate::message::stored;
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port, Response};
@@ -33,6 +33,18 @@ pub(super) struct Open<M: StateMachine> {
     pub presumed_until: Option<Duration>,
 }
 
+/// Those who may have become voters. That leaves out a minority of newcomers whom a `log` from this
+/// very move shows as learners, since most voters would have logged their promotion.
+fn witnesses(placement: &Placement, log: Option<Status>) -> Vec<KeeperId> {
+    let holders = Vec::from_iter(placement.holders());
+    let is_of_this_move = |Status { voters, learners, .. }: &Status| {
+        learners.len() <= voters.len() / 2
+            && learners.iter().all(|learner| placement.wanted.contains(learner))
+            && holders.iter().all(|holder| voters.contains(holder) != learners.contains(holder))
+    };
+    log.filter(is_of_this_move).map_or(holders, |log| log.voters)
+}
+
 impl<M: StateMachine> Open<M> {
     pub fn observe(&mut self, env: &ReplicaEnv) {
         let placement = &env.view.map.groups[&env.group];
@@ -46,7 +58,9 @@ impl<M: StateMachine> Open<M> {
             Some(reached) => self.replica.recall(reached.clone(), &[]),
             // A map from before format 5 says only that the group has moved, and who may hold it.
             None if placement.since > 0 => {
-                self.replica.recall(GroupState::founded(), &Vec::from_iter(placement.holders()))
+                let is_current = env.placed_before_upgrade == Some(placement.since);
+                let log = is_current.then(|| self.replica.status());
+                self.replica.recall(GroupState::founded(), &witnesses(placement, log))
             }
             None => {}
         }
@@ -189,4 +203,24 @@ impl<M: StateMachine> Open<M> {
             None => Ok(()),
         }
     }
+}
+
+#[test]
+fn after_an_upgrade_only_a_few_learners_of_the_present_move_are_not_waited_for() {
+    let awaited = |wanted: &[u64], outgoing: &[u64], log: Option<(&[u64], &[u64])>| {
+        let (founders, wanted, outgoing) = (Vec::new(), wanted.into(), outgoing.into());
+        let log = log.map(|(voters, learners)| Status {
+            voters: voters.into(),
+            learners: learners.into(),
+            ..Status::default()
+        });
+        witnesses(&Placement { founders, wanted, outgoing, since: 1, reached: None }, log).len()
+    };
+    let adding = Some((&[1, 2, 3][..], &[4][..]));
+    assert_eq!(awaited(&[1, 2, 4], &[3], adding), 3);
+    assert_eq!(awaited(&[1, 2, 4], &[3], None), 4);
+    // The start of a log that is being copied back to its founders.
+    assert_eq!(awaited(&[1, 2, 3], &[4], adding), 4);
+    assert_eq!(awaited(&[1, 2, 4], &[3, 5], adding), 5);
+    assert_eq!(awaited(&[4], &[1], Some((&[1], &[4]))), 2);
 }

@@ -60,6 +60,7 @@ mod tests {
     #[test]
     fn a_frame_for_another_keeper_or_cluster_or_from_another_address_is_dropped() {
         let env = ReplicaEnv {
+            placed_before_upgrade: None,
             group: GroupId::Control,
             keeper: 1,
             memory: None,

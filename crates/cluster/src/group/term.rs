@@ -138,6 +138,7 @@ mod tests {
         let (shape, rules) = (Shape::smallest(), Default::default());
         let map = Map::founding(&Charter { id: 1, shape, founders, rules, workers: None });
         let env = ReplicaEnv {
+            placed_before_upgrade: None,
             group: GroupId::Central,
             keeper: 1,
             memory: None,

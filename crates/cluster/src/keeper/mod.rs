@@ -72,6 +72,8 @@ pub struct Keeper {
     addresses: Addresses,
     /// Control's, with those addresses.
     map: Arc<Map>,
+    /// The one that it started with, if that was saved before format 5.
+    map_before_upgrade: Option<Arc<Map>>,
     /// Whether control has had it at this address since it started.
     was_listed: bool,
     refusal: Option<String>,
@@ -104,7 +106,9 @@ impl Keeper {
         nonce: u64,
         mut host: Box<dyn KeeperHost>,
     ) -> Self {
-        let saved = host.load_map().and_then(|saved| {
+        let saved = host.load_map();
+        let is_upgraded = saved.as_ref().is_some_and(|saved| saved.first() < Some(&wire::FORMAT));
+        let saved = saved.and_then(|saved| {
             let (map, checksum) = saved.split_last_chunk()?;
             (crc32fast::hash(map).to_le_bytes() == *checksum).then(|| stored::load(&saved).ok())?
         });
@@ -121,6 +125,7 @@ impl Keeper {
             calls,
             control,
             addresses: Addresses::default(),
+            map_before_upgrade: is_upgraded.then(|| map.clone()),
             map,
             was_listed: false,
             refusal: None,
@@ -221,7 +226,18 @@ impl Keeper {
         self.nonce = self.nonce.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
         let (disk, background) = (self.host.disk(group), self.host.background(group));
         let (keeper, memory) = (self.me.id(), self.memory);
-        let env = ReplicaEnv { group, keeper, memory, view, disk, background, seed: self.nonce };
+        let placed = self.map_before_upgrade.as_ref().and_then(|map| map.groups.get(&group));
+        let placed_before_upgrade = placed.map(|placement| placement.since);
+        let env = ReplicaEnv {
+            group,
+            keeper,
+            memory,
+            view,
+            placed_before_upgrade,
+            disk,
+            background,
+            seed: self.nonce,
+        };
         match group {
             GroupId::Control => {
                 let charter = self.charter.clone();
