@@ -114,7 +114,7 @@ impl EveFile {
     }
 
     fn save(&self) -> Result<(), Error> {
-        files::write_versioned(&self.state_path, &self.present.record)
+        files::write_in_first_format(&self.state_path, &self.present.record)
     }
 
     fn is_untouched(&self) -> bool {

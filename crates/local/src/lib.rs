@@ -66,7 +66,7 @@ impl Local {
         let access = found(dir, charter)?;
         let access = Access { dir: fs::canonicalize(dir).at(dir)?, ..access };
         let local = Self { roster: Roster::new(&access.dir), access };
-        files::write_versioned(
+        files::write_in_first_format(
             &local.path(SETTINGS),
             &Settings { workers_per_node, worker_nodes_named: 0, memory_bytes: None },
         )?;
@@ -87,7 +87,7 @@ impl Local {
     /// Sets the limit of every node that starts from now on.
     pub fn set_memory(&self, bytes: u64) -> Result<(), Error> {
         let settings = Settings { memory_bytes: Some(bytes), ..self.settings()? };
-        files::write_versioned(&self.path(SETTINGS), &settings)
+        files::write_in_first_format(&self.path(SETTINGS), &settings)
     }
 
     /// The limit of a node of this cluster that is given none itself.
@@ -112,7 +112,7 @@ impl Local {
     fn add_worker_node(&self, workers: Option<u32>) -> Result<Node, Error> {
         let mut settings = self.settings()?;
         settings.worker_nodes_named += 1;
-        files::write_versioned(&self.path(SETTINGS), &settings)?;
+        files::write_in_first_format(&self.path(SETTINGS), &settings)?;
         let name = format!("worker-{}", settings.worker_nodes_named);
         let workers = workers.unwrap_or(settings.workers_per_node).to_string();
         self.add(
@@ -183,7 +183,6 @@ impl Local {
     }
 
     fn start_all(&self, client: &mut Client) -> Result<Status, Error> {
-        files::raise_format(&self.path(SETTINGS))?;
         let nodes = self.roster.nodes()?;
         let is_ready = |status: &Status| {
             let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);

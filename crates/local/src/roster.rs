@@ -34,9 +34,13 @@ pub struct Node {
 }
 
 impl Node {
+    pub(crate) fn flag(&self, name: &str) -> Option<&String> {
+        self.command.iter().skip_while(|word| *word != name).nth(1)
+    }
+
     /// Makes its paths lead into `dir`, in case the cluster's folder was copied or moved there.
     fn settle_in(&mut self, dir: &Path) {
-        let Some(then) = self.command.iter().skip_while(|word| *word != "--local").nth(1) else {
+        let Some(then) = self.flag("--local") else {
             return;
         };
         let then = PathBuf::from(then);

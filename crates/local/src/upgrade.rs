@@ -2,7 +2,7 @@
 
 use seine_cluster::status::Status;
 use seine_net::Role;
-use seine_node::{Client, Error, check_layouts, program};
+use seine_node::{Access, Client, Error, check_keeper, check_layouts, program};
 
 use crate::{Local, Node, Signal};
 
@@ -26,6 +26,11 @@ impl Local {
     pub fn upgrade(&self, client: &mut Client) -> Result<Status, Error> {
         self.check_addresses()?;
         self.check_data()?;
+        for keeper in self.roster.nodes()?.iter().filter(|node| node.role == Role::Keeper) {
+            if let Some(access) = keeper.flag("--dir") {
+                check_keeper(&Access::open(access.as_ref())?, &keeper.data_dir)?;
+            }
+        }
         self.unsupervised(client, |client| {
             self.signal(&self.of_other_builds()?, Signal::KILL)?;
             self.start_all(client)

@@ -119,7 +119,10 @@ impl Access {
     }
 
     pub fn save_seeds(&self) -> Result<(), Error> {
-        files::write_versioned(&self.dir.join(ADDRESSES), &Addresses { seeds: self.seeds.clone() })
+        files::write_in_first_format(
+            &self.dir.join(ADDRESSES),
+            &Addresses { seeds: self.seeds.clone() },
+        )
     }
 
     pub fn credential_path(&self) -> PathBuf {

@@ -40,6 +40,11 @@ pub fn write_versioned(path: &Path, content: &impl Serialize) -> Result<(), Erro
     replace(path, versioned_json(path, content)?.as_bytes())
 }
 
+/// For content that every release reads rightly. A later format would only bar the way back.
+pub fn write_in_first_format(path: &Path, content: &impl Serialize) -> Result<(), Error> {
+    write_json(path, &Versioned { format: 1, content })
+}
+
 pub(crate) fn versioned_json(path: &Path, content: &impl Serialize) -> Result<String, Error> {
     json(path, &Versioned { format: FORMAT, content })
 }
@@ -65,12 +70,6 @@ pub(crate) fn unwrap_versioned<T: DeserializeOwned>(
         )));
     }
     Ok((serde_json::from_value(content).at(path)?, format))
-}
-
-/// Marks a file as of the present format, so that earlier versions refuse what goes with it.
-pub fn raise_format(path: &Path) -> Result<(), Error> {
-    let Versioned::<serde_json::Value> { format, content } = read_json(path)?;
-    if format < FORMAT { write_versioned(path, &content) } else { Ok(()) }
 }
 
 pub fn open_lock(path: &Path) -> Result<File, Error> {

@@ -1,9 +1,9 @@
 //! Versioned JSON files that say who may use a keeper's folder. They start with a checksum of the
-//! rest, by which a flipped bit is put right. To discard such a file would let the wrong keeper or
-//! build in, and to believe it would keep the right one out.
+//! rest, by which a flipped bit is put right. To believe a damaged one would keep the right
+//! keeper out.
 
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -26,20 +26,14 @@ pub(crate) fn write(path: &Path, content: &impl Serialize) -> Result<(), Error> 
     if fs::read(path).is_ok_and(|old| old == bytes) { Ok(()) } else { files::replace(path, &bytes) }
 }
 
-/// Also gives the words to add to any refusal that rests on the file. One with no checksum, as from
-/// before format 5, or with more changes than one bit, is taken at its word.
-pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<(T, String), Error> {
+/// One with no checksum, as from before format 5, is taken at its word. One with more changes than
+/// a bit says nothing, like one that does not parse.
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let mut bytes = fs::read(path).at(path)?;
-    let doubt = if mend(&mut bytes).is_none() && bytes.starts_with(BEFORE_CHECKSUM.as_bytes()) {
-        format!("; but {} fails its checksum, so delete it if it is damaged", path.display())
-    } else {
-        String::new()
-    };
-    match files::unwrap_versioned(path, serde_json::from_slice(&bytes).at(path)?) {
-        Ok((content, _)) => Ok((content, doubt)),
-        Err(Error::Other(newer_format)) => Err(Error::Other(newer_format + &doubt)),
-        Err(error) => Err(error),
+    if mend(&mut bytes).is_none() && bytes.starts_with(BEFORE_CHECKSUM.as_bytes()) {
+        return Err(io::Error::other("it fails its checksum")).at(path);
     }
+    Ok(files::unwrap_versioned(path, serde_json::from_slice(&bytes).at(path)?)?.0)
 }
 
 /// `None` unless the checksum holds afterwards.
@@ -70,13 +64,13 @@ mod tests {
         keeper: String,
     }
 
-    fn read_after(edit: impl Fn(&mut Vec<u8>)) -> Result<(String, String), Error> {
+    fn read_after(edit: impl Fn(&mut Vec<u8>)) -> Result<String, Error> {
         let file = tempfile::NamedTempFile::new().unwrap();
         let rest = &files::versioned_json(file.path(), &Owner { keeper: "keeper-2".into() })?[1..];
         let mut bytes = (head_of(rest.as_bytes()) + rest).into_bytes();
         edit(&mut bytes);
         fs::write(&file, bytes).unwrap();
-        read::<Owner>(file.path()).map(|(owner, doubt)| (owner.keeper, doubt))
+        read::<Owner>(file.path()).map(|owner| owner.keeper)
     }
 
     fn replacing(from: &str, to: &str) -> impl Fn(&mut Vec<u8>) {
@@ -89,15 +83,24 @@ mod tests {
             let flip = |bytes: &mut Vec<u8>| {
                 bytes.get_mut(bit / 8).into_iter().for_each(|byte| *byte ^= 1 << (bit % 8))
             };
-            assert_eq!(read_after(flip).unwrap(), ("keeper-2".into(), String::new()), "{bit}");
+            assert_eq!(read_after(flip).unwrap(), "keeper-2", "{bit}");
         }
     }
 
     #[test]
-    fn another_owner_or_a_later_format_does_not_pass_for_damage() {
-        let (keeper, doubt) = read_after(replacing("keeper-2", "keeper-1")).unwrap();
-        assert!(keeper == "keeper-1" && doubt.contains("fails its checksum"), "{keeper}{doubt}");
-        let later = read_after(replacing("\"format\": ", "\"format\": 9"));
+    fn a_changed_byte_passes_neither_for_another_owner_nor_for_a_later_format() {
+        for (from, to) in [("keeper-2", "keeper-1"), ("\"format\": ", "\"format\":9")] {
+            assert!(matches!(read_after(replacing(from, to)), Err(Error::File { .. })), "{to}");
+        }
+    }
+
+    #[test]
+    fn a_later_format_does_not_pass_for_damage() {
+        let later = read_after(|bytes| {
+            replacing("\"format\": ", "\"format\": 9")(bytes);
+            let head = head_of(&bytes[HEAD_BYTES..]);
+            bytes[..HEAD_BYTES].copy_from_slice(head.as_bytes());
+        });
         assert!(matches!(later, Err(Error::Other(why)) if why.contains("is in format 9")));
     }
 }

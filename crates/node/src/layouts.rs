@@ -55,7 +55,7 @@ pub(crate) fn record(data: &Path, version: u32, rules: &RuleSet) -> Result<(), E
 /// Writes again the records that have a flipped bit, or no checksum yet. They must have been checked.
 pub(crate) fn renew(data: &Path) -> Result<(), Error> {
     records(data).into_iter().try_for_each(|(_, path)| {
-        guarded::read::<Record>(&path).map_or(Ok(()), |(record, _)| guarded::write(&path, &record))
+        guarded::read::<Record>(&path).map_or(Ok(()), |record| guarded::write(&path, &record))
     })
 }
 
@@ -63,7 +63,7 @@ pub(crate) fn renew(data: &Path) -> Result<(), Error> {
 /// also be asked while another build runs there.
 pub fn check_layouts(data: &Path) -> Result<(), Error> {
     for (version, path) in records(data).into_iter().rev() {
-        let (then, doubt): (Record, _) = match guarded::read(&path) {
+        let then: Record = match guarded::read(&path) {
             // Damage must not keep the replicas from being repaired.
             Err(Error::File { .. }) => continue,
             record => record?,
@@ -76,7 +76,7 @@ pub fn check_layouts(data: &Path) -> Result<(), Error> {
         let (data, ours, theirs) = (data.display(), build(), then.build.escape_debug());
         return Err(Error::Other(format!(
             "build {ours} would misread {data}, so go on with the build that ran there last. Build \
-             {theirs} laid out version {version} of the rules in another way: {difference}{doubt}"
+             {theirs} laid out version {version} of the rules in another way: {difference}"
         )));
     }
     Ok(())
@@ -106,16 +106,23 @@ mod tests {
         let swap = |text: String| {
             text.replace("client_port, server_port, p", "server_port, client_port, p")
         };
-        let why = refusal_after(swap).unwrap();
+        // As the releases wrote it.
+        let unguarded = |text: String| text.replacen("crc32", "other", 1);
+        let why = refusal_after(|text| unguarded(swap(text))).unwrap();
         assert!(why.contains("version 1") && why.contains("server_port, client_port"), "{why}");
-        let why = refusal_after(|text| text.replace("rule address_scan", "rule")).unwrap();
+        let why =
+            refusal_after(|text| unguarded(text.replace("rule address_scan", "rule"))).unwrap();
         assert!(why.contains("do not compile"), "{why}");
     }
 
     #[test]
     fn a_damaged_record_is_no_reason_to_stop() {
         assert_eq!(refusal_after(|text| text[..100].into()), None);
-        for (from, to) in [("rule address_scan", "rule address_scao"), ("port, p", "port, q")] {
+        for (from, to) in [
+            ("rule address_scan", "rule address_scao"),
+            ("port, p", "port, q"),
+            ("port, p", "port, s"),
+        ] {
             assert_eq!(refusal_after(|text| text.replacen(from, to, 1)), None);
         }
     }

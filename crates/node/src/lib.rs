@@ -24,7 +24,7 @@ pub use error::{At, Error};
 pub use ingest::{
     IngestEvent, IngestOptions, Ingested, Interface, Roster, Schedule, Signals, Sources, ingest,
 };
-pub use keeper::run_keeper;
+pub use keeper::{check_keeper, run_keeper};
 pub use layouts::check_layouts;
 pub use silence::describe_keepers;
 pub use worker::run_worker;

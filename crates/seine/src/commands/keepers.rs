@@ -37,7 +37,7 @@ enum Action {
         cluster: ClusterArgs,
         keeper: String,
     },
-    /// Let a removed keeper hold replicas again
+    /// Let a removed keeper hold replicas again, and start it if the cluster is on this machine
     Restore {
         #[command(flatten)]
         cluster: ClusterArgs,
@@ -69,12 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::Add { cluster } => add(&cluster)?,
         Action::Remove { cluster, keeper } => remove(&cluster, keeper)?,
-        Action::Restore { cluster, keeper } => {
-            cluster
-                .client()?
-                .request(Request::Retire { keeper: keeper.clone(), retired: false })?;
-            eprintln!("{keeper} may hold replicas again.");
-        }
+        Action::Restore { cluster, keeper } => restore(&cluster, &keeper)?,
         Action::Wait { cluster } => {
             Client::connect(&cluster.access()?, patience(None))?
                 .survey_until(&[], Survey::is_whole)?;
@@ -91,15 +86,34 @@ fn add(cluster: &ClusterArgs) -> anyhow::Result<()> {
     let elsewhere = || {
         usage("make its folder with `seine grant keeper`, and start `seine node` on its machine")
     };
-    let mut local = Local::open(&cluster.dir)?.ok_or_else(elsewhere)?;
+    let local = Local::open(&cluster.dir)?.ok_or_else(elsewhere)?;
     let mut client = cluster.patient_client()?;
     let name = format!("keeper-{}", client.status()?.keepers.len() + 1);
-    let keeper = KeeperInfo { name: name.clone(), address: seine_local::free_address().into() };
+    start(local, &mut client, &name)?;
+    println!("{name}");
+    Ok(())
+}
+
+fn start(mut local: Local, client: &mut Client, name: &str) -> anyhow::Result<()> {
+    let keeper = KeeperInfo { name: name.into(), address: seine_local::free_address().into() };
     local.access.seeds.push(keeper.address.clone());
     local.start(&[local.add_keeper(&keeper)?])?;
     local.share_seeds()?;
-    client.wait_until(|status| status.keepers.iter().any(|keeper| keeper.name == name))?;
-    println!("{name}");
+    client.wait_until(|status| status.keepers.iter().any(|it| *it.address == *keeper.address))?;
+    Ok(())
+}
+
+fn restore(cluster: &ClusterArgs, name: &str) -> anyhow::Result<()> {
+    let mut client = cluster.patient_client()?;
+    client.request(Request::Retire { keeper: name.into(), retired: false })?;
+    // `remove` has stopped it, and taken it off the roster.
+    if let Some(local) = Local::open(&cluster.dir)?
+        && local.roster.nodes()?.iter().all(|node| node.name != name)
+        && local.access.dir.join("data").join(name).exists()
+    {
+        start(local, &mut client, name)?;
+    }
+    eprintln!("{name} may hold replicas again.");
     Ok(())
 }
 

@@ -102,3 +102,13 @@ fn up_says_which_keeper_it_lacks() {
     let _taken = TcpListener::bind(&keepers[1].address).unwrap();
     lab.seine("up").exits(1).says("keeper-2 has stopped").says(&keepers[1].address);
 }
+
+#[test]
+fn a_keeper_that_was_removed_runs_again_once_it_is_restored() {
+    let lab = Lab::up(Dir::new(), "--shards 16");
+    lab.seine("keepers add").exits(0);
+    lab.seine("keepers remove keeper-1").exits(0);
+    lab.seine("keepers restore keeper-1").exits(0);
+    assert_eq!(lab.nodes("keeper").len(), 4);
+    lab.seine("keepers remove keeper-2").exits(0);
+}

@@ -80,6 +80,22 @@ fn an_upgrade_switches_the_nodes_and_the_readers_follow() {
 }
 
 #[test]
+fn an_upgrade_stops_nothing_while_a_keeper_lacks_its_storage_key() {
+    let lab = Lab::new(Dir::new());
+    let earlier = Earlier::install(&lab);
+    earlier.seine("up --shards 16").exits(0);
+    let files = fs::read_dir(lab.path("cluster/access/keeper-1")).unwrap();
+    let keys = files.map(|file| file.unwrap().path());
+    keys.filter(|path| path.extension() == Some("key".as_ref()))
+        .try_for_each(fs::remove_file)
+        .unwrap();
+    let before = pids(&lab);
+    lab.seine("upgrade").exits(1).says("cannot be opened");
+    assert_eq!(pids(&lab), before);
+    earlier.seine("keepers wait").exits(0);
+}
+
+#[test]
 fn a_build_that_would_misread_the_data_changes_nothing() {
     let lab = Lab::new(scan_in_two_files());
     let earlier = Earlier::install(&lab);
@@ -88,7 +104,9 @@ fn a_build_that_would_misread_the_data_changes_nothing() {
     let record = lab.path("cluster/data/keeper-2/layouts/1.json");
     let text = fs::read_to_string(&record).unwrap();
     let swapped = text.replace("tier: client, server,", "tier: server, client,");
-    fs::write(&record, swapped).unwrap();
+    // With no checksum, as the releases wrote it. One that fails would mean damage.
+    let lines = swapped.split_inclusive('\n').filter(|line| !line.contains("\"crc32\""));
+    fs::write(&record, String::from_iter(lines)).unwrap();
 
     let before = pids(&lab);
     lab.seine("upgrade").exits(1).says("would misread").says(&earlier.build);

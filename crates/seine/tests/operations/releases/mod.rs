@@ -175,11 +175,13 @@ fn finish_the_attack_after_a_kill(release: &'static Release, flags: &str, rules_
     assert_eq!(with_passwords(), 0);
     sample.finish_the_attack();
     assert_eq!(sample.lab.status()["rules"]["version"], rules_version);
-    // These are what the release reads first, and it refuses any later format.
-    for file in ["local.json", "data/keeper-1/identity.json"] {
-        let format = &sample.lab.dir.json(&format!("cluster/{file}"))["format"];
-        assert!(format.as_u64() > Some(release.format));
-    }
+    // The release refuses the keepers' data, and starts again once a copy of that is back.
+    let is_refused = |file: &str| {
+        sample.lab.dir.json(&format!("cluster/{file}"))["format"].as_u64() > Some(release.format)
+    };
+    assert!(is_refused("data/keeper-1/identity.json"));
+    assert!(is_refused(&format!("data/keeper-1/layouts/{rules_version}.json")));
+    assert!(!is_refused("local.json") && !is_refused("cluster.json"));
     sample.assert_no_node_logged_an_error();
 }
 
