@@ -44,10 +44,7 @@ The first was also played on real processes.
 
 **Still open.** Empty founders that no later keeper reaches in that time found a second cluster
 (`known_issue_empty_founders_that_hear_from_no_later_keeper_found_a_second_cluster`). They have exactly the files and hear exactly the frames of their first
-start, so no rule can tell the two apart. The first cluster refuses their map, and keeps its data if no founder is still in a group (`such_a_second_cluster_costs_the_first_nothing`).
-Otherwise the two mix, as the check of this fix showed: nothing in a replica's log says which founding it is of (`operator/second-cluster-spoils-the-first.py`).
-That part has a fix left to try: a mark of the founding in each log and Raft frame. A mark in the access folder would not close the gap: a rebuilt
+start, so no rule can tell the two apart. The two then [stay apart](two-histories-mix.md). A mark in the access folder would not close the gap: a rebuilt
 machine gets a fresh copy, and the mark would stop whoever empties the data to start over. Only a command that founds a cluster would, and every documented way to start one would then have to change.
 
-**The check of the copy** found that it more than doubles what a slow disk costs. With syncs of 80 ms, alerts took 2.3 s against 1.7 s in 0.4.0
-(`core/slow-syncs-make-alerts-late.py`). The fix stays, since saved data comes first. Untried: write the copy after the append that it follows, off the commit's path.
+**The check of the copy** found that it more than doubled what a slow disk costs, which [is mended](slow-syncs-count-twice.md).

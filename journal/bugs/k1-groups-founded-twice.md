@@ -29,7 +29,7 @@ A cluster in which 0.4.0 has already founded a group twice is not mended. Copies
 - A term that came again after a failed handover reused its call numbers, so a late answer could be taken for another call's. They now follow from the time.
 - A rebuild onto a full disk never ended, and used up the slots of other rebuilds; the second check of the core showed it on real processes. A keeper that
   cannot write is now not chosen, and is replaced if it is not yet a voter. So is one that the group's leader has never heard after 4.8 s, which the second check of the
-  operator's tools showed with a closed port. The status names it. One that answers at first and is then cut off is only found by the next leader.
+  operator's tools showed with a closed port. The status names it.
 
 **Cost.** One field in the map and one command (format 5), and one more version of the map for each group at the founding. A group that has lost
 all its disks stays without a leader, where its founders used to start it empty.
@@ -41,6 +41,4 @@ and four seeds in a hundred that grow. For the leads: `keepers_that_a_group_is_o
 `rack-outage-*`, `group-moved-*`, `outage-of-three-*` and `group-returns-*` hold. A cluster that 0.4.0 had grown, and one that it had left in the
 middle of a move during the outage, were upgraded with the log's keepers away, and lost nothing.
 
-**The check of this fix** found two faults that are open. An upgrade from 0.4.0 amid a move onto a dead spare waits for that spare, which holds nothing, until
-`presume-lost` (`operator/upgrade-waits-for-a-spare-that-holds-nothing.py`). An old map does not say that the spare never voted, and to go on without it is unsafe if
-one more disk is old, so the wait stays for now. A spare that is cut off in mid-copy holds its rebuild (`record/rebuild-sticks-to-a-spare-that-is-cut-midway.py`).
+**The check of this fix** found two faults: [an upgrade waited for a dead spare](upgrade-waits-for-a-spare.md), and [a spare that was cut off held its rebuild](rebuild-sticks-to-a-cut-spare.md).

@@ -10,7 +10,7 @@
 on every keeper that it hits. So the replica keeps its files and stays silent until the others show that they can do without it (`replica/unreadable.rs`).
 To know how much they must have, it looks for records of the commit index at every place beyond the damage. That also replaces skipping by lengths, which a flipped length defeated: a lone replica then dropped the rest of its file with no error.
 
-**Cost.** The repair takes one more reopening, of a second. With lasting bad sectors on most of a group's disks, the group waits until an operator moves one of those folders away, even if another copy is whole (`core/two-bad-sectors-stop-a-group-for-good.py`). That stays open: the damaged logs cannot show where they ended, so nothing proves that the third is not behind.
+**Cost.** The repair takes one more reopening, of a second. Bad sectors on most of a group's disks needed [a further fix](two-bad-sectors.md).
 
 **Tests.** `crates/replica/tests/group/bad_sectors.rs`. Both simulators now spoil sectors.
 
@@ -20,7 +20,7 @@ To know how much they must have, it looks for records of the commit index at eve
 **Cause.** They had no checksum.
 
 **Fix.** They start with a CRC-32, by which one flipped bit is put right (`node/src/guarded.rs`). Writing a file anew on any mismatch was rejected: these files exist to refuse another keeper or build, and damage would
-switch that off. A file that no longer parses is still written anew, but only after the storage key has opened the folder. One that parses, with more than one bit changed, is believed, and a refusal then says that its checksum fails (`core/flipped-byte-stops-keeper.py`, open). Putting whole bytes right was rejected: in a file of 120 KB, one change in 140 of any other kind would pass for that.
+switch that off. A file that no longer parses is still written anew, but only after the storage key has opened the folder. So is [one with more than one bit changed](flipped-byte-stops-a-keeper.md). Putting whole bytes right was rejected: in a file of 120 KB, one change in 140 of any other kind would pass for that.
 
 **Cost.** One more field in format 5. Files of earlier releases get it at their first start, and a flip before that cannot be seen.
 

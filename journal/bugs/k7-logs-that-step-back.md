@@ -30,6 +30,4 @@ it has heard control. The API answers 409 for a `from` past the end of the log, 
 **Tests.** `restore::readers_stop_at_a_restored_log_whether_it_is_shorter_or_longer_than_what_they_read` on real processes, and the simulator's
 `restores::after_a_restore_the_ingress_and_the_reader_say_so_and_the_workers_go_back`. Its seeds only ever damage a minority of the disks, so they could not find this.
 
-**The check of this fix** found a gap that 0.4.0 has too, and which is open. A keeper that joined after the copy wrecks the restored cluster when it starts with
-its folder (`operator/later-keeper-*`). By reading, gossip takes the lost log's map, and Raft frames name only the cluster, which a restore keeps. The mark of a
-founding that [J7](j7-torn-sectors-and-empty-founders.md) lacks would have to change at a restore too.
+**The check of this fix** found a gap that 0.4.0 has too: a keeper that joined after the copy wrecked the restored cluster. It is now [kept apart](two-histories-mix.md).
