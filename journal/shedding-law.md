@@ -1,3 +1,5 @@
+When refusals begin was replaced by [a measured lag](bugs/k15-shedding-on-a-forecast.md). The law still says how many.
+
 # One law for shedding
 
 ## The problem

@@ -45,6 +45,25 @@ fn no_frame_is_refused_for_a_node_that_stutters() {
 }
 
 #[test]
+fn a_worker_node_that_stutters_gives_up_shards() {
+    let suits =
+        |run: &Run| run.status().worker_nodes.iter().filter(|it| it.workers > 0).count() > 1;
+    for mut run in runs(Feed::Live)
+        .filter(|run| run.site.scenario.charter.workers.is_none())
+        .filter(suits)
+        .take(3)
+    {
+        let own = |run: &Run| {
+            let nodes = run.status().worker_nodes.into_iter();
+            nodes.filter(|node| node.name == "worker0").map(|node| node.shards.len()).sum::<usize>()
+        };
+        let (id, before) = (run.site.the(Job::Worker(0)), own(&run));
+        stutter(&mut run, id, 600);
+        assert!(own(&run) <= before / 2, "{} of {before}", own(&run));
+    }
+}
+
+#[test]
 fn a_file_that_sheds_is_whole_while_disks_are_tight() {
     for mut run in runs(Feed::Shedding).take(3) {
         for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {

@@ -1,6 +1,7 @@
 //! What every part of the cluster is: input and time go in, and frames come out.
 
 pub(crate) mod calls;
+pub(crate) mod pulse;
 pub(crate) mod subscription;
 pub(crate) mod vitals;
 

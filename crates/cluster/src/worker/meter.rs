@@ -6,6 +6,7 @@ use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 
 use super::{Slots, Watchdog};
+use crate::actor::pulse::Pulse;
 use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::Load;
@@ -41,7 +42,8 @@ pub(super) struct Meter {
     pub slow_shard: Option<ShardId>,
     /// One whose checkpoint is still arriving, and has got further since then.
     pub loading: Option<ShardId>,
-    /// The recent share of the time that went to packets.
+    pub pulse: Pulse,
+    /// The recent share of the time that went to packets. A starved node has none to spare.
     pub busy: f32,
     /// The most packet time that the next round should cover.
     pub stride: Time,
@@ -69,6 +71,7 @@ impl Meter {
             watchdog: Watchdog::default(),
             slow_shard: None,
             loading: None,
+            pulse: Pulse::default(),
             busy: 0.0,
             stride: Time::MAX,
             total_busy: Duration::ZERO,
@@ -105,6 +108,7 @@ impl Meter {
         let kept = (-elapsed.div_duration_f32(BUSY_OVER)).exp();
         self.busy *= kept;
         if let Some(round @ (covered, packets)) = self.round.take() {
+            self.pulse.excuse(now);
             self.busy += 1.0 - kept;
             self.total_busy += elapsed;
             let ((last, last_packets), last_took) =
@@ -129,6 +133,10 @@ impl Meter {
                 }
             }
             .max(SHORTEST_STRIDE);
+        }
+        self.pulse.take(now);
+        if self.pulse.is_starved {
+            self.busy = 1.0;
         }
     }
 

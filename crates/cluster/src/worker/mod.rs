@@ -411,7 +411,7 @@ impl Actor for WorkerNode {
             }
         }
         if now.uptime < self.resting_until {
-            return self.resting_until;
+            return self.resting_until.min(self.meter.pulse.due);
         }
         self.report_to_control(now);
         let ran = self.work(now, out).unwrap_or_else(|rejection| {
@@ -419,6 +419,6 @@ impl Actor for WorkerNode {
             false
         });
         let due = self.calls.drive(now, out).min(self.checkpointer.due(now));
-        if ran { now.uptime } else { due }
+        if ran { now.uptime } else { due.min(self.meter.pulse.due) }
     }
 }

@@ -1,0 +1,64 @@
+//! Whether an actor's machine is starved: its turns keep coming late, though it has no work.
+
+use std::time::Duration;
+
+use crate::message::tuning::ms;
+
+const BEAT_EVERY: Duration = ms(100);
+const LATE_BY: Duration = ms(40);
+/// So many more beats must be late than on time. One pause makes only one late, however long it is.
+const STARVED_FROM: u8 = 4;
+
+#[derive(Default)]
+pub(crate) struct Pulse {
+    /// When the actor must ask for its next turn.
+    pub due: Duration,
+    pub is_starved: bool,
+    late_beats: u8,
+}
+
+impl Pulse {
+    /// Returns whether a beat was due.
+    pub fn take(&mut self, now: Duration) -> bool {
+        let Some(late) = now.checked_sub(self.due) else { return false };
+        self.late_beats = match late >= LATE_BY {
+            true => (self.late_beats + 1).min(STARVED_FROM),
+            false => self.late_beats.saturating_sub(1),
+        };
+        self.is_starved = self.late_beats == STARVED_FROM || self.is_starved && self.late_beats > 0;
+        self.due = now + BEAT_EVERY;
+        true
+    }
+
+    /// The actor has worked until now, so the machine is not to blame for a late beat.
+    pub fn excuse(&mut self, now: Duration) {
+        self.due = self.due.max(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After turns that are so many milliseconds apart.
+    fn is_starved(gaps: &[u64], works: bool) -> bool {
+        let (mut pulse, mut now) = (Pulse::default(), Duration::ZERO);
+        for &gap in gaps {
+            now += ms(gap);
+            if works {
+                pulse.excuse(now);
+            }
+            pulse.take(now);
+        }
+        pulse.is_starved
+    }
+
+    #[test]
+    fn only_idle_turns_that_keep_coming_late_are_starvation() {
+        assert!(is_starved(&[150; 4], false));
+        assert!(is_starved(&[450, 1, 1, 1].repeat(4), false), "it stutters");
+        assert!(!is_starved(&[150; 4], true));
+        assert!(!is_starved(&[100, 900, 100, 900, 900, 100, 60_000], false), "it is paused");
+        assert!(!is_starved(&[[150; 4], [100; 4]].concat(), false), "it has recovered");
+    }
+}
