@@ -19,7 +19,7 @@ No run of [the final check](final-check.md) lost or doubled a saved alert, or ap
 ## Late alerts, and needless refusals
 | Fault | Evidence |
 |---|---|
-| In a sudden overload, refusals begin too late. | `crowd_overload` took 15.6 to 31.5 s on the last three commits, and `starved_worker` 10.0 to 22.6 s. On 19105d8, 3 of 250 overload seeds fail: 2628143204125 (14.0 s), 2628143223625 (17.2 s) and 2628143208225 (35.7 s). Seed 8830325 had 14.3 s before. |
+| At the onset of an overload, alerts are late. | [J39](bugs/j39-late-at-the-onset-of-an-overload.md) |
 | With everything killed after 257 s of a generated source, alerts took 21 s, and 58 alerts that the drill counts as healthy took over 1 s. | One full `seine drill` at 1 Mpps on 0a0eb72. Ingress reads its input again from the start; the healthy ones were not traced. |
 | A starved keeper goes on leading. Alerts take up to 18 s, or a tap sheds. | Seed 2628143218437 on 19105d8, and 9500056 and 24043506422835 on e54bf78 |
 | A successor that starts just before a stopped writer ends waits for nothing. | 1.7 s: seed 10918206715405 on 681fc73 |
