@@ -8,7 +8,7 @@ use crate::patterns::Searches;
 use crate::probe::PROBE_BYTES;
 use crate::protocol::{Emit, Reads, Segment};
 use crate::registry::{Reader, Sides};
-use crate::signature::{limited, probe};
+use crate::signature::limited;
 use crate::{Context, Finding, Probe, Readers, Service};
 
 /// A larger conversation is not copied to try a segment out.
@@ -25,8 +25,7 @@ pub struct Conversation {
     pub(crate) started: [bool; 2],
     /// Whether its first bytes cannot be told, for want of a SYN.
     pub(crate) missed_start: [bool; 2],
-    /// The first bytes of a stream, while some probe wants more. After as many blanks as a probe sees,
-    /// they go on with the first bytes that are none.
+    /// The first bytes of a stream, while some probe wants more.
     pub(crate) undecided: [Option<Box<Undecided>>; 2],
     pub(crate) readers: Vec<Attached>,
     pub(crate) searches: Option<Box<Searches>>,
@@ -142,10 +141,8 @@ impl Conversation {
         }
         let side = usize::from(from_client);
         let earlier = self.undecided[side].take();
-        let before = earlier.as_ref().map_or(&[][..], |earlier| &earlier.0);
-        if let Some(word) = before.get(PROBE_BYTES..) {
-            self.judge_after_padding(from_client, word, bytes);
-        } else if earlier.is_some() || self.awaits_start(from_client) {
+        if earlier.is_some() || self.awaits_start(from_client) {
+            let before = earlier.map(|earlier| earlier.0).unwrap_or_default();
             self.recognise_start(readers, from_client, (before, bytes), context, emit);
         }
         if starts_segment && !self.awaits_start(from_client) && self.skips(from_client) == 0 {
@@ -176,24 +173,22 @@ impl Conversation {
         &mut self,
         readers: &Readers,
         from_client: bool,
-        (before, bytes): (&[u8], &[u8]),
+        (mut before, bytes): (Vec<u8>, &[u8]),
         context: Context,
         emit: Emit,
     ) {
-        let mut joined = [0; PROBE_BYTES];
-        let len = (before.len() + bytes.len()).min(PROBE_BYTES);
-        if !before.is_empty() {
-            joined
-                .iter_mut()
-                .zip(before.iter().chain(bytes))
-                .for_each(|(place, &byte)| *place = byte);
+        // Padding is probed as one blank. Were it given to all that allow it, each line would be dear.
+        let padding = padding(&before, bytes);
+        let (mut start, mut len) = ([0; PROBE_BYTES], 0);
+        for (place, &byte) in start.iter_mut().zip(before.iter().chain(bytes).skip(padding)) {
+            (*place, len) = (byte, len + 1);
         }
-        let start = if before.is_empty() { &bytes[..len] } else { &joined[..len] };
-        let segment = Segment { bytes: start, from_client, is_start: true };
+        let is_at_limit = len == PROBE_BYTES || padding + len >= Probe::DIALOGUE_BYTES as usize;
+        let segment = Segment { bytes: &start[..len], from_client, is_start: true };
         let is_unread = self.readers.iter().all(|each| each.left[usize::from(from_client)] == 0);
         let (mut wants_more, at_limit) = (false, if is_unread { Probe::YES } else { Probe::No });
         for (service, answer) in readers.probe(self.server_port, segment) {
-            let answer = if answer == Probe::More && len == PROBE_BYTES {
+            let answer = if answer == Probe::More && is_at_limit {
                 limited(service, from_client, at_limit)
             } else {
                 answer
@@ -202,44 +197,20 @@ impl Conversation {
             let is_read = |each: &Attached| each.reader.service() == service && each.left[side] > 0;
             match answer {
                 _ if self.readers.iter().any(is_read) => {}
+                Probe::Yes(depth) if padding + len >= depth as usize && padding > 0 => {}
                 Probe::Yes(depth) => self.hand_over(service, from_client, depth, false).data(
                     from_client,
-                    before,
+                    &before,
                     context,
                     emit,
                 ),
                 _ => wants_more |= answer == Probe::More,
             }
         }
-        self.undecided[usize::from(from_client)] =
-            wants_more.then(|| Box::new(Undecided(segment.bytes.into())));
-        if len == PROBE_BYTES && start.iter().all(|&byte| is_blank(byte)) {
-            self.judge_after_padding(from_client, &[], &bytes[len - before.len()..]);
+        if wants_more {
+            before.extend(bytes);
+            self.undecided[usize::from(from_client)] = Some(Box::new(Undecided(before)));
         }
-    }
-
-    /// Padding gives a stream to every protocol that allows it, and many readers make each line dear.
-    /// So those that read every byte leave again unless they know what follows, which begins as `word`.
-    fn judge_after_padding(&mut self, from_client: bool, word: &[u8], bytes: &[u8]) {
-        let side = usize::from(from_client);
-        let rest = word.iter().chain(bytes).copied().skip_while(|&byte| is_blank(byte));
-        let word = Vec::from_iter(rest.take(PROBE_BYTES));
-        let mut wants_more = false;
-        for Attached { reader, left } in &mut self.readers {
-            let is_on_trial = (1..u32::MAX).contains(&left[side])
-                && matches!(reader.service().reads(from_client), Reads::All);
-            match probe(reader.service(), Segment { bytes: &word, from_client, is_start: true }) {
-                _ if !is_on_trial => {}
-                _ if word.is_empty() => wants_more = true,
-                Probe::No => {
-                    left[side] = 0;
-                    reader.get_mut().leave(from_client);
-                }
-                answer => wants_more |= answer == Probe::More && word.len() < PROBE_BYTES,
-            }
-        }
-        self.undecided[side] =
-            wants_more.then(|| Box::new(Undecided([&[b' '; PROBE_BYTES], &word[..]].concat())));
     }
 
     /// Gives a protocol at least the next `depth` bytes of a direction.
@@ -513,4 +484,13 @@ impl Conversation {
             + undecided.map(|each| size_of::<Undecided>() + each.0.len()).sum::<usize>()
             + self.searches.as_ref().map_or(0, |all| size_of::<Searches>() + all.heap_bytes())
     }
+}
+
+/// How many of a stream's first bytes no probe is shown: all but the last of a run of blanks that would
+/// fill its view. Those `before` these were undecided, so only their last can be anything else.
+fn padding(before: &[u8], bytes: &[u8]) -> usize {
+    let known = before.len().saturating_sub(PROBE_BYTES);
+    let rest = before[known..].iter().chain(bytes);
+    let blanks = known + rest.take_while(|&&byte| is_blank(byte)).count();
+    if blanks >= PROBE_BYTES { blanks - 1 } else { 0 }
 }

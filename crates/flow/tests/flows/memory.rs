@@ -178,7 +178,7 @@ fn what_a_session_has_freed_is_not_counted() {
 }
 
 #[test]
-fn padding_keeps_no_readers_that_do_not_know_what_follows() {
+fn padding_gives_a_stream_to_no_reader_that_does_not_know_what_follows() {
     let config = config(&[LoginFailed]);
     let memory_after = |start: &str| {
         let (mut talk, mut flows) = (Talk::tcp(443), Flows::new(1));
@@ -190,5 +190,5 @@ fn padding_keeps_no_readers_that_do_not_know_what_follows() {
         }
         flows.memory_bytes()
     };
-    assert!(memory_after(&"\n".repeat(1460)) <= memory_after("GET / HTTP/1.1\r\n"));
+    assert!(memory_after(&"\n".repeat(1460)) < memory_after("GET / HTTP/1.1\r\n"));
 }

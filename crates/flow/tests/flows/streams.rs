@@ -190,3 +190,15 @@ impl Bodies for Lazy<'_> {
         sketch.payload = self.1.take().unwrap();
     }
 }
+
+#[test]
+fn blank_lines_before_a_request_hide_nothing() {
+    let request = "GET / HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\n\r\n";
+    for (lines, mss) in [(31, 1460), (32, 1), (730, 7), (730, 1460), (20_000, 1460)] {
+        let mut talk = Talk::tcp(8081);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+        let bytes = "\r\n".repeat(lines) + request;
+        bytes.as_bytes().chunks(mss).for_each(|segment| _ = talk.say(UP, segment));
+        assert_eq!(talk.say(DOWN, "HTTP/1.1 401 No\r\n\r\n").guesses(), ["ann@0"], "{lines} {mss}");
+    }
+}
