@@ -56,11 +56,6 @@ impl Encoder {
         self.drafter.set_needs(needs)
     }
 
-    /// Says that its source has had no frames before, which lets it ship less.
-    pub fn begin_source(&mut self) {
-        self.drafter.begin_source();
-    }
-
     /// Adds an accepted frame. Stamps must ascend.
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
         let spill = &mut self.drafts[0].spill;

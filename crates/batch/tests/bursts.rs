@@ -48,8 +48,7 @@ fn bursts_of_any_length_write_the_same_batches() {
             next_time: None,
         }));
         let [(mut single, mut one_source), (mut bursts, mut source)] = [(); 2].map(|()| {
-            let mut encoder = Encoder::new(Sharder::new(seed, 7), needs).unwrap();
-            (seed % 2 == 0).then(|| encoder.begin_source());
+            let encoder = Encoder::new(Sharder::new(seed, 7), needs).unwrap();
             (encoder, Source::new(*zones))
         });
         for batch in frames.chunks(20_000) {

@@ -67,11 +67,6 @@ impl Intake {
         })
     }
 
-    /// Says that no frame of this source has been accepted before, which lets it ship less.
-    pub fn begin_source(&mut self) {
-        self.lanes.begin_source();
-    }
-
     /// Ships what any rules need that can still apply to a frame of this source, even if that is
     /// dated `earlier` by this much.
     pub fn follow_rules(&mut self, map: &Map, earlier: Time) -> Result<(), IngressError> {

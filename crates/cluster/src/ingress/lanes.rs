@@ -86,10 +86,6 @@ impl Lanes {
         Ok(())
     }
 
-    pub fn begin_source(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| lane.encoder.begin_source());
-    }
-
     pub fn bytes(&self) -> usize {
         self.lanes.iter().map(|lane| lane.encoder.bytes()).sum()
     }

@@ -43,10 +43,7 @@ impl Ingress {
         if ledger.progress.session != self.session.number {
             return Err(IngressError::Fenced);
         }
-        let mut intake = Intake::new(&view.map.shape, &ledger)?;
-        if ledger.progress.last.is_none() {
-            intake.begin_source();
-        }
+        let intake = Intake::new(&view.map.shape, &ledger)?;
         self.writing = Some((intake, Outgoing::new(self.session, ledger)));
         Ok(())
     }

@@ -65,7 +65,6 @@ fn lanes_that_double_in_mid_stream_ship_what_one_lane_does() {
         let [(mut one, mut one_source), (mut many, mut source)] = [(); 2].map(|()| {
             let mut lanes = Lanes::new(sharder, Grouper::new(seed), Zones::Both).unwrap();
             lanes.set_needs(Program::shared(&RuleSet::builtin()).unwrap().needs().clone()).unwrap();
-            lanes.begin_source();
             (lanes, Source::new(Zones::Both))
         });
         many.executor = Some(Box::new(Scoped));

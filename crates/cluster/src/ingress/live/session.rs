@@ -103,18 +103,8 @@ impl TapIngress {
             (IngressTag::Append(_), None) => {}
             (IngressTag::Append(number), Some(writer)) => match answer.value()? {
                 Verdict::Accepted => {
-                    let was_empty = writer.outgoing.ledger().progress.last.is_none();
                     writer.outgoing.accept_through(number);
-                    let Ledger { progress, tap, .. } = writer.outgoing.ledger();
-                    // Until the journal has its mark, another capture could still come before it.
-                    if was_empty
-                        && tap.as_ref().is_some_and(|mark| mark.capture == self.id)
-                        && !self.spool.has_adopted()
-                        && let Some(recorder) = &mut self.recorder
-                    {
-                        recorder.begin_source();
-                    }
-                    let observed = progress.observed();
+                    let observed = writer.outgoing.ledger().progress.observed();
                     self.settle(now, observed);
                 }
                 Verdict::TooEarly => writer.outgoing.fill_in_before(number, &mut self.calls)?,

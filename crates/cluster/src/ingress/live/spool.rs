@@ -216,10 +216,6 @@ impl Spool {
         Ok(())
     }
 
-    pub fn has_adopted(&self) -> bool {
-        !self.adopted.is_empty()
-    }
-
     /// The captures of this folder that are known to have ended.
     pub fn dead(&self) -> impl Iterator<Item = CaptureId> {
         self.adopted.iter().chain(&self.ended_writers).copied()
