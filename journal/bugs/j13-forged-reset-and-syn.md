@@ -1,0 +1,12 @@
+# J13: a forged RST and SYN hid 5 s of logins
+**Found by** the independent check of detection. `field/forged-reset-and-syn-hide-guessing.py` hid 30 guesses.
+
+**Cause.** The SYN's false number put the real data behind a hole, and [a hole cost the logins behind it](missing-segment-hides-later-logins.md).
+
+**Fix.** That of the hole. It costs such logins up to 1 s.
+
+**Tests.** `a_forged_reset_and_syn_hide_no_later_login` in `crates/flow/tests/flows/order.rs`.
+
+**Left.** The pair still starts a new flow, so a login that awaits its verdict is lost, and a guesser can send the pair after each password:
+`known_issue_a_forged_reset_and_syn_hide_the_login_that_awaits_its_verdict`. A RST's number is not shipped, so it cannot be checked. Letting only a SYN-ACK replace a closed flow
+would lose the attempts of ports that are used again. A fix must carry the old readers into the new flow until a SYN-ACK confirms it. That was not built.
