@@ -356,3 +356,11 @@ fn input_that_broke_off_resumes_exactly_or_is_ended_by_a_seal() {
         assert_eq!(lab.status()["packets"]["accepted"], accepted);
     }
 }
+
+#[test]
+fn a_run_stops_where_only_its_own_next_file_could_make_room() {
+    let lab = Lab::up(Dir::new().with("east", scan(0..2, 0, 1).0), "--workers 1 --memory 512MiB");
+    let west = "-r west=gen:rate=100k,seconds=600,taps=1,start=1800000000";
+    lab.seine(&format!("ingest -r east {west} --more")).exits(1).says("west: it is so far ahead");
+    assert_eq!(lab.status()["sources"][1]["standing"], "open");
+}

@@ -333,7 +333,12 @@ fn without_a_record_of_the_last_second_a_file_is_searched_for_the_last_frame() {
             POOL,
         );
         lab.seine("ingest -r hold --more").exits(0);
-        drop(feed(&lab, "ingest -r tap=-", &frames(0..10), 10));
+        // A file's first batch has a record, so the frames come in two.
+        let (start, whole) = (frames(0..5), frames(0..10));
+        let writer = feed(&lab, "ingest -r tap=-", &start, 5);
+        writer.child.stdin.as_ref().unwrap().write_all(&whole[start.len()..]).unwrap();
+        lab.status_when("the rest", |status| status["packets"]["accepted"] == 12);
+        drop(writer);
         lab.seine("seal tap").exits(0);
         lab.status_when("the seal", |status| status["sources"][1]["standing"] == "ended");
         lab.seine("ingest -r tap=next").exits(if counts[1] > 0 { 3 } else { 0 });

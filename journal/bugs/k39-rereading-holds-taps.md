@@ -1,0 +1,13 @@
+# K39 and N30: reading known files again holds alerts
+**Found by** the check of clients (`clients/rereading-*`, `clients/restarted-ingress-rereads-*`, `clients/standby-rereads-*`).
+
+**How it showed.** A file of 50 million frames was given again beside a tap, whose alerts waited 29 s.
+
+**Cause.** A run opened its source first, and then compared its input with the known files.
+
+**Fix.** A source that has ended is rehearsed, and is opened only when its known files have been passed over.
+
+**Still open.** An ingress that restarts deep in a file reads up to its place again, and its open source holds time meanwhile. To go on without it would make its frames `late`.
+To seek there instead needs an offset in the mark, cannot work for compressed files, and gives up the check that the file is the same.
+
+**Test.** `overlap::a_source_that_has_ended_is_not_opened_while_its_known_files_are_read`.

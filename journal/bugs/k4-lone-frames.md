@@ -1,0 +1,15 @@
+# K4: a source's only frame, and the wall clock
+**Found by** the check of the [first fix](k4-wild-stamps.md) (`clients/lone-frame-*`).
+
+**How it showed.** A capture of one frame, 194 days ahead, took a new cluster's time with it for good. And `detect` gave two answers for one file, 3 s apart.
+
+**Cause.** The reader, which `detect` and ingress share, held a lone frame against the wall clock, with a year's margin.
+
+**Fix.** The reader knows no clock. Only a cluster has a time to lose, so ingress refuses a source's only frame that is over 60 s after the present, as it does any file's frame beside taps.
+
+**Cost.** A made-up capture of one frame that is dated in the future is refused by a cluster, with exit 3, and `detect` takes it. Such tests got a second frame.
+
+**No fix: two wild stamps in a row that rise.** To look further ahead only moves the case: three in a row, or two that are close, are a sparse trace for all that the input shows so far,
+and a pipe cannot wait for its end. It would also refuse the sound frames of a quiet link that one stale frame follows. The test `known_issue_two_wild_stamps_…` stays.
+
+**Tests.** `ingest::a_sources_only_frame_does_not_move_time_beyond_the_present`, and `a_sources_only_frame_is_held_only_against_…` in `crates/capture/tests/capture/stamps.rs`.
