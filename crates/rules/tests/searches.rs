@@ -99,8 +99,11 @@ fn a_community_has_a_second_to_be_answered_and_one_that_was_outlasts_an_outage()
     assert_eq!(fired(300, 60 * SECOND, poll), NOTHING);
     assert_eq!(fired(1, SECOND, |run, _| with(run, CommunitySent, 200)), ["snmp_guessing"]);
     let burst = |run: &mut Run, _| {
-        with(run, CommunitySent, 20);
-        run.now += SECOND;
+        // The flow begins with a lucky guess.
+        [CommunitySent, CommunityAccepted].into_iter().for_each(|kind| with(run, kind, 1));
+        run.now += SECOND / 100;
+        with(run, CommunitySent, 21);
+        run.now += SECOND - SECOND / 100;
         let mut silence = event(ContactMissed, host(1), host(2), 161);
         silence.endpoints.proto = seine_model::proto::UDP;
         run.send(silence);
