@@ -22,8 +22,9 @@ second runs, cannot be met.
 
 **Cost.** About 24 bytes a Raft frame. A keeper whose map knows none of the keepers with a newer one waits 10 s longer in an outage. One that has missed over 256 eras must be emptied.
 
-**What is left.** A later keeper that runs for over 10 s beside restored keepers with no quorum still makes them pass for old disks, which is all that they are to it.
-A foreign keeper whose `map` file is lost as well joins with its logs. Neither has a test.
+**What is left.** A later keeper that runs for over 10 s beside restored keepers with no quorum still makes them pass for old disks, which is all that they are to it
+(`known_issue_a_restored_keeper_that_is_long_alone_with_a_later_one_takes_its_map`).
+A foreign keeper whose `map` file is lost as well joins with its logs, by reading.
 
 **Tests.** In the simulator: `a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it`, `a_keeper_that_joined_after_the_copy_is_kept_apart_from_the_restored_cluster`
 and `two_histories_that_both_run_keep_their_data_and_name_each_other`. Also `a_keeper_of_a_lost_history_is_not_counted_though_its_map_is_later`.

@@ -245,6 +245,24 @@ fn a_keeper_that_joined_after_the_copy_is_kept_apart_from_the_restored_cluster()
 }
 
 #[test]
+#[should_panic(expected = "took the lost cluster's map")]
+fn known_issue_a_restored_keeper_that_is_long_alone_with_a_later_one_takes_its_map() {
+    let mut run = founded(3, 1);
+    let founders = run.members("control");
+    let copied = copy_disks(&run, &founders);
+    run.grow().unwrap();
+    stop(&mut run, &founders);
+    put_back(&run, &founders, copied);
+    resume(&mut run, &founders[..1], 2);
+    let map = |run: &Run| run.site.hardware(founders[0]).state().storage.map.clone();
+    let restored = map(&run);
+    wait(&mut run, 10);
+    assert!(map(&run) == restored, "it did not wait for the other restored keepers");
+    wait(&mut run, 10);
+    assert!(map(&run) == restored, "it took the lost cluster's map");
+}
+
+#[test]
 fn a_rebuild_onto_a_keeper_that_nobody_can_reach_is_named_and_goes_to_another() {
     let mut run = founded(3, 2);
     let [dead, hidden, sound] = [2, 3, 4].map(|number| run.site.the(Job::Keeper(number)));
