@@ -1,7 +1,7 @@
 use seine_capture::{Frame, Source};
 use seine_decode::Headers;
 use seine_model::{BURST, Needs, Packet, Places, Stamp, with_wide_vectors};
-use seine_protocols::{Error as NeedsError, Sieve};
+use seine_protocols::Sieve;
 
 use crate::Sharder;
 use crate::draft::{Draft, Drafter, Drafts};
@@ -31,29 +31,29 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn new(sharder: Sharder, needs: &Needs) -> Result<Self, NeedsError> {
-        Ok(Self {
-            drafter: Drafter::new(sharder, needs)?,
+    pub fn new(sharder: Sharder, needs: &Needs) -> Self {
+        Self {
+            drafter: Drafter::new(sharder, needs),
             headers: Headers::new(),
             sieve: Box::default(),
             drafts: Default::default(),
             open: Slices::new(sharder.shards().into()),
-        })
+        }
     }
 
     /// Another that knows as much of the source, so that each can go on with some of the shards.
     /// The batch must be empty.
-    pub fn fork(&mut self, needs: &Needs) -> Result<Self, NeedsError> {
+    pub fn fork(&mut self, needs: &Needs) -> Self {
         let sharder = self.drafter.sharder;
-        let mut fork = Self::new(sharder, needs)?;
+        let mut fork = Self::new(sharder, needs);
         fork.drafter.go_on_from(&self.drafter);
         self.open = Slices::new(sharder.shards().into());
-        Ok(fork)
+        fork
     }
 
     /// Applies from the next frame on, also in the middle of a batch.
-    pub fn set_needs(&mut self, needs: &Needs) -> Result<(), NeedsError> {
-        self.drafter.set_needs(needs)
+    pub fn set_needs(&mut self, needs: &Needs) {
+        self.drafter.set_needs(needs);
     }
 
     /// Adds an accepted frame. Stamps must ascend.

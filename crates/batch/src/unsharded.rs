@@ -19,7 +19,7 @@ pub struct Unsharded {
 impl Unsharded {
     /// `sharder` is that of the new batch.
     pub fn new(sharder: Sharder) -> Self {
-        let encoder = Encoder::new(sharder, &Needs::default()).expect("no needs are sound needs");
+        let encoder = Encoder::new(sharder, &Needs::default());
         Self { encoder, frames: Vec::new(), spill: Vec::new() }
     }
 

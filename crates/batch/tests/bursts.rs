@@ -48,7 +48,7 @@ fn bursts_of_any_length_write_the_same_batches() {
             next_time: None,
         }));
         let [(mut single, mut one_source), (mut bursts, mut source)] = [(); 2].map(|()| {
-            let encoder = Encoder::new(Sharder::new(seed, 7), needs).unwrap();
+            let encoder = Encoder::new(Sharder::new(seed, 7), needs);
             (encoder, Source::new(*zones))
         });
         for batch in frames.chunks(20_000) {

@@ -210,8 +210,8 @@ proptest! {
     #[test]
     fn workers_read_what_they_are_promised(trace in traces(), shards in 1..5u16, whole: bool) {
         let (sharder, needs) = (Sharder::new(7, shards), needs(whole));
-        let mut thinner = Thinner::new(&needs, 0).unwrap();
-        let mut encoder = Encoder::new(sharder, &needs).unwrap();
+        let mut thinner = Thinner::new(&needs, 0);
+        let mut encoder = Encoder::new(sharder, &needs);
         for frames in trace.chunks(50) {
             let batch = encode(&mut encoder, frames);
             let (mut rest, mut checksum, mut read) = (&batch.data[..], 0, Vec::new());
@@ -234,7 +234,7 @@ proptest! {
         trace in traces(),
         damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..30),
     ) {
-        let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(true)).unwrap();
+        let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(true));
         let data = encode(&mut encoder, &trace).data;
         for (at, byte) in damage.into_iter().filter(|_| !data.is_empty()) {
             let (mut damaged, at) = (data.clone(), at.index(data.len()));
@@ -298,15 +298,15 @@ fn the_longest_frame_is_shipped_whole() {
     let fragment = Some(Fragment { id: 1, offset_bytes: 8, more: false });
     let header = Packet { fragment, len: u32::MAX, ..frames[0].packet.as_ref().unwrap().0 };
     frames[0].packet = Some((header, payload));
-    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false)).unwrap();
-    let mut thinner = Thinner::new(&needs(false), 0).unwrap();
+    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false));
+    let mut thinner = Thinner::new(&needs(false), 0);
     let promised = frames.iter().map(|frame| shipped(frame, &mut thinner, false)).collect();
     assert!(decode(&encode(&mut encoder, &frames).data, &mut 0) == Ok(promised));
 }
 
 #[test]
 fn the_checksum_tells_a_lost_frame_from_a_doubled_one() {
-    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false)).unwrap();
+    let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false));
     let frames = login();
     let doubled = [frames[0].clone(), frames[0].clone()];
     assert_ne!(encode(&mut encoder, &frames).checksum, encode(&mut encoder, &doubled).checksum);

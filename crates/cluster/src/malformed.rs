@@ -236,7 +236,7 @@ fn rules_are_refused_before_the_map_outgrows_a_frame() {
 /// One frame without a packet, at time 5.
 fn slice() -> Vec<u8> {
     let sharder = seine_batch::Sharder::new(7, 1);
-    let mut encoder = seine_batch::Encoder::new(sharder, &Default::default()).unwrap();
+    let mut encoder = seine_batch::Encoder::new(sharder, &Default::default());
     encoder.push(Stamp { time: 5, source: 0, tie: 0 }, None);
     encoder.finish().data
 }

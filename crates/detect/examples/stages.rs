@@ -54,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let detector = Arc::new(Detector::compile(&rules)?);
 
     // Taps take turns, so one encoder serves them all, as warm as each of their own would be.
-    let mut encoder = Encoder::new(sharder, detector.needs())?;
+    let mut encoder = Encoder::new(sharder, detector.needs());
     let mut slices = vec![Slices::default(); sharder.shards().into()];
     let mut totals = Totals::default();
     let (mut first, mut last) = (Time::MAX, 0);

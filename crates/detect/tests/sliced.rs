@@ -43,7 +43,7 @@ impl Journal {
             checksum: 0,
             last_time: 0,
         };
-        let mut encoder = Encoder::new(Sharder::new(SECRET, shards), detector.needs()).unwrap();
+        let mut encoder = Encoder::new(Sharder::new(SECRET, shards), detector.needs());
         for rank in 0..spec.taps {
             let (mut tap, mut source) = (spec.tap(rank), Source::default());
             while let Next::Frame(frame) = tap.next().unwrap() {
@@ -165,7 +165,7 @@ fn both_change_rules_at_the_same_time() {
 #[test]
 fn a_malformed_slice_gives_the_same_frames_wherever_a_replay_begins() {
     let (detector, spec) = (detector(&[]), "seed=1,rate=400,seconds=1".parse::<Spec>().unwrap());
-    let mut encoder = Encoder::new(Sharder::new(SECRET, 1), detector.needs()).unwrap();
+    let mut encoder = Encoder::new(Sharder::new(SECRET, 1), detector.needs());
     let (mut tap, mut source, mut batches) = (spec.tap(0), Source::default(), Vec::new());
     let mut from = 0;
     while let Next::Frame(frame) = tap.next().unwrap() {

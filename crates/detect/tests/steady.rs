@@ -63,7 +63,7 @@ fn packets(rng: &mut fastrand::Rng, count: usize, gap_ns: Time) -> Vec<Packet<'s
 fn slices(packets: &[Packet], detector: &Detector, slice_frames: usize) -> Slices {
     let mut slices = Slices::default();
     for rank in (0..SOURCES).rev() {
-        let mut encoder = Encoder::new(Sharder::new(1, 1), detector.needs()).unwrap();
+        let mut encoder = Encoder::new(Sharder::new(1, 1), detector.needs());
         let own: Vec<_> = packets.iter().filter(|packet| packet.stamp.source == rank).collect();
         for slice in own.chunks(slice_frames) {
             slice.iter().for_each(|packet| encoder.push(packet.stamp, Some(packet)));

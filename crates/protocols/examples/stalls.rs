@@ -14,7 +14,7 @@ const LIFE_SECONDS: u64 = 32;
 fn main() -> Result<(), Box<dyn Error>> {
     let directions: u64 = std::env::args().nth(1).map_or(Ok(4_000_000), |text| text.parse())?;
     let needs = Needs { events: [EventKind::LoginFailed].into(), ..Needs::default() };
-    let mut thinner = Thinner::new(&needs, 1)?;
+    let mut thinner = Thinner::new(&needs, 1);
     let mut times = Vec::new();
     for first in (0..4 * directions).step_by(BURST) {
         let began = Instant::now();

@@ -154,7 +154,7 @@ fn read(traffic: &Traffic) -> Cost {
 
 /// The steps that a restarted ingress takes, and the bytes that it ships.
 fn ship(traffic: &Traffic) -> (u64, u64) {
-    let mut encoder = Encoder::new(Sharder::new(1, 1), CONFIG.needs()).expect("they are sound");
+    let mut encoder = Encoder::new(Sharder::new(1, 1), CONFIG.needs());
     let mut steps = 0;
     traffic.for_each_packet(|packet| {
         metered(&mut steps, || encoder.push(packet.stamp, Some(packet)));

@@ -96,7 +96,7 @@ impl Pipeline {
 
 /// With one shard, a batch's data is one slice.
 fn encoder(needs: &Needs) -> Encoder {
-    Encoder::new(Sharder::new(SECRET, 1), needs).expect("the needs are sound")
+    Encoder::new(Sharder::new(SECRET, 1), needs)
 }
 
 /// How many frames it holds, unless it is malformed.

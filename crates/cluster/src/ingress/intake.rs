@@ -50,7 +50,7 @@ impl Intake {
             undecoded: Undecoded::after(source.counts().undecoded_frames()),
             source,
             group_key,
-            lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones)?,
+            lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones),
             rules: Vec::new(),
             rules_reported: 0,
             promised: ledger.progress.promised,
@@ -78,7 +78,7 @@ impl Intake {
             for version in versions.clone() {
                 needs.extend(Program::shared(&version.rules).map_err(other)?.needs());
             }
-            self.lanes.set_needs(needs)?;
+            self.lanes.set_needs(needs);
             self.rules = versions.map(|version| version.number).collect();
         }
         Ok(())

@@ -8,7 +8,6 @@ use seine_capture::{Frame, Headers, Source, Zones};
 use seine_detect::{Group, Grouper};
 use seine_model::{BURST, Needs, Packet, Places, Stamp, places, with_wide_vectors};
 
-use super::{IngressError, other};
 use crate::actor::{Executor, Job};
 use crate::message::map::ShardId;
 
@@ -56,10 +55,10 @@ struct Router {
 }
 
 impl Lanes {
-    pub fn new(sharder: Sharder, grouper: Grouper, zones: Zones) -> Result<Self, IngressError> {
+    pub fn new(sharder: Sharder, grouper: Grouper, zones: Zones) -> Self {
         let needs = Needs::default();
-        let lanes = vec![Lane::new(Encoder::new(sharder, &needs).map_err(other)?, zones)];
-        Ok(Self { lanes, router: Router { sharder, grouper, zones }, needs, executor: None })
+        let lanes = vec![Lane::new(Encoder::new(sharder, &needs), zones)];
+        Self { lanes, router: Router { sharder, grouper, zones }, needs, executor: None }
     }
 
     pub fn count(&self) -> usize {
@@ -72,18 +71,16 @@ impl Lanes {
     }
 
     /// Halves each lane's range. The batch must be empty.
-    pub fn double(&mut self) -> Result<(), IngressError> {
+    pub fn double(&mut self) {
         for at in (0..self.count()).rev() {
-            let encoder = self.lanes[at].encoder.fork(&self.needs).map_err(other)?;
+            let encoder = self.lanes[at].encoder.fork(&self.needs);
             self.lanes.insert(at + 1, Lane::new(encoder, self.router.zones));
         }
-        Ok(())
     }
 
-    pub fn set_needs(&mut self, needs: Needs) -> Result<(), IngressError> {
-        self.lanes.iter_mut().try_for_each(|lane| lane.encoder.set_needs(&needs)).map_err(other)?;
+    pub fn set_needs(&mut self, needs: Needs) {
+        self.lanes.iter_mut().for_each(|lane| lane.encoder.set_needs(&needs));
         self.needs = needs;
-        Ok(())
     }
 
     pub fn bytes(&self) -> usize {

@@ -113,7 +113,7 @@ mod tests {
 
     /// A handshake for each pair in each batch, of which the tap `carries` some segments.
     fn is_one_way(pairs: u32, carries: impl Fn(u32, u8) -> bool) -> bool {
-        let mut encoder = Encoder::new(Sharder::new(7, 256), &Needs::default()).unwrap();
+        let mut encoder = Encoder::new(Sharder::new(7, 256), &Needs::default());
         let (mut symmetry, mut time) = (Symmetry::new(), 0);
         for batch in 0..5 {
             assert!(batch > 2 || pairs > 20 || symmetry.is_one_way() != Some(false), "too soon");

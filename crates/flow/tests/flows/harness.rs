@@ -118,7 +118,7 @@ pub fn sharded(config: &Config, trace: &[Sent], end: Time, rarity: u32) -> (Vec<
     let mut shards: Vec<_> = (0..3).map(Flows::new).collect();
     let mut events = Vec::new();
     let mut emit = |event: &Event| events.push(Seen::of(event));
-    let mut thinner = Thinner::new(config.needs(), 0).unwrap();
+    let mut thinner = Thinner::new(config.needs(), 0);
     for sent in trace.iter().map(|sent| sent.shipped(&mut thinner)) {
         let packet = sent.packet();
         let index = ((packet.src.0 ^ packet.dst.0) % 3) as usize;

@@ -200,7 +200,7 @@ impl Tap {
     /// The ranges of the next packet's payload that are shipped.
     pub fn kept(&mut self, packet: Packet) -> Vec<Range<u32>> {
         let thinner = self.thinner.get_or_insert_with(|| {
-            let mut thinner = Thinner::new(&needs(&self.patterns), 0).unwrap();
+            let mut thinner = Thinner::new(&needs(&self.patterns), 0);
             for (src_port, dst_port) in
                 [(packet.src_port, packet.dst_port), (packet.dst_port, packet.src_port)]
             {

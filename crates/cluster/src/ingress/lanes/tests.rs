@@ -63,8 +63,8 @@ fn lanes_that_double_in_mid_stream_ship_what_one_lane_does() {
         }));
         let sharder = Sharder::new(seed, 7);
         let [(mut one, mut one_source), (mut many, mut source)] = [(); 2].map(|()| {
-            let mut lanes = Lanes::new(sharder, Grouper::new(seed), Zones::Both).unwrap();
-            lanes.set_needs(Program::shared(&RuleSet::builtin()).unwrap().needs().clone()).unwrap();
+            let mut lanes = Lanes::new(sharder, Grouper::new(seed), Zones::Both);
+            lanes.set_needs(Program::shared(&RuleSet::builtin()).unwrap().needs().clone());
             (lanes, Source::new(Zones::Both))
         });
         many.executor = Some(Box::new(Scoped));
@@ -80,7 +80,7 @@ fn lanes_that_double_in_mid_stream_ship_what_one_lane_does() {
                 many.accept(&mut source, run, &routes);
             }
             assert!(contents(many.finish(), sharder) == contents(one.finish(), sharder), "{mix}");
-            many.double().unwrap();
+            many.double();
         }
     }
 }
