@@ -1,4 +1,5 @@
 # The payload half of ingress: a table that never stalls, and fewer bytes read and shipped
+Its strangers, watches and time of doubt were [replaced](bugs/j11-sources-ship-what-they-doubt.md).
 
 This builds on `thinning-by-direction.md`, whose rules for what is shipped still hold.
 

@@ -1,4 +1,5 @@
 # Thinning that changes no answer, on any port
+Its strangers, watches and time of doubt were [replaced](bugs/j11-sources-ship-what-they-doubt.md).
 
 This replaces the design in `payload-thinning.md`, whose HTTP scan survives in it.
 

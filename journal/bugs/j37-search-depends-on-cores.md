@@ -7,4 +7,4 @@ before, so the climbs took other paths.
 **Fix.** Each of the 28 origins has a process of its own, whatever the machine. That is the search which 32 cores ran, with the same steps,
 seed and limits.
 
-**Still open.** The traffic that 8 cores found is a real fault: 117 branches a byte of rework on port 443, where the limit is 80.
+The traffic that 8 cores found was [a real fault](j37-blank-lines.md): 117 branches a byte of rework on port 443, where the limit is 80.
