@@ -4,16 +4,17 @@
 - after a file of its name, under "Keeping up.";
 - after a restore from a copy that was older than the last reload;
 - after an upgrade from 0.1.0 whose ingress had not ended its source;
-- after a loss of power within seconds of its predecessor's start.
+- after a loss of power within seconds of its predecessor's start;
+- after the writer died while both mirrors' links were down.
 
 **Cause.** Control waited for any silent writer until a lock in the spool proved it dead. A file and 0.1.0 have no spool, a lock is deleted at a clean end, and its name was not synced.
 
 **Fix.** Control waits only for a writer whose last batch came from a spool, or for a file that is still being read. The folder lists the last 1,024 captures that claimed from it,
-and one of those with no lock is dead. A lock is synced.
+and one of those with no lock is dead. A lock is synced. A writer that last said that its link was down gets only 11 s.
 
 A file that was given the name of a running tap ended that tap. Control now refuses it.
 
 **Cost.** One small write at each claim.
 
-**Tests.** `live/tap-after-a-file-*`, `live/file-of-a-taps-*`, `record/tap-waits-for-ever-*`, `record/power-loss-after-*` and `operator/upgrade-from-0.1.0-waits-*`. The simulator missed them
+**Tests.** `live/tap-after-a-file-*`, `live/file-of-a-taps-*`, `live/standby-never-*`, `record/tap-waits-for-ever-*`, `record/power-loss-after-*` and `operator/upgrade-from-0.1.0-waits-*`. The simulator missed them
 because its sources never change their kind, and its restores have no reload before them.

@@ -63,6 +63,8 @@ pub(crate) struct Surveyor {
     /// When each last answered, and the version of its map.
     keepers: BTreeMap<KeeperId, (Duration, Moment)>,
     replicas: BTreeMap<(KeeperId, GroupId), (Duration, seine_replica::Status)>,
+    /// What each group had committed when its leader was first heard.
+    committed: BTreeMap<GroupId, u64>,
     refusal: Option<String>,
     due: Duration,
 }
@@ -78,6 +80,7 @@ impl Surveyor {
             is_running: false,
             keepers: BTreeMap::new(),
             replicas: BTreeMap::new(),
+            committed: BTreeMap::new(),
             refusal: None,
             due: Duration::ZERO,
         }
@@ -114,6 +117,9 @@ impl Surveyor {
                 }
             }
             Ok((Inspection::Replica(keeper, group, status), _)) => {
+                if status.leader == Some(keeper) {
+                    self.committed.entry(group).or_insert(status.commit_index);
+                }
                 self.replicas.insert((keeper, group), (now.uptime, *status));
             }
             Err(error) => self.refusal = Some(format!("unreadable answer: {error}")),
@@ -169,9 +175,13 @@ impl Surveyor {
             for (&group, _) in held {
                 let heard = replica(id, group).filter(|(at, _)| is_fresh(at));
                 let status = heard.map(|(_, status)| status);
-                if status.is_none_or(|status| {
-                    status.rejoining || status.is_behind || status.leader.is_none()
-                }) {
+                // Only the leader knows whether a follower lags, and it goes by what it has sent.
+                let has_caught_up = |status: &seine_replica::Status| {
+                    let leader = status.leader.and_then(|leader| replica(leader, group));
+                    leader.is_some_and(|(at, its)| is_fresh(at) && its.caught_up.contains(&id))
+                        && self.committed.get(&group).is_some_and(|it| status.last_index >= *it)
+                };
+                if status.is_none_or(|it| it.rejoining || it.is_behind || !has_caught_up(it)) {
                     surveyed.groups_not_ready.push(group.to_string());
                 }
                 let awaited = status.iter().flat_map(|status| &status.waiting_for);

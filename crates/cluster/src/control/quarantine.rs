@@ -24,6 +24,8 @@ pub(super) struct Quarantine {
     quarantined: BTreeMap<NodeId, Duration>,
     /// The time that each node stands at, and since when another has been further.
     standing: BTreeMap<NodeId, (Option<Time>, Duration)>,
+    /// The time of the furthest node, and when that last moved.
+    furthest: (Option<Time>, Duration),
 }
 
 impl Quarantine {
@@ -31,15 +33,25 @@ impl Quarantine {
         self.quarantined.contains_key(&node)
     }
 
-    /// Takes the time of each node that has shards, or none while the keepers could be at fault.
-    /// If no node gets further, they are at fault too.
-    pub fn review(&mut self, now: Duration, times: &[(NodeId, Option<Time>)]) {
+    /// A node that was stuck is better than none.
+    pub fn lift(&mut self) {
+        self.quarantined.clear();
+    }
+
+    /// Takes the time of each node, or none while the keepers could be at fault. If no node gets
+    /// further though the horizon would let it, they are at fault too.
+    pub fn review(&mut self, now: Duration, horizon: Time, times: &[(NodeId, Option<Time>)]) {
         self.quarantined.retain(|_, until| now < *until);
         let furthest = times.iter().map(|(_, time)| *time).max().flatten();
-        let behind = times.iter().filter(|(_, time)| *time < furthest).map(|&(node, time)| {
-            let still = self.standing.get(&node).filter(|(before, _)| *before == time);
-            (node, still.copied().unwrap_or((time, now)))
-        });
+        if furthest != self.furthest.0 || furthest >= Some(horizon) {
+            self.furthest = (furthest, now);
+        }
+        let is_moving = now - self.furthest.1 < STUCK_AFTER / 2;
+        let behind =
+            times.iter().filter(|(_, time)| is_moving && *time < furthest).map(|&(node, time)| {
+                let still = self.standing.get(&node).filter(|(before, _)| *before == time);
+                (node, still.copied().unwrap_or((time, now)))
+            });
         self.standing = behind.collect();
         let stuck = self.standing.iter().find(|(_, (time, since))| {
             now - *since >= if time.is_some() { STUCK_AFTER } else { STUCK_LOADING_AFTER }
@@ -111,7 +123,7 @@ mod tests {
         for second in 0..seconds {
             let working = (0..3).filter(|&node| !quarantine.holds(node));
             let times: Vec<_> = working.map(|node| (node, time(node, second))).collect();
-            quarantine.review(ms(1_000 * second), &times);
+            quarantine.review(ms(1_000 * second), Time::MAX, &times);
             (0..3)
                 .filter(|&node| quarantine.holds(node))
                 .for_each(|node| out[node as usize].push(second));
@@ -135,6 +147,7 @@ mod tests {
             nobody
         );
         assert_eq!(quarantined(60, |_, _| Some(7)), nobody);
+        assert_eq!(quarantined(60, |node, _| Some(7 + node)), nobody, "the store stands");
     }
 
     #[test]

@@ -255,8 +255,14 @@ impl Scheduler {
         let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
         // A slow shard would hold up any other node as well, and a node that spins is seen to above.
         let answerable = beats.clone().filter(|beat| all_groups_led && beat.slow_shard.is_none());
-        let times = answerable.map(|beat| (beat.id, beat.time));
-        self.quarantine.review(now, &times.collect::<Vec<_>>());
+        let mut times = Vec::from_iter(answerable.map(|beat| (beat.id, beat.committed)));
+        // With no other at work to measure it by, one is held against an idle node that could take over.
+        if let ([(_, Some(_))], 1) = (&times[..], working.len()) {
+            let is_idle = |(id, node): &(&NodeId, &Node)| !working.contains(id) && !node.draining;
+            let idle = control.pool.nodes.iter().find(is_idle);
+            times.extend(idle.map(|(&id, _)| (id, Some(control.horizon))));
+        }
+        self.quarantine.review(now, control.horizon, &times);
         let hot = || pressure.hot_shards.iter().filter_map(|&shard| owners[usize::from(shard)]);
         // A hot shard is no excuse for a node that has less than its share of the load all the same.
         let costs = self.costs(&control.pool);
@@ -293,6 +299,9 @@ impl Scheduler {
             let workers = pool.nodes.get(id).map_or(0, |node| node.workers);
             let (name, capacity, draining) = (beat.name.clone(), beat.capacity, beat.draining);
             nodes.insert(*id, Node { name, capacity, draining, workers });
+        }
+        if nodes.iter().all(|(id, node)| node.draining || self.keeps_out(*id)) {
+            self.quarantine.lift();
         }
         nodes.retain(|id, _| !self.keeps_out(*id));
         pool.allot(&mut nodes);

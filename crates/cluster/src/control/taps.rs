@@ -10,7 +10,7 @@ use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::{Progress, Standing};
 use crate::message::tap::{
-    CaptureId, FAR, NEAR, OVERLAP, Successor, TapHealth, TapNews, TapReport,
+    CaptureId, FAR, JournalReach, NEAR, OVERLAP, Successor, TapHealth, TapNews, TapReport,
 };
 use crate::message::tuning::ms;
 
@@ -256,12 +256,14 @@ impl Candidates {
                 it.report.series == candidate.report.series || it.report.link_up_since > settled
             }) || candidate.has_seen_since(settled.saturating_sub(OVERLAP))
         };
+        let is_journal_there = self.present(now).any(|it| it.report.reach == JournalReach::Steady);
         let rank = |candidate: &Candidate| {
-            let TapReport { standby, leaving, link_up_since, .. } = candidate.report;
+            let TapReport { standby, leaving, link_up_since, reach, .. } = candidate.report;
             // A capture counts from a little after its start, but a writer's has already gone on.
             let goes_on = is_writer(candidate) && candidate.is_capturing_at(settled + NEAR);
             let resumes_at = if goes_on { settled } else { candidate.resumes_at(settled)? };
-            let is_fit = !leaving && link_up_since <= settled && overlaps(candidate);
+            let is_cut = is_journal_there && reach == JournalReach::Cut;
+            let is_fit = !leaving && !is_cut && link_up_since <= settled && overlaps(candidate);
             let is_ready = is_fit && candidate.is_capturing_at(settled);
             let newest = candidate.report.capturing_since.filter(|_| is_ready && !standby);
             Some((std::cmp::Reverse(resumes_at), newest, is_fit, is_writer(candidate), !standby))
@@ -298,8 +300,11 @@ impl Candidates {
             return None;
         }
         let is_awaited = patience != Patience::None && self.is_writer_silent(source, now);
+        // One whose link was down too is unlikely to have what the others lack.
+        let is_patient = patience == Patience::Endless
+            && last_writer.is_none_or(|it| it.report.link_up_since <= settled);
         let (heard_for, silent_for) = match (has_gap, is_awaited) {
-            (true, true) if patience == Patience::Endless && !best.report.health.is_pressed => {
+            (true, true) if is_patient && !best.report.health.is_pressed => {
                 return None;
             }
             (true, true) if is_long_gone => (HEARD_WITHIN, GAP_UNDER_NEW_LEADER_AFTER),

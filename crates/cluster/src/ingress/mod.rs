@@ -96,6 +96,7 @@ enum IngressTag {
     Watch,
     Register,
     Ledger,
+    Ping,
     Append(u64),
 }
 

@@ -48,6 +48,8 @@ pub(crate) enum Query {
         session: u64,
     },
     Pull(Pull),
+    /// Answered at once, with nothing.
+    Ping,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

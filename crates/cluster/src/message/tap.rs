@@ -162,12 +162,22 @@ pub(crate) struct TapReport {
     pub series: Option<u64>,
     /// The other spans of time whose frames it holds.
     pub spans: Vec<Range<Time>>,
+    pub reach: JournalReach,
     pub knows_time: bool,
     /// What it takes the cluster's time to be. It has gone on counting through any outage.
     pub time: Time,
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,
+}
+
+/// How an ingress's questions to its source's journal have fared of late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum JournalReach {
+    #[default]
+    Unsure,
+    Steady,
+    Cut,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

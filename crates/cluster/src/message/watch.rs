@@ -71,6 +71,8 @@ pub(crate) struct Heartbeat {
     pub settled_at: u64,
     /// The time that its slowest shard has reached.
     pub time: Option<Time>,
+    /// How far every partition has committed what its shards gave. No alert can come from beyond.
+    pub committed: Option<Time>,
     /// Leaving shards that have a fresh checkpoint.
     pub released: Vec<ShardId>,
     /// The share of the last moments that it spent on packets.

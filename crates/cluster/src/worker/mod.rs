@@ -354,6 +354,7 @@ impl WorkerNode {
             Heartbeat { released, settled_at, time, draining: self.draining, ..told.clone() };
         let load = self.meter.measure(now.uptime, &mut self.slots);
         let beat = Heartbeat {
+            committed: time.min(Some(self.reports.committed_until())),
             busy: self.meter.busy,
             fault: self
                 .fault

@@ -27,6 +27,8 @@ struct Link {
     unsent: VecDeque<(u64, Span, Bytes)>,
     /// The first round of the report that is on its way.
     sending: Option<u64>,
+    /// Where its earliest span begins.
+    sending_from: Time,
 }
 
 impl Link {
@@ -40,6 +42,7 @@ impl Link {
             spans.push(span);
             body.push(updates);
         }
+        self.sending_from = spans.iter().map(|span| span.from).min().unwrap_or(Time::MAX);
         body.insert(0, pack(&Command::Report(Report::new(spans))));
         (body, bytes)
     }
@@ -66,6 +69,12 @@ impl Reports {
         }
         let oldest = |link: &Link| link.sending.or(link.unsent.front().map(|(round, ..)| *round));
         self.links.iter().filter_map(oldest).min().unwrap_or(self.rounds)
+    }
+
+    /// Where the reports begin that are on their way.
+    pub fn committed_until(&self) -> Time {
+        let busy = self.links.iter().filter(|link| link.sending.is_some());
+        busy.map(|link| link.sending_from).min().unwrap_or(Time::MAX)
     }
 
     pub fn is_full(&self, tuning: &Tuning) -> bool {

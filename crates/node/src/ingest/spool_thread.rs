@@ -134,7 +134,8 @@ fn a_disk_that_hangs_fails_until_it_is_back_and_then_catches_up() {
     disk.append("sent", b"frames").unwrap();
     // To open a pipe for writing waits for its reader.
     let pipe = root.path().join("eth1/pipe");
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    // A child process would hold the locks of other tests, from its fork until its exec.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
     disk.set_urgent(true);
     assert_eq!(disk.append("pipe", b"").unwrap_err().kind(), io::ErrorKind::TimedOut);
     assert!(disk.append("next", b"frames").is_err());

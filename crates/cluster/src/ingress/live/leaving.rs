@@ -54,16 +54,16 @@ impl TapIngress {
     }
 
     pub(super) fn consider_relief(&mut self, now: Now) {
+        let at = self.leaving.map(|_| self.leaves_from.unwrap_or(now.uptime));
+        self.leaves_from = at;
+        // The writer may have died a moment ago, and then only this one has the last frames.
+        let is_needed = at.is_some_and(|at| {
+            self.settled.0 < self.clock.time_at(at) && now.uptime - at < STOP_PATIENCE
+        });
         self.outcome = match (self.news.relieved_by, self.leaving) {
             (Some(Successor::Newer), _) if !self.options.standby => Some(Ok(())),
             (Some(_), Some(Leaving::Displaced)) => Some(Err(IngressError::Fenced)),
-            // The writer may have died a moment ago, and then only this one has the last frames.
-            (Some(_), Some(Leaving::Stopped { at }))
-                if self.settled.0 < self.clock.time_at(at) && now.uptime - at < STOP_PATIENCE =>
-            {
-                None
-            }
-            (Some(_), Some(_)) => Some(Ok(())),
+            (Some(_), Some(_)) => (!is_needed).then_some(Ok(())),
             (None, Some(_)) if self.options.standby && self.news.settled_until.is_none() => {
                 self.spool.discard(|_, _| true);
                 self.recorder = None;

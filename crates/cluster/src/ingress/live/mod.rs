@@ -26,6 +26,7 @@ mod fuzzing;
 mod landmarks;
 mod leaving;
 mod losses;
+mod reach;
 mod recorder;
 mod recording;
 mod report;
@@ -50,6 +51,7 @@ use self::clock::TapClock;
 #[cfg(feature = "fuzzing")]
 pub use self::fuzzing::count_spooled_chunks;
 use self::leaving::Leaving;
+use self::reach::Probe;
 use self::recorder::Recorder;
 pub use self::report::Shipment;
 pub use self::segment::SpoolDisk;
@@ -108,6 +110,7 @@ pub struct TapIngress {
     /// When control last answered after a silence.
     returned_at: Option<Duration>,
     news: TapNews,
+    journal_probe: Probe,
     clock: TapClock,
     /// `None` once the capture has ended.
     recorder: Option<Box<Recorder>>,
@@ -140,6 +143,8 @@ pub struct TapIngress {
     /// The journal's account, as of the last session.
     ledger: Option<Ledger>,
     leaving: Option<Leaving>,
+    /// When it first meant to leave another ingress behind as the writer.
+    leaves_from: Option<Duration>,
     /// It is to end while its process goes on, so it can wait for the cluster.
     is_retiring: bool,
     /// The uptime at which the capture is to end.
@@ -187,6 +192,7 @@ impl TapIngress {
             probe_at: now.uptime,
             returned_at: None,
             news: TapNews::default(),
+            journal_probe: Probe::default(),
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,
             known_rules,
@@ -205,6 +211,7 @@ impl TapIngress {
             settled: (0, now.uptime),
             ledger: None,
             leaving: None,
+            leaves_from: None,
             is_retiring: false,
             ends_at: None,
             cut: None,
@@ -229,6 +236,7 @@ impl TapIngress {
         self.tend_spool(now);
         if let Some(view) = self.control.view.clone() {
             self.tend_session(now, &view)?;
+            self.probe_journal(now, &view);
             self.ship(now, &view)?;
         }
         self.tend_leaving(now);

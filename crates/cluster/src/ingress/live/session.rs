@@ -65,6 +65,7 @@ impl TapIngress {
             link_up_since,
             series: losses.map(|losses| losses.counters.series),
             spans: runs.filter(|_| offers).map(|run| run.span()).collect(),
+            reach: self.journal_probe.reach(now.uptime),
             knows_time,
             time: time_now,
             undecoded_percent: recorder.and_then(|recorder| recorder.intake().undecoded_percent()),
@@ -100,6 +101,7 @@ impl TapIngress {
                 _ => {}
             },
             (IngressTag::Ledger, _) => self.open(now, answer.value()?),
+            (IngressTag::Ping, _) => self.journal_probe.hear(now.uptime),
             (IngressTag::Append(_), None) => {}
             (IngressTag::Append(number), Some(writer)) => match answer.value()? {
                 Verdict::Accepted => {
@@ -218,6 +220,16 @@ impl TapIngress {
         Ok(())
     }
 
+    /// It matters only where control has a choice.
+    pub(super) fn probe_journal(&mut self, now: Now, view: &View) {
+        if self.news.others > 0
+            && let Some((_, info)) = self.source_in(view)
+            && self.journal_probe.ask(now.uptime)
+        {
+            self.calls.query(GroupId::Journal(info.journal), pack(&Query::Ping), IngressTag::Ping);
+        }
+    }
+
     fn claim(&mut self, after_session: Option<u64>) {
         (self.claims, self.joins) = (self.claims.wrapping_add(1), !self.news.holds_time);
         self.leaving.take_if(|leaving| *leaving == Leaving::Displaced);
@@ -260,7 +272,7 @@ impl TapIngress {
     }
 
     fn drop_session(&mut self) {
-        self.calls.cancel(|tag| *tag != IngressTag::Watch);
+        self.calls.cancel(|tag| !matches!(tag, IngressTag::Watch | IngressTag::Ping));
         self.ledger =
             self.writer.take().map(|writer| writer.outgoing.into_ledger()).or(self.ledger.take());
         (self.session, self.news.chosen) = (None, false);
