@@ -7,7 +7,7 @@ use seine_cluster::{AlertReader, Request, Search};
 use crate::check::check;
 use crate::faults::is_whole;
 use crate::run::Run;
-use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
+use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP, keeper};
 use crate::site::{Job, Site};
 use crate::world::{LinkFault, ProcessId, Program, Side};
 
@@ -54,6 +54,20 @@ fn a_keeper_at_a_new_address_ends_an_outage() {
         moved.for_each(|id| _ = run.site.vacate(id));
         run.keeps_every_promise();
     }
+}
+
+#[test]
+fn the_only_keeper_of_control_is_found_at_a_new_address() {
+    let (mut scenario, rng) = Scenario::long_and_calm(|it| it.sources[0].feed == Feed::Paced);
+    (scenario.fault_level, scenario.spare_keepers) = (FaultLevel::Storm, 0);
+    scenario.charter.founders = (0..2).map(keeper).collect();
+    scenario.charter.shape.replicas = 1;
+    let mut run = Run::new(Site::new(scenario, rng));
+    run.wait_until(2 * WARM_UP, |_| None).unwrap();
+    let moved = run.leader_of("control");
+    run.site.world.kill(moved);
+    run.site.vacate(moved);
+    run.keeps_every_promise();
 }
 
 #[test]

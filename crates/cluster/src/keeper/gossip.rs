@@ -87,13 +87,19 @@ impl Gossip {
         }
         // While control answers, its members call for all.
         let holds_control = map.groups[&GroupId::Control].holders().any(|id| id == self.me.id());
-        if self.founders.is_empty() || !(holds_control || self.asking_since.is_some()) {
+        let founders =
+            self.founders.iter().filter(|_| holds_control || self.asking_since.is_some());
+        // Control's only member has no peer that could say where it has moved.
+        let is_control = map.groups[&GroupId::Control].wanted == [self.me.id()];
+        let others = map.keepers.values().filter(|it| is_control && it.id() != self.me.id());
+        let called = BTreeSet::from_iter(founders.chain(others.map(|keeper| &keeper.address)));
+        if called.is_empty() {
             return ask_at;
         }
         if self.call_at <= now.uptime {
             self.call_at = now.uptime + CALL_FOUNDERS_EVERY;
-            for founder in &self.founders {
-                out.send(Peer::Keeper(founder.clone()), self.frame(Kind::Gossip, map, None));
+            for keeper in called {
+                out.send(Peer::Keeper(keeper.clone()), self.frame(Kind::Gossip, map, None));
             }
         }
         self.call_at.min(ask_at)
