@@ -13,6 +13,7 @@ mod layouts;
 pub mod memory;
 pub mod program;
 mod silence;
+mod start_mark;
 mod thread_pool;
 pub mod vitals;
 mod worker;
