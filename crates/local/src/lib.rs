@@ -199,12 +199,34 @@ impl Local {
             }
             started.extend(stopped.iter().map(|node| node.name.clone()));
             self.start(&stopped)?;
+            self.start_needed_keepers(client, &nodes)?;
             match self.wait_for(client, &nodes, is_ready) {
                 // One that was killed just before `up` can take a moment to go.
                 Err(_) if nodes.iter().any(|node| self.has_stopped(node)) => {}
                 outcome => return outcome,
             }
         }
+    }
+
+    /// After a restore, or with empty folders, the keepers wait for some that were removed since.
+    fn start_needed_keepers(&self, client: &mut Client, nodes: &[Node]) -> Result<(), Error> {
+        let (listed, folders) = (self.roster.nodes()?, self.path("access"));
+        let granted = fs::read_dir(&folders).at(&folders)?.flatten();
+        let mut removed =
+            Vec::from_iter(granted.filter_map(|it| it.file_name().into_string().ok()));
+        removed.retain(|name| name != "worker" && listed.iter().all(|node| node.name != *name));
+        if removed.is_empty() {
+            return Ok(());
+        }
+        let has_failed = || nodes.iter().any(|node| self.has_stopped(node));
+        client.survey_until(&[], |survey| !survey.keepers.is_empty() || has_failed())?;
+        for keeper in client.survey()?.keepers {
+            if !keeper.up && removed.contains(&keeper.name) {
+                let keeper = KeeperInfo { name: keeper.name, address: keeper.address };
+                self.start(&[self.add_keeper(&keeper)?])?;
+            }
+        }
+        Ok(())
     }
 
     /// All that a node has confirmed is on disk, so each can simply be killed.

@@ -28,7 +28,7 @@ impl Local {
         }
         let began = Instant::now();
         for (node, child) in starting {
-            let is_listed = |pid| Ok(self.roster.nodes()?.iter().any(|listed| listed.pid == pid));
+            let is_listed = |pid| self.roster.has_entered(&node.name, pid);
             self.await_start(&node.name, child, began, is_listed)?;
         }
         Ok(())

@@ -122,6 +122,12 @@ impl Roster {
         Ok(lock)
     }
 
+    /// The list alone cannot tell, since a process can have the id of an earlier one.
+    pub(crate) fn has_entered(&self, name: &str, pid: u32) -> Result<bool, Error> {
+        let is_listed = self.nodes()?.iter().any(|node| node.name == name && node.pid == pid);
+        Ok(is_listed && self.is_running(name)?)
+    }
+
     /// The console's address on the first keeper that is running.
     pub fn console_url(&self) -> Result<Option<String>, Error> {
         let serves = |node: &Node| {
@@ -140,4 +146,25 @@ impl Roster {
         let (running, path) = (self.is_running(name)?, self.pid_file(name)?);
         Ok(fs::read_to_string(&path).at(&path)?.parse().ok().filter(|_| running))
     }
+}
+
+#[test]
+fn a_node_has_not_entered_just_because_its_id_is_listed_from_an_earlier_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let (build, address, http, data_dir, command) = Default::default();
+    let node = Node {
+        name: "a".into(),
+        role: Role::Keeper,
+        pid: 7,
+        build,
+        address,
+        http,
+        data_dir,
+        command,
+    };
+    let roster = Roster::new(dir.path());
+    roster.edit(|nodes| nodes.push(node.clone())).unwrap();
+    assert!(!roster.has_entered("a", 7).unwrap());
+    let _running = roster.enter(node).unwrap();
+    assert!(roster.has_entered("a", 7).unwrap() && !roster.has_entered("b", 7).unwrap());
 }

@@ -72,3 +72,27 @@ fn an_ingest_that_waits_for_alerts_which_a_restore_has_undone_says_so() {
     let _second = keeper();
     finish(ingest).exits(1).says("founded anew");
 }
+
+#[test]
+fn a_copy_that_is_put_over_a_later_folder_is_refused() {
+    let lab = Lab::up(Dir::new(), "--keepers 1 --workers 1");
+    shell(&lab, "$SEINE down --dir cluster; cp -a cluster/data copy; $SEINE up --dir cluster");
+    shell(&lab, "$SEINE down --dir cluster; cp -a copy/. cluster/data");
+    lab.seine("up").exits(1).says("empty it");
+    shell(&lab, "$SEINE down --dir cluster; rm -r cluster/data; mv copy cluster/data");
+    lab.seine("up").exits(0);
+}
+
+#[test]
+fn a_keeper_that_was_removed_since_is_started_for_a_restore_or_a_fresh_start() {
+    for put_back in ["cp -a copy/. cluster/data", "true"] {
+        let lab = Lab::up(Dir::new(), "--workers 1 --shards 16");
+        shell(&lab, "$SEINE down --dir cluster; cp -a cluster/data copy; $SEINE up --dir cluster");
+        for command in ["keepers add", "keepers remove keeper-1", "down"] {
+            lab.seine(command).exits(0);
+        }
+        shell(&lab, &format!("rm -r cluster/data/*/*; {put_back}"));
+        lab.seine("up").exits(0);
+        assert_eq!(lab.nodes("keeper").len(), 4);
+    }
+}

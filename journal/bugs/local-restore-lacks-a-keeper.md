@@ -1,0 +1,12 @@
+# A local cluster could not be restored once a keeper had been replaced
+**Found by** the check of the operator's tools: `operator/local-restore-lacks-a-replaced-keeper.py`.
+
+**How it showed.** After a restore, or with emptied folders, the keepers waited for one that no command started.
+
+**Cause.** `keepers remove` takes it off the roster, which a restore does not put back.
+
+**Fix.** If a keeper has been removed, `seine up` asks the others whether they need it, and then starts it.
+
+**Cost.** Such an `up` first waits for that survey.
+
+**Test.** `a_keeper_that_was_removed_since_is_started_for_a_restore_or_a_fresh_start`.
