@@ -3,7 +3,8 @@
 
 **Cause.** Half a second of silence was a blind spot, in case the mirror had stopped. So was a gap in which the interface counted no frame.
 
-**Fix.** Both are deleted. A blind spot now needs a loss, or a time that nothing captured.
+**Fix.** Both are deleted. A blind spot now needs a loss, or a time that nothing captured. The check of this fix found that silence had also covered an ingress that restarts on a dead link,
+so the journal now makes that spot from the link's state (`live/restart-while-reply-*`).
 
 **Cost.** A mirror that stops while its link stays up gets honest clients named, as the reference would name them.
 

@@ -20,7 +20,9 @@ const HEARD_WITHIN: Duration = ms(2_000);
 /// a writer that may only be cut off gets longer, where it is not waited for without end.
 const GAP_AFTER: Duration = ms(1_200);
 const GAP_PAST_SILENT_WRITER_AFTER: Duration = ms(11_000);
-/// The part of that which must pass under one leader, since the silence may have been control's.
+/// From the gap's start. It leaves time for the takeover within the promised delay.
+const GAP_PAST_SILENT_STANDBY_AFTER: Duration = ms(9_000);
+/// The part of the writer's which must pass under one leader, since the silence may have been control's.
 const GAP_UNDER_NEW_LEADER_AFTER: Duration = ms(4_000);
 const FORGOTTEN_AFTER: Duration = ms(60_000);
 /// How long the status remembers a clock's error.
@@ -286,15 +288,20 @@ impl Candidates {
         // After a cut of both, the writer may only be a little slower to return.
         let is_long_gone =
             last_writer.is_none() && best.unsettled_for(settled) >= GAP_PAST_SILENT_WRITER_AFTER;
-        // So may a standby that has the missing frames. Nothing proves its death, so the wait ends.
+        // A standby that is cut off may have the missing frames. Nothing proves its death, so the
+        // wait for it ends.
         let is_cut_off = |it: &Candidate| {
             (HEARD_WITHIN..FORGOTTEN_AFTER).contains(&(now - it.heard_at))
+                && it.report.standby
                 && it.report.session.is_none()
                 && !it.report.leaving
                 && it.has_seen_since(settled)
         };
         if has_gap
-            && best.unsettled_for(settled) < GAP_PAST_SILENT_WRITER_AFTER
+            && writer.is_none_or(|writer| !writer.is_capturing_at(settled))
+            && patience == Patience::Endless
+            && !best.report.health.is_pressed
+            && best.unsettled_for(settled) < GAP_PAST_SILENT_STANDBY_AFTER
             && self.by_capture.values().any(is_cut_off)
         {
             return None;

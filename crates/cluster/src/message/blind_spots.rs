@@ -28,6 +28,10 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
             (_, Some(lost)) => spots.extend(BlindSpot::of_drops(from_ns..until_ns, lost, arrived)),
         }
     }
+    // Only the journal knows what a tap carried before its ingress was restarted on a dead link.
+    if batch.tap.as_ref().is_some_and(|tap| tap.mark.link_down) {
+        spots.push(BlindSpot::of_all(before.promised..batch.promised).reaching(Reach::Handshakes));
+    }
     spots.retain(|spot| spot.reach != Reach::Handshakes || is_one_way);
     for spot in spots.iter_mut().filter(|spot| spot.reach == Reach::Everyone && is_two_way) {
         spot.reach = Reach::Own;
