@@ -63,6 +63,24 @@ fn a_worker_node_that_stutters_gives_up_shards() {
     }
 }
 
+/// Small pieces go one to a round trip, so a leader with slow turns would fall ever further behind.
+#[test]
+fn a_keeper_that_stays_starved_leads_nothing_and_alerts_stay_on_time() {
+    for turn_ms in [150, 300, 450, 600] {
+        for mut run in runs(Feed::Live).take(3) {
+            let id = run.leader_of("control");
+            run.site.world.processes[id].starved = (Duration::from_millis(turn_ms), Duration::MAX);
+            for second in 8..16 {
+                run.wait_until(FAULT_AT + Duration::from_secs(second), |_| None).unwrap();
+                for group in ["control", "journal-0", "partition-0", "central"] {
+                    assert_ne!(run.leader_of(group), id, "{group}, {turn_ms} ms a turn");
+                }
+            }
+            assert_eq!(outcome(run).0, None, "{turn_ms} ms a turn");
+        }
+    }
+}
+
 #[test]
 fn a_file_that_sheds_is_whole_while_disks_are_tight() {
     for mut run in runs(Feed::Shedding).take(3) {

@@ -51,6 +51,8 @@ pub enum Input {
     Lost(Peer),
     /// A keeper passes on to its groups what it hears from control.
     View(View),
+    /// A keeper tells its groups whether its machine gives them too little time to lead.
+    Starved(bool),
     /// Where else keepers may be, for an actor that hears from none.
     Seeds(Vec<Address>),
     /// Finish in good order, as on SIGTERM.

@@ -16,6 +16,7 @@ use self::addresses::Addresses;
 use self::clock::SteadyClock;
 use self::gossip::{FOUND_AFTER, Gossip};
 use crate::actor::calls::Calls;
+use crate::actor::pulse::Pulse;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::vitals::Vitals;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
@@ -80,6 +81,8 @@ pub struct Keeper {
     hosted: BTreeSet<GroupId>,
     gossip: Gossip,
     clock: SteadyClock,
+    /// Taken here, since a replica's turns are also late when it is merely busy.
+    pulse: Pulse,
     /// When it stops listening for a cluster that exists already.
     found_at: Option<Duration>,
     /// The version of the map that `hosted` follows, and where that came from.
@@ -132,6 +135,7 @@ impl Keeper {
             hosted: BTreeSet::new(),
             gossip,
             clock: SteadyClock::default(),
+            pulse: Pulse::default(),
             found_at: None,
             arranged: None,
         }
@@ -376,6 +380,13 @@ impl Actor for Keeper {
                 self.host.tell(group, Input::View(view.clone()));
             }
         }
+        let was_starved = self.pulse.is_starved;
+        // At each beat, for the replicas that have opened since.
+        if self.pulse.take(now.uptime) && (was_starved || self.pulse.is_starved) {
+            for &group in &self.hosted {
+                self.host.tell(group, Input::Starved(self.pulse.is_starved));
+            }
+        }
         if !self.calls.any(|()| true) {
             let (me, memory) = (self.me.clone(), self.memory);
             let who = Watcher::Keeper {
@@ -389,6 +400,7 @@ impl Actor for Keeper {
             self.control.watch(who, &mut self.calls, ());
         }
         let due = self.calls.drive(now, out).min(self.gossip.drive(now, &view.map, out));
+        let due = due.min(self.pulse.due);
         if word == Word::Charter { due.min(found_at) } else { due }
     }
 }

@@ -24,6 +24,7 @@ pub struct Leader {
     pub term: u64,
     /// Its user has too much to load or apply before it can serve.
     pub is_behind: bool,
+    pub sync_time: Duration,
     /// The followers that keep ready to take over.
     standbys: Vec<MemberId>,
     /// Who is to take over, once it has applied its backlog.
@@ -55,6 +56,7 @@ impl Leader {
         let mut leader = Self {
             term: consensus.term(),
             is_behind: false,
+            sync_time: Duration::ZERO,
             standbys: Vec::new(),
             heir: None,
             since: now,
@@ -237,8 +239,7 @@ impl Leader {
         now: Duration,
         wanted: &[MemberId],
     ) -> Option<MemberId> {
-        // A starved machine holds up its group as a slow disk does.
-        let own_sync = consensus.store().sync_time().max(self.lateness);
+        let own_sync = self.sync_time.max(self.lateness);
         let is_slow = own_sync > config.slow_sync;
         let leaves = !wanted.is_empty() && !wanted.contains(&config.id);
         let is_better = |id: &MemberId| {

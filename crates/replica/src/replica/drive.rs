@@ -39,10 +39,10 @@ impl Replica {
         if self.is_unreadable() {
             return self.give_up_unreadable_if_safe();
         }
-        let is_behind = self.is_behind();
+        let (is_behind, sync_time) = (self.is_behind(), self.sync_time());
         if let Some(leader) = &mut self.leader {
             if leader.has_quorum(&self.config, &self.consensus, self.now) {
-                leader.is_behind = is_behind;
+                (leader.is_behind, leader.sync_time) = (is_behind, sync_time);
                 leader.reconfigure(&self.config, &mut self.consensus, self.now, &self.wanted);
                 let candidates = if self.wants_standby { &self.wanted[..] } else { &[] };
                 leader.choose_standbys(&self.config, self.now, candidates);
@@ -72,8 +72,13 @@ impl Replica {
     }
 
     fn fitness(&self) -> Fitness {
-        let store = self.consensus.store();
-        Fitness { sync_ms: store.sync_time().as_millis() as u32, backlog_bytes: self.backlog_bytes }
+        Fitness { sync_ms: self.sync_time().as_millis() as u32, backlog_bytes: self.backlog_bytes }
+    }
+
+    /// A starved machine holds up its group as a slow disk does.
+    fn sync_time(&self) -> Duration {
+        let starved = if self.is_starved { self.config.slow_sync * 2 } else { Duration::ZERO };
+        self.consensus.store().sync_time().max(starved)
     }
 
     fn resting(&self) -> Vec<MemberId> {

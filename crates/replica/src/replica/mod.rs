@@ -73,6 +73,7 @@ pub struct Replica {
     /// The last index that `poll_committed` has handed out.
     applied: u64,
     backlog_bytes: u64,
+    is_starved: bool,
     wants_standby: bool,
     rests_until: Duration,
     read_from: u64,
@@ -115,6 +116,7 @@ impl Replica {
             compaction: None,
             applied: 0,
             backlog_bytes: 0,
+            is_starved: false,
             wants_standby: false,
             rests_until: Duration::ZERO,
             read_from: 0,
@@ -270,6 +272,11 @@ impl Replica {
         self.wanted = wanted;
     }
 
+    /// Says whether the machine runs this member only now and then. It then leaves the lead to others.
+    pub fn set_starved(&mut self, is_starved: bool) {
+        self.is_starved = is_starved;
+    }
+
     /// Says how far the group is known to have come. A disk that is empty, or holds only the start of
     /// the log, names voters of the past. Without this they could start the group again from there.
     /// Call it before the first `drive`. The `witnesses` are those who may have become voters unknown
@@ -354,10 +361,10 @@ impl Replica {
         self.election.expedite(self.now, self.rank(absent));
     }
 
-    /// Its place in the order of preference, which `absent` is left out of.
+    /// Its place in the order of preference, which `absent` is left out of. A starved member comes last.
     fn rank(&self, absent: Option<MemberId>) -> usize {
         let preferred = if self.wanted.is_empty() { &self.config.founders } else { &self.wanted };
-        let ahead = preferred.iter().take_while(|&&id| id != self.config.id);
+        let ahead = preferred.iter().take_while(|&&id| id != self.config.id || self.is_starved);
         ahead.filter(|&&id| Some(id) != absent).count()
     }
 }
