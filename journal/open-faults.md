@@ -21,7 +21,6 @@ No run of [the final check](final-check.md) lost or doubled a saved alert, or ap
 |---|---|
 | At the onset of an overload, alerts are late. | [J39](bugs/j39-late-at-the-onset-of-an-overload.md) |
 | With everything killed after 257 s of a generated source, alerts took 21 s, and 58 alerts that the drill counts as healthy took over 1 s. | One full `seine drill` at 1 Mpps on 0a0eb72. Ingress reads its input again from the start; the healthy ones were not traced. |
-| A starved keeper goes on leading. Alerts take up to 18 s, or a tap sheds. | Seed 2628143218437 on 19105d8, and 9500056 and 24043506422835 on e54bf78 |
 | A successor that starts just before a stopped writer ends waits for nothing. | 1.7 s: seed 10918206715405 on 681fc73 |
 | At 2 Mpps on seven machines, one keeper's power loss held alerts for 12 s, and later backlogs outlasted the time for recovery. | One run on 19105d8. The same fault cost 0.5 s on two earlier commits. It was not traced. |
 
