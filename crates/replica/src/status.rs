@@ -12,7 +12,7 @@ pub struct Status {
     pub learners: Vec<MemberId>,
     /// The members that answer, hold nearly all of the log and are not behind. Only the leader knows.
     pub caught_up: Vec<MemberId>,
-    /// The learners that have not answered for some seconds. Only the leader knows.
+    /// The members that have not answered for some seconds. Only the leader knows.
     pub out_of_reach: Vec<MemberId>,
     /// Has not yet got back all that it may have held before it started.
     pub rejoining: bool,

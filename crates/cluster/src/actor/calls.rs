@@ -75,6 +75,8 @@ pub(crate) struct Calls<T> {
     leaders: BTreeMap<GroupId, Address>,
     relayed_until: BTreeMap<GroupId, Duration>,
     answered_at: BTreeMap<GroupId, Duration>,
+    /// Since when no keeper has said a word about the open calls to each group.
+    unheard_since: BTreeMap<GroupId, Duration>,
     next_number: u64,
     open: BTreeMap<u64, Call<T>>,
     answers: VecDeque<(T, Answer)>,
@@ -91,6 +93,7 @@ impl<T> Calls<T> {
             leaders: BTreeMap::new(),
             relayed_until: BTreeMap::new(),
             answered_at: BTreeMap::new(),
+            unheard_since: BTreeMap::new(),
             next_number: nonce.wrapping_mul(GOLDEN_RATIO) >> 8,
             open: BTreeMap::new(),
             answers: VecDeque::new(),
@@ -167,6 +170,11 @@ impl<T> Calls<T> {
         self.answers.retain(|(tag, _)| !is_it(tag));
     }
 
+    /// The longest time for which none of a group's keepers has been reached, not even a follower.
+    pub fn cut_off_for(&self, now: Now) -> Duration {
+        self.unheard_since.values().min().map_or(Duration::ZERO, |since| now.uptime - *since)
+    }
+
     pub fn poll_answer(&mut self) -> Option<(T, Answer)> {
         self.answers.pop_front()
     }
@@ -194,6 +202,7 @@ impl<T> Calls<T> {
 
     fn respond(&mut self, now: Now, id: CallId, response: Response, body: Bytes) {
         let Some(call) = self.open.get_mut(&id.number) else { return };
+        self.unheard_since.remove(&call.group);
         if !matches!(response, Response::NotLeader { .. }) {
             self.answered_at.insert(call.group, now.uptime);
         }
@@ -234,6 +243,7 @@ impl<T> Calls<T> {
     /// Sends what is due, and returns when more will be.
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let (mut next, mut refused) = (Duration::MAX, Vec::new());
+        self.unheard_since.retain(|group, _| self.open.values().any(|call| call.group == *group));
         for (&number, call) in &mut self.open {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
@@ -251,6 +261,7 @@ impl<T> Calls<T> {
                 let id = CallId { port, number, attempt: call.attempt, path, heard };
                 let to = Port::Group(call.group);
                 if call.sent_to.is_some() {
+                    self.unheard_since.entry(call.group).or_insert(now.uptime);
                     for keeper in candidates.collect::<BTreeSet<_>>() {
                         let probe = wire::frame(to, Kind::Request(Verb::Probe, id), []);
                         out.send(Peer::Keeper(keeper.clone()), probe);

@@ -93,7 +93,9 @@ impl dyn Outbox + '_ {
     /// Why a frame can never arrive. Its call must then fail, or it would be repeated for ever.
     pub(crate) fn refusal(&self, frame: &[Bytes]) -> Option<String> {
         let (bytes, most) = (frame.iter().map(Bytes::len).sum::<usize>(), self.max_frame_bytes());
-        (bytes > most).then(|| format!("a message of {bytes} bytes is over the limit of {most}"))
+        (bytes > most).then(|| {
+            format!("this role may not send {bytes} bytes, which is over the limit of {most}")
+        })
     }
 }
 

@@ -153,7 +153,12 @@ impl Placer {
     /// Such a keeper is tried again after as long as a silent one is waited for.
     fn note_unreached(&mut self, control: &Control, now: Duration) {
         for (&group, Health { at, replica, .. }) in &self.health {
-            self.unreached.retain(|id, (by, _)| *by != group || !replica.caught_up.contains(id));
+            // A learner that is only being tried again has not proved anything yet.
+            let answers = |id: &KeeperId| {
+                replica.caught_up.contains(id)
+                    || replica.voters.contains(id) && !replica.out_of_reach.contains(id)
+            };
+            self.unreached.retain(|id, (by, _)| *by != group || !answers(id));
             for &id in &replica.out_of_reach {
                 if self.is_up(id, now) {
                     self.unreached.insert(id, (group, *at));

@@ -360,7 +360,8 @@ pub(super) fn merged_time<'a>(sources: impl Iterator<Item = &'a Progress> + Clon
 #[test]
 fn replaced_rules_are_listed_while_they_fit() {
     for (bytes, listed) in [(40 << 10, 200), (1 << 20, PAST_RULES + 1)] {
-        let (shape, founders, rules) = (crate::Shape::smallest(), Vec::new(), Default::default());
+        let (shape, founders, rules) =
+            (crate::message::map::Shape::smallest(), Vec::new(), Default::default());
         let mut control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
         let rules = Arc::new(RuleSet {
             files: vec![(String::new(), " ".repeat(bytes))],

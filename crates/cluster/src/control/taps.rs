@@ -300,7 +300,7 @@ impl Candidates {
         if has_gap
             && writer.is_none_or(|writer| !writer.is_capturing_at(settled))
             && patience == Patience::Endless
-            && !best.report.health.is_pressed
+            && !(best.report.health.is_pressed || best.report.leaving)
             && best.unsettled_for(settled) < GAP_PAST_SILENT_STANDBY_AFTER
             && self.by_capture.values().any(is_cut_off)
         {

@@ -121,6 +121,8 @@ impl<M: StateMachine> Group<M> {
             snapshot_bytes: 0,
             log_bytes: 0,
             presumed_until: None,
+            is_starved: false,
+            unfit_until: Duration::ZERO,
         };
         open.observe(env);
         Ok(open)

@@ -17,6 +17,9 @@ use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port, Response};
 
 const HEALTH_EVERY: Duration = ms(1_000);
+/// A leader that reaches no keeper of another group for so long leaves the lead to its followers.
+const CUT_OFF_AFTER: Duration = ms(3_000);
+const UNFIT_FOR: Duration = ms(60_000);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
@@ -31,6 +34,9 @@ pub(super) struct Open<M: StateMachine> {
     pub snapshot_bytes: u64,
     pub log_bytes: u64,
     pub presumed_until: Option<Duration>,
+    pub is_starved: bool,
+    /// It has led while it could not reach another group.
+    pub unfit_until: Duration,
 }
 
 /// Those who may have become voters. That leaves out a minority of newcomers whom a `log` from this
@@ -83,6 +89,10 @@ impl<M: StateMachine> Open<M> {
         if self.presumed_until.take_if(|until| *until <= now.uptime).is_some() {
             self.replica.presume_lost(&[]);
         }
+        if self.term.as_ref().is_some_and(|term| term.calls.cut_off_for(now) >= CUT_OFF_AFTER) {
+            self.unfit_until = now.uptime + UNFIT_FOR;
+        }
+        self.replica.set_unfit(self.is_starved || now.uptime < self.unfit_until);
         let will_sync = self.term.is_some() && !self.replica.is_written();
         self.replica.drive(now.uptime, &mut |member, message, sealed_bytes| {
             if let Some(address) = env.view.map.address(member) {

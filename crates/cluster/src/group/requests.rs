@@ -23,7 +23,7 @@ impl<M: StateMachine> Open<M> {
     pub fn handle(&mut self, env: &ReplicaEnv, now: Now, input: Input, out: &mut dyn Outbox) {
         match input {
             Input::View(_) => return self.observe(env),
-            Input::Starved(is_starved) => return self.replica.set_starved(is_starved),
+            Input::Starved(is_starved) => return self.is_starved = is_starved,
             Input::Message {
                 role: Role::Keeper,
                 message: Message { kind: Kind::Raft(Route { from, .. }), body, .. },

@@ -151,10 +151,6 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn starting(_: bool) -> Self {
-        Self::default()
-    }
-
     /// Whether no credit comes back until another source goes on. That one may be waiting for this
     /// run to return, so the file goes on as far as memory has room.
     pub fn is_held(&self, view: &View) -> bool {

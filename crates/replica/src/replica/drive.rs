@@ -75,10 +75,10 @@ impl Replica {
         Fitness { sync_ms: self.sync_time().as_millis() as u32, backlog_bytes: self.backlog_bytes }
     }
 
-    /// A starved machine holds up its group as a slow disk does.
+    /// An unfit member holds up its group as a slow disk does.
     fn sync_time(&self) -> Duration {
-        let starved = if self.is_starved { self.config.slow_sync * 2 } else { Duration::ZERO };
-        self.consensus.store().sync_time().max(starved)
+        let unfit = if self.is_unfit { self.config.slow_sync * 2 } else { Duration::ZERO };
+        self.consensus.store().sync_time().max(unfit)
     }
 
     fn resting(&self) -> Vec<MemberId> {

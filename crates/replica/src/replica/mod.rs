@@ -73,7 +73,7 @@ pub struct Replica {
     /// The last index that `poll_committed` has handed out.
     applied: u64,
     backlog_bytes: u64,
-    is_starved: bool,
+    is_unfit: bool,
     wants_standby: bool,
     rests_until: Duration,
     read_from: u64,
@@ -116,7 +116,7 @@ impl Replica {
             compaction: None,
             applied: 0,
             backlog_bytes: 0,
-            is_starved: false,
+            is_unfit: false,
             wants_standby: false,
             rests_until: Duration::ZERO,
             read_from: 0,
@@ -272,9 +272,10 @@ impl Replica {
         self.wanted = wanted;
     }
 
-    /// Says whether the machine runs this member only now and then. It then leaves the lead to others.
-    pub fn set_starved(&mut self, is_starved: bool) {
-        self.is_starved = is_starved;
+    /// Says whether this member would hold its group up, as on a starved machine. It then leaves the
+    /// lead to others.
+    pub fn set_unfit(&mut self, is_unfit: bool) {
+        self.is_unfit = is_unfit;
     }
 
     /// Says how far the group is known to have come. A disk that is empty, or holds only the start of
@@ -313,7 +314,7 @@ impl Replica {
             voters: members.voters.iter().copied().collect(),
             learners: members.learners.iter().copied().collect(),
             caught_up: members.all().filter(caught_up).collect(),
-            out_of_reach: members.learners.iter().copied().filter(is_out_of_reach).collect(),
+            out_of_reach: members.all().filter(is_out_of_reach).collect(),
             rejoining: !self.rejoin.backs(consensus.store().durable()),
             is_behind: self.is_behind(),
             waiting_for: self.awaited().filter(|_| self.needs_answers()).collect(),
@@ -361,10 +362,10 @@ impl Replica {
         self.election.expedite(self.now, self.rank(absent));
     }
 
-    /// Its place in the order of preference, which `absent` is left out of. A starved member comes last.
+    /// Its place in the order of preference, which `absent` is left out of. An unfit member comes last.
     fn rank(&self, absent: Option<MemberId>) -> usize {
         let preferred = if self.wanted.is_empty() { &self.config.founders } else { &self.wanted };
-        let ahead = preferred.iter().take_while(|&&id| id != self.config.id || self.is_starved);
+        let ahead = preferred.iter().take_while(|&&id| id != self.config.id || self.is_unfit);
         ahead.filter(|&&id| Some(id) != absent).count()
     }
 }

@@ -253,7 +253,7 @@ impl TapIngress {
             self.hold_until = now.uptime + TAPS_RETURN_WITHIN;
         }
         self.settle(now, until);
-        (self.admission, self.refused_frames) = (Admission::starting(has_backlog), 0);
+        (self.admission, self.refused_frames) = (Admission::default(), 0);
         self.writer = Some(Writer::new(session, ledger));
         self.count_unsent();
     }

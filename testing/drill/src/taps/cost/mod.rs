@@ -12,7 +12,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 pub use self::round::{Cost, Round, Watch};
 use super::network::{self, Cable};
@@ -118,7 +118,13 @@ impl<'a> Bench<'a> {
             ("workers", pids("worker")?),
         ];
         let (cost, wire, frames) = self.run(&roles)?;
-        let status = cluster.status()?;
+        // What is late is not lost, and shows among the delays.
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64);
+        let status = wait_for("the last alerts", || {
+            let status = cluster.status()?;
+            let is_read = status["alerts"].as_u64() <= Some(reader.stdout().lines().count() as u64);
+            Ok((status["saved_ns"].as_u64() >= Some(now) && is_read).then_some(status))
+        })?;
         let lost = frames.abs_diff(status["packets"]["applied"].as_u64().unwrap_or(0));
         let alerts = Seen::all(&reader.stdout())?;
         let delays = alerts.iter().filter_map(|alert| Some(alert.arrived_s? - alert.time_s));
