@@ -3,7 +3,7 @@
 
 **Cause.** Any IPv4 packet in IPv6 counted as a softwire.
 
-**Fix.** One that comes behind a routing header is none. It costs nothing.
+**Fix.** One that comes behind a segment routing header is none. It costs nothing.
 
 **What remains.** SRv6's reduced form with one segment has no routing header, and is byte for byte DS-Lite. NAT64 and Mobile IPv6 show the addresses that are on the wire.
 

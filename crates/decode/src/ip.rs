@@ -11,6 +11,8 @@ const ROUTING: u8 = 43;
 const FRAGMENT: u8 = 44;
 const AUTHENTICATION: u8 = 51;
 const DESTINATION: u8 = 60;
+/// A kind of routing header.
+const SEGMENT_ROUTING: u8 = 4;
 
 #[inline(always)]
 pub fn parse(rest: Rest) -> Result<Packet, Undecoded> {
@@ -96,9 +98,9 @@ pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
             AUTHENTICATION => (units + 2) * 4,
             _ => (units + 1) * 8,
         })?;
-        // A routed tunnel is no DS-Lite softwire.
-        let is_routed_tunnel = (packet.proto, header[0]) == (ROUTING, IPV4_IN_IP);
-        let next = if is_routed_tunnel { ANY_IP_IN_IP } else { header[0] };
+        // Segment routing's tunnel is no DS-Lite softwire.
+        let is_vpn = [packet.proto, header[2], header[0]] == [ROUTING, SEGMENT_ROUTING, IPV4_IN_IP];
+        let next = if is_vpn { ANY_IP_IN_IP } else { header[0] };
         (packet.proto, packet.len, packet.payload) = (next, rest.len, rest.captured);
     }
     Ok(packet)
@@ -108,7 +110,6 @@ pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
 #[inline(never)]
 fn final_destination(routing: &[u8]) -> Option<Addr> {
     const SOURCE_ROUTE: u8 = 0;
-    const SEGMENT_ROUTING: u8 = 4;
 
     let at = match *routing {
         [_, 2..=255, SEGMENT_ROUTING, 1..=255, ..] => 8,

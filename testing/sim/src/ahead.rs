@@ -51,7 +51,10 @@ fn journal_bytes_at(run: &mut Run, second: u64) -> u64 {
 #[test]
 fn a_file_that_is_ahead_lets_the_journal_be_trimmed_and_outlasts_a_blackout() {
     for mut run in [0, 20].into_iter().flat_map(|before| runs(before, FaultLevel::OneFault)) {
-        let [early, late] = [8, 19].map(|second| journal_bytes_at(&mut run, second));
+        // It is trimmed in steps, so single readings would differ by their place between two.
+        let most =
+            |seconds: [u64; 3]| seconds.map(|it| journal_bytes_at(&mut run, it)).into_iter().max();
+        let [early, late] = [[6, 7, 8], [17, 18, 19]].map(most).map(Option::unwrap);
         assert!(late < early * 3 / 2, "the journal grew from {early} to {late} bytes");
         // The log's start is gone, so the waiting frames must come from their copies.
         for node in run.site.running(|job| matches!(job, Job::Keeper(_) | Job::Worker(_))) {

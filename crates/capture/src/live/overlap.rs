@@ -41,6 +41,7 @@ fn a_noted_frame_is_taken_once_and_its_twin_on_the_wire_is_not() {
     let at = |time, data| Frame { time, link: 1, data, wire_len: 3, next_time: None };
     let mut overlap = Overlap::default();
     [at(1_000, b"one"), at(2_000, b"two")].iter().for_each(|frame| overlap.note(frame));
+    assert!(!overlap.take(&at(1_001 + STAMPS_DIFFER_BY, b"one")), "a later twin");
     assert!(overlap.take(&at(1_000, b"one")) && !overlap.take(&at(1_001, b"one")));
     assert!(!overlap.take(&at(1_000, b"six")) && !overlap.take(&at(SECOND, b"two")));
     assert!(overlap.take(&at(900_000, b"two")), "another capture's own stamp");

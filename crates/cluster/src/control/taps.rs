@@ -20,9 +20,7 @@ const HEARD_WITHIN: Duration = ms(2_000);
 /// a writer that may only be cut off gets longer, where it is not waited for without end.
 const GAP_AFTER: Duration = ms(1_200);
 const GAP_PAST_SILENT_WRITER_AFTER: Duration = ms(11_000);
-/// From the gap's start. It leaves time for the takeover within the promised delay.
-const GAP_PAST_SILENT_STANDBY_AFTER: Duration = ms(9_000);
-/// The part of the writer's which must pass under one leader, since the silence may have been control's.
+/// The part of that which must pass under one leader, since the silence may have been control's.
 const GAP_UNDER_NEW_LEADER_AFTER: Duration = ms(4_000);
 const FORGOTTEN_AFTER: Duration = ms(60_000);
 /// How long the status remembers a clock's error.
@@ -301,7 +299,7 @@ impl Candidates {
             && writer.is_none_or(|writer| !writer.is_capturing_at(settled))
             && patience == Patience::Endless
             && !(best.report.health.is_pressed || best.report.leaving)
-            && best.unsettled_for(settled) < GAP_PAST_SILENT_STANDBY_AFTER
+            && best.unsettled_for(settled) < GAP_PAST_SILENT_WRITER_AFTER
             && self.by_capture.values().any(is_cut_off)
         {
             return None;

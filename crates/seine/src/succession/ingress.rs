@@ -116,10 +116,11 @@ fn watch(
         let is_last_look = is_over.load(Relaxed);
         // One that ends in good order has stopped the taps on purpose, or handed them on.
         if let Some(mut ended) = successor.take_if(|child| !matches!(child.try_wait(), Ok(None)))
-            && !ended.wait().is_ok_and(|status| matches!(status.code(), Some(0 | 3)))
+            && let code = ended.wait().ok().and_then(|status| status.code())
+            && !matches!(code, Some(0 | 3))
         {
             eprintln!("warning: the successor {} has ended", ended.id());
-            (*signals.successor.lock(), has_crashed) = (None, true);
+            (*signals.successor.lock(), has_crashed) = (None, code.is_none());
         }
         if is_last_look {
             return successor;
@@ -134,7 +135,10 @@ fn watch(
         } else if (is_asked || is_needed && retry_at <= Instant::now())
             && !signals.stop.load(Relaxed)
         {
-            match start(own) {
+            // An earlier successor still captures too.
+            let mut captured = own.clone();
+            captured.taps.extend(signals.successor.lock().iter().flat_map(|it| it.taps.clone()));
+            match start(&captured) {
                 Ok((started, its)) => {
                     eprintln!("The successor {} is capturing.", started.id());
                     (*signals.successor.lock(), has_crashed) = (Some(its.into()), false);

@@ -80,7 +80,7 @@ impl TapIngress {
         let has_successor = self.spool.has_sibling || self.is_in_touch(now) && self.news.others > 0;
         let told_at = if let Leaving::Stopped { at } = leaving { at } else { Duration::ZERO };
         let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
-        let gives_up = is_stuck && (has_successor || !(self.options.patient || self.is_retiring));
+        let gives_up = is_stuck && !self.is_retiring && (has_successor || !self.options.patient);
         let recorded = self.recorder.as_ref().map_or(time_now, |recorder| recorder.cut_until());
         let is_level = self.writer.is_some() && self.settled.0.saturating_add(SECOND) >= recorded;
         let ends = match leaving {
