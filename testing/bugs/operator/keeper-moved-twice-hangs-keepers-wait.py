@@ -8,7 +8,6 @@ import time
 from lib.ops import (
     ADDRESS,
     CONTROL,
-    OLD,
     D,
     P,
     S,
@@ -59,4 +58,4 @@ def body():
     return P["wait"].poll() is None and "`keepers wait` still waits, though a new one returns at once"
 
 
-main(body, OLD)
+main(body)

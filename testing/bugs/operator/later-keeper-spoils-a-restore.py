@@ -12,7 +12,6 @@ import time
 
 from lib.ops import (
     CONTROL,
-    OLD,
     D,
     P,
     T,
@@ -94,4 +93,4 @@ def body():
     return bad
 
 
-main(body, OLD)
+main(body)
