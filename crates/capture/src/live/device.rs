@@ -24,6 +24,10 @@ pub fn share_frames(one: &str, other: &str) -> bool {
     one == other || one == ANY || other == ANY
 }
 
+fn warn_of_loss(name: &str, warn: Warn) {
+    warn(&format!("{name}: the interface is gone; capture goes on when it is back"));
+}
+
 /// What has become of a named interface.
 pub enum Change {
     None,
@@ -51,10 +55,12 @@ pub struct Device {
 }
 
 impl Device {
-    pub fn find(name: &str, warn: Warn) -> Result<Self, Fault> {
+    pub fn find(name: &str, may_be_gone: bool, warn: Warn) -> Result<Self, Fault> {
         let mut netlink = Netlink::open()?;
-        let link = (name != ANY).then(|| netlink.link_named(name)?.ok_or(Fault::NoInterface));
-        let link = link.transpose()?;
+        let link = if name == ANY { None } else { netlink.link_named(name)? };
+        if link.is_none() && name != ANY {
+            may_be_gone.then(|| warn_of_loss(name, warn)).ok_or(Fault::NoInterface)?;
+        }
         let socket = PacketSocket::open().map_err(|error| match error.kind() {
             ErrorKind::PermissionDenied => Fault::NotPermitted,
             _ => error.into(),
@@ -88,6 +94,10 @@ impl Device {
     /// The interface's index, or 0 for all.
     pub fn index(&self) -> u32 {
         self.named().map_or(0, |link| link.index)
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.links.is_empty()
     }
 
     fn named(&self) -> Option<&Link> {
@@ -180,8 +190,7 @@ impl Device {
         };
         let Some(link) = self.netlink.link_at(before.index)?.filter(|_| !self.socket.is_orphan())
         else {
-            let name = &self.name;
-            (self.warn)(&format!("{name}: the interface is gone; capture goes on when it is back"));
+            warn_of_loss(&self.name, self.warn);
             self.has_flapped = true;
             return Ok(Change::Gone);
         };

@@ -23,6 +23,7 @@ mod watcher;
 use std::time::Duration;
 
 pub use self::counters::Counters;
+use self::device::Device;
 pub use self::device::share_frames;
 pub use self::memory::{RING_BYTES, default_ring_bytes};
 use self::reader::Reader;
@@ -43,6 +44,25 @@ pub fn open_live(
     ring_bytes: u64,
     warn: Warn,
 ) -> Result<Box<dyn Frames>, ReadError> {
-    let watcher = Watcher::start(interface, ring_bytes, warn).map_err(|it| it.of(interface))?;
-    Ok(Box::new(Reader::new(interface, watcher)))
+    capture(interface, false, ring_bytes, warn)
+}
+
+/// The same for an interface that has been captured before. If it is gone, the capture waits for it.
+pub fn reopen_live(
+    interface: &str,
+    ring_bytes: u64,
+    warn: Warn,
+) -> Result<Box<dyn Frames>, ReadError> {
+    capture(interface, true, ring_bytes, warn)
+}
+
+fn capture(
+    interface: &str,
+    may_be_gone: bool,
+    ring_bytes: u64,
+    warn: Warn,
+) -> Result<Box<dyn Frames>, ReadError> {
+    let device = Device::find(interface, may_be_gone, warn);
+    let watcher = device.and_then(|device| Watcher::start(device, ring_bytes, warn));
+    Ok(Box::new(Reader::new(interface, watcher.map_err(|it| it.of(interface))?)))
 }

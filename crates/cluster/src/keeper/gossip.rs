@@ -37,6 +37,8 @@ pub(crate) struct Gossip {
     /// Where others have heard keepers that the map has elsewhere. They are asked once.
     pub rumours: BTreeSet<Address>,
     pub strangers: Strangers,
+    /// Whether it has been offered a newer map that it does not believe yet.
+    pub is_doubting: bool,
     ask_at: Option<Duration>,
     /// When it first asked since control's last answer.
     asking_since: Option<Duration>,
@@ -58,6 +60,7 @@ impl Gossip {
             seeds,
             rumours,
             strangers,
+            is_doubting: false,
             ask_at,
             asking_since,
             has_heard_control,
@@ -134,11 +137,12 @@ impl Gossip {
         }
         let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
         let is_believed = sender.hears_control
-            || mine.version == 0
             || mine.keepers.contains_key(&sender.keeper.id())
             || self.asking_since.is_some_and(|since| now.uptime >= since + BELIEVE_NEWCOMER_AFTER);
         let is_newer = theirs.version > mine.version && theirs.history.holds(mine.moment());
-        (is_believed && is_newer && theirs.may_replace(mine)).then_some(theirs)
+        let is_usable = is_newer && theirs.may_replace(mine);
+        self.is_doubting |= is_usable && !is_believed;
+        (is_believed && is_usable).then_some(theirs)
     }
 
     pub fn note_stranger(&mut self, now: Now, keeper: KeeperInfo) {

@@ -362,7 +362,7 @@ impl Actor for Keeper {
         let word = match () {
             _ if view.clock.index > 0 => Word::Control,
             _ if view.map.version > 0 || self.control.answers > 0 => Word::Earlier,
-            _ if now.uptime >= found_at => Word::Unopposed,
+            _ if now.uptime >= found_at && !self.gossip.is_doubting => Word::Unopposed,
             _ => Word::Charter,
         };
         let arranged = Some((view.map.moment(), word));
@@ -401,7 +401,7 @@ impl Actor for Keeper {
         }
         let due = self.calls.drive(now, out).min(self.gossip.drive(now, &view.map, out));
         let due = due.min(self.pulse.due);
-        if word == Word::Charter { due.min(found_at) } else { due }
+        if now.uptime < found_at { due.min(found_at) } else { due }
     }
 }
 

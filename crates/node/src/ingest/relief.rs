@@ -12,12 +12,16 @@ use crate::{At, Error, files};
 /// Supervisors restart sooner than this. A later start is an operator's, who wants the tap back.
 const RESTART_WITHIN: Duration = Duration::from_secs(15);
 
+const CAPTURED: &str = "captured";
+
 /// Each ingress of a source holds a shared lock on a file that is named after its interface.
 pub(super) struct Post {
     lock: File,
     note: PathBuf,
     /// Whether the last ingress here has just been relieved.
     pub was_relieved: bool,
+    /// Whether another ingress was here when this one came.
+    was_manned: bool,
 }
 
 impl Post {
@@ -26,11 +30,23 @@ impl Post {
         make_private_unsynced(&folder)?;
         let (path, note) = (folder.join("lock"), folder.join("relieved"));
         let lock = files::open_lock(&path)?;
+        let was_manned = lock.try_lock().is_err();
         lock.lock_shared().at(&path)?;
         let written = fs::metadata(&note).and_then(|note| note.modified());
         let age = written.ok().map(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()));
         let _ = fs::remove_file(&note);
-        Ok(Self { lock, note, was_relieved: age.is_some_and(|age| age < RESTART_WITHIN) })
+        let was_relieved = age.is_some_and(|age| age < RESTART_WITHIN);
+        Ok(Self { lock, note, was_relieved, was_manned })
+    }
+
+    /// If so, a missing interface is no mistake in its name.
+    pub fn has_captured(&self) -> bool {
+        self.was_manned || self.note.with_file_name(CAPTURED).exists()
+    }
+
+    pub fn note_capture(&self) {
+        // Without it, a start fails while the interface is gone, and says so.
+        let _ = File::create(self.note.with_file_name(CAPTURED));
     }
 
     /// A successor at the same post is a restart, and the next restart must replace that in turn.

@@ -22,8 +22,11 @@ use crate::{Access, Error};
 pub struct Interface {
     pub source: String,
     pub name: String,
-    pub open: Box<dyn Fn() -> Result<Box<dyn Frames>, String> + Sync>,
+    pub open: Box<Opener>,
 }
+
+/// It is told whether the source has been captured from that interface before.
+type Opener = dyn Fn(bool) -> Result<Box<dyn Frames>, String> + Sync;
 
 pub(super) struct LiveTap {
     interface: Interface,
@@ -106,11 +109,9 @@ impl LiveTap {
             machine: machine(),
             threads: tap_threads(),
         };
-        let tap = TapIngress::new(options, (spool, keys), || Ok(((self.interface.open)()?, now())));
-        Ok((
-            Box::new(tap.map_err(Error::Other)?),
-            Watch::new(self.source().into(), standby, builds),
-        ))
+        let open = || Ok(((self.interface.open)(self.post.has_captured())?, now()));
+        let tap = TapIngress::new(options, (spool, keys), open).map_err(Error::Other)?;
+        Ok((Box::new(tap), Watch::new(self.source().into(), standby, builds)))
     }
 }
 
@@ -118,11 +119,16 @@ impl LiveTap {
 pub(super) fn open_all(taps: &[LiveTap], access: &Access) -> Result<Vec<Opened>, Error> {
     // A slow disk must not start one tap long after another, so all folders come first.
     let folders = taps.iter().map(|tap| tap.folders(access)).collect::<Result<Vec<_>, _>>()?;
-    thread::scope(|scope| {
+    let opened: Vec<_> = thread::scope(|scope| {
         let taps = taps.iter().zip(folders);
         let opening = Vec::from_iter(taps.map(|(tap, its)| scope.spawn(|| tap.open(its, access))));
-        opening.into_iter().map(|thread| thread.join().expect("a panic aborts")).collect()
-    })
+        opening
+            .into_iter()
+            .map(|thread| thread.join().expect("a panic aborts"))
+            .collect::<Result<_, _>>()
+    })?;
+    taps.iter().for_each(|tap| tap.post.note_capture());
+    Ok(opened)
 }
 
 /// A tap's receipt covers all its ingresses, so this tells their refusals from this one's.

@@ -64,6 +64,10 @@ enum Origin {
     Generator(Spec),
 }
 
+fn warn(what: &str) {
+    eprintln!("warning: {what}");
+}
+
 impl InputArgs {
     /// The sources, sorted by name, which is their order in the merge.
     pub fn inputs(&self) -> anyhow::Result<Vec<Input>> {
@@ -143,10 +147,20 @@ impl Input {
                 frames => frames,
             },
             Origin::Interface { name, ring_bytes } => {
-                seine_capture::open_live(name, *ring_bytes, |what| eprintln!("warning: {what}"))?
+                seine_capture::open_live(name, *ring_bytes, warn)?
             }
             Origin::Generator(spec) => Box::new(spec.merged()),
         })
+    }
+
+    /// For an interface that has been captured before, and may be gone for now.
+    pub fn open_again(&self) -> anyhow::Result<Box<dyn Frames>> {
+        match &self.origin {
+            Origin::Interface { name, ring_bytes } => {
+                Ok(seine_capture::reopen_live(name, *ring_bytes, warn)?)
+            }
+            _ => self.open(),
+        }
     }
 
     /// As the reference takes it.

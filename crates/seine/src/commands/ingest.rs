@@ -113,7 +113,10 @@ pub fn sources(inputs: &[Input]) -> anyhow::Result<Sources> {
         Interface {
             source,
             name: input.interface_name().unwrap_or_default().into(),
-            open: Box::new(move || input.open().map_err(|error| format!("{error:#}"))),
+            open: Box::new(move |is_known| {
+                let frames = if is_known { input.open_again() } else { input.open() };
+                frames.map_err(|error| format!("{error:#}"))
+            }),
         }
     };
     let (live, files): (Vec<_>, Vec<_>) = inputs.iter().partition(|input| input.live);
