@@ -22,7 +22,13 @@ second runs, cannot be met.
 
 **Cost.** About 24 bytes a Raft frame. A keeper whose map knows none of the keepers with a newer one waits 10 s longer in an outage. One that has missed over 256 eras must be emptied.
 
-**What is left.** A later keeper that runs for over 10 s beside restored keepers with no quorum still makes them pass for old disks, which is all that they are to it
+**The check of this fix** found two faults that it had brought. An empty keeper believed any sender, and so joined a lone foreign one; it now doubts a newcomer as others do, and founds nothing
+meanwhile (`operator/empty-keeper-*`). And the tools took the first history that answered, and advised moving the good keepers' data away; they now take the one that runs, or else that most
+keepers have, and advise no side (`operator/outage-calls-*`, `operator/keepers-wait-hangs-across-*`).
+
+**What is left.** A copy cannot be told from an old disk. So a later keeper that keeps its data and starts with the restored ones still undoes or spoils the restore if it has a name that the copy
+knows, or has control's quorum (`operator/returned-*`, `operator/later-keepers-*`, `operator/local-restore-is-*`). The manual says again to empty such keepers first. Only a restore that marks the
+copies would mend that. A later keeper that runs for over 10 s beside restored keepers with no quorum still makes them pass for old disks, which is all that they are to it
 (`known_issue_a_restored_keeper_that_is_long_alone_with_a_later_one_takes_its_map`).
 A foreign keeper whose `map` file is lost as well joins with its logs, by reading.
 

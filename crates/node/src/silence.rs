@@ -61,8 +61,9 @@ pub fn describe_keepers(survey: &Survey) -> String {
 fn describe(keeper: &SurveyedKeeper) -> String {
     let SurveyedKeeper { name, address, up, foreign, waiting_for, groups_not_ready } = keeper;
     let state = if *foreign {
-        "is kept apart, since its data is of another founding or restore; to give that up, move its \
-         data folder away".into()
+        "is kept apart, since its data is of another founding or restore; make sure which of the \
+         two you want before you give either up"
+            .into()
     } else if !up {
         "is down".into()
     } else if !waiting_for.is_empty() {

@@ -58,8 +58,8 @@ pub(crate) struct Surveyor {
     lost: Vec<KeeperId>,
     /// The newest that any keeper of its history has.
     map: Option<Map>,
-    /// Whether control answers in that history, which then counts before any other.
-    is_running: bool,
+    /// Those whose last answer was that they hear control.
+    running: BTreeSet<KeeperId>,
     /// When each last answered, and the version of its map.
     keepers: BTreeMap<KeeperId, (Duration, Moment)>,
     replicas: BTreeMap<(KeeperId, GroupId), (Duration, seine_replica::Status)>,
@@ -77,7 +77,7 @@ impl Surveyor {
             number,
             lost: lost.iter().map(|name| keeper_id(name)).collect(),
             map: None,
-            is_running: false,
+            running: BTreeSet::new(),
             keepers: BTreeMap::new(),
             replicas: BTreeMap::new(),
             committed: BTreeMap::new(),
@@ -104,26 +104,33 @@ impl Surveyor {
                 let leads_to = |old: &Map, new: &Map| {
                     old.version <= new.version && new.history.holds(old.moment())
                 };
+                self.running.remove(&id);
+                self.running.extend(hears_control.then_some(id));
                 match &self.map {
-                    Some(known) if leads_to(&map, known) => {
-                        self.is_running |= hears_control && map.version == known.version;
-                    }
-                    Some(known)
-                        if !leads_to(known, &map) && (self.is_running || !hears_control) => {}
-                    _ => {
-                        (self.map, self.is_running, self.due) =
-                            (Some(*map), hears_control, Duration::ZERO)
-                    }
+                    Some(known) if leads_to(&map, known) => return,
+                    Some(known) if leads_to(known, &map) => {}
+                    Some(known) if self.backing(known, now) >= self.backing(&map, now) => return,
+                    _ => self.committed.clear(),
                 }
+                (self.map, self.due) = (Some(*map), Duration::ZERO);
             }
             Ok((Inspection::Replica(keeper, group, status), _)) => {
-                if status.leader == Some(keeper) {
+                let mut its = self.map.iter().zip(self.keepers.get(&keeper));
+                if status.leader == Some(keeper) && its.any(|(map, its)| map.history.holds(its.1)) {
                     self.committed.entry(group).or_insert(status.commit_index);
                 }
                 self.replicas.insert((keeper, group), (now.uptime, *status));
             }
             Err(error) => self.refusal = Some(format!("unreadable answer: {error}")),
         }
+    }
+
+    /// Of two histories, one that runs counts first, and then the one that more keepers have.
+    fn backing(&self, map: &Map, now: Now) -> (bool, usize) {
+        let kin = self.keepers.iter().filter(|(_, (at, moment))| {
+            now.uptime.saturating_sub(*at) < FRESH_FOR && map.history.holds(*moment)
+        });
+        (kin.clone().any(|(id, _)| self.running.contains(id)), kin.count())
     }
 
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {

@@ -53,14 +53,14 @@ impl Quarantine {
                 (node, still.copied().unwrap_or((time, now)))
             });
         self.standing = behind.collect();
-        let stuck = self.standing.iter().find(|(_, (time, since))| {
+        let stuck = self.standing.extract_if(.., |_, (time, since)| {
             now - *since >= if time.is_some() { STUCK_AFTER } else { STUCK_LOADING_AFTER }
         });
-        // If the fault follows the shards, quarantine must not work its way through the pool.
-        if let Some((&node, _)) = stuck.filter(|_| self.quarantined.len() <= times.len() / 4) {
+        // If the fault follows the shards, quarantine must not take over half of the pool.
+        let room = times.len().saturating_sub(self.quarantined.len()) / 2;
+        for (node, _) in stuck.take(room) {
             tracing::warn!(node, "a worker node does not advance; others take its shards");
             self.quarantined.insert(node, now + QUARANTINED_FOR);
-            self.standing.remove(&node);
         }
     }
 }
@@ -148,6 +148,16 @@ mod tests {
         );
         assert_eq!(quarantined(60, |_, _| Some(7)), nobody);
         assert_eq!(quarantined(60, |node, _| Some(7 + node)), nobody, "the store stands");
+    }
+
+    #[test]
+    fn two_of_four_nodes_sit_out_together() {
+        let mut quarantine = Quarantine::default();
+        for second in 0..6 {
+            let times = [(0, Some(second)), (1, Some(second)), (2, Some(0)), (3, Some(0))];
+            quarantine.review(ms(1_000 * second), Time::MAX, &times);
+        }
+        assert_eq!([0, 1, 2, 3].map(|node| quarantine.holds(node)), [false, false, true, true]);
     }
 
     #[test]
