@@ -15,6 +15,8 @@ pub struct Config {
     pub(crate) lengths: bool,
     /// Whether an answer or a refusal waits for its timer.
     pub(crate) delays_contacts: bool,
+    /// A lasting flow renews its service whenever its age passes a multiple of 2 to this power.
+    pub(crate) renewal_bits: u32,
     pub(crate) limits: Limits,
     pub(crate) steps: Steps,
 }
@@ -28,6 +30,7 @@ impl Config {
             readers: Readers::new(needs)?,
             lengths: needs.lengths,
             delays_contacts: needs.scores,
+            renewal_bits: needs.limits.contact.max(1).ilog2() + 1,
             limits: needs.limits,
             steps: Steps::default(),
         })

@@ -60,7 +60,9 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
             }
             // A half-open scan gets no further than these.
             None if packet.proto == proto::SCTP => {
-                !matches!(packet.flags, sctp::INIT | sctp::INIT_ACK | sctp::ABORT)
+                let is_repeat =
+                    packet.flags == sctp::COOKIE_ECHO && flow.has(bit::BEGAN_WITH_COOKIE);
+                !is_repeat && !matches!(packet.flags, sctp::INIT | sctp::INIT_ACK | sctp::ABORT)
             }
             _ if has_handshake && flow.has(bit::CLOSED) => false,
             // A health check aborts a connection that it has made, which acknowledges the answer. The

@@ -10,6 +10,8 @@ pub mod bit {
     pub const SENT: u16 = 1;
     /// This side has sent a FIN. One bit for each side.
     pub const FINISHED: u16 = 1 << 2;
+    /// An SCTP flow, which has no use for `FINISHED`, began with a COOKIE ECHO.
+    pub const BEGAN_WITH_COOKIE: u16 = FINISHED;
     pub const CLIENT_IS_HIGH: u16 = 1 << 4;
     pub const BEGAN_WITH_SYN: u16 = 1 << 5;
     pub const BEGAN_WITH_SYN_ACK: u16 = 1 << 6;
@@ -76,6 +78,13 @@ impl Flow {
     #[inline]
     pub fn is_read(&self) -> bool {
         self.has(bit::HAS_SESSION) | (self.state & (bit::HAS_SEQ | bit::READ_OUT) == bit::HAS_SEQ)
+    }
+
+    /// Whether moving its deadline there takes its age past a multiple of 2 to the power of `bits`.
+    #[inline(always)]
+    pub fn ages_by(&self, deadline: Time, idle: Time, bits: u32) -> bool {
+        let start = (Time::from(self.serial) * (SECOND / 1000)).wrapping_add(idle);
+        (self.deadline.wrapping_sub(start) ^ deadline.wrapping_sub(start)) >> bits != 0
     }
 
     #[inline]

@@ -189,7 +189,11 @@ impl Flows {
         plan.find(self, config, burst);
         plan.pick(self, config, burst, span);
         let Self { timers, history, sessions, counts, handshakes, .. } = self;
-        let emit = &mut |event: &mut Event| history.pass(config, event, emit);
+        let history = RefCell::new(history);
+        let emit = &mut |event: &mut Event| history.borrow_mut().pass(config, event, emit);
+        let keep_in_use = &mut |ends: &_, now, is_answered| {
+            history.borrow_mut().keep_in_use(ends, now, is_answered, &config.limits);
+        };
         let datagrams = &datagrams;
         Turns {
             config,
@@ -202,6 +206,7 @@ impl Flows {
             handshakes,
             scratch: payload,
             emit,
+            keep_in_use,
         }
         .take_all(plan);
         plan.end(self);

@@ -150,6 +150,19 @@ impl History {
         }
     }
 
+    /// Notes that a flow with a service goes on. Only one that `is_answered` shows a service that is
+    /// not known yet. This is no report, so it holds back no contact.
+    pub fn keep_in_use(&mut self, ends: &Endpoints, now: Time, is_answered: bool, limits: &Limits) {
+        let (service, life) = (self.memories.service(ends), limits.contact * (KNOWN_FOR - 1));
+        let known = self.memories.find_or_add(service, now, is_answered.then_some(REACHED), life);
+        if let Some(mut known) = known
+            && let state @ (REACHED | LOST) = known.state()
+            && known.left() < life
+        {
+            known.set(state, life);
+        }
+    }
+
     /// Takes an entry as versions 2 and 3 saved it: as a flow, whose serial is the time of its last
     /// report. A client's port was 0, or 1 where the service's was.
     pub fn convert(&mut self, ends: &Endpoints, entry: &Flow, now: Time, limits: &Limits) {

@@ -195,6 +195,9 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
             Some(Segment::Syn) => (sender, bit::BEGAN_WITH_SYN | bit::PENDING),
             Some(Segment::SynAck) => (!sender, bit::BEGAN_WITH_SYN_ACK),
             None if is_probe && wants_probes => (by_port, bit::PENDING),
+            None if (proto, flags) == (proto::SCTP, sctp::COOKIE_ECHO) => {
+                (by_port, bit::BEGAN_WITH_COOKIE)
+            }
             _ => (by_port, 0),
         };
         let client_bit = if client == Side::High { bit::CLIENT_IS_HIGH } else { 0 };

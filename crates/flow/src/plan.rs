@@ -120,7 +120,11 @@ impl Plan {
         });
         let is_plain =
             has_long_deadlines || config.wants(EventKind::Packet) || until >= Time::MAX / 2;
-        self.apply_quiet(burst, idle, if is_plain { None } else { Some(until) });
+        self.apply_quiet(
+            burst,
+            (idle, config.renewal_bits),
+            if is_plain { None } else { Some(until) },
+        );
         self.list_active(burst);
         let (mut found, sessions) = (Found(&self.flows), &all.sessions);
         self.read.resize(self.active.len(), 0);
@@ -173,7 +177,12 @@ impl Plan {
     /// A series that looks quiet is applied at once. If another stirs its flow, its packets set the deadline
     /// again. Without the burst's end, none is quiet.
     #[inline(always)]
-    fn apply_quiet(&mut self, burst: &Burst, idle: [Time; 2], until: Option<Time>) {
+    fn apply_quiet(
+        &mut self,
+        burst: &Burst,
+        (idle, renewal_bits): ([Time; 2], u32),
+        until: Option<Time>,
+    ) {
         let mut found = Found(&self.flows[..burst.series.len()]);
         let (until, never) = (until.unwrap_or(0), u16::from(until.is_none()));
         for (index, series) in
@@ -186,8 +195,11 @@ impl Plan {
             let is_tcp = series.proto == proto::TCP;
             let control = series.marks & select_unpredictable(is_tcp, CONTROL.into(), 0);
             let flaws = (flow.state & (UNSETTLED | senders) ^ senders) | control | never;
-            let is_quiet = (flaws == 0) & (flow.deadline >= until);
-            let deadline = series.last.wrapping_add(idle[usize::from(is_tcp)]);
+            let idle = idle[usize::from(is_tcp)];
+            let deadline = series.last.wrapping_add(idle);
+            let is_quiet = (flaws == 0)
+                & (flow.deadline >= until)
+                & !flow.ages_by(deadline, idle, renewal_bits);
             flow.deadline = select_unpredictable(is_quiet, deadline, 0).max(flow.deadline);
             let is_read = flow.is_read() | (series.marks & mark::TELLING != 0);
             flow.heeded |= (u8::from(!is_quiet) * heed::ALL)

@@ -14,6 +14,7 @@ use crate::credit::Credit;
 use crate::duplex::{Duplex, Reading, first_seq};
 use crate::held::{Header, Held, Reason, Segment};
 use crate::stream::distance;
+use crate::timers::Purpose;
 
 /// Receivers drop a segment whose acknowledgement is older than a window, which is at least this.
 const MAX_UNACKNOWLEDGED_BYTES: i64 = 1 << 14;
@@ -54,10 +55,10 @@ struct Fingerprint {
     is_proven: bool,
 }
 
-/// When to call [`Session::give_up`], and with what.
+/// A timer that a session needs.
 #[derive(Clone, Copy)]
 pub struct Wait {
-    pub seq: u32,
+    pub purpose: Purpose,
     pub delay: Time,
 }
 
@@ -108,11 +109,11 @@ impl Session {
                 let is_brief = !from_client && self.waits_briefly(&header, reason, packet, reading);
                 self.held.push(Segment { header, reason, captured: packet.payload.into() });
                 let delay = if is_brief { limits.attempt.min(limits.hole) } else { limits.hole };
-                Some(Wait { seq: header.seq, delay })
+                Some(Wait { purpose: Purpose::Hole(header.seq), delay })
             }
             None => {
                 let waiting = self.read(&header, packet.payload, reading);
-                waiting.map(|seq| Wait { seq, delay: limits.hole })
+                waiting.map(|seq| Wait { purpose: Purpose::Hole(seq), delay: limits.hole })
             }
         };
         for segment in outdone {

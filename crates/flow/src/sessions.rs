@@ -11,6 +11,7 @@ use crate::flow::{Flow, bit, of};
 use crate::key::{Ends, Side};
 use crate::output::{Output, has_only_replies};
 use crate::session::{Session, Wait};
+use crate::timers::Purpose;
 
 /// Counting what readers hold takes time in proportion to it, so from this size on it is done once
 /// a second, and not for each packet.
@@ -180,12 +181,19 @@ impl Sessions {
             self.open(flow, output.config.readers(), packet, sender, ports)?;
         }
         self.read(flow, sender, counts, output, |session, from_client, reading| {
+            let replied_to = session.duplex.next_seq(false);
             let wait = session.segment(from_client, packet, reading);
             let limits = &reading.config.limits;
             // A server speaks in answer, so the client is there to acknowledge it at once.
             let delay = if from_client { limits.hole } else { limits.attempt };
             let has_deadline = needs_deadline && session.duplex.conversation.has_dialogue();
-            wait.or(has_deadline.then_some(Wait { seq: packet.seq, delay }))
+            let silence = session
+                .duplex
+                .next_seq(false)
+                .filter(|&seq| Some(seq) != replied_to && session.duplex.conversation.holds_back());
+            wait.or(has_deadline.then_some(Wait { purpose: Purpose::Hole(packet.seq), delay }))
+                .or(silence
+                    .map(|seq| Wait { purpose: Purpose::Silence(seq), delay: limits.tcp_idle }))
         })?
     }
 
@@ -272,6 +280,19 @@ impl Sessions {
     pub fn end(&mut self, flow: &mut Flow, sender: Side, counts: &mut Counts, output: &mut Output) {
         if flow.has(bit::HAS_SESSION) {
             self.read(flow, sender, counts, output, Session::end);
+        }
+    }
+
+    /// A connection can end without a FIN or a RST. Its readers are told so if the server is still at `seq`.
+    pub fn end_if_silent(
+        &mut self,
+        flow: &mut Flow,
+        seq: u32,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) {
+        if self.get(flow).is_some_and(|session| session.duplex.next_seq(false) == Some(seq)) {
+            self.end(flow, flow.client(), counts, output);
         }
     }
 

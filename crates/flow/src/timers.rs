@@ -19,6 +19,8 @@ pub enum Purpose {
     Probe,
     /// Gives up on every hole before this position of a stream.
     Hole(u32),
+    /// Settles what readers hold back, if the server has sent nothing from this position on.
+    Silence(u32),
 }
 
 #[derive(Clone, Copy)]

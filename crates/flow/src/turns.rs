@@ -7,10 +7,10 @@ use seine_model::{
     Arrival, Bodies, Burst, Endpoints, Event, EventData, Moment, Packet, Time, mark, proto,
 };
 
-use crate::flow::{Flow, bit, serial};
+use crate::flow::{Flow, bit, of, serial};
 use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
-use crate::life::{Life, effect};
+use crate::life::{Life, UNSETTLED, effect};
 use crate::output::Output;
 use crate::plan::Plan;
 use crate::session::Wait;
@@ -30,6 +30,8 @@ pub struct Turns<'a> {
     pub handshakes: &'a mut Handshakes,
     pub scratch: &'a mut Vec<u8>,
     pub emit: &'a mut dyn FnMut(&mut Event),
+    /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
+    pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
 }
 
 /// What a packet does to its flow.
@@ -79,6 +81,12 @@ impl<'a> Turns<'a> {
                 select_unpredictable((life != 0) & turn.is_stirred, deadline, flow.deadline);
             replies += u64::from(effects & effect::REPLIES != 0);
             self.handshakes.whole += u64::from(effects & effect::COMPLETES != 0);
+            if flow.ages_by(deadline, lives[usize::from(life)], config.renewal_bits)
+                & (life >= effect::IDLES)
+                & (effects & effect::STARTS == 0)
+            {
+                self.renew_service(flow, &burst.arrivals[turn.arrival as usize]);
+            }
             if turn.has_body | (effects & effect::RARE != 0) {
                 let arrival = &burst.arrivals[turn.arrival as usize];
                 self.take(flow, arrival, Step { case, state, effects, deadline });
@@ -90,6 +98,16 @@ impl<'a> Turns<'a> {
             self.fire(found.flow(series), timer);
         }
         self.counts.one_way_flows = self.counts.one_way_flows.saturating_sub(replies);
+    }
+
+    /// A lasting flow makes no new contact, though its service is in use.
+    #[cold]
+    fn renew_service(&mut self, flow: &Flow, arrival: &Arrival) {
+        if self.config.wants_contacts() && !flow.has(UNSETTLED) {
+            let ends = Ends(&self.burst.ends(arrival.series)).endpoints(flow.client());
+            let is_answered = [Side::Low, Side::High].map(|side| flow.has(of(side, bit::SENT)));
+            (self.keep_in_use)(&ends, arrival.time, is_answered == [true; 2]);
+        }
     }
 
     /// Takes a packet that does more than change a state and a deadline.
@@ -115,11 +133,11 @@ impl<'a> Turns<'a> {
             self.set_timer(flow, (ends, arrival), purpose, self.config.limits.attempt);
         }
         if step.has(effect::READS) & arrival.has(mark::BODY)
-            && let Some(Wait { seq, delay }) = self.read(flow, ends, arrival)
+            && let Some(Wait { purpose, delay }) = self.read(flow, ends, arrival)
             // If the flow ends at the same time, the timer that was set first wins.
             && !(step.has(effect::WAS_CLOSED) && flow.deadline <= arrival.time.saturating_add(delay))
         {
-            self.set_timer(flow, (ends, arrival), Purpose::Hole(seq), delay);
+            self.set_timer(flow, (ends, arrival), purpose, delay);
         }
         if step.has(effect::ENDS) {
             let (config, key, moment) =
@@ -174,9 +192,15 @@ impl<'a> Turns<'a> {
             return;
         }
         let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
-        if let Purpose::Hole(seq) = purpose {
-            let output = &mut Output { config, key, moment, emit: self.emit };
-            return self.sessions.give_up(flow, seq, sender, self.counts, output);
+        let output = &mut Output { config, key, moment, emit: self.emit };
+        match purpose {
+            Purpose::Hole(seq) => {
+                return self.sessions.give_up(flow, seq, sender, self.counts, output);
+            }
+            Purpose::Silence(seq) => {
+                return self.sessions.end_if_silent(flow, seq, self.counts, output);
+            }
+            Purpose::Attempt | Purpose::Probe => {}
         }
         let say = |client, data, _| {
             (self.emit)(&mut Event { moment, endpoints: key.endpoints(client), flow_serial, data });

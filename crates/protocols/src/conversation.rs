@@ -275,6 +275,11 @@ impl Conversation {
         self.readers.iter().any(|each| each.reader.get().has_try())
     }
 
+    /// Whether it needs to be [ended](Self::end) if the server says no more.
+    pub fn holds_back(&self) -> bool {
+        self.readers.iter().any(|each| each.reader.get().holds_back())
+    }
+
     pub fn has_dialogue(&self) -> bool {
         self.readers.iter().any(|each| each.reader.service().is_dialogue())
     }

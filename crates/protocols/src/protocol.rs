@@ -141,6 +141,11 @@ pub(crate) trait Protocol {
 
     fn end(&mut self, _context: Context, _emit: Emit) {}
 
+    /// Whether it may hold a verdict that the server's lasting silence settles as an end does.
+    fn holds_back(&self) -> bool {
+        false
+    }
+
     /// How many of this direction's next bytes will be counted but not looked at.
     fn skips(&self, _from_client: bool) -> u64 {
         0

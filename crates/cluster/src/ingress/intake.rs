@@ -74,11 +74,15 @@ impl Intake {
             in_force(&map.rules, self.promised.saturating_sub(earlier)).map_or(0, |(from, _)| from);
         let versions = map.rules.range(from..).map(|(_, version)| version).chain(&map.next_rules);
         if !versions.clone().map(|version| &version.number).eq(&self.rules) {
-            let mut needs = Needs::default();
+            let mut needs: Option<Needs> = None;
             for version in versions.clone() {
-                needs.extend(Program::shared(&version.rules).map_err(other)?.needs());
+                let program = Program::shared(&version.rules).map_err(other)?;
+                match &mut needs {
+                    Some(needs) => needs.extend(program.needs()),
+                    None => needs = Some(program.needs().clone()),
+                }
             }
-            self.lanes.set_needs(needs);
+            self.lanes.set_needs(needs.unwrap_or_default());
             self.rules = versions.map(|version| version.number).collect();
         }
         Ok(())

@@ -57,6 +57,27 @@ fn a_service_is_remembered_while_the_epoch_of_deadlines_moves_on() {
 }
 
 #[test]
+fn a_service_is_remembered_while_a_session_with_it_lasts() {
+    let after_an_hour = |has_handshake: bool, senders: &[bool], pause_ms: u64| {
+        let mut talk = Talk::tcp(7000);
+        if has_handshake {
+            connect(&mut talk, 0);
+        }
+        (0..4).for_each(|_| _ = talk.flags(UP, ACK));
+        for ms in (30_000..=3_600_000).step_by(30_000) {
+            senders.iter().for_each(|&up| _ = talk.at(ms).flags(up, ACK));
+        }
+        talk.ends.client_port += 1;
+        contacts(talk.at(3_600_000 + pause_ms).flags(UP, SYN)).pop().unwrap()
+    };
+    assert_eq!(after_an_hour(true, &[UP, DOWN], 500_000), "lost@4101000");
+    assert_eq!(after_an_hour(false, &[UP, DOWN], 500_000), "lost@4101000");
+    assert_eq!(after_an_hour(true, &[UP, DOWN], 600_000), "missed@4201000");
+    // A flow that is met in mid-stream shows no service unless that answers.
+    assert_eq!(after_an_hour(false, &[UP], 1000), "missed@3602000");
+}
+
+#[test]
 fn half_a_handshake_is_a_miss() {
     assert_eq!(tcp(|t| t.flags(UP, SYN)), ["missed@1000"]);
     assert_eq!(tcp(|t| t.flags(UP, SYN).at(5).flags(DOWN, RST | ACK)), ["missed refused@1000"]);
@@ -311,6 +332,9 @@ fn an_sctp_contact_takes_more_than_half_a_handshake() {
         assert_eq!(chunks(&[(UP, first)]), ["missed@1000"]);
         assert_eq!(chunks(&[(UP, first), (DOWN, ABORT)]), ["missed@1000"]);
     }
+    assert_eq!(chunks(&[(UP, COOKIE_ECHO); 3]), ["missed@1000"]);
+    assert_eq!(chunks(&[(UP, COOKIE_ECHO), (DOWN, ABORT), (UP, COOKIE_ECHO)]), ["missed@1000"]);
+    assert_eq!(chunks(&[(UP, COOKIE_ECHO), (UP, COOKIE_ECHO), (DOWN, 11)]), ["made answered@1000"]);
     assert_eq!(chunks(&[(UP, INIT), (DOWN, INIT_ACK), (UP, ABORT)]), ["missed@1000"]);
     assert_eq!(chunks(&[(UP, INIT), (DOWN, INIT_ACK), (UP, COOKIE_ECHO)]), ["made answered@1000"]);
     assert_eq!(chunks(&[(UP, INIT), (UP, COOKIE_ECHO)]), ["made@1000"]);

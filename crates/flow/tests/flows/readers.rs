@@ -164,3 +164,18 @@ fn a_forbidden_call_is_a_guess_unless_its_user_was_let_in_by_any_flow() {
     }
     assert_eq!(talk.guesses(), ["bob@1800000"]);
 }
+
+#[test]
+fn an_ssh_try_that_is_held_back_is_settled_once_the_server_stays_silent() {
+    for acks in [0, 5] {
+        let mut talk = Talk::tcp(22);
+        let start = b"SSH-2.0-test\r\n\0\0\0\x0c\x0a\x15          ";
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(DOWN, start).say(UP, start);
+        // The first request may hold a password, or ask for the methods.
+        for (request, reply) in [(44, 44), (84, 52)] {
+            talk.say(UP, vec![0xa5; request]).say(DOWN, vec![0xa5; reply]);
+        }
+        (1..=acks).for_each(|nth| _ = talk.at(nth * 100_000).flags(UP, ACK));
+        assert_eq!(talk.guesses(), ["@300000"], "{acks}");
+    }
+}

@@ -155,6 +155,10 @@ impl Protocol for Ssh {
         }
     }
 
+    fn holds_back(&self) -> bool {
+        self.sides[0].unfinished > 0 || self.tries.holds_back()
+    }
+
     fn gap(&mut self, from_client: bool, len: u32) {
         self.stopped |= !self.sides[usize::from(from_client)].handshake.gap(len.into());
     }

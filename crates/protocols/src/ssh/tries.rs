@@ -113,6 +113,13 @@ impl Tries {
         }
     }
 
+    /// Whether [`Self::end`] may have anything to say.
+    pub fn holds_back(&self) -> bool {
+        !matches!(self.last, Last::Nothing | Last::Settled)
+            || !self.held_back.is_empty()
+            || self.has_refused_key
+    }
+
     /// The connection is closing with nobody logged in, so what is still open has failed.
     pub fn end(&mut self, say: Say) {
         let open = match self.last {
