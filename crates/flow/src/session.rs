@@ -259,7 +259,8 @@ impl Session {
         };
         let conversation = &mut self.duplex.conversation;
         let is_dialogue = conversation.is_dialogue(from_client)
-            || ahead == 0 && conversation.expect(readers, from_client, bytes);
+            || ahead == 0 && conversation.expect(readers, from_client, bytes)
+            || ahead > 0 && conversation.may_be_dialogue(from_client);
         if is_dialogue && !self.held.has_room(header.len, reading.config.limits.hole_bytes) {
             self.stop_waiting(from_client, |_| true, reading);
             return None;
@@ -350,7 +351,7 @@ impl Session {
     fn pass_holes(&mut self, &Header { from_client, ack, .. }: &Header, reading: &mut Reading) {
         let other = self.duplex.stream(!from_client);
         if let Some(ack) = ack.filter(|&ack| other.ahead(ack) <= other.waiting_to())
-            && [false, true].into_iter().all(|side| self.duplex.conversation.is_dialogue(side))
+            && [false, true].into_iter().all(|side| self.duplex.conversation.may_be_dialogue(side))
             && (from_client || !self.duplex.conversation.has_try())
         {
             self.duplex.skip_to(!from_client, ack, reading);
@@ -456,10 +457,19 @@ impl Session {
         self.duplex.give_up(from_client, seq, reading);
     }
 
-    /// Takes a FIN or a RST, after which its sender is not waited for.
+    /// Takes a FIN or a RST, after which its sender is not waited for. A hole still is, since a slower
+    /// tap may fill it, unless half a handshake may have forged it.
     pub fn end(&mut self, from_client: bool, reading: &mut Reading) {
-        self.stop_waiting(!from_client, |_| true, reading);
-        (self.is_silent[usize::from(from_client)], self.is_ending) = (true, true);
+        let has_hole = |side| {
+            let whole_to = self.duplex.next_seq(side).map(|seq| self.held.whole_from(side, seq));
+            whole_to != self.shown_to(side)
+        };
+        let [server, client] = self.duplex.synchronised;
+        if server != client || !(has_hole(false) || has_hole(true)) {
+            self.stop_waiting(!from_client, |_| true, reading);
+            self.is_silent[usize::from(from_client)] = true;
+        }
+        self.is_ending = true;
         self.catch_up(reading);
     }
 

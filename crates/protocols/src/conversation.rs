@@ -270,14 +270,19 @@ impl Conversation {
         self.readers.iter().filter(needs_all).map(|each| each.left[1]).max().unwrap_or(0)
     }
 
-    /// Whether some credentials wait for their verdict.
+    /// Whether some credentials wait for their verdict, in a reader that hears the server.
     pub fn has_try(&self) -> bool {
-        self.readers.iter().any(|each| each.reader.get().has_try())
+        self.readers.iter().any(|each| each.left[0] > 0 && each.reader.get().has_try())
     }
 
     /// Whether it needs to be [ended](Self::end) if the server says no more.
     pub fn holds_back(&self) -> bool {
         self.readers.iter().any(|each| each.reader.get().holds_back())
+    }
+
+    /// The same of a direction with a hole, which may hold the first bytes that would show it.
+    pub fn may_be_dialogue(&self, from_client: bool) -> bool {
+        self.is_dialogue(from_client) || self.awaits_start(from_client) && self.has_dialogue()
     }
 
     pub fn has_dialogue(&self) -> bool {
@@ -373,10 +378,14 @@ impl Conversation {
         if len == 0 {
             return;
         }
+        let is_first_reply = !from_client && self.awaits_start(false);
         self.readers.retain_mut(|attached| {
             if let taken @ 1.. = attached.take(from_client, len) {
                 attached.reader.get_mut().gap(from_client, taken);
                 attached.leave_if_deep(from_client);
+            } else if is_first_reply {
+                // It would have had that, and must not take a later reply for it.
+                attached.reader.get_mut().gap(from_client, len);
             }
             !attached.is_over()
         });

@@ -123,12 +123,9 @@ fn a_missing_segment_costs_no_other_login() {
             talk.at(nth * step_ms).guess(user);
         }
         talk.trace.remove(lost);
-        let mut found = refused_users(&talk);
-        // Without its USER, a PASS goes under the name before.
-        found.dedup();
-        let expected: &[_] =
-            if missing == 1 { &["ann", "bob", "cy", "di"] } else { &["ann", "cy", "di"] };
-        assert_eq!(found, expected, "{step_ms} {missing}");
+        let second: &[_] = [&[""][..], &["bob"], &[], &[]][missing];
+        let expected = [&["ann"], second, &["cy", "di"]].concat();
+        assert_eq!(refused_users(&talk), expected, "{step_ms} {missing}");
     }
 }
 
@@ -172,4 +169,84 @@ fn a_hole_after_pipelined_commands_does_not_cost_their_verdict() {
     talk.say(UP, "USER ann\r\nPASS x\r\n").skip(UP, 6);
     talk.say(UP, "QUIT\r\n").say(DOWN, "331 go on\r\n530 no\r\n");
     assert_eq!(refused_users(&talk), ["ann"]);
+}
+
+/// Two refused users, a third who is let in, and a close. Turns alternate from the client's, after any greeting.
+fn dialogues() -> Vec<Vec<Sent>> {
+    let get = |basic: &str| format!("GET / HTTP/1.1\r\nAuthorization: Basic {basic}\r\n\r\n");
+    let page =
+        |status: u16| format!("HTTP/1.1 {status} x\r\nContent-Length: 99\r\n\r\n{:99}", "<p>");
+    let public = || "GET /a HTTP/1.1\r\n\r\n".to_owned();
+    let http = [
+        [get("YTp4"), page(401)],
+        [public(), page(200)],
+        [get("Yjp4"), page(401)],
+        [public(), page(200)],
+        [public(), page(200)],
+        [get("Yzp4"), page(200)],
+    ];
+    let lines = |text: &str| Vec::from_iter(text.split('|').map(|line| format!("{line}\r\n")));
+    let ftp = lines(
+        "USER a|331 Go|PASS x|530 No|USER b|331 Go|PASS x|530 No|USER c|331 Go|PASS x|230 In",
+    );
+    let pop3 = lines("USER a|+OK|PASS x|-ERR No|USER b|+OK|PASS x|-ERR No|USER c|+OK|PASS x|+OK");
+    let imap = lines("1 LOGIN a x|1 NO No|2 LOGIN b x|2 NO No|3 LOGIN c x|3 OK In");
+    let scripts = [
+        (80, "", http.concat()),
+        (9090, "", http.concat()),
+        (21, "220 Ready\r\n", ftp.clone()),
+        (2121, "220 Ready\r\n", ftp),
+        (110, "+OK Ready\r\n", pop3),
+        (143, "* OK Ready\r\n", imap),
+    ];
+    Vec::from_iter(scripts.map(|(port, greeting, turns)| {
+        let mut talk = Talk::tcp(port);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
+        if !greeting.is_empty() {
+            talk.say(DOWN, greeting);
+        }
+        for (nth, turn) in (0..).zip(turns) {
+            turn.as_bytes().chunks(80).for_each(|part| _ = talk.at(nth).say(nth % 2 == 0, part));
+        }
+        talk.flags(UP, FIN | ACK).flags(DOWN, FIN | ACK);
+        talk.trace
+    }))
+}
+
+/// Each as `-user` or `+user`.
+fn logins(trace: Vec<Sent>) -> Vec<String> {
+    let mut talk = Talk::tcp(0);
+    talk.trace = trace;
+    let sign = |seen: &Seen| if seen.kind == LoginFailed { '-' } else { '+' };
+    let found = talk.run(&config(&[LoginFailed, LoginSucceeded])).0;
+    Vec::from_iter(found.iter().map(|seen| format!("{}{}", sign(seen), seen.text.escape_ascii())))
+}
+
+#[test]
+fn no_missing_segment_makes_a_login_false_or_costs_more_than_one() {
+    for whole in dialogues() {
+        for at in (0..whole.len()).filter(|&at| whole[at].header.len > 0) {
+            let mut trace = whole.clone();
+            trace.remove(at);
+            let (found, port) = (logins(trace), whole[0].header.dst_port);
+            let right = found.iter().filter(|&each| ["-a", "-b", "+c"].contains(&&**each)).count();
+            let nameless = found.iter().filter(|each| each.len() == 1).count();
+            assert!(right >= 2 && right + nameless == found.len(), "{port} {at}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_the_close_overtakes_costs_no_login() {
+    for whole in dialogues() {
+        // Nothing shows that the client's last segment is still to come.
+        let last = whole.iter().rposition(|sent| sent.header.len > 0 && sent.header.src == CLIENT);
+        for at in (0..whole.len()).filter(|&at| whole[at].header.len > 0 && Some(at) != last) {
+            let mut trace = whole.clone();
+            let mut late = trace.remove(at);
+            late.header.stamp.time = 300 * MS;
+            trace.push(late);
+            assert_eq!(logins(trace), ["-a", "-b", "+c"], "{} {at}", whole[0].header.dst_port);
+        }
+    }
 }

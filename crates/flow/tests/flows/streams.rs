@@ -65,6 +65,23 @@ fn a_hole_becomes_a_gap_five_seconds_after_the_first_waiting_byte() {
 }
 
 #[test]
+fn a_hole_that_a_reply_acknowledges_becomes_a_gap_a_second_after_that() {
+    for early in [true, false] {
+        let (mut talk, hole) = behind_a_hole();
+        let ack = talk.seq[0];
+        talk.at(2000).say(DOWN, "200 ok\r\n331 go on\r\n530 no\r\n");
+        if early {
+            talk.just_before(3000)
+        } else {
+            talk.at(3000)
+        };
+        *talk.send(UP, ACK, hole, b"NOOP\r\n").last().tcp_fields().0 = ack;
+        assert_eq!(talk.guesses(), ["ann@3000"]);
+        assert_eq!(talk.run(&config(&[LoginFailed])).1.holes, u64::from(!early));
+    }
+}
+
+#[test]
 fn a_later_hole_has_its_own_time() {
     let (mut talk, hole) = behind_a_hole();
     talk.skip(UP, 100);

@@ -222,6 +222,8 @@ impl Cleartext for Control {
             self.user = user;
         }
         if from_client {
+            // The gap may hold another USER.
+            self.user = Box::default();
             (self.commands, self.lost) = (Commands::default(), true);
         } else {
             self.replies.gap();

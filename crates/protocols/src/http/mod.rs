@@ -47,6 +47,11 @@ impl Http {
         } else if request.is_connect {
             self.requests.restart(Part::Lost);
         }
+        // Its response starts a line, whatever was left of one whose head was missed. If that went
+        // unread, each later response would be taken for the one before.
+        if self.responses.part == Part::Lost && self.waiting.is_empty() {
+            self.responses.restart(Part::Lost);
+        }
         self.waiting.push(request.is_notable().then_some(request));
     }
 

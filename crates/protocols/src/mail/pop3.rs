@@ -166,6 +166,8 @@ impl Cleartext for Session {
             self.user = user;
         }
         if from_client {
+            // The gap may hold another USER.
+            self.user = Box::default();
             (self.commands, self.sasl, self.lost) = (Commands::default(), None, true);
         } else {
             (self.replies, self.in_listing, self.greeted) = (Lines::default(), false, true);

@@ -98,12 +98,13 @@ fn a_standby_takes_over_a_tap_with_no_frame_lost_or_doubled() {
 }
 
 /// Puts a segment of 1,000 bytes from the middle of a connection on the cable, for each port.
-fn send_midstream(ports: std::ops::Range<u16>) {
+fn send_midstream(ports: std::ops::Range<u16>, from_tls: bool) {
     for port in ports {
         let ethernet = [2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 8, 0];
         let ip = [0x45, 0, 4, 16, 0, 0, 0, 0, 64, 6, 0, 0, 127, 0, 0, 2, 127, 0, 0, 3];
-        let tcp = [0xc0, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0];
-        let frame = [&ethernet[..], &ip, &port.to_be_bytes(), &tcp, &[0x91; 1_000]].concat();
+        let ends = if from_tls { [443, port] } else { [port, 0xc000] }.map(u16::to_be_bytes);
+        let tcp = [0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0];
+        let frame = [&ethernet[..], &ip, ends.as_flattened(), &tcp, &[0x91; 1_000]].concat();
         // SAFETY: an address is plain data, and each pointer comes with its length.
         unsafe {
             let mut to: libc::sockaddr_ll = std::mem::zeroed();
@@ -117,28 +118,31 @@ fn send_midstream(ports: std::ops::Range<u16>) {
     }
 }
 
-/// Only a later ingress can have missed the start that gave a stream a reader.
+/// Any ingress can have missed the start that gave a stream a reader. Only ciphertext is left out.
 #[test]
 #[ignore = "needs root"]
-fn streams_with_no_start_in_view_ship_whole_only_after_a_restart() {
+fn streams_with_no_start_in_view_ship_whole_unless_they_pass_for_ciphertext() {
     in_own_network(|| {
         let lab = Lab::up(Dir::new(), "--workers 2");
-        let journal_bytes_for = |ports: std::ops::Range<u16>| {
+        let journal_bytes_for = |ports: std::ops::Range<u16>, from_tls| {
             let count = |value: &Value| value.as_u64().unwrap();
             let before = lab.status();
             let all = count(&before["packets"]["accepted"]) + ports.len() as u64;
-            send_midstream(ports);
+            send_midstream(ports, from_tls);
             lab.status_when("the frames", |status| count(&status["packets"]["accepted"]) == all);
             count(&lab.status()["journal_bytes"]) - count(&before["journal_bytes"])
         };
         let first = lab.spawn("ingest -i idle");
         lab.status_when("the tap", |status| status["sources"][0]["promised_ns"].as_u64() > Some(0));
-        journal_bytes_for(30_000..30_001);
-        assert!(journal_bytes_for(31_000..31_100) < 10_000);
+        let check_from = |port: u16| {
+            journal_bytes_for(port..port + 1, false);
+            assert!(journal_bytes_for(port + 100..port + 200, true) < 10_000);
+            assert!(journal_bytes_for(port + 200..port + 300, false) > 100_000);
+        };
+        check_from(30_000);
 
         let _next = lab.spawn("ingest -i idle");
         finish(first).exits(0);
-        journal_bytes_for(32_000..32_001);
-        assert!(journal_bytes_for(33_000..33_100) > 100_000);
+        check_from(32_000);
     });
 }
