@@ -25,3 +25,5 @@ The first version read logins behind a hole that 0.4.0 had lost, and got some of
 | `close-overtakes-*` | A FIN ended the wait, and the hole became a gap for good. | A close ends no wait for a hole. |
 
 `no_missing_segment_makes_a_login_false_or_costs_more_than_one` and `a_segment_that_the_close_overtakes_costs_no_login` now lose and delay each segment of six dialogues in turn.
+
+A login behind a missed USER has no name, so `suspect_login` cannot excuse it as anonymous, and still names the client in `missed-user-*`.
