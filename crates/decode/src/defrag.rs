@@ -103,6 +103,18 @@ impl Datagram {
         self.key
     }
 
+    pub fn sender(&self) -> Addr {
+        self.key.src
+    }
+
+    pub fn has_start(&self) -> bool {
+        self.head.len > 0
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
     fn add(&mut self, packet: &Packet, fragment: Fragment) {
         let start = u32::from(fragment.offset_bytes);
         let end = start + packet.len;
@@ -228,6 +240,10 @@ impl Defragmenter {
         self.datagrams.get(key)
     }
 
+    pub fn oldest_first(&self) -> impl Iterator<Item = &Datagram> {
+        self.by_expiry.iter().filter_map(|(_, key)| self.get(key))
+    }
+
     pub fn insert(&mut self, datagram: Datagram) {
         self.memory_bytes = self.memory_bytes.saturating_add(datagram.memory_bytes);
         self.by_expiry.insert((datagram.expires, datagram.key));
@@ -239,7 +255,7 @@ impl Defragmenter {
         self.remove(&key)
     }
 
-    fn remove(&mut self, key: &Key) -> Option<Datagram> {
+    pub fn remove(&mut self, key: &Key) -> Option<Datagram> {
         let datagram = self.datagrams.remove(key)?;
         self.by_expiry.remove(&(datagram.expires, *key));
         self.memory_bytes = self.memory_bytes.saturating_sub(datagram.memory_bytes);

@@ -3,14 +3,18 @@
 //! Only a datagram's start shows whether it is a tunnel, and a plain datagram's fragments may
 //! come over different taps. So a fragment is both held and passed on, until a tunnel shows.
 
-use seine_decode::{Defragmenter, Key, tunnel};
+use std::collections::BTreeMap;
+
+use seine_decode::{Datagram, Defragmenter, Key, tunnel};
 use seine_model::{Packet, Time};
 
 use super::saved::Changed;
 use crate::{Counts, Undecoded, Zones};
 
-/// Beyond this, the oldest datagrams are given up early.
+/// Beyond this, datagrams are given up early.
 const MAX_HELD_BYTES: usize = 32 << 20;
+/// So much at once, which pays for the search through all of them.
+const FREED_BYTES: usize = MAX_HELD_BYTES / 8;
 
 #[derive(Debug, Default)]
 pub struct TunnelFragments {
@@ -55,12 +59,44 @@ impl TunnelFragments {
     }
 
     fn make_room(&mut self, now: Time, counts: &mut Counts) {
-        while (self.datagrams.memory_bytes() > MAX_HELD_BYTES
-            || self.datagrams.next_expiry().is_some_and(|due| due <= now))
+        while self.datagrams.next_expiry().is_some_and(|due| due <= now)
             && let Some(oldest) = self.datagrams.remove_oldest()
         {
-            counts.incomplete_tunnel_datagrams += u64::from(oldest.is_tunnel());
-            self.changed.note(oldest.key(), true);
+            self.give_up(&oldest, counts);
+        }
+        if self.datagrams.memory_bytes() > MAX_HELD_BYTES {
+            for key in crowding(&self.datagrams) {
+                if self.datagrams.memory_bytes() > MAX_HELD_BYTES - FREED_BYTES
+                    && let Some(datagram) = self.datagrams.remove(&key)
+                {
+                    self.give_up(&datagram, counts);
+                }
+            }
         }
     }
+
+    fn give_up(&mut self, datagram: &Datagram, counts: &mut Counts) {
+        counts.incomplete_tunnel_datagrams += u64::from(datagram.is_tunnel());
+        self.changed.note(datagram.key(), true);
+    }
+}
+
+/// The datagrams that take the room, oldest first, so that a flood pushes out its own. They are of
+/// the heaviest kind (tunnel, plain or not yet known), and one sender's if that has most of the kind.
+fn crowding(datagrams: &Defragmenter) -> Vec<Key> {
+    let all = Vec::from_iter(datagrams.oldest_first());
+    let kind = heaviest(&all, |datagram| (datagram.has_start(), datagram.is_tunnel()));
+    let sender = heaviest(&kind, Datagram::sender);
+    let crowd = if bytes(&sender) > bytes(&kind) / 2 { sender } else { kind };
+    crowd.into_iter().map(Datagram::key).collect()
+}
+
+fn heaviest<'a, G: Ord>(all: &[&'a Datagram], group: fn(&Datagram) -> G) -> Vec<&'a Datagram> {
+    let mut groups = BTreeMap::<G, Vec<_>>::new();
+    all.iter().for_each(|&datagram| groups.entry(group(datagram)).or_default().push(datagram));
+    groups.into_values().max_by_key(|members| bytes(members)).unwrap_or_default()
+}
+
+fn bytes(datagrams: &[&Datagram]) -> usize {
+    datagrams.iter().map(|datagram| datagram.memory_bytes()).sum()
 }

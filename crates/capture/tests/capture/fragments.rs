@@ -140,3 +140,27 @@ fn a_flood_of_fragments_pushes_out_the_oldest() {
         assert_eq!(accept(&mut source, 5000, &fragments(&tunnel, id, 9000)[1]).unwrap().src, src);
     }
 }
+
+#[test]
+fn a_flood_spares_the_fragments_of_another_kind_or_sender() {
+    let (plain, tunnel) = (ipv4(17, &udp(9, 53, &[0; 9000])), vxlan(1, &ipv4(99, &[0; 9000])));
+    let honest = fragments(&vxlan(1, &ipv4(99, &data())), 1, 256);
+    // The flood's datagram, the part of it that is sent, its senders, and the honest part that waits.
+    for (flood, part, senders, early) in [
+        (&plain, 0, 5000, 0),
+        (&plain, 0, 5000, 1),
+        (&tunnel, 1, 5000, 0),
+        (&tunnel, 0, 1, 0),
+        (&tunnel, 1, 1, 1),
+    ] {
+        let mut source = Source::default();
+        accept(&mut source, 0, &honest[early]);
+        for id in 0..10_000_u16 {
+            let mut ip = fragments(flood, id, 4400).swap_remove(part);
+            ip[12..16].copy_from_slice(&join![[100, 64], (id % senders).to_be_bytes()]);
+            accept(&mut source, 1 + Time::from(id), &ip);
+        }
+        let inner = accept(&mut source, SECOND, &honest[1 - early]);
+        assert_eq!(inner.map(|packet| packet.src), Some(CLIENT), "{part} {senders} {early}");
+    }
+}
