@@ -59,7 +59,7 @@ kinds! {
     SourceLost = "source_lost", Failing;
     SourceBehind = "source_behind", Failing;
     SourceLate = "source_late", Failing;
-    FramesRefused = "frames_refused", AtRisk;
+    FramesRefused = "frames_refused", Failing;
     FramesDropped = "frames_dropped", Failing;
     FramesMissed = "frames_missed", Failing;
     FramesUndecoded = "frames_undecoded", Failing;
@@ -96,5 +96,13 @@ impl ProblemKind {
 
     pub fn of_cluster(self, text: impl Into<String>) -> Problem {
         self.of("", text)
+    }
+}
+
+#[test]
+fn frames_that_go_uninspected_are_a_failure_and_no_risk() {
+    use ProblemKind::*;
+    for kind in [SourceLate, FramesRefused, FramesDropped, FramesMissed, FramesUndecoded] {
+        assert_eq!(kind.severity(), Severity::Failing, "{kind:?}");
     }
 }

@@ -25,7 +25,10 @@ pub(super) fn find(
     problems.extend(refusals(status));
     problems.extend(lateness(status));
     let waited = leader.delay.longest();
-    let explains = |kind: Kind| kind.severity() == Severity::Failing && kind != Kind::ShardSlow;
+    let explains = |kind: Kind| {
+        kind.severity() == Severity::Failing
+            && !matches!(kind, Kind::ShardSlow | Kind::FramesRefused)
+    };
     let is_explained = problems.iter().any(|problem| explains(problem.kind));
     if misses_pace(leader) && !is_explained {
         let text = format!("alerts are {:.1} s behind the taps", waited.as_secs_f64());
@@ -99,8 +102,8 @@ fn refusals(status: &Status) -> Option<Problem> {
         let Memory { node, state_bytes, state_limit_bytes } = status.memory.as_ref()?;
         let (used, limit) = (state_bytes >> 20, state_limit_bytes >> 20);
         let text = format!(
-            "memory for state is full on {node} ({used} of {limit} MiB): frames are refused until \
-             state expires; add nodes or raise --memory"
+            "memory for state is full on {node} ({used} of {limit} MiB): frames are refused, so \
+             attacks are missed until state expires; add nodes or raise --memory"
         );
         return Some(Kind::MemoryFull.of(node, text));
     }

@@ -115,8 +115,8 @@ fn losses(source: &Source, activity: &Activity, now: Duration) -> Vec<(Kind, Str
     }
     if let Some(frames) = activity.shed.if_recent(now).filter(|_| source.live) {
         let what = format!(
-            "has had frames refused ({frames} so far), because the cluster was too slow or its \
-             spool was full"
+            "has had frames refused ({frames} so far), because the cluster was too slow, or its \
+             memory or the spool was full: attacks in them are missed"
         );
         found.push((Kind::FramesRefused, what));
     }
