@@ -259,3 +259,14 @@ fn a_sampled_capture_and_one_that_is_not_decoded_get_warnings_and_one_direction_
         assert_eq!(warnings(Capture::connections(whole)), [false; 2]);
     }
 }
+
+#[test]
+fn a_tunnel_that_is_not_opened_gets_a_warning() {
+    let is_warned = |capture: Capture| {
+        let output = Dir::new().with("a", capture.0).command("detect -r a").output().unwrap();
+        String::from_utf8(output.stderr).unwrap().contains("a tunnel that is not opened")
+    };
+    let scan = || Capture::scan(250);
+    let captures = [scan().mirrored(7000), scan().mirrored(30_030), scan()];
+    assert_eq!(captures.map(is_warned), [true, false, false]);
+}

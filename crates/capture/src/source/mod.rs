@@ -2,6 +2,7 @@
 
 mod saved;
 mod tunnel_fragments;
+mod unopened;
 
 use seine_decode::{self as decode, Headers};
 use seine_model::{Addr, Packet, Stamp, Time};
@@ -9,6 +10,7 @@ use seine_model::{Addr, Packet, Stamp, Time};
 use crate::clock::Clock;
 use crate::{Counts, Frame, Refusal, Zones};
 use tunnel_fragments::TunnelFragments;
+use unopened::Unopened;
 
 /// Turns one tap's frames into stamped packets: it keeps time from going back, and opens
 /// tunnels, also where they are fragmented.
@@ -20,6 +22,7 @@ pub struct Source {
     clock: Clock,
     counts: Counts,
     fragments: TunnelFragments,
+    unopened: Unopened,
     /// The clock as of the last [`Self::take_changes`]. `None` unless resumed.
     saved_clock: Option<Clock>,
     /// Saved entries that only an earlier version had a use for.
@@ -43,6 +46,17 @@ impl Source {
 
     pub fn counts(&self) -> &Counts {
         &self.counts
+    }
+
+    /// Searches some of these frames for tunnels that are not opened.
+    #[inline]
+    pub fn sample(&mut self, frames: &[Frame]) {
+        self.unopened.sample(frames, self.zones);
+    }
+
+    /// About how many of the frames that [`Self::sample`] got were such tunnels.
+    pub fn unopened_frames(&self) -> u64 {
+        self.unopened.frames
     }
 
     /// See [`Clock::admit_from`].

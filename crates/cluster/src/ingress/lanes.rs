@@ -91,9 +91,10 @@ impl Lanes {
         self.lanes.iter().map(|lane| lane.encoder.frames()).sum()
     }
 
-    /// Beside those that the source itself has counted.
+    /// Beside those that the source itself has counted. A tunnel that is not opened hides as much.
     pub fn undecoded_frames(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.source.counts().undecoded_frames()).sum()
+        let undecoded = |it: &Source| it.counts().undecoded_frames() + it.unopened_frames();
+        self.lanes.iter().map(|lane| undecoded(&lane.source)).sum()
     }
 
     pub fn route(&self, frame: &Frame) -> Route {
@@ -129,6 +130,7 @@ impl Lanes {
 
     /// As [`Encoder::accept`]. One lane needs no routes.
     pub fn accept(&mut self, source: &mut Source, frames: &[Frame], routes: &[Route]) {
+        self.lanes[0].source.sample(frames);
         if let [lane] = &mut self.lanes[..] {
             return lane.encoder.accept(source, frames);
         }

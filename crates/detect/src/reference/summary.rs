@@ -42,6 +42,9 @@ pub struct SourceSummary {
     pub refusals: Vec<Refused>,
     pub kernel_drops: u64,
     pub undecoded: BTreeMap<&'static str, u64>,
+    /// About how many frames were tunnels that are not opened.
+    #[serde(skip)]
+    pub unopened: u64,
     /// Why the source ended early.
     #[serde(serialize_with = "as_text", skip_serializing_if = "Option::is_none")]
     pub error: Option<ReadError>,

@@ -191,6 +191,7 @@ impl Tap {
         }
         self.summary.first_ns =
             self.summary.first_ns.or(frames[..accepted].first().map(|it| it.time));
+        self.source.sample(&frames[..accepted]);
         self.ahead.accept(&mut self.source, &frames[..accepted], buffer);
     }
 
@@ -224,6 +225,7 @@ impl Tap {
     pub fn summary(mut self) -> SourceSummary {
         self.summary.ip_frames += self.source.counts().ip_frames;
         self.summary.undecoded = self.source.counts().undecoded().collect();
+        self.summary.unopened = self.source.unopened_frames();
         let accepted = self.summary.frames - self.summary.refused;
         self.summary.mismatch = self.numbering.and_then(|numbering| numbering.mismatch(accepted));
         self.summary

@@ -152,6 +152,13 @@ fn report(summary: &Summary, seconds: f64) -> io::Result<()> {
                 "warning: {name}: {percent}% of its frames were not decoded, so most of its traffic went unwatched"
             )?;
         }
+        if source.unopened > (source.frames - source.refused) / 2 {
+            writeln!(
+                out,
+                "warning: {name}: most of its frames are a tunnel that is not opened, so the traffic \
+                 inside went unwatched"
+            )?;
+        }
         if let Some(error) = &source.error {
             let level = if error.is_cut() { "warning" } else { "error" };
             writeln!(out, "{level}: {error}; read {} before it", count(source.frames, "frame"))?;

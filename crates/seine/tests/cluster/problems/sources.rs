@@ -85,3 +85,11 @@ fn a_cluster_and_its_receipt_open_mirrors_on_the_port_that_it_was_given() {
     assert_eq!(lab.seine("alerts").exits(0).alerts().len(), 1);
     assert_eq!(lab.dir.seine("detect -r a --receipt r.json").exits(0).alerts().len(), 1);
 }
+
+#[test]
+fn a_tunnel_that_is_not_opened_is_named() {
+    let wrapped = Capture::scan(250).syn(5 * SECOND_US, 1).mirrored(7000);
+    let lab = Lab::up(Dir::new().with("wrapped", wrapped.0), "--workers 1");
+    lab.seine("ingest -r wrapped --more --wait").exits(0);
+    shows(&lab, "frames_undecoded", "wrapped");
+}
