@@ -97,9 +97,9 @@ impl Shard {
         self.flows.set_password_key(key);
     }
 
-    /// Applies from the next span on.
-    pub fn set_detector(&mut self, detector: Arc<Detector>) {
-        self.rules.set_program(detector.program().clone());
+    /// Applies from the next span on, which starts at `from`.
+    pub fn set_detector(&mut self, detector: Arc<Detector>, from: Time) {
+        self.rules.set_program(detector.program().clone(), from);
         self.flows.change_config(&detector.config);
         self.detector = detector;
     }

@@ -116,9 +116,11 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
         slices[moved] = journal.slices[moved].clone();
         if let Some((_, next)) = schedule.iter().find(|next| next.0 == end) {
             detector = next;
-            shards.iter_mut().for_each(|shard| shard.set_detector(next.clone()));
-            keyed.iter_mut().for_each(|partition| partition.set_program(next.program().clone()));
-            central.set_program(next.program().clone());
+            shards.iter_mut().for_each(|shard| shard.set_detector(next.clone(), end));
+            keyed
+                .iter_mut()
+                .for_each(|partition| partition.set_program(next.program().clone(), end));
+            central.set_program(next.program().clone(), end);
         }
         start = end;
     }

@@ -88,7 +88,7 @@ fn compare_on(packets: &[Packet], slice_frames: usize, rng: &mut fastrand::Rng) 
     while !rest.is_empty() {
         let (end, detector) = (start + rng.u64(1..50 * MS), &detectors[rng.usize(..2)]);
         let (mut got, mut expected) = (Vec::new(), Vec::<(u64, Order, Vec<u8>)>::new());
-        shard.set_detector(detector.clone());
+        shard.set_detector(detector.clone(), start);
         shard.run(&mut slices, start..end, &mut got);
         assert_eq!(slices.last_fault(), None);
 

@@ -105,10 +105,10 @@ impl Cluster {
         self.central.apply(&batch(onward.iter()), alerts).unwrap();
     }
 
-    fn set_program(&mut self, program: &Arc<Program>) {
-        self.shards.iter_mut().for_each(|local| local.set_program(program.clone()));
-        self.partitions.iter_mut().for_each(|keyed| keyed.set_program(program.clone()));
-        self.central.set_program(program.clone());
+    fn set_program(&mut self, program: &Arc<Program>, from: u64) {
+        self.shards.iter_mut().for_each(|local| local.set_program(program.clone(), from));
+        self.partitions.iter_mut().for_each(|keyed| keyed.set_program(program.clone(), from));
+        self.central.set_program(program.clone(), from);
     }
 
     /// Expires some owners' state, saves and loads some, and may double the partitions.
@@ -169,8 +169,8 @@ fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
         if rng.u8(..5) == 0 {
             rules[rng.usize(..RULES)] = rng.u64(..);
             program = compile(rule_set(&rules, rng.bool().then(|| rng.u8(1..12))));
-            whole.set_program(program.clone());
-            cluster.set_program(&program);
+            whole.set_program(program.clone(), moment.time);
+            cluster.set_program(&program, moment.time);
         }
     }
     // Only each rule's own alerts have a fixed order.

@@ -309,7 +309,7 @@ fn every_key_holds_the_zone() {
             (Whole::new(Program::compile(&stored).unwrap().into()), vec![]);
         whole.event(&failure(0, 21), &mut alerts);
         if replaced {
-            whole.set_program(common::compile(rules, &[]));
+            whole.set_program(common::compile(rules, &[]), 0);
         }
         whole.event(&failure(second_zone, 22), &mut alerts);
         assert_eq!(alerts.len(), 1);

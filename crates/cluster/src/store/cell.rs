@@ -31,7 +31,7 @@ pub(crate) trait Tier: Send + Sized + 'static {
     fn new(program: Arc<Program>, secret: u64) -> Self;
     fn load(program: Arc<Program>, secret: u64, saved: &[u8]) -> Result<Self, StateError>;
     fn save(&self, out: &mut Vec<u8>);
-    fn set_program(&mut self, program: Arc<Program>);
+    fn set_program(&mut self, program: Arc<Program>, from: Time);
     fn apply(
         &mut self,
         updates: &[(Order, &[u8])],
@@ -117,7 +117,7 @@ impl<T: Tier> Cell<T> {
         while self.time < until {
             if let Some(program) = rules.programs.get(&self.time).cloned() {
                 match &mut self.tier {
-                    Some(tier) => tier.set_program(program),
+                    Some(tier) => tier.set_program(program, self.time),
                     None => self.tier = Some(T::new(program, rules.secret)),
                 }
             }
@@ -172,8 +172,8 @@ macro_rules! upkeep {
             self.save(out)
         }
 
-        fn set_program(&mut self, program: Arc<Program>) {
-            self.set_program(program)
+        fn set_program(&mut self, program: Arc<Program>, from: Time) {
+            self.set_program(program, from)
         }
 
         fn expire(&mut self, now: Time) {

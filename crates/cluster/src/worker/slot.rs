@@ -115,7 +115,7 @@ impl Slot {
     pub fn run(&mut self, round: &Round) {
         if self.rules != round.rules {
             self.rules = round.rules;
-            self.shard.set_detector(round.detector.clone());
+            self.shard.set_detector(round.detector.clone(), self.time);
         }
         self.slices.rank_by(&round.ranks);
         self.output.from = self.time;

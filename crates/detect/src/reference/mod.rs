@@ -180,7 +180,7 @@ impl<F: FnMut(Alert)> Reference<F> {
         while let Some((from, detector)) = self.upcoming.pop_if(|(from, _)| *from <= until) {
             self.fire_timers(from);
             self.flush();
-            self.rules.set_program(detector.program().clone());
+            self.rules.set_program(detector.program().clone(), from);
             self.flows.change_config(&detector.config);
             self.detector = detector;
         }

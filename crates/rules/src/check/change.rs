@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use seine_model::Limits;
 
 use super::constants::Constants;
-use super::settings::{Addition, Settings};
+use super::settings::{Addition, IGNORE_DOMAINS, Settings};
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, FLAG, Sources, Span};
 use crate::syntax::ast::{self, Name};
@@ -70,6 +70,26 @@ impl Change {
             value: given(value),
             addition: OnceCell::new(),
         })
+    }
+
+    /// An ignored domain includes the names under it, so `*.` before one adds nothing. Any other
+    /// wildcard, or a URL, would match no name.
+    pub fn without_wildcards(mut self) -> Checked<Self> {
+        if self.name.text != IGNORE_DOMAINS {
+            return Ok(self);
+        }
+        let mut domains = self.value.list(Some(Type::Text))?;
+        for domain in &mut domains {
+            let Constant::Text(text) = &*domain else { continue };
+            let name = text.strip_prefix(b"*.").unwrap_or(text);
+            if name.iter().any(|byte| b"*:".contains(byte)) {
+                return Err(Error::new(self.value.span, format!("`{domain}` is not a domain"))
+                    .help("write one such as `example.org`, which includes the names under it"));
+            }
+            *domain = Constant::Text(name.to_vec());
+        }
+        self.value.form = Ok(Constant::List(domains.into()));
+        Ok(self)
     }
 
     /// `rules` and `settings` are in one order.

@@ -46,7 +46,14 @@ pub fn check(rule_set: &RuleSet, sources: &mut Sources) -> Result<(Vec<Rule>, Li
     let of_flags =
         rule_set.settings.iter().map(|(key, value)| Change::of_flag(key, value, sources));
     let mut limits = Limits::default();
-    all(in_files.chain(of_flags).map(|change| change?.apply(&names, &mut settings, &mut limits)))?;
+    all(in_files.chain(of_flags).map(|change| {
+        let change =
+            if rule_set.literal_settings { change? } else { change?.without_wildcards()? };
+        change.apply(&names, &mut settings, &mut limits)
+    }))?;
+    if !rule_set.literal_settings {
+        all(declared.iter().zip(&mut settings).map(|((rule, _), it)| it.follow_params(rule)))?;
+    }
 
     let (rules, zoned) = (declared.iter().zip(&settings), !rule_set.zoneless_keys);
     let rules = all(rules.map(|((rule, (file, _)), settings)| {

@@ -11,12 +11,13 @@ use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{Value, field};
 use crate::lookup::Lookup;
-use crate::syntax::ast::{self, Name};
+use crate::syntax::ast::{self, Expr, ExprKind, Name};
 use crate::types::Type;
 
 const ENABLED: &str = "enabled";
 const THRESHOLD: &str = "threshold";
 const WINDOW: &str = "window";
+pub const IGNORE_DOMAINS: &str = "ignore_domains";
 const DEFAULT_WINDOW_NS: u64 = 60 * SECOND;
 
 type MakeLookup = fn(&[Constant]) -> Lookup;
@@ -24,7 +25,7 @@ const IGNORE_LISTS: [(&str, Type, MakeLookup); 4] = [
     ("ignore_clients", Type::Prefix, Lookup::any_of),
     ("ignore_servers", Type::Prefix, Lookup::any_of),
     ("ignore_users", Type::Text, Lookup::any_of),
-    ("ignore_domains", Type::Text, Lookup::domains),
+    (IGNORE_DOMAINS, Type::Text, Lookup::domains),
 ];
 
 pub struct Settings {
@@ -50,6 +51,7 @@ pub type InForce = (String, Vec<Arc<str>>);
 struct Param {
     name: String,
     value: Constant,
+    is_set: bool,
     by_prefix: Vec<(IpNet, i64)>,
     /// The address that `by_prefix` is searched for.
     address: Value,
@@ -94,7 +96,41 @@ impl Settings {
 
     fn declare(&mut self, name: &Name, value: Constant, address: Value) -> Checked<()> {
         self.constants.declare(name, value.clone())?;
-        self.params.push(Param { name: name.text.clone(), value, by_prefix: Vec::new(), address });
+        self.params.push(Param {
+            name: name.text.clone(),
+            value,
+            is_set: false,
+            by_prefix: Vec::new(),
+            address,
+        });
+        Ok(())
+    }
+
+    /// Once all changes are made, gives each param that none has set its default anew, since that
+    /// may name a param that one has.
+    pub fn follow_params(&mut self, rule: &ast::Rule) -> Checked<()> {
+        for (at, ast::Param { name, value, .. }) in rule.items.params.iter().enumerate() {
+            let (earlier, [param, ..]) = self.params.split_at_mut(at) else { continue };
+            if param.is_set {
+                continue;
+            }
+            param.value = validated(&name.text, self.constants.evaluate(value)?, value.span)?;
+            self.constants.replace(&name.text, param.value.clone());
+            let Some((source, sign)) = varying_source(value, earlier) else { continue };
+            let is_same_address = param.by_prefix.is_empty() || param.address == source.address;
+            if !matches!(param.value, Constant::Int(_)) || !is_same_address {
+                let message = format!("`{}` cannot follow `{}` by prefix", name.text, source.name);
+                return Err(Error::new(value.span, message).help("set it to a value of its own"));
+            }
+            for &(prefix, int) in source.by_prefix.iter().rev() {
+                let int = int.saturating_mul(sign);
+                validated(&name.text, Constant::Int(int), value.span)?;
+                if param.by_prefix.iter().all(|own| own.0 != prefix) {
+                    param.by_prefix.insert(0, (prefix, int));
+                }
+            }
+            param.address = source.address;
+        }
         Ok(())
     }
 
@@ -108,7 +144,7 @@ impl Settings {
     /// For each param with values for named prefixes: its name, the search, and what to search.
     pub fn by_prefix(&self) -> Vec<(&str, Arc<Lookup>, Value)> {
         let varying = self.params.iter().filter(|param| !param.by_prefix.is_empty());
-        let lookups = varying.filter_map(|Param { name, value, by_prefix, address }| {
+        let lookups = varying.filter_map(|Param { name, value, by_prefix, address, .. }| {
             let Constant::Int(otherwise) = value else { return None };
             Some((name.as_str(), Arc::new(Lookup::by_prefix(by_prefix, *otherwise)), *address))
         });
@@ -173,7 +209,7 @@ impl Settings {
                     Some(ty) => value.one(&ty)?,
                     None => Constant::List(value.list(param.value.member_type())?.into()),
                 };
-                param.value = validated(&name.text, new, value.span)?;
+                (param.value, param.is_set) = (validated(&name.text, new, value.span)?, true);
                 self.constants.replace(&name.text, param.value.clone());
             }
             (None, None) => match IGNORE_LISTS.iter().position(|list| list.0 == name.text) {
@@ -192,6 +228,21 @@ impl Settings {
             },
         }
         Ok(())
+    }
+}
+
+/// The param with values for named prefixes that a default names, and the sign that it gives it.
+fn varying_source<'a>(default: &Expr, params: &'a [Param]) -> Option<(&'a Param, i64)> {
+    match &default.kind {
+        ExprKind::Name(name) => {
+            let named = params.iter().find(|it| it.name == name.text && !it.by_prefix.is_empty());
+            named.map(|param| (param, 1))
+        }
+        ExprKind::Negative(operand) => {
+            varying_source(operand, params).map(|(it, sign)| (it, -sign))
+        }
+        ExprKind::List(parts) => parts.iter().find_map(|part| varying_source(part, params)),
+        _ => None,
     }
 }
 

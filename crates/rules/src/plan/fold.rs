@@ -1,5 +1,6 @@
 //! What is left of a handler in one tier, once the facts of a case are put in.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use super::Facts;
@@ -23,12 +24,20 @@ pub struct Folding<'a> {
     /// For each value, the last of this tier's effects that it needs.
     last_effects: Vec<Option<usize>>,
     pub facts: &'a Facts,
+    /// How many conditions it may have compared, in guards that did not start alike.
+    pub compared: Cell<usize>,
 }
 
 impl<'a> Folding<'a> {
     pub fn new(handler: &'a Sliced, tier: Option<Tier>, facts: &'a Facts) -> Self {
-        let mut folding =
-            Self { handler, tier, values: Vec::new(), last_effects: Vec::new(), facts };
+        let mut folding = Self {
+            handler,
+            tier,
+            values: Vec::new(),
+            last_effects: Vec::new(),
+            facts,
+            compared: Cell::new(0),
+        };
         let graph = &handler.source.graph;
         for value in graph.values() {
             let simpler =
@@ -147,11 +156,10 @@ impl<'a> Folding<'a> {
                 }
             }
         }
-        let implies = |a: &[Condition], b: &[Condition]| b.iter().all(|it| a.contains(it));
         let mut weakest: Vec<Vec<Condition>> = Vec::new();
         for guard in guards {
-            if !weakest.iter().any(|known| implies(&guard, known)) {
-                weakest.retain(|known| !implies(known, &guard));
+            if !weakest.iter().any(|known| self.implies(&guard, known)) {
+                weakest.retain(|known| !self.implies(known, &guard));
                 weakest.push(guard);
             }
         }
@@ -205,13 +213,22 @@ impl<'a> Folding<'a> {
             let Folded::Value(value) = self.of(value) else { continue };
             match &mut uses[usize::from(value)] {
                 _ if self.last_effect(value).is_none() => continue,
-                Some(known) if known.iter().all(|it| holding.contains(it)) => continue,
+                Some(known) if self.implies(holding, known) => continue,
                 Some(known) => known.retain(|it| holding.contains(it)),
                 unused => *unused = Some(holding.to_vec()),
             }
             let operands = self.node(value).into_iter().flat_map(Node::operands);
             pending.extend(operands.map(|operand| (operand, holding)));
         }
+    }
+
+    fn implies(&self, guard: &[Condition], other: &[Condition]) -> bool {
+        // Nested statements' guards start alike.
+        let shared = guard.iter().zip(other).take_while(|(a, b)| a == b).count();
+        other[shared..].iter().all(|it| {
+            self.compared.update(|compared| compared + guard.len());
+            guard.contains(it)
+        })
     }
 
     /// Whether it is true only for the first of an alert's firings, and so seldom.

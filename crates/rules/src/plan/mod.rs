@@ -16,8 +16,18 @@ use crate::table::Spec;
 use crate::wire::{Buffer, Repr, Texts, int};
 use crate::{Program, Tier};
 
+/// A step is one comparison of two conditions, and folding a value takes as long as several.
+const STEPS_PER_VALUE: usize = 4;
+
 /// Adds a handler's code to the plan. With no tier, it is the code of the unsliced handler.
-pub fn write(program: &Program, index: usize, tier: Option<Tier>, facts: &Facts, plan: &mut Plan) {
+/// Returns about how many steps that took.
+pub fn write(
+    program: &Program,
+    index: usize,
+    tier: Option<Tier>,
+    facts: &Facts,
+    plan: &mut Plan,
+) -> usize {
     let folding = &Folding::new(&program.handlers[index], tier, facts);
     let (sends, mut writer) = (folding.sends(), Writer::new(folding, index as u32));
     for (effect, guard) in folding.effects(&sends) {
@@ -30,17 +40,23 @@ pub fn write(program: &Program, index: usize, tier: Option<Tier>, facts: &Facts,
         let part = Box::new(writer.part());
         writer.code.push(Op::Send { skip: 0, part });
     }
+    let guards = writer.ran.iter().map(|(_, guard)| guard).chain(&sends);
+    let steps = guards.map(|guard| guard.len().pow(2)).sum::<usize>()
+        + (writer.ran.len() + sends.len()).pow(2)
+        + folding.compared.get()
+        + STEPS_PER_VALUE * folding.handler.source.graph.values().count();
     let code = Vec::from_iter(writer.finish());
     if let [Op::Send { part, .. }] = &code[..]
         && let Some(Op::Send { part: earlier, .. }) = plan.sure_send.map(|at| &mut plan.code[at])
         && earlier.absorb(part)
     {
-        return;
+        return steps;
     }
     plan.code.extend(code);
     if let [first, ..] = &sends[..] {
         plan.sure_send = first.is_empty().then(|| plan.code.len() - 1);
     }
+    steps
 }
 
 struct Writer<'a> {

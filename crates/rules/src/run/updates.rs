@@ -5,7 +5,7 @@
 
 use super::plans::{Form, PlanId, Plans};
 use super::registers::Registers;
-use crate::code::{Plan, Slot};
+use crate::code::Slot;
 use crate::graph::{Value, field};
 use crate::plan;
 use crate::wire::{Decoder, Repr, Word, word};
@@ -113,15 +113,15 @@ impl Parts {
             return None;
         }
         let (cases, tier) = (program.cases(first.event?)?, plans.tier);
-        Some(plans.add_form(program, (form, self.handlers.len()), || {
+        Some(plans.add_form(program, (form, self.handlers.len()), |plan| {
             let mut facts = cases.facts(tier, form.case, registers.fields());
-            let mut plan = Plan::default();
+            let mut steps = 0;
             for (handler, values) in self.iter() {
                 facts.given.retain(|&value: &Value, _| value < field::COUNT);
                 facts.given.extend(values.iter().map(|(slot, word)| (slot.register, *word)));
-                plan::write(program, handler, tier, &facts, &mut plan);
+                steps += plan::write(program, handler, tier, &facts, plan);
             }
-            plan
+            steps
         }))
     }
 }

@@ -46,19 +46,13 @@ impl Present<'_> {
                 }
             };
             let (count, mut sum) = (record.head.count(), record.sum(first) + u128::from(amount));
-            while sum > spec.keep.into()
+            while spec.is_full(sum)
                 && first < count
-                && sum - u128::from(record.number(first)) >= spec.keep.into()
+                && spec.is_full(sum - u128::from(record.number(first)))
             {
                 (sum, first) = (sum - u128::from(record.number(first)), first + 1);
             }
-            let (mut item, mut time, mut replaced) = (amount, now, count);
-            if spec.joins(count - first, || record.time(count - 1), now) {
-                let newest = record.number(count - 1);
-                (item, time) = (newest.saturating_add(amount), record.time(count - 1));
-                (sum, replaced) = (sum - u128::from(amount - (item - newest)), count - 1);
-            }
-            if self.push(first, replaced, Amount::new(item).item(), time) {
+            if self.push(first, count, Amount::new(amount).item(), now) {
                 return sum;
             }
         }

@@ -141,19 +141,8 @@ impl Table {
         let (mut loose, mut texts) = (Loose::default(), Texts::default());
         for chunk in &self.log.chunks {
             for (_, record) in chunk.records() {
-                loose.clear();
                 texts.clear();
-                match record.head {
-                    head if head.is_brief() => loose.push(
-                        record.brief_time(chunk.start),
-                        Amount::of_brief(head).item().bytes(),
-                    ),
-                    head if head.is_long() => {
-                        self.longs.get(record.number(0)).for_each(|time, it| loose.push(time, it));
-                    }
-                    head => (0..head.count())
-                        .for_each(|nth| loose.push(record.time(nth), record.item(nth).bytes())),
-                }
+                self.loosen(chunk, record, &mut loose);
                 let route = route_of(record.key().bytes(), spec, &mut texts);
                 let chosen = route.map(|(repr, word)| part_of(repr, word, &texts));
                 for part in chosen.map_or(0..parts.len(), |part| part..part + 1) {
@@ -162,6 +151,37 @@ impl Table {
             }
         }
         parts
+    }
+
+    /// What it holds at `now` under `old`, as a table of `new`. What has expired by then must not
+    /// come back in a wider window, or answers would depend on when memory was freed.
+    pub fn carried_over(&self, old: &Spec, new: &Spec, now: Time) -> Self {
+        let (mut table, mut loose) = (Self::new(self.hasher), Loose::default());
+        for chunk in &self.log.chunks {
+            for (_, record) in chunk.records() {
+                self.loosen(chunk, record, &mut loose);
+                loose.items.retain(|&(time, ..)| old.window(now).holds(time));
+                let sum = || loose.iter().map(|(_, item)| u128::from(item.number())).sum();
+                if loose.items.last().is_some_and(|newest| !old.forgets(newest.0, sum, now)) {
+                    table.insert(new, record.key(), &loose, now);
+                }
+            }
+        }
+        table
+    }
+
+    fn loosen(&self, chunk: &Chunk, record: Record, loose: &mut Loose) {
+        loose.clear();
+        match record.head {
+            head if head.is_brief() => {
+                loose.push(record.brief_time(chunk.start), Amount::of_brief(head).item().bytes());
+            }
+            head if head.is_long() => {
+                self.longs.get(record.number(0)).for_each(|time, it| loose.push(time, it));
+            }
+            head => (0..head.count())
+                .for_each(|nth| loose.push(record.time(nth), record.item(nth).bytes())),
+        }
     }
 
     fn insert(&mut self, spec: &Spec, key: Padded, loose: &Loose, now: Time) {

@@ -121,14 +121,13 @@ fn a_large_table_keeps_exactly_its_window_and_little_else() {
     assert!(table.table.is_empty());
 }
 
-/// Points last for a window at least, and for one tick more at most.
 #[test]
 fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
     for seed in 0..60 {
         let rng = &mut Rng::with_seed(seed);
         let window_ns = rng.u64(1..2000);
         let mut table = Tested::new(Kind::Score, window_ns, u64::MAX);
-        let (lifetime_ns, mut now, raises) = (table.spec.lifetime_ns, 0, rng.u8(30..80));
+        let (mut now, raises) = (0, rng.u8(30..80));
         let mut changes: Vec<(u64, i64)> = Vec::new();
         for _ in 0..2000 {
             now += rng.u64(..5);
@@ -150,7 +149,7 @@ fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
                 within.fold(0, |level, change| (level + change.1).max(0)) as u64
             };
             let level = table.at(b"key", now, |entry| entry.count());
-            assert!((greatest(window_ns)..=greatest(lifetime_ns)).contains(&level), "seed {seed}");
+            assert_eq!(level, greatest(window_ns), "seed {seed}");
         }
     }
 }
@@ -163,7 +162,7 @@ fn a_score_has_no_cap_yet_stays_small_and_leaves_nothing_at_zero() {
     for nth in 0..1_000_000 {
         assert_eq!(table.at(b"key", nth * SECOND, |entry| entry.raise(1)), nth + 1);
     }
-    assert!(table.table.memory_bytes() < 8192);
+    assert!(table.table.memory_bytes() < 36_000);
     (0..1_000_000).for_each(|_| table.at(b"key", 999_999 * SECOND, |entry| entry.lower(1)));
     assert!(table.table.memory_bytes() < 4096 && table.table.longs.memory_bytes() == 0);
     table.sweep(2_000_000 * SECOND);
@@ -207,7 +206,10 @@ fn a_busy_sum_stays_small_and_fades_at_most_a_tick_early() {
     table.spec = table.spec.bounded(Some(1 << 30), None);
     for now in 0..3 * WINDOW {
         let (sum, exact) = (table.at(b"key", now, |entry| entry.raise(1)), WINDOW.min(now + 1));
-        assert!((exact.min(WINDOW - WINDOW / 128)..=exact).contains(&sum), "{sum} at {now}");
+        assert!(
+            (exact.min(WINDOW - WINDOW.div_ceil(900))..=exact).contains(&sum),
+            "{sum} at {now}"
+        );
     }
-    assert!(table.table.memory_bytes() < 12_000, "{}", table.table.memory_bytes());
+    assert!(table.table.memory_bytes() < 36_000, "{}", table.table.memory_bytes());
 }

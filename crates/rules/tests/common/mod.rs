@@ -100,10 +100,10 @@ impl Run {
 
     pub fn set_program(&mut self, text: &str, sets: &[&str]) {
         let program = compile(text, sets);
-        self.whole.set_program(program.clone());
-        self.shards.iter_mut().for_each(|shard| shard.set_program(program.clone()));
-        self.partitions.iter_mut().for_each(|keyed| keyed.set_program(program.clone()));
-        self.central.set_program(program);
+        self.whole.set_program(program.clone(), self.now);
+        self.shards.iter_mut().for_each(|shard| shard.set_program(program.clone(), self.now));
+        self.partitions.iter_mut().for_each(|keyed| keyed.set_program(program.clone(), self.now));
+        self.central.set_program(program, self.now);
     }
 
     /// Stamps the event with `now`, and checks that both ways raise the same alerts.

@@ -79,20 +79,20 @@ fn alerts_follow_the_schedule_through_changes_under_load_and_killed_workers() {
 }
 
 #[test]
-fn counts_outlive_a_change_unless_the_window_changes() {
+fn counts_outlive_a_change_of_threshold_or_window() {
     let probes = |hosts: std::ops::RangeInclusive<u8>| {
         // Each is reported before the next, so 19 come before the change and 21 after it.
         let at = |host| u64::from(host) * 1_100_000;
         hosts.fold(Capture::new(), |all, host| all.syn(at(host), host).reset(at(host) + 1, host)).0
     };
-    for (change, alerts) in [("address_scan.threshold=30", 1), ("address_scan.window=61s", 0)] {
+    for change in ["address_scan.threshold=30", "address_scan.window=61s"] {
         let dir = Dir::new().with("first", probes(1..=20)).with("second", probes(21..=40));
         let lab = Lab::up(dir, "--shards 16");
         lab.seine("ingest -r tap=first --more --wait").exits(0);
         let applied = lab.seine(&format!("rules apply --set {change}")).exits(0);
-        assert_eq!(applied.stdout.contains("emptied  address_scan"), alerts == 0);
+        assert!(!applied.stdout.contains("emptied"));
         lab.seine("ingest -r tap=second --wait").exits(0);
-        assert_eq!(lab.seine("alerts").alerts().len(), alerts, "{change}");
+        assert_eq!(lab.seine("alerts").alerts().len(), 1, "{change}");
     }
 }
 

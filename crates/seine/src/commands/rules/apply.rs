@@ -72,8 +72,9 @@ pub fn apply(
     let mut lines = changes(args::compile(&old)?.program(), after.program());
     let same_settings = new.settings.len() == old.settings.len()
         && new.settings.iter().all(|setting| old.settings.contains(setting));
-    let same_keys = amends || new.zoneless_keys == old.zoneless_keys;
-    if lines.is_empty() && same_settings && same_keys && new.files == old.files {
+    let meaning = |rules: &RuleSet| (rules.zoneless_keys, rules.literal_settings);
+    let same_meaning = amends || meaning(&new) == meaning(&old);
+    if lines.is_empty() && same_settings && same_meaning && new.files == old.files {
         eprintln!("Version {version} already has these rules. Nothing changed.");
         return Ok(None);
     }

@@ -24,7 +24,7 @@ pub fn changes(old: &Program, new: &Program) -> Vec<String> {
             rules_by_change.entry(change).or_default().push(name);
         }
         if before.enabled && rule.enabled && !new.keeps_counts(old, name) {
-            lines.push(format!("emptied  {name}: a window or a key changed, so it counts afresh"));
+            lines.push(format!("emptied  {name}: a table changed, so it counts afresh"));
         }
     }
     let limits = |program: &Program| {
