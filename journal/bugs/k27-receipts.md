@@ -14,3 +14,6 @@
 **Not covered.** A receipt that has dropped its oldest blind spots, after half a day of overload, does not say so. It knows nothing of sources that other runs fed.
 
 **Tests.** `crates/seine/tests/cluster/receipts.rs`, `a_receipt_that_has_forgotten_…` in `crates/seine/tests/detect.rs`, and `replaced_rules_are_listed_while_they_fit`.
+
+**The check of this fix** found two faults that it had brought, both mended: a link to a redirected output was replaced (`clients/receipt-to-*`), and a run that met damage beside an empty source
+kept the last run's receipt (`clients/receipt-is-stale-*`). Two older ones are open: `detect` rejects the receipt of a file that overlaps the one before, and of a ring that was sorted as it grew (`clients/receipt-of-*`).

@@ -8,6 +8,8 @@ pub struct ReadError {
     /// The file's path or the interface's name.
     pub name: String,
     pub fault: Fault,
+    /// Whether a later file was read to its end all the same.
+    pub is_passed: bool,
 }
 
 impl ReadError {
@@ -42,7 +44,7 @@ pub enum Fault {
 
 impl Fault {
     pub(crate) fn of(self, name: impl Display) -> ReadError {
-        ReadError { name: name.to_string(), fault: self }
+        ReadError { name: name.to_string(), fault: self, is_passed: false }
     }
 }
 

@@ -40,9 +40,12 @@ pub fn check_writable(path: &Path) -> anyhow::Result<()> {
     checked.with_context(|| cannot_write(path))
 }
 
-/// Such as `/dev/stdout`, which must not be replaced.
+/// Such as `/dev/stdout`, which must not be replaced even where it leads to a file.
 fn is_stream(path: &Path) -> bool {
-    path.exists() && !path.is_file() && !path.is_dir()
+    const MOST_LINKS: usize = 40;
+    let links = std::iter::successors(Some(path.to_owned()), |link| fs::read_link(link).ok());
+    links.take(MOST_LINKS).any(|link| link.starts_with("/proc") || link.starts_with("/dev/fd"))
+        || path.exists() && !path.is_file() && !path.is_dir()
 }
 
 fn cannot_write(path: &Path) -> String {

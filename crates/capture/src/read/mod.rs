@@ -162,6 +162,7 @@ impl FileFrames {
                 Err(error) => self.note(error),
             }
             let next = self.later_files.pop().map(|path| directory::open_listed(&path));
+            self.error.iter_mut().for_each(|error| error.is_passed |= next.is_some());
             self.file = next.and_then(|opened| opened.map_err(|error| self.note(error)).ok());
         }
         Step::End
@@ -169,7 +170,7 @@ impl FileFrames {
 
     fn note(&mut self, error: ReadError) {
         if error.is_cut() {
-            self.error.get_or_insert(error);
+            self.error.get_or_insert(error).is_passed = false;
         } else {
             self.later_files.clear();
             self.error = Some(error);

@@ -19,7 +19,8 @@ use crate::message::wire::{self, Kind, Port, Response};
 const HEALTH_EVERY: Duration = ms(1_000);
 /// A leader that reaches no keeper of another group for so long leaves the lead to its followers.
 const CUT_OFF_AFTER: Duration = ms(3_000);
-const UNFIT_FOR: Duration = ms(60_000);
+/// A follower cannot tell when the cut is over, and an outage may leave every member unfit.
+const UNFIT_FOR: Duration = ms(10_000);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 

@@ -185,7 +185,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let code = if interrupted { ExitCode::FAILURE } else { exit_code(&ingested) };
     // A run that failed before it knew where its sources stand must not take the last receipt back.
     let counts = ingested.receipt.sources.iter().map(|source| source.offered);
-    let is_blank = code == ExitCode::FAILURE
+    let is_blank = (interrupted || !ingested.failures.is_empty())
         && if has_taps { counts.max() } else { counts.min() }.unwrap_or(0) == 0;
     if let Some(path) = args.receipt.filter(|path| !(is_blank && path.is_file())) {
         receipt::write(&path, &ingested.receipt)?;
@@ -193,8 +193,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     report(&ingested, began.elapsed().as_secs_f64(), has_taps);
     if !ingested.cuts.is_empty() && !args.wait && !args.more {
         eprintln!(
-            "note: the same command on the whole input resumes it. The alerts of its last second \
-             wait for that, for other input or for `seine seal`"
+            "note: the same command on the whole input resumes it. If it broke off at its end, the \
+             alerts of its last second wait for that, for other input or for `seine seal`"
         );
     }
     Ok(code)

@@ -99,6 +99,8 @@ pub struct Reading {
     has_begun_file: bool,
     pub(super) bytes: u64,
     pub(super) cut: Option<Cut>,
+    /// Whether the fault was at the input's end, where a later run can go on.
+    pub(super) has_broken_off: bool,
     /// Nothing was wrong with reading it, but the rest of it cannot be taken.
     pub(super) is_refused: bool,
     /// The frames of no known file that lay before the unfinished one.
@@ -128,6 +130,7 @@ impl From<Tap> for Reading {
             has_begun_file: false,
             bytes: 0,
             cut: None,
+            has_broken_off: false,
             is_refused: false,
             strays: 0,
             is_apart: None,
@@ -183,6 +186,7 @@ impl Reading {
             Ok(Offered::Enough) => Stop::Yielded,
             Ok(Offered::Idle) => Stop::Idle,
             end => {
+                self.has_broken_off = end.as_ref().is_err_and(|error| !error.is_passed);
                 (self.ended, self.cut) = (true, end.err().map(Cut::from));
                 Stop::Ended
             }

@@ -287,7 +287,7 @@ impl Reading {
     fn start_over(&mut self) -> Result<(), IngressError> {
         let reopen = self.reopen.as_mut().ok_or(SPENT_PIPE.to_owned())?;
         self.frames = reopen()?;
-        (self.held, self.ended, self.cut, self.bytes) = Default::default();
+        (self.held, self.ended, self.cut, self.has_broken_off, self.bytes) = Default::default();
         (self.taken, self.file_began_at, self.part) = (0, 0, self.frames.part());
         Ok(())
     }
