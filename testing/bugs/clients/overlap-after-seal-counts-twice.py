@@ -61,7 +61,7 @@ def body():
     for data, count in ((header + fine(start), 3), (fine(logins + last), 4 + len(logins))):
         first.stdin.write(data)
         first.stdin.flush()
-        assert until(lambda: accepted() == count)
+        assert until(lambda count=count: accepted() == count)
     first.kill()
     first.wait()
     assert cli("seal", "tap").returncode == 0
