@@ -116,6 +116,10 @@ declare_events! {
         service: ServiceId,
         user: &'a [u8] = "or `\"\"`",
     }
+    ChallengeMet "challenge_met" "a SIP client goes on to answer a challenge, whatever comes of it" {
+        service: ServiceId,
+        user: &'a [u8] = "or `\"\"`",
+    }
 }
 
 impl EventData<'_> {

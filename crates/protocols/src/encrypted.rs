@@ -159,7 +159,7 @@ struct Progress {
     steps: Steps,
 }
 
-/// The prompts of each try, by which a client that goes through its mechanisms differs from one that
+/// The bytes of each try's prompts, by which a client that goes through its mechanisms differs from one that
 /// goes through passwords.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Steps {
@@ -374,7 +374,7 @@ impl Encrypted {
         let Progress { stage, retries, steps, .. } = &mut self.progress;
         let text = self.handshake.text(reply);
         if text < *limits.refusal_bytes.start() {
-            steps.prompts = steps.prompts.saturating_add(1);
+            steps.prompts = steps.prompts.saturating_add(text.max(1) as u8);
         } else if limits.takes_retries
             && *stage == Stage::Refused
             && limits.refusal_bytes.contains(&text)

@@ -5,7 +5,7 @@ mod common;
 use common::price::Price;
 use common::{NOTHING, Run, START, event, host, with_fields, with_texts};
 use fastrand::Rng;
-use seine_model::EventKind::{self, ContactMissed, DnsAnswered, DnsQuery, Nxdomain};
+use seine_model::EventKind::{self, ContactMade, ContactMissed, DnsAnswered, DnsQuery, Nxdomain};
 use seine_model::{SECOND, Time, Value, proto};
 
 const WORDS: [&str; 8] = ["shop", "night", "star", "works", "cloud", "sports", "blue", "market"];
@@ -278,4 +278,22 @@ fn queries_that_are_on_their_way_are_no_flood() {
 #[test]
 fn a_floods_names_count_though_some_pass_for_words() {
     assert!(is_flood(53, (240, SECOND / 10), None) && !is_flood(53, (199, SECOND / 10), None));
+}
+
+#[test]
+fn an_answer_amid_a_burst_only_puts_off_the_verdict() {
+    let named = |answers, (pause, next)| {
+        let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
+        for _ in 0..300 {
+            send(&mut run, DnsQuery, 0, A, &(random(rng, "bcdfg", 10) + ".victim.com"));
+            run.now += SECOND / 1000;
+        }
+        (0..answers).for_each(|_| send(&mut run, DnsAnswered, 0, A, ""));
+        run.now += pause;
+        send(&mut run, next, 0, A, "www.example.org");
+        run.raised() == ["domain_flood victim.com"]
+    };
+    for next in [(SECOND * 6 / 10, ContactMade), (20 * SECOND, DnsQuery)] {
+        assert!(named(1, next) && !named(280, next));
+    }
 }

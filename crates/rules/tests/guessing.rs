@@ -6,7 +6,8 @@ use std::collections::HashMap;
 
 use common::{NOTHING, Run, addr, event, host, with_fields};
 use seine_model::EventKind::{
-    self, LoginFailed, LoginPutOff, LoginRedirected, LoginSucceeded, LongSession, ShortSession,
+    self, ChallengeMet, LoginFailed, LoginPutOff, LoginRedirected, LoginSucceeded, LongSession,
+    ShortSession,
 };
 use seine_model::{Addr, Event, SECOND, Time, Value};
 use seine_protocols::Service;
@@ -473,6 +474,7 @@ fn a_client_that_is_put_off_guesses_if_it_was_refused_or_never_gets_in() {
         let mut logins = Logins::new();
         (0..refusals).for_each(|_| logins.send(LoginFailed, (NAT, SERVER), user, 0));
         for _ in 0..30 {
+            logins.run.now += SECOND;
             let put_off = event(LoginPutOff, NAT, SERVER, 143);
             logins.run.send(with_fields(put_off, &[("user", Value::Text(user.as_bytes()))]));
             if gets_in {
@@ -483,4 +485,39 @@ fn a_client_that_is_put_off_guesses_if_it_was_refused_or_never_gets_in() {
     };
     assert!(named("", 5, false) && !named("", 1, false) && !named("", 0, false));
     assert!(named("phone", 0, false) && !named("phone", 0, true));
+}
+
+#[test]
+fn a_phone_has_time_to_meet_its_challenges_and_each_takes_back_one() {
+    let named = |put_off, met| {
+        let mut run = Run::new("", &[]);
+        let send = |run: &mut Run, kind| {
+            run.send(with_fields(event(kind, NAT, SERVER, 5060), &[("user", Value::Text(b"a"))]))
+        };
+        // The first is never met.
+        send(&mut run, LoginPutOff);
+        for _ in 0..30 {
+            run.now += 5 * SECOND;
+            (0..put_off).for_each(|_| send(&mut run, LoginPutOff));
+            run.now += SECOND;
+            (0..met).for_each(|_| send(&mut run, ChallengeMet));
+        }
+        !run.alerts.is_empty()
+    };
+    assert!(!named(1, 1) && !named(100, 100));
+    assert!(named(1, 0) && named(2, 1));
+}
+
+#[test]
+fn typos_in_other_connections_excuse_no_guess_in_this_one() {
+    let mut logins = Logins::new();
+    for nth in 0..5 {
+        logins.shares_connection = true;
+        logins.send(LoginFailed, (NAT, SERVER), &format!("user{nth}"), 10 + nth);
+        logins.shares_connection = false;
+        logins.send(LoginFailed, (NAT, SERVER), "mine", 20 + nth);
+        logins.shares_connection = true;
+        logins.send(LoginSucceeded, (NAT, SERVER), "mine", 1);
+    }
+    assert_eq!(logins.rules(), ["flow_guessing"]);
 }

@@ -68,12 +68,32 @@ fn a_known_community_excuses_no_guess_and_a_stale_password_is_none() {
         ask(run, nth);
         hear(run, nth);
     };
+    // The guesses come in one burst, and from the last that is allowed a poll follows each.
     let guess = |run: &mut Run, nth| {
-        run.now += if nth == 1 { SECOND } else { 0 };
+        if nth == 0 {
+            poll(run, u32::MAX);
+        }
         ask(run, nth);
+        if nth >= 18 {
+            run.now += SECOND;
+            poll(run, u32::MAX);
+        }
     };
-    Price { rule: "snmp_guessing", limit: 20, successes: 0, failures: 1 }
-        .holds(&guess, &|run, nth| poll(run, !nth));
+    Price { rule: "snmp_guessing", limit: 20, successes: 0, failures: 1 }.holds(&guess, &poll);
+    for (guesses, expected) in [(19, NOTHING.as_slice()), (20, &["snmp_guessing"])] {
+        let behind_a_poll = |run: &mut Run, round| {
+            poll(run, u32::MAX);
+            (0..guesses * u32::from(round == 1)).for_each(|nth| ask(run, nth));
+        };
+        assert_eq!(fired(3, 20 * SECOND, behind_a_poll), expected);
+    }
+    let after_stale_ones = |run: &mut Run, round| {
+        let communities = if round == 0 { 0..5 } else { 5..100 };
+        communities.clone().for_each(|nth| ask(run, nth));
+        communities.skip_while(|&nth| nth < 5).for_each(|nth| hear(run, nth));
+    };
+    assert_eq!(fired(3, 2 * SECOND, after_stale_ones), NOTHING);
+    assert_eq!(fired(20, SECOND / 10, ask), ["snmp_guessing"]);
     let between_polls = |run: &mut Run, nth| {
         poll(run, u32::MAX);
         ask(run, nth);

@@ -4,7 +4,9 @@ mod head;
 mod target;
 mod transactions;
 
-use seine_model::EventKind::{LoginFailed, LoginPutOff, LoginSucceeded, UserAccepted, UserRefused};
+use seine_model::EventKind::{
+    ChallengeMet, LoginFailed, LoginPutOff, LoginSucceeded, UserAccepted, UserRefused,
+};
 use serde::{Deserialize, Serialize};
 
 use self::head::{Head, keep};
@@ -33,7 +35,14 @@ struct Stream {
 impl Sip {
     pub const REGISTRATION: Registration = Registration {
         name: "sip",
-        events: &[LoginFailed, LoginSucceeded, LoginPutOff, UserRefused, UserAccepted],
+        events: &[
+            LoginFailed,
+            LoginSucceeded,
+            LoginPutOff,
+            ChallengeMet,
+            UserRefused,
+            UserAccepted,
+        ],
         tcp: Some(Tcp { ports: PORTS, probe: |segment| head::probe(segment.bytes), ..Tcp::TEXT }),
         udp: Some(Udp {
             ports: PORTS,
@@ -65,7 +74,11 @@ impl Protocol for Sip {
         while !bytes.is_empty() {
             if let Some(head) = stream.next(&mut bytes) {
                 if let Some(status) = head.status.filter(|_| !from_client) {
-                    head.target.judge(status, self.transactions.awaits(from_client, &head), emit);
+                    head.target.judge(
+                        status,
+                        self.transactions.takes_answer(from_client, &head),
+                        emit,
+                    );
                 }
                 self.transactions.message(from_client, head, context.now, emit);
             }
@@ -87,7 +100,7 @@ impl Protocol for Sip {
         let mut head = Head::new(lines.next().unwrap_or_default());
         lines.take_while(|line| !line.is_empty()).chain([&[][..]]).for_each(|line| head.line(line));
         if let Some(status) = head.status {
-            head.target.judge(status, self.transactions.awaits(forward, &head), emit);
+            head.target.judge(status, self.transactions.takes_answer(forward, &head), emit);
         }
         self.transactions.message(forward, head, context.now, emit);
     }

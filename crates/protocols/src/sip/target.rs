@@ -31,7 +31,7 @@ impl Target {
         self.user = cut_user(user).into();
     }
 
-    pub fn judge(&self, status: u16, had_credentials: bool, emit: Emit) {
+    pub fn judge(&self, status: u16, takes_answer: bool, emit: Emit) {
         let accepted = |doubtful| Finding::user_accepted(Service::Sip, &self.user, doubtful);
         let refused = |doubtful| Finding::user_refused(Service::Sip, &self.user, doubtful);
         match status {
@@ -42,7 +42,7 @@ impl Target {
             // It rings, answers, is away or is busy.
             180..300 | 480 | 486 | 600 => emit(accepted(false)),
             // Whatever else becomes of the call, its challenge has been met.
-            _ if had_credentials => emit(accepted(true)),
+            _ if takes_answer => emit(accepted(true)),
             _ => {}
         }
     }

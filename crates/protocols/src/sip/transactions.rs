@@ -3,11 +3,11 @@
 //! A phone opens each registration with the credentials of the last, and many servers challenge it
 //! without saying that the nonce is stale. So a challenge is a refusal only if the credentials
 //! answered a fresh one, or if their nonce has been turned down before. Any other challenge only puts
-//! the client off, unless the flow has shown that it can meet one.
+//! the client off, until it goes on to meet one.
 
 use std::collections::VecDeque;
 
-use seine_model::{Digest, SECOND, Time};
+use seine_model::{Digest, EventData, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use super::head::{Answer, Head};
@@ -15,6 +15,8 @@ use crate::Service;
 use crate::protocol::{Emit, Finding};
 
 const FORBIDDEN: u16 = 403;
+/// A proxy finds these faults in a request before it looks at the credentials (RFC 3261, 16.3).
+const BAD_REQUESTS: [u16; 4] = [400, 416, 420, 483];
 /// One beyond this many takes the place of the oldest. A trunk has many at once.
 const MAX_REMEMBERED: usize = 256;
 /// RFC 3261 gives up a transaction after this time.
@@ -54,6 +56,10 @@ fn challenges(status: u16) -> bool {
     matches!(status, 401 | 407)
 }
 
+fn challenge_met(user: &[u8], from_client: bool) -> Finding<'_> {
+    Finding { data: EventData::ChallengeMet { service: Service::Sip.into(), user }, from_client }
+}
+
 fn remember<T>(list: &mut VecDeque<T>, entry: T) {
     list.drain(..usize::from(list.len() >= MAX_REMEMBERED));
     list.push_back(entry);
@@ -66,22 +72,32 @@ impl Transactions {
         self.requests
             .retain(|each| each.judged.is_none_or(is_fresh) || !each.answer.user.is_empty());
         match (head.status, &head.credentials) {
-            (None, Some(answer)) => self.request(forward, head.transaction, answer),
+            (None, Some(answer)) => self.request(forward, head.transaction, answer, emit),
             (Some(status @ 200..), _) => self.response(forward, status, &head, now, emit),
             _ => {}
         }
     }
 
-    /// Whether a response is to a request with credentials.
-    pub fn awaits(&self, forward: bool, response: &Head) -> bool {
-        self.requests.iter().any(|request| request.is_answered_by(forward, response))
+    /// Whether a response may have taken credentials that answered a challenge of this flow.
+    pub fn takes_answer(&self, forward: bool, response: &Head) -> bool {
+        let request = self.requests.iter().find(|each| each.is_answered_by(forward, response));
+        request.is_some_and(|request| self.knows(request.answer.nonce))
+            && response.status.is_some_and(|status| !BAD_REQUESTS.contains(&status))
     }
 
-    fn request(&mut self, forward: bool, transaction: u64, answer: &Answer) {
+    fn knows(&self, value: u64) -> bool {
+        self.nonces.iter().any(|nonce| nonce.value == value)
+    }
+
+    fn request(&mut self, forward: bool, transaction: u64, answer: &Answer, emit: Emit) {
         let is_same = |earlier: &Request| {
             (earlier.transaction, earlier.answer.response) == (transaction, answer.response)
         };
         if !self.requests.iter().any(is_same) {
+            // The final response may be long in coming.
+            if self.knows(answer.nonce) {
+                emit(challenge_met(&answer.user, true));
+            }
             remember(
                 &mut self.requests,
                 Request { transaction, forward, answer: answer.clone(), judged: None },
@@ -97,11 +113,11 @@ impl Transactions {
             let (value, user) = (request.answer.nonce, std::mem::take(&mut request.answer.user));
             let was_fresh =
                 self.nonces.iter().any(|nonce| (nonce.value, nonce.status) == (value, status));
-            let has_met_one = self.nonces.iter().any(|nonce| !challenges(nonce.status));
+            let was_known = self.knows(value);
             self.nonces.retain(|nonce| nonce.value != value);
             let is_challenge = challenges(status) && !head.is_stale;
-            // A request that was let in stays, and so says that by itself.
-            if is_challenge || status >= 300 && !challenges(status) {
+            // Calls that are made together may share a nonce.
+            if is_challenge || was_known && status >= 300 && !challenges(status) {
                 remember(&mut self.nonces, Nonce { value, status, time: now });
             }
             // Whoever has been let in is forbidden for some other reason than the password.
@@ -113,8 +129,11 @@ impl Transactions {
             if status < 300 || is_forbidden || (is_challenge && was_fresh) {
                 let login = Finding::login(Service::Sip, status < 300, &user, Digest::UNKNOWN);
                 emit(login.unless_let_in(is_forbidden));
-            } else if is_challenge && is_stranger && !has_met_one {
+            } else if is_challenge && is_stranger {
                 emit(Finding::put_off(Service::Sip, &user));
+            } else if !was_known && !challenges(status) && !BAD_REQUESTS.contains(&status) {
+                // The challenge may have come in another connection.
+                emit(challenge_met(&user, false));
             }
             if status < 300 {
                 for earlier in self.requests.iter_mut().filter(|earlier| was_let_in(earlier)) {

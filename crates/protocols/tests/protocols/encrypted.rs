@@ -161,6 +161,8 @@ fn tries_by_one_mechanism_are_alike_and_those_by_three_are_not() {
     assert_eq!(alike([command, &[(55, 74)], command]), [2]);
     assert_eq!(alike([&[(44, 26), (48, 74)], prompted, command]), [0]);
     assert_eq!(alike([&[(70, 74)], command, prompted]), [0]);
+    // POP3's AUTH PLAIN and USER each get one prompt, but not the same.
+    assert_eq!(alike([&[(44, 26), (48, 74)], &[(44, 27), (40, 74)], &[]]), [0]);
 }
 
 #[test]

@@ -53,7 +53,8 @@ pub fn readers_of(events: &[seine_model::EventKind]) -> Readers {
 
 pub fn needs(patterns: &[Pattern]) -> Needs {
     // Ordinary logins of FTP and SIP raise these too, so they have tests of their own.
-    let is_wanted = |kind: &_| ![UserAccepted, UserRefused, LoginPutOff].contains(kind);
+    let is_wanted =
+        |kind: &_| ![UserAccepted, UserRefused, LoginPutOff, ChallengeMet].contains(kind);
     let events = seine_model::EventKind::ALL.iter().copied().filter(is_wanted).collect();
     Needs { events, patterns: patterns.to_vec(), ..Needs::default() }
 }
@@ -74,6 +75,7 @@ pub fn describe(finding: Finding) -> String {
         UserRefused => format!("?{}", text("user")),
         UserAccepted if number("doubtful") == 1 => format!("=?{}", text("user")),
         LoginPutOff => format!("~{}", text("user")),
+        ChallengeMet => format!("^{}", text("user")),
         UserAccepted => format!("={}", text("user")),
         LoginFailed | SnmpRefused => format!("-{}", text("user")),
         LoginSucceeded => format!("+{}", text("user")),

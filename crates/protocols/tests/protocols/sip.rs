@@ -203,23 +203,39 @@ fn a_response_says_whether_its_user_exists() {
 }
 
 #[test]
-fn any_response_to_credentials_but_a_refusal_meets_the_challenge() {
+fn a_challenge_is_met_by_an_answer_to_it_that_the_server_may_have_taken() {
+    let check = |nonce, status, expected: &[&str]| {
+        let to = "To: <sip:100@a>\r\n";
+        let mut script = vec![challenge(1, "a")];
+        for nth in [2, 3] {
+            script.extend([answer(nth, "ann", nonce), response(nth, status, to)]);
+        }
+        assert_eq!(over_udp_with(&user_readers(), 5060, &script), expected.repeat(2));
+        check_with(&user_readers(), 5060, &script, &expected.repeat(2));
+    };
     for (status, expected) in [(100, "=?100"), (302, "=?100"), (503, "=?100"), (403, "??100")] {
-        let script = [answer(2, "ann", "a"), response(2, status, "To: <sip:100@a>\r\n")];
-        assert_eq!(over_udp_with(&user_readers(), 5060, &script), [expected]);
-        check_with(&user_readers(), 5060, &script, &[expected]);
+        check("a", status, &[expected]);
     }
+    [100, 483, 503].into_iter().for_each(|status| check("made up", status, &[]));
+    [400, 483].into_iter().for_each(|status| check("a", status, &[]));
 }
 
 #[test]
-fn a_nonce_from_elsewhere_puts_off_a_client_that_has_met_no_challenge() {
-    let put_off = |script: &[Step]| {
-        over_udp_with(&readers_of(&[seine_model::EventKind::LoginPutOff]), 5060, script)
+fn a_nonce_from_elsewhere_puts_off_a_client_until_it_meets_a_challenge() {
+    let found = |script: &[Step]| {
+        use seine_model::EventKind::{ChallengeMet, LoginPutOff};
+        over_udp_with(&readers_of(&[LoginPutOff, ChallengeMet]), 5060, script)
     };
     let foreign = |nth: u32| [answer(nth, "ann", &format!("old{nth}")), challenge(nth, "new")];
-    assert_eq!(put_off(&[foreign(1), foreign(2)].concat()), ["~ann"; 2]);
-    for status in [200, 503] {
-        let met = [answer(2, "ann", "new"), response(2, status, "")];
-        assert_eq!(put_off(&[foreign(1), met, foreign(3)].concat()), ["~ann"]);
+    assert_eq!(found(&[foreign(1), foreign(2)].concat()), ["~ann"; 2]);
+    let around = |nonce, status| {
+        found(
+            &[foreign(1), [answer(2, "ann", nonce), response(2, status, "")], foreign(3)].concat(),
+        )
+    };
+    assert_eq!(around("new", 200), ["~ann", "^ann"]);
+    for (nonce, status) in [("new", 100), ("new", 302), ("new", 503), ("other", 302)] {
+        assert_eq!(around(nonce, status), ["~ann", "^ann", "~ann"]);
     }
+    assert_eq!(around("other", 483), ["~ann"; 2]);
 }
