@@ -33,6 +33,10 @@ const MAX_SKIPPED: usize = 16;
 /// By these words a 530 says that the server wants TLS, or is full.
 const NO_VERDICT: &str =
     "TLS SSL FTPS FTPES encryption encrypted secure cleartext plaintext maximum";
+/// By these it blames the credentials, whatever else it says.
+const BLAME: &str = "incorrect invalid wrong bad unknown attempts tries";
+/// With one of these, a login that "failed" was turned away unjudged.
+const DEMAND: &str = "required requires must clients connections";
 
 pub(crate) type Ftp = StartTls<Control>;
 
@@ -190,7 +194,8 @@ fn judges_nothing(refusal: &Reply, user: &[u8]) -> bool {
         text.split(|byte| !byte.is_ascii_alphanumeric())
     }
     let is_in_name = |word: &[u8]| words(user).any(|part| part.eq_ignore_ascii_case(word));
-    words(refusal.text()).any(|word| is_one_of(word, NO_VERDICT) && !is_in_name(word))
+    let says = |list| words(refusal.text()).any(|word| is_one_of(word, list) && !is_in_name(word));
+    says(NO_VERDICT) && !says(BLAME) && (!says("failed") || says(DEMAND))
 }
 
 fn announce(port: Option<u16>, from_client: bool, emit: Emit) {

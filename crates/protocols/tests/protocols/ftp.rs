@@ -108,6 +108,9 @@ fn a_server_that_wants_tls_or_is_full_has_judged_nothing() {
         ("Non-anonymous sessions must use encryption.", false),
         ("This server does not allow plain FTP. You have to use FTP over TLS.", false),
         ("Sorry, the maximum number of clients (9) are already connected.", false),
+        ("Login failed: TLS required.", false),
+        ("Login incorrect. A maximum of 3 attempts is allowed.", true),
+        ("Authentication failed. This is a secure system.", true),
         ("Permission denied.", true),
         ("User ssl-admin may not log in.", true),
     ];
