@@ -13,3 +13,4 @@ so the journal now makes that spot from the link's state (`live/restart-while-re
 Each cure for one of the two kinds is the other.
 
 **Tests.** `known/silent-reply-tap-hides-scanners.py`. The simulator's `Vigilant` excused a withheld miss whenever any source was quiet, and no longer does.
+The drill's `tap-silent` and `spool-outlives-crash` stop a mirror, and required the withholding: 69 and 7 monitors are now named in them, as in the reference. They now require the reference's alerts with no receipt.

@@ -123,7 +123,7 @@ fn spool_outlives_crash(rig: &mut Rig) -> Outcome {
         rig.sleep(2.0)?;
         rig.restart(&keepers)
     })?;
-    Ok(Expected::Interrupted { link_down: None })
+    Ok(Expected::Whole)
 }
 
 fn spool_full(rig: &mut Rig) -> Outcome {

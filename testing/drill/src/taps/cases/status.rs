@@ -110,10 +110,10 @@ fn tap_silent(rig: &mut Rig) -> Outcome {
         rig.set_silent(WEST, true);
         Ok(())
     })?;
-    rig.expect_problem("events_withheld", &[])?;
     rig.set_silent(WEST, false);
     rig.sleep(2.0)?;
-    rig.expect_no_problem().map(|()| Expected::Interrupted { link_down: None })
+    // Silence is no loss, so the reference needs no receipt.
+    rig.expect_no_problem().map(|()| Expected::Whole)
 }
 
 /// The wire is silent while no ingress captures it, so nothing may be lost.
