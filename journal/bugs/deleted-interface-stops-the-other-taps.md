@@ -3,6 +3,8 @@
 
 **Cause.** A process opens all its taps or none, so that a mistyped name takes no source from one that runs. It could not tell that from an interface that had gone.
 
-**Fix.** The spool's folder notes each interface from which a source has been captured. Such a tap starts without it, counts as having its link down, and waits. It costs nothing.
+**Fix.** The spool's folder notes each interface from which a source has been captured. Such a tap starts without it, counts as having its link down, and waits.
+
+**Cost.** What such an interface sees in the 20 ms before it is found has no count. At first all that it had ever seen counted as missed, which the check of this fix found (`live/start-without-*`).
 
 **Test.** `live/deleted-interface-stops-the-other-taps-at-an-upgrade.py`.

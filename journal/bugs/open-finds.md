@@ -1,33 +1,35 @@
 # Later finds that are open
-Three new checks of 0.4.0 found these: of a record against every promise (record), of the clients (clients), and of the operator's tools (tools). Each
-repeated on real processes, and its control held. No fix was tried yet. Faults that the checks of a fix found are in that fix's file.
+Checks of a record against every promise (record), of the clients (clients), of the operator's tools (tools) and of single fixes found these. Each repeated on real
+processes, and its control held. No fix was tried yet. Other faults that the checks of a fix found are in that fix's file.
 
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
-| `live/patterns-cost-*`, `*/rule-change-stalls-*`, `record/rule-change-*` | record, clients | Only `Program` is cached. Each pattern's automaton is built anew in control's `apply`, in every lane of every tap, and in the worker's turn. |
-| `record/keeper-cut-*` | record | A leader hands over for a slow disk, but not when its own calls to the next group go unanswered. |
-| `record/only-working-*` | record | A node is stuck only if another node with shards is further. It is never compared with the horizon. |
 | `record/keepers-wait-misses-*` | record | Followers never talk, so nobody knows of a cut between them. |
+| `record/idle-node-*` | the check of K35 | A lone node is held against the horizon only once it has loaded, since a large load shows no progress. |
+| `record/standby-of-a-file-*` | the check of K16 | Only live taps ask their journal whether they reach it. |
 | `live/any-misses-*` | clients | `any` is up if any link is, and `lo` always is. |
-| `live/any-never-*` | clients | Loopback's GRO flag turns the audit off. |
-| `live/any-dies-*` | clients | The first reading of the counters passes on the error of a link that has gone. |
-| `live/any-restart-*`, `live/standby-loses-*` | clients | A series is a hash of the interfaces' indexes, so the same port passes for another mirror. |
-| `clients/erspan-*` | clients | The ERSPAN header is skipped, with its VLAN. |
-| `operator/tight-disks-*` | tools | Full disks take the branch of a spent credit, which does not wait. |
+| `live/any-restart-*`, `live/standby-loses-*` | clients | A series is a hash of the interfaces' indexes, so the same port passes for another mirror. The mark would need a name for the port. |
+| `live/old-process-*` | the check of reloads | A successor that exits with 1 for a seal looks like one that failed, so the old process captures again. |
+| `clients/overlap-after-seal-*` | the check of K24 | After a seal only the last frame's exact digest is left to look for. |
+| `clients/receipt-of-overlapping-*` | the check of K27 | Numbering starts at the first frame with the file's digest, even within an earlier file. |
+| `clients/receipt-of-sorted-*` | the check of K27 | Frames that were read again are listed as refused, and the reference has only one copy of them. |
+| `clients/user-with-*` | the check of K28 | `\xnn` is now a byte in a setting, also in a Windows name. That fix brought it. |
+| `operator/restart-after-*` | the check of replicas | The old format of the map is the only sign of a move from before the upgrade, and the first start replaces it. |
+| `core/bad-first-*` | the check of replicas | A log file with no header gives no former end to compare with. |
 | `operator/stopping-*` | tools | The last shard that a node loaded is reported as slow, and its moves are dropped. |
-| `operator/upgrade-kills-*` | tools | `seine upgrade` checks only the layouts before it stops the nodes. |
-| `operator/unset-*` | tools | The config's `set` is added again after `--unset`. |
 
 ## Leads that nobody has shown
-- Ingress may ignore `flow.*` settings, since `Needs::extend` drops the limits.
-- After one missing segment in an FTP session, `detect` gave no `login_failed`, even for a whole login behind the hole.
 - Two sources with 4M runs of refusals each should write a receipt that `--receipt` refuses as too large.
 - A torn last block that reads as an error is not mended from its copy.
-- `presume-lost` probably cannot end a wait for one bad sector and one dead keeper.
 - `seine restart` beside `keepers remove` revived removed keepers, and hung once.
-- Granting from the old authority again makes the old storage key the newest.
+- Granting from the old authority again makes the old storage key the newest. After a change of authority or key, earlier copies of the data cannot be opened, and the manual does not say so.
 - The ingress's unit gives `--spool-dir` itself, so the advice for `spool_failing` cannot be followed there.
+- Three `keepers add` at once chose one name. Two `seine up` at once both exited with 1.
+- A foreign keeper whose `map` file is damaged joins with its old logs.
+- With one link down, the old process outlives a reload until the link returns.
+- The VLAN field of ERSPAN III is still no zone.
+- Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.
+- `flows_agree_with_the_model_whole_and_sharded` fails on seed 7267, beyond the 2,000 that CI runs, in the mark `repeated`.
 
 ## Seeds
-A seed replays only on its own commit. On 82da39a, 2 of 1,500 fresh ones failed, both with a starved keeper: 100265 was 19 s late, and 100603 shed. Seed 135
-shed in the same way on a build between 2bdcdf7 and f93dbd3. That fault can return to the fixed seeds with any change that redraws them.
+A seed replays only on its own commit. On 7d02bea none of 4,000 fresh ones failed.

@@ -8,7 +8,7 @@ pub struct ReadError {
     /// The file's path or the interface's name.
     pub name: String,
     pub fault: Fault,
-    /// Whether a later file was read to its end all the same.
+    /// Whether frames of a later file were read all the same.
     pub is_passed: bool,
 }
 

@@ -158,11 +158,13 @@ impl FileFrames {
         while let Some(file) = &mut self.file {
             match file.step() {
                 Ok(Step::End) => {}
-                Ok(step) => return step,
+                Ok(step) => {
+                    self.error.iter_mut().for_each(|error| error.is_passed = true);
+                    return step;
+                }
                 Err(error) => self.note(error),
             }
             let next = self.later_files.pop().map(|path| directory::open_listed(&path));
-            self.error.iter_mut().for_each(|error| error.is_passed |= next.is_some());
             self.file = next.and_then(|opened| opened.map_err(|error| self.note(error)).ok());
         }
         Step::End

@@ -13,9 +13,11 @@ use crate::message::control::Command;
 use crate::message::map::KeeperId;
 use crate::message::tap::{Lead, MOST_AHEAD};
 use crate::message::tuning::ms;
+use crate::message::watch::POLL_FOR;
 
 /// A reading is old when it arrives, so the latest time among recent ones is nearest the truth.
 const READINGS_LAST: Duration = ms(2_000);
+const OVERDUE_AFTER: Duration = POLL_FOR.saturating_add(ms(100));
 /// A keeper's first reading may have waited for the election.
 const LEAST_READINGS: usize = 2;
 /// How long a new leader waits for all keepers before a majority will do.
@@ -48,7 +50,10 @@ pub(super) struct ClusterClock {
 impl ClusterClock {
     pub fn hear(&mut self, keeper: KeeperId, time: Time, now: Duration) {
         let readings = self.readings.entry(keeper).or_default();
-        readings.push_back((now, time));
+        // One that is overdue may have waited for a paused leader, and then says too early a time.
+        let is_overdue = readings.back().is_some_and(|(at, _)| now - *at > OVERDUE_AFTER);
+        let known = readings.iter().filter(|_| is_overdue).map(|it| carried(it, now));
+        readings.push_back((now, known.fold(time, Time::max)));
         while readings.len() > LEAST_READINGS && now - readings[0].0 > READINGS_LAST {
             readings.pop_front();
         }
@@ -100,9 +105,7 @@ impl ClusterClock {
     }
 
     fn median(&self, control: &Control, now: Now, since: Duration) -> Option<Time> {
-        let carried = |&(at, time): &(Duration, Time)| {
-            time.saturating_add((now.uptime - at).as_nanos() as Time)
-        };
+        let carried = |reading| carried(reading, now.uptime);
         let heard = self.readings.values().filter(|readings| readings.len() >= LEAST_READINGS);
         let mut times: Vec<_> = heard.filter_map(|all| all.iter().map(carried).max()).collect();
         let keepers = control.map.keepers.len() - control.retired.len();
@@ -116,6 +119,10 @@ impl ClusterClock {
         let median = *times.select_nth_unstable(middle).1;
         Some(if median.abs_diff(now.wall) < OWN_CLOCK_WITHIN { now.wall } else { median })
     }
+}
+
+fn carried(&(at, time): &(Duration, Time), now: Duration) -> Time {
+    time.saturating_add((now - at).as_nanos() as Time)
 }
 
 fn reached(control: &Control) -> Time {
