@@ -16,6 +16,12 @@ processes, and its control held. No fix was tried yet. Other faults that the che
 | `clients/user-with-*` | the check of K28 | `\xnn` is now a byte in a setting, also in a Windows name. That fix brought it. |
 | `operator/restart-after-*` | the check of replicas | The old format of the map is the only sign of a move from before the upgrade, and the first start replaces it. |
 | `core/bad-first-*` | the check of replicas | A log file with no header gives no former end to compare with. |
+| `field/two-missed-*` | the check of gaps | By reading, a command behind a hole is queued after the reply's gap was passed, so replies pair one off. Reading on behind holes brought it; 0.4.0 gave no login there. |
+| `field/snmp-burst-behind-one-*`, `field/domain-flood-in-*` | the check of the rules | A verdict is put off until answers can have come, and rules have no timer to take it up again. The fixes for [pollers](k32-snmp-poller.md) and [answered names](k32-answered-names.md) brought them, and stay, since false alerts were worse. |
+| `field/domain-flood-counts-*` | the check of the rules | Once nothing is owed, later answers no longer lower the names that wait. 0.4.0 names it too. |
+| `field/ldap-pool-*` | the check of the rules | [A typo is taken back only on its own connection](typos-of-other-connections.md), which undid K32's fix for pools. |
+| `field/sip-guesser-*` | the check of the rules | `challenge_met` is raised at the request, before its answer shows it to be bad. |
+| `field/receipt-of-*` | the check of the rules | Tables now outlive a change of window, and scores fade exactly, also in the replay of an older receipt. |
 | `operator/stopping-*` | tools | The last shard that a node loaded is reported as slow, and its moves are dropped. |
 
 ## Leads that nobody has shown
