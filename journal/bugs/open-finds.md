@@ -22,6 +22,8 @@ processes, and its control held. No fix was tried yet. Other faults that the che
 | `field/ldap-pool-*` | the check of the rules | [A typo is taken back only on its own connection](typos-of-other-connections.md), which undid K32's fix for pools. |
 | `field/sip-guesser-*` | the check of the rules | `challenge_met` is raised at the request, before its answer shows it to be bad. |
 | `field/receipt-of-*` | the check of the rules | Tables now outlive a change of window, and scores fade exactly, also in the replay of an older receipt. |
+| `live/quiet-tap-with-*` | the check of J23 | One sample stands for up to 1,021 frames, and is weighed against those of the last 30 s. That fix brought it. |
+| `rules/fragmented-*` | the check of J23 | In a first fragment the inner length exceeds the rest, so it does not pass for a tunnel. |
 | `operator/stopping-*` | tools | The last shard that a node loaded is reported as slow, and its moves are dropped. |
 
 ## Leads that nobody has shown

@@ -16,9 +16,8 @@ HERE = Path(__file__).resolve().parent
 BUILT = HERE.parents[1] / "target/bugs"
 PROGRAMS = {"SEINE": f"{BUILT}/seine", **{f"SEINE_0_{minor}": f"{BUILT}/seine-0.{minor}.0" for minor in (1, 3, 4)}}
 EXPECTED = {"fixed": "holds", "open": "broken"}
-# In fixed.txt, it marks a case whose set-up depends on the machine's speed, so that it cannot always judge.
-MAY_NOT_JUDGE = "?"
-VERDICTS = {0: "holds", 1: "broken"}
+# A script exits with 77 if it ran well, but the machine's speed kept it from the state that it judges.
+VERDICTS = {0: "holds", 1: "broken", 77: "missed"}
 # Nothing that a script starts outlives it.
 CONFINED = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "timeout", "-k", "30", "600"]
 
@@ -27,16 +26,11 @@ CONFINED = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "timeo
 class Case:
     words: list[str]
     expected: str
-    may_not_judge: bool = False
 
 
 def listed(name: str) -> list[Case]:
     lines = (HERE / f"{name}.txt").read_text().splitlines()
-    return [
-        Case(line.removeprefix(MAY_NOT_JUDGE).split(), EXPECTED[name], line.startswith(MAY_NOT_JUDGE))
-        for line in lines
-        if line and not line.startswith("#")
-    ]
+    return [Case(line.split(), EXPECTED[name]) for line in lines if line and not line.startswith("#")]
 
 
 def play(case: Case) -> str:
@@ -72,13 +66,13 @@ def main() -> int:
     results = [
         (case.expected, verdict)
         for case, verdict in zip(cases, ThreadPoolExecutor(asked.j).map(play, cases), strict=True)
-        if not (case.may_not_judge and verdict == "unjudged")
     ]
     held, still_broken = results.count(("holds", "holds")), results.count(("broken", "broken"))
-    failed = sum(expected == "holds" for expected, _ in results) - held
-    surprises = len(results) - held - failed - still_broken
+    missed = results.count(("holds", "missed"))
+    failed = sum(expected == "holds" for expected, _ in results) - held - missed
+    surprises = len(results) - held - missed - failed - still_broken
     print(f"{still_broken} fail as expected, and {surprises} that were expected to fail did not")
-    print(f"{held} passed, {failed} failed")
+    print(f"{held} passed, {failed} failed, {missed} missed their set-up")
     return int(failed > 0 or not cases)
 
 

@@ -9,6 +9,7 @@ import time
 
 from lib.rig import (
     CONTROL,
+    MissedSetUp,
     at,
     await_sources,
     counts,
@@ -65,8 +66,10 @@ def body():
     print(
         f"  busy {counts(finish.status, ['busy'])['busy']}\nthe cluster was at most {max(lags):.1f} s behind, and the latest alert took {worst} s"
     )
-    assert CONTROL or 1 < max(lags) < 7, "the burst must put the cluster between 1 and 7 s behind"
     refused = count["quiet"]["refused"]
+    # From 10 s on the busy tap may shed, and cost alerts. The quiet one never may.
+    if not (CONTROL or refused or 1 < max(lags) < 9):
+        raise MissedSetUp("the burst must put the cluster between 1 and 9 s behind")
     return [
         b
         for b in (

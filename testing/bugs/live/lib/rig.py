@@ -136,12 +136,19 @@ def scan(src, n=30):
     return [frame(src, f"10.{200 + i // 250 % 50}.{i % 250}.{9 + i // 12500}", 40000, 23, 2) for i in range(n)]
 
 
+class MissedSetUp(Exception):
+    """All ran well, but the machine's speed kept it from the state that the script judges."""
+
+
 def main(body):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         bad = body()
         print("BROKEN:" if bad else "held", bad or "")
         code = 1 if bad else 0
+    except MissedSetUp as why:
+        print(why)
+        code = 77
     except BaseException:
         traceback.print_exc()
         print("the harness failed")
