@@ -9,7 +9,6 @@
 
 **Cost.** A made-up capture of one frame that is dated in the future is refused by a cluster, with exit 3, and `detect` takes it. Such tests got a second frame.
 
-**No fix: two wild stamps in a row that rise.** To look further ahead only moves the case: three in a row, or two that are close, are a sparse trace for all that the input shows so far,
-and a pipe cannot wait for its end. It would also refuse the sound frames of a quiet link that one stale frame follows. The test `known_issue_two_wild_stamps_…` stays.
+Several wild stamps in a row are [another case](k4-wild-runs.md).
 
 **Tests.** `ingest::a_sources_only_frame_does_not_move_time_beyond_the_present`, and `a_sources_only_frame_is_held_only_against_…` in `crates/capture/tests/capture/stamps.rs`.

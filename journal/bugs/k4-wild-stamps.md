@@ -20,8 +20,7 @@ gave every wild stamp a next frame.
 
 **Cost.** A real last frame after over 60 s of silence is refused and counted, also with `--more`. The pcap parser makes one more comparison a frame.
 
-**Not covered.** Two or more wild stamps in a row that rise, on sound frames, are a sparse trace for all that the input shows. So is a one-frame
-capture from the past, given to a cluster with no time yet.
+**Not covered.** A one-frame capture from the past, given to a cluster with no time yet. [Several wild stamps in a row](k4-wild-runs.md) were fixed later.
 
 **The check of this fix** found three more faults.
 - `--sort` believed two wild neighbours that fall, which plain reading refuses. Such a pair now bears nothing out.

@@ -10,6 +10,8 @@ use crate::Frame;
 pub const MAX_STEP_BACK: Time = SECOND;
 /// A frame further ahead than this is believed only if the next frame bears it out.
 const MAX_JUMP: Time = 60 * SECOND;
+/// A longer silence is more likely a wild stamp than a quiet link, and would end all detection.
+const MAX_LEAP: Time = 30 * 86_400 * SECOND;
 
 /// Why a frame was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,6 +47,10 @@ pub(crate) fn is_jump(from: Time, to: Time) -> bool {
     to.saturating_sub(from) > MAX_JUMP
 }
 
+fn is_leap(from: Time, to: Time) -> bool {
+    to.saturating_sub(from) > MAX_LEAP
+}
+
 /// The `next_time` of an input's last frame. The one before bears it out, even if that was late.
 pub(crate) fn at_end(before: Option<Time>, time: Time) -> Time {
     if before.is_some_and(|before| before.abs_diff(time) <= MAX_JUMP) {
@@ -74,6 +80,11 @@ impl Clock {
         self.ties == 0 || is_jump(self.latest, time)
     }
 
+    /// Whether a frame is weeks ahead of the source's time.
+    pub fn is_leap(&self, time: Time) -> bool {
+        self.latest().is_some_and(|latest| is_leap(latest, time))
+    }
+
     /// The time that a frame would take, or why it is refused. Below `promised`, it is late.
     #[inline]
     pub fn admit_from(&self, promised: Time, frame: &Frame) -> Result<Time, Refusal> {
@@ -100,10 +111,18 @@ impl Clock {
             Some(Frame::NO_NEXT) => self.latest().or((promised > 0).then_some(promised)),
             next_time => next_time,
         };
-        if self.doubts(time) && witness.is_some_and(|witness| is_jump(witness, time)) {
+        let refutes =
+            |witness| is_jump(witness, time) || self.is_leap(time) && is_leap(time, witness);
+        if self.doubts(time) && witness.is_some_and(refutes) {
             return Err(Refusal::Future);
         }
         Ok(time.max(self.latest))
+    }
+
+    /// Moves on with a frame that is not in doubt, and is not stamped here.
+    #[inline]
+    pub(crate) fn pass(&mut self, time: Time) {
+        self.latest = self.latest.max(time);
     }
 
     #[inline]

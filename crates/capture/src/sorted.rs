@@ -29,7 +29,7 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
         match frames.next() {
             Ok(Next::Frame(Frame { time, link, data, wire_len, next_time })) => {
                 if let Some((before, witness)) = previous.replace((time, next_time))
-                    && witness.is_none_or(|witness| witness == time)
+                    && witness != Some(Frame::NO_NEXT)
                     && !is_jump(time, before)
                 {
                     borne_out = borne_out.max(time.min(before));

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use seine_model::Time;
 
 use super::file::{CaptureFile, Step};
+use crate::clock::is_jump;
 use crate::{Fault, ReadError};
 
 /// What compression after rotation adds to a name.
@@ -125,14 +126,20 @@ fn natural_key(path: &Path) -> Vec<(usize, Vec<u8>)> {
         .collect()
 }
 
-/// The median of the first three stamps, which one bad stamp cannot move far. A file with none
-/// goes last. What is wrong with a file is reported when its turn comes.
+/// The median of the first three stamps, which one bad stamp cannot move far, after any wild ones.
+/// A file with none goes last. What is wrong with a file is reported when its turn comes.
 fn start_time(mut file: CaptureFile) -> Time {
+    const SAMPLED_FRAMES: usize = 64;
     let next_time = || match file.step() {
         Ok(Step::Record(record)) => Some(record.time),
         _ => None,
     };
-    let mut times: Vec<Time> = std::iter::from_fn(next_time).take(3).collect();
+    let times = Vec::from_iter(std::iter::from_fn(next_time).take(SAMPLED_FRAMES));
+    let usual = median(times.clone());
+    median(times.into_iter().skip_while(|&time| is_jump(usual, time)).take(3).collect())
+}
+
+fn median(mut times: Vec<Time>) -> Time {
     times.sort_unstable();
     times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or(Time::MAX)
 }

@@ -20,7 +20,6 @@ pub struct CaptureFile {
     /// How many captures with frames have ended, and whether the present one has any.
     joined_after: u32,
     has_frames: bool,
-    pub is_pipe: bool,
 }
 
 enum Format {
@@ -46,7 +45,6 @@ impl CaptureFile {
             is_cut: false,
             joined_after: 0,
             has_frames: false,
-            is_pipe,
         };
         while !is_pipe && matches!(file.format, Format::Unknown) {
             match file.refill() {

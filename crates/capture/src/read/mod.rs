@@ -3,6 +3,7 @@
 mod directory;
 mod file;
 mod input;
+mod jumps;
 mod pcap;
 mod pcapng;
 mod raw;
@@ -12,9 +13,10 @@ use std::path::{Path, PathBuf};
 
 use seine_model::BURST;
 
-use crate::clock::{Clock, at_end};
+use crate::clock::at_end;
 use crate::{Borrower, Frames, Next, Part, ReadError, lend};
 use file::{CaptureFile, Step};
+use jumps::Jumps;
 use record::Record;
 
 /// Opens a capture file, a pipe, a directory of rotated files, or standard input for `-`.
@@ -27,8 +29,7 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
         later_files.reverse();
     }
     let file = CaptureFile::open(later_files.pop().as_deref().unwrap_or(path))?;
-    Ok(Box::new(FileFrames {
-        pipe_clock: file.is_pipe.then(Clock::default),
+    Ok(Box::new(Jumps::new(FileFrames {
         file: Some(file),
         later_files,
         ahead: Vec::new(),
@@ -37,10 +38,10 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
         held_data: Vec::new(),
         owes_idle: false,
         error: None,
-    }))
+    })))
 }
 
-/// Reads at least one record ahead, to give each frame the stamp of the next.
+/// Reads at least one record ahead, to give each frame the stamp of the next, if that has come.
 struct FileFrames {
     /// `None` once all input has ended.
     file: Option<CaptureFile>,
@@ -53,8 +54,6 @@ struct FileFrames {
     /// The next frame to give, once it was copied to `held_data` so that the buffer could refill.
     held: Option<Record>,
     held_data: Vec<u8>,
-    /// Follows the source's clock, to know which frames of a pipe must wait for the next.
-    pipe_clock: Option<Clock>,
     /// The pipe ran dry with a frame still to give, so the next call must not wait.
     owes_idle: bool,
     /// Given after the last frame.
@@ -104,10 +103,6 @@ impl FileFrames {
     }
 
     fn pass(&mut self, frames: usize) {
-        if self.pipe_clock.is_some() {
-            let pairs = self.ahead.windows(2).take(frames);
-            pairs.for_each(|two| two[0].pass(Some(two[0].witness(&two[1])), &mut self.pipe_clock));
-        }
         let last = self.ahead.drain(..frames).next_back();
         self.given = last.or(self.given);
     }
@@ -129,12 +124,8 @@ impl FileFrames {
                     return Ok(Next::Idle);
                 }
                 (Step::Record(following), _) => self.ahead.push(following),
-                (Step::Idle, Some(held))
-                    if self.pipe_clock.is_some_and(|clock| !clock.doubts(held.time)) =>
-                {
-                    self.owes_idle = true
-                }
-                (Step::Idle, _) => return Ok(Next::Idle),
+                (Step::Idle, Some(_)) => self.owes_idle = true,
+                (Step::Idle, None) => return Ok(Next::Idle),
                 (Step::End, Some(_)) => {}
                 (Step::End, None) => return self.error.take().map_or(Ok(Next::End), Err),
             }
@@ -147,7 +138,6 @@ impl FileFrames {
                         .then(|| at_end(self.given.map(|it| it.time), record.time)),
                 };
                 self.given = Some(record);
-                record.pass(next_time, &mut self.pipe_clock);
                 return Ok(Next::Frame(record.frame(&self.held_data, next_time)));
             }
         }

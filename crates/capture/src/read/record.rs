@@ -3,7 +3,7 @@
 use seine_model::Time;
 
 use crate::Frame;
-use crate::clock::{Clock, is_jump};
+use crate::clock::is_jump;
 
 /// A longer record is taken for damage. This also bounds the read buffer.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
@@ -32,27 +32,29 @@ impl Record {
         Frame { time, link, data, wire_len, next_time }
     }
 
-    /// This frame's `next_time`. Damage often reads as a few frames with random stamps before it
-    /// is noticed, and those must not bear each other out.
+    /// This frame's `next_time`.
     #[inline(always)]
     pub fn witness(self, next: &Self) -> Time {
-        let is_noise = is_jump(self.time, next.time) && !(self.is_sound() && next.is_sound());
-        if is_noise { Frame::NO_NEXT } else { next.time }
+        let is_sound = |it: &Self| is_sound(it.data_len as usize, it.wire_len);
+        unless_noise(self.time, next.time, || is_sound(&self) && is_sound(next))
     }
+}
 
-    fn is_sound(&self) -> bool {
-        (1..=self.wire_len).contains(&self.data_len) && self.wire_len <= MAX_RECORD_BYTES
-    }
+/// The same for frames that have left their file's buffer.
+pub fn witness(frame: &Frame, next: &Frame) -> Time {
+    let are_sound = || [frame, next].iter().all(|it| is_sound(it.data.len(), it.wire_len));
+    unless_noise(frame.time, next.time, are_sound)
+}
 
-    /// Moves the clock on, as the frame will move its source's.
-    #[inline(always)]
-    pub fn pass(self, next_time: Option<Time>, clock: &mut Option<Clock>) {
-        if let Some(clock) = clock
-            && let Ok(time) = clock.admit_from(0, &self.frame(&[], next_time))
-        {
-            clock.stamp(time);
-        }
-    }
+/// Damage often reads as a few frames with random stamps before it is noticed, and those must not
+/// bear each other out.
+#[inline(always)]
+fn unless_noise(time: Time, next_time: Time, are_sound: impl Fn() -> bool) -> Time {
+    if is_jump(time, next_time) && !are_sound() { Frame::NO_NEXT } else { next_time }
+}
+
+fn is_sound(data_len: usize, wire_len: u32) -> bool {
+    (1..=wire_len as usize).contains(&data_len) && wire_len <= MAX_RECORD_BYTES
 }
 
 /// What the unread bytes begin with.

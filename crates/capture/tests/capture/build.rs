@@ -146,14 +146,22 @@ pub fn drain(frames: &mut dyn Frames) -> Outcome {
         let is_ahead = |last: &(Time, _)| announced.is_some_and(|it| it + 60 * SECOND < last.0);
         announced == Some(Frame::NO_NEXT) || read.last().is_none_or(is_ahead)
     };
+    // The stamps that were announced as those to which the input comes back.
+    let mut returns = Vec::new();
     loop {
         match frames.next() {
             Ok(Next::Frame(frame)) => {
+                let is_return =
+                    |time: Time| read.last().is_some_and(|it| it.0 > time + 60 * SECOND);
+                let back = announced.filter(|&it| it != Frame::NO_NEXT && is_return(it));
+                returns.extend(back);
+                returns.retain(|&time| time != frame.time);
                 let is_sound = (1..=frame.wire_len as usize).contains(&frame.data.len())
                     && frame.wire_len <= 16 << 20;
                 let is_noise = !(is_sound && was_sound)
                     && read.last().is_some_and(|last| frame.time > last.0 + 60 * SECOND);
                 match is_noise {
+                    _ if back.is_some() => {}
                     true => assert!(is_alone(announced, &read)),
                     false => assert!(read.is_empty() || announced == Some(frame.time)),
                 }
@@ -169,7 +177,7 @@ pub fn drain(frames: &mut dyn Frames) -> Outcome {
                     }
                     _ => assert!(is_alone(announced, &read)),
                 }
-                assert_eq!(frames.next().unwrap(), Next::End);
+                assert_eq!((frames.next().unwrap(), returns), (Next::End, vec![]));
                 return (read, error);
             }
         }

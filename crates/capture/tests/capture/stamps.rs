@@ -1,6 +1,6 @@
 //! Wild stamps in files, and captures that were joined end to end.
 
-use seine_capture::Refusal::{self, Future, Late};
+use seine_capture::Refusal::{self, Future, Late, OutOfOrder};
 use seine_capture::{Frames, Next, Source, link, sorted};
 use seine_model::{SECOND, Time};
 
@@ -88,10 +88,44 @@ fn sorting_does_not_believe_wild_neighbours_that_fall() {
 }
 
 #[test]
-#[should_panic(expected = "time has moved")]
-fn known_issue_two_wild_stamps_in_a_row_that_rise_move_time() {
-    let verdicts = verdicts(vec![file(&[1, 2, YEAR, 2 * YEAR, 3])], 0);
-    assert_eq!(verdicts[4], Ok(3), "time has moved");
+fn wild_stamps_in_a_row_do_not_move_time_if_the_input_comes_back() {
+    let runs = [vec![YEAR, 2 * YEAR], vec![YEAR, YEAR + 1], Vec::from_iter(5_000..7_000)];
+    for (wild, before) in runs.iter().flat_map(|wild| [0, 2, 9_000].map(|before| (wild, before))) {
+        let (before, after) = (vec![2; before], vec![3; wild.len() - 1]);
+        let seconds = [&before[..], wild, &after].concat();
+        let expected = seconds.iter().map(|&it| if it > 3 { Err(Future) } else { Ok(it) });
+        assert!(verdicts(vec![file(&seconds)], 0).into_iter().eq(expected), "{}", wild[1]);
+    }
+}
+
+#[test]
+fn wild_stamps_at_a_files_start_or_end_do_not_upset_its_directory() {
+    let ring = tempfile::tempdir().unwrap();
+    let files = [&[YEAR, YEAR + 1, 1, 2, 3, 4, YEAR, YEAR + 1][..], &[5, 6]];
+    for (name, seconds) in ["b", "a"].into_iter().zip(files) {
+        std::fs::write(ring.path().join(name), pcap(&at_seconds(seconds))).unwrap();
+    }
+    let verdicts = verdicts(vec![seine_capture::open(ring.path()).unwrap()], 0);
+    assert_eq!(Vec::from_iter(verdicts.into_iter().flatten()), [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_leap_is_not_borne_out_by_another() {
+    let at_end = verdicts(vec![file(&[1, 2, YEAR, 2 * YEAR]), file(&[3])], 0);
+    assert_eq!(at_end, [Ok(1), Ok(2), Err(Future), Err(Future), Ok(3)]);
+    let sorted = verdicts(vec![sorted(file(&[1, 2, YEAR, 2 * YEAR, 3])).unwrap()], 0);
+    assert_eq!(sorted, [Ok(1), Ok(2), Ok(3), Err(Future), Err(Future)]);
+}
+
+#[test]
+fn stale_frames_do_not_cost_a_quiet_link_its_sound_ones() {
+    let stale = Err(OutOfOrder);
+    let few = verdicts(vec![file(&[10, 11, 200, 201, 12, 202])], 0);
+    assert_eq!(few, [Ok(10), Ok(11), Ok(200), Ok(201), stale, Ok(202)]);
+    let old = verdicts(vec![file(&[10, 11, 200, 201, 1, 2, 3])], 0);
+    assert_eq!(old, [Ok(10), Ok(11), Ok(200), Ok(201), stale, stale, stale]);
+    let shuffled = verdicts(vec![sorted(file(&[YEAR, YEAR + 1, 1, 2, 3])).unwrap()], 0);
+    assert_eq!(shuffled, [1, 2, 3, YEAR, YEAR + 1].map(Ok));
 }
 
 #[test]

@@ -32,8 +32,8 @@ pub(super) struct Intake {
     ended_at: Option<Time>,
     /// Frames after this are refused as `future`.
     not_after: Time,
-    /// The same for a first frame that no other bears out.
-    lone_not_after: Time,
+    /// The same for a first frame that no other bears out, and for one that leaps ahead.
+    doubted_after: Time,
     /// What the next batch could promise.
     passed: Time,
     refusals: VecDeque<RefusedRun>,
@@ -60,7 +60,7 @@ impl Intake {
                 .map(|last| last + SECOND)
                 .filter(|&end| end < ledger.progress.promised),
             not_after: Time::MAX,
-            lone_not_after: Time::MAX,
+            doubted_after: Time::MAX,
             passed: ledger.progress.promised,
             refusals: VecDeque::new(),
             blind_spots: Vec::new(),
@@ -100,8 +100,8 @@ impl Intake {
         self.not_after = time;
     }
 
-    pub fn doubt_lone_frame_after(&mut self, time: Time) {
-        self.lone_not_after = time;
+    pub fn doubt_after(&mut self, time: Time) {
+        self.doubted_after = time;
     }
 
     pub fn admit(&self, frame: &Frame) -> Result<Time, Refusal> {
@@ -116,7 +116,8 @@ impl Intake {
     #[inline(always)]
     pub fn admit_after(&self, clock: &Clock, frame: &Frame) -> Result<Time, Refusal> {
         let is_lone = clock.latest().is_none() && frame.next_time == Some(Frame::NO_NEXT);
-        if frame.time > self.not_after || is_lone && frame.time > self.lone_not_after {
+        let is_doubted = frame.time > self.doubted_after && (is_lone || clock.is_leap(frame.time));
+        if frame.time > self.not_after || is_doubted {
             return Err(Refusal::Future);
         }
         clock.admit_from(self.promised, frame).map_err(|reason| match reason {

@@ -43,7 +43,7 @@ use crate::message::tuning::ms;
 use crate::message::watch::{Schedule, Watcher};
 use crate::message::wire::{Port, pack};
 
-/// A file beside live taps, or a source's only frame, may be this far ahead. Packet time never goes
+/// A file beside live taps, a source's only frame, or a leap may be this far ahead. Packet time never goes
 /// back, so a later frame would make all that is captured now late.
 const AHEAD_OF_PRESENT: Time = 60 * SECOND;
 /// A paced file with batches this large is read as its frames fall due, like a tap. To read a
@@ -183,7 +183,7 @@ impl Ingress {
             let Some(time_now) = time_now else { return Ok(Duration::MAX) };
             intake.refuse_after(time_now.saturating_add(AHEAD_OF_PRESENT));
         }
-        intake.doubt_lone_frame_after(now.wall.saturating_add(AHEAD_OF_PRESENT));
+        intake.doubt_after(now.wall.saturating_add(AHEAD_OF_PRESENT));
         intake.follow_rules(&view.map, 0)?;
         outgoing.release_credit(view.clock.saved);
         let due = match (self.recognition, self.pace) {

@@ -205,8 +205,8 @@ pub fn explain_refusal(reason: Refusal, frames: u64, first_frame: u64) -> String
              covered. If it is no repeat, add --sort, or give each tap its own -r"
         }
         Refusal::Future => {
-            "its stamp jumps over 60 s ahead and no later frame bears that out, or it lies after \
-             the present, beside live taps or as its source's only frame"
+            "its stamp jumps over 60 s ahead and the later frames do not bear that out, or it lies \
+             after the present: beside live taps, weeks after its source's time, or as its only frame"
         }
         Refusal::Late => "it came after the merged time had passed it",
         Refusal::Overload => {

@@ -321,6 +321,15 @@ fn a_sources_only_frame_does_not_move_time_beyond_the_present() {
 }
 
 #[test]
+fn a_leap_beyond_the_present_is_refused_whatever_follows() {
+    const DECADES_US: u64 = 50 * 365 * 86_400 * SECOND_US;
+    let wild = Capture::new().syn(0, 1).syn(1, 2).syn(DECADES_US, 3).syn(DECADES_US + 1, 4);
+    let lab = Lab::up(Dir::new().with("wild", wild.0).with("next", scan(2..4, 1_000, 1).0), POOL);
+    lab.seine("ingest -r tap=wild --more").exits(3).says("2 frames as future");
+    lab.seine("ingest -r tap=next --wait").exits(0);
+}
+
+#[test]
 fn a_run_that_is_refused_does_not_end_its_source() {
     let part = |hosts| scan(hosts, 0, 1_000).0;
     let dir = Dir::new().with("1", part(0..10)).with("2", part(10..20)).with("3", part(20..30));

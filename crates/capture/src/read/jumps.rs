@@ -1,0 +1,150 @@
+//! Looks beyond a frame whose stamp is in doubt, since wild stamps can come several in a row.
+
+use std::collections::VecDeque;
+
+use seine_model::{BURST, Time};
+
+use super::record::{MAX_RECORD_BYTES, witness};
+use crate::clock::{Clock, at_end, is_jump};
+use crate::{Borrower, Frame, Frames, Next, Part, ReadError};
+
+/// How far it looks. A run of wild stamps is found out if it is at most half as long.
+const AHEAD_FRAMES: usize = 4_096;
+const AHEAD_BYTES: usize = 2 * MAX_RECORD_BYTES as usize;
+
+/// Gives a first or jumping frame an earlier `next_time` if the input comes back from there.
+/// On a pipe such a frame waits for the next one, and is then judged by what is at hand.
+pub struct Jumps<F> {
+    input: F,
+    /// Follows the source's clock, to know which frames are in doubt.
+    clock: Clock,
+    /// The stamp of the last frame that was given.
+    last_time: Option<Time>,
+    ahead: VecDeque<Copied>,
+    ahead_bytes: usize,
+    /// The bytes of the last frame that was given from `ahead`.
+    given: Vec<u8>,
+    /// The pipe ran dry behind those frames, so the call after them must not wait.
+    owes_idle: bool,
+    has_ended: bool,
+    /// Given after the last frame.
+    error: Option<ReadError>,
+}
+
+struct Copied {
+    head: Frame<'static>,
+    data: Vec<u8>,
+    part: Part,
+}
+
+impl Copied {
+    fn frame(&self) -> Frame<'_> {
+        Frame { data: &self.data, ..self.head }
+    }
+}
+
+impl<F: Frames> Jumps<F> {
+    pub fn new(input: F) -> Self {
+        let (clock, last_time, ahead, ahead_bytes, given, owes_idle, has_ended, error) =
+            Default::default();
+        Self { input, clock, last_time, ahead, ahead_bytes, given, owes_idle, has_ended, error }
+    }
+
+    /// Copies one more frame, and says whether there was one at hand.
+    fn read_on(&mut self) -> bool {
+        if !self.has_ended {
+            let part = self.input.part();
+            match self.input.next() {
+                Ok(Next::Frame(frame)) => {
+                    let mut data = std::mem::take(&mut self.given);
+                    frame.data.clone_into(&mut data);
+                    self.ahead_bytes += data.len();
+                    self.ahead.push_back(Copied { head: Frame { data: &[], ..frame }, data, part });
+                    self.owes_idle = false;
+                    return true;
+                }
+                Ok(Next::Idle) => self.owes_idle = true,
+                end => (self.has_ended, self.error) = (true, end.err()),
+            }
+        }
+        false
+    }
+
+    /// The `next_time` of the first frame, or `None` while that must wait.
+    fn judge_first(&mut self) -> Option<Time> {
+        let has_room = |it: &Self| it.ahead.len() <= AHEAD_FRAMES && it.ahead_bytes <= AHEAD_BYTES;
+        while has_room(self) && !(self.owes_idle && self.ahead.len() > 1) && self.read_on() {}
+        let first = self.ahead.front()?.frame();
+        let next_time = match (first.next_time, self.ahead.get(1)) {
+            (Some(next_time), _) => next_time,
+            (None, Some(next)) => witness(&first, &next.frame()),
+            (None, None) => self.has_ended.then(|| at_end(self.last_time, first.time))?,
+        };
+        let is_borne_out = next_time != Frame::NO_NEXT && !is_jump(next_time, first.time);
+        Some(self.return_from(first.time).filter(|_| is_borne_out).unwrap_or(next_time))
+    }
+
+    /// Where the input goes on, if at least as many frames come back from this time as stay there.
+    /// Those that are stale either way have no say.
+    fn return_from(&self, time: Time) -> Option<Time> {
+        let later = self.ahead.iter().skip(1).map(|it| it.head.time);
+        let fresh = later.filter(|&later| Some(later) > self.clock.latest());
+        let back = fresh.clone().filter(|&later| is_jump(later, time));
+        (2 * back.clone().count() >= fresh.count()).then(|| back.max())?
+    }
+}
+
+impl<F: Frames> Frames for Jumps<F> {
+    fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        if self.ahead.is_empty() && !self.owes_idle {
+            self.read_on();
+        }
+        if self.ahead.front().is_some_and(|first| self.clock.doubts(first.head.time)) {
+            let Some(next_time) = self.judge_first() else { return Ok(Next::Idle) };
+            self.ahead[0].head.next_time = Some(next_time);
+        }
+        let Some(Copied { head, data, .. }) = self.ahead.pop_front() else {
+            self.owes_idle = false;
+            let nothing = if self.has_ended { Next::End } else { Next::Idle };
+            return self.error.take().map_or(Ok(nothing), Err);
+        };
+        if let Ok(time) = self.clock.admit_from(0, &head) {
+            self.clock.stamp(time);
+        }
+        self.ahead_bytes -= data.len();
+        (self.last_time, self.given) = (Some(head.time), data);
+        Ok(Next::Frame(Frame { data: &self.given, ..head }))
+    }
+
+    fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        if !self.ahead.is_empty() || self.owes_idle {
+            return 0;
+        }
+        let Self { input, clock, last_time, .. } = self;
+        input.lend(most, &mut |burst| {
+            // The borrower may change the frames, and leave some unread.
+            let (mut times, mut sure, mut after) = ([0; BURST], 0, *clock);
+            while sure < burst.len() && !after.doubts(burst[sure].time) {
+                times[sure] = burst[sure].time;
+                after.pass(times[sure]);
+                sure += 1;
+            }
+            let read = if sure == 0 { 0 } else { borrower(&mut burst[..sure]) };
+            times[..read].iter().max().inspect(|&&latest| clock.pass(latest));
+            *last_time = times[..read].last().copied().or(*last_time);
+            read
+        })
+    }
+
+    fn buffer(&self) -> &[u8] {
+        self.input.buffer()
+    }
+
+    fn part(&self) -> Part {
+        self.ahead.front().map_or_else(|| self.input.part(), |next| next.part)
+    }
+
+    fn may_overlap_itself(&self) -> bool {
+        self.input.may_overlap_itself()
+    }
+}

@@ -1,0 +1,20 @@
+# K4: several wild stamps in a row moved time for good
+**Found by** the check of the [first fix](k4-wild-stamps.md).
+
+**How it showed.** In a file stamped 1 s, 2 s, a year, two years and 3 s, the third frame was accepted. All later frames and files were refused.
+
+**Cause.** Only the next frame had a say on a jump, and it could be wild too.
+
+**Fix.** The reader looks 4,096 frames beyond a first or jumping frame. If at least half of them come back, the jump is refused. Frames from before the source's time have no say,
+and a few stale ones are outvoted, so a quiet link keeps its frames. A pipe is judged by what has come, so it waits no longer than before.
+A directory's order passes over a file's first stamps if they are wild.
+
+At an input's end, under `--sort` and on a slow pipe there is nothing to look at. There the size of the jump decides. A *leap* of over 30 days is not borne out by another leap,
+and a cluster refuses one that ends after the present, whatever follows.
+
+**Cost.** A capture whose clock was set a month into the future is refused from there on, with exit 3. A short capture that `cat` put before a longer and earlier one is refused in its stead, unless it is sorted.
+The frames that are looked at are copied.
+
+**Not covered.** Close wild stamps that lie in the past or less than 30 days ahead, if they end the input, are sorted or number over 2,048. No capture could be told from those.
+
+**Tests.** `wild_stamps_in_a_row_…`, `a_leap_is_not_…` and `stale_frames_do_not_…` in `crates/capture/tests/capture/stamps.rs`, and `ingest::a_leap_beyond_the_present_…`.
