@@ -34,6 +34,11 @@ impl Keyring {
         Ok(Self { dir: dir.into(), keys })
     }
 
+    /// `None` if the folder has no key. It makes none.
+    pub fn load(dir: &Path) -> Result<Option<Self>, Error> {
+        Ok(Some(Self { dir: dir.into(), keys: load(dir)? }).filter(|ring| !ring.keys.is_empty()))
+    }
+
     /// Fails unless `dir` has the keys of all these files. It makes no key.
     pub fn check(dir: &Path, headers: impl IntoIterator<Item = Header>) -> Result<(), Error> {
         let keys = load(dir)?;

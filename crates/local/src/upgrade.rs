@@ -1,5 +1,7 @@
 //! The switch from one build to another. Builds refuse each other, so all nodes go at once.
 
+use std::path::Path;
+
 use seine_cluster::status::Status;
 use seine_net::Role;
 use seine_node::{Access, Client, Error, check_keeper, check_layouts, program};
@@ -18,7 +20,10 @@ impl Local {
     pub(crate) fn check_data(&self) -> Result<(), Error> {
         let nodes = self.roster.nodes()?;
         let mut keepers = nodes.iter().filter(|node| node.role == Role::Keeper);
-        keepers.try_for_each(|keeper| check_layouts(&keeper.data_dir))
+        keepers.try_for_each(|keeper| {
+            let access = keeper.flag("--dir").map_or(self.access.dir.as_path(), Path::new);
+            check_layouts(access, &keeper.data_dir)
+        })
     }
 
     /// Replaces the nodes of other builds, and returns when the cluster is ready. They can simply

@@ -6,6 +6,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use seine_encryption::{Header, Keyring};
 use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,39 @@ struct Record {
     layout: String,
 }
 
+/// It stays JSON with a format, by which an earlier release knows to leave the folder alone.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Stored {
+    /// A record's JSON, encrypted, in Base64.
+    Sealed { sealed: String },
+    /// Before format 5.
+    Clear(Record),
+}
+
+impl Stored {
+    fn seal(record: &Record, keys: &Keyring) -> Self {
+        let json = serde_json::to_vec(record).expect("it is only text");
+        Self::Sealed { sealed: BASE64_STANDARD.encode(keys.encrypt_file(FOLDER, &json)) }
+    }
+
+    fn is_under_newest(&self, keys: &Keyring) -> bool {
+        let Self::Sealed { sealed } = self else { return false };
+        let header = BASE64_STANDARD.decode(sealed).ok().and_then(|file| Header::parse(&file));
+        header.is_some_and(|header| keys.is_newest(header))
+    }
+
+    fn open(self, keys: Option<&Keyring>) -> Option<Record> {
+        match self {
+            Self::Sealed { sealed } => {
+                let file = BASE64_STANDARD.decode(sealed).ok()?;
+                serde_json::from_slice(&keys?.decrypt_file(FOLDER, &file).ok()??).ok()
+            }
+            Self::Clear(record) => Some(record),
+        }
+    }
+}
+
 fn layout_of(rules: &RuleSet) -> Result<String, String> {
     let program = Program::shared(rules).map_err(|errors| errors.to_string())?;
     Ok(program.stored_layout().into())
@@ -39,35 +74,54 @@ fn records(data: &Path) -> Vec<(u32, PathBuf)> {
     records
 }
 
-pub(crate) fn record(data: &Path, version: u32, rules: &RuleSet) -> Result<(), Error> {
-    let (folder, name) = (data.join(FOLDER), format!("{version}.json"));
-    if guarded::read::<Record>(&folder.join(&name)).is_ok() {
+pub(crate) fn record(
+    data: &Path,
+    keys: &Keyring,
+    version: u32,
+    rules: &RuleSet,
+) -> Result<(), Error> {
+    let folder = data.join(FOLDER);
+    let path = folder.join(format!("{version}.json"));
+    if guarded::read::<Stored>(&path).is_ok_and(|stored| stored.open(Some(keys)).is_some()) {
         return Ok(());
     }
     let layout = layout_of(rules).map_err(Error::Other)?;
     fs::create_dir_all(&folder).and_then(|()| seine_files::sync_name(&folder)).at(&folder)?;
     let record = Record { build: build().into(), rules: rules.clone(), layout };
-    guarded::write(&folder.join(name), &record)?;
+    guarded::write(&path, &Stored::seal(&record, keys))?;
     let is_old = |(earlier, _): &(u32, _)| version.saturating_sub(*earlier) >= KEPT_VERSIONS;
     records(data).into_iter().filter(is_old).try_for_each(|(_, at)| fs::remove_file(&at).at(&at))
 }
 
-/// Writes again the records that have a flipped bit, or no checksum yet. They must have been checked.
-pub(crate) fn renew(data: &Path) -> Result<(), Error> {
-    records(data).into_iter().try_for_each(|(_, path)| {
-        guarded::read::<Record>(&path).map_or(Ok(()), |record| guarded::write(&path, &record))
-    })
+/// Writes again the records that have a flipped bit, or are not under the newest key, and deletes
+/// those that say nothing, which may be in clear. They must have been checked.
+pub(crate) fn renew(data: &Path, keys: &Keyring) -> Result<(), Error> {
+    for (_, path) in records(data) {
+        let stored = guarded::read::<Stored>(&path).ok();
+        let renewed = stored.and_then(|stored| match stored.is_under_newest(keys) {
+            true => Some(stored),
+            false => Some(Stored::seal(&stored.open(Some(keys))?, keys)),
+        });
+        match renewed {
+            Some(stored) => guarded::write(&path, &stored)?,
+            None => fs::remove_file(&path).at(&path)?,
+        }
+    }
+    Ok(())
 }
 
 /// Fails if this build would misread the keeper's folder `data`. It changes nothing, so it can
 /// also be asked while another build runs there.
-pub fn check_layouts(data: &Path) -> Result<(), Error> {
+pub fn check_layouts(access_dir: &Path, data: &Path) -> Result<(), Error> {
+    // Whoever opens the replicas names a key that is missing or damaged.
+    let keys = Keyring::load(access_dir).unwrap_or_default();
     for (version, path) in records(data).into_iter().rev() {
-        let then: Record = match guarded::read(&path) {
-            // Damage must not keep the replicas from being repaired.
-            Err(Error::File { .. }) => continue,
-            record => record?,
+        let then = match guarded::read::<Stored>(&path) {
+            Err(Error::File { .. }) => None,
+            stored => stored?.open(keys.as_ref()),
         };
+        // Damage must not keep the replicas from being repaired.
+        let Some(then) = then else { continue };
         let difference = match layout_of(&then.rules) {
             Ok(layout) if layout == then.layout => continue,
             Ok(layout) => first_difference(&then.layout, &layout),
@@ -90,50 +144,109 @@ fn first_difference(then: &str, now: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use seine_encryption::Key;
+    use tempfile::TempDir;
 
-    fn refusal_after(edit: impl Fn(String) -> String) -> Option<String> {
-        let data = tempfile::tempdir().unwrap();
-        (1..=2).for_each(|version| record(data.path(), version, &RuleSet::builtin()).unwrap());
-        let path = data.path().join("layouts/1.json");
-        fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
-        check_layouts(data.path()).err().map(|error| error.to_string())
+    use super::*;
+    use crate::files;
+
+    struct Keeper {
+        access: TempDir,
+        data: TempDir,
+    }
+
+    impl Keeper {
+        fn new() -> Self {
+            let keeper = Self { access: TempDir::new().unwrap(), data: TempDir::new().unwrap() };
+            (1..=2).for_each(|version| keeper.record(version, &RuleSet::builtin()));
+            keeper
+        }
+
+        fn keys(&self) -> Keyring {
+            Keyring::load_or_create(self.access.path()).unwrap()
+        }
+
+        fn record(&self, version: u32, rules: &RuleSet) {
+            record(self.data.path(), &self.keys(), version, rules).unwrap();
+        }
+
+        fn first(&self) -> PathBuf {
+            self.data.path().join("layouts/1.json")
+        }
+
+        /// Puts the first record in clear, as the releases wrote it.
+        fn edit_in_clear(&self, from: &str, to: &str) {
+            let record = guarded::read::<Stored>(&self.first()).unwrap().open(Some(&self.keys()));
+            let text = files::versioned_json(&self.first(), &record.unwrap()).unwrap();
+            fs::write(self.first(), text.replace(from, to)).unwrap();
+        }
+
+        fn refusal(&self) -> Option<String> {
+            check_layouts(self.access.path(), self.data.path()).err().map(|why| why.to_string())
+        }
     }
 
     #[test]
-    fn another_layout_of_any_version_is_refused() {
-        assert_eq!(refusal_after(|text| text), None);
-        let swap = |text: String| {
-            text.replace("client_port, server_port, p", "server_port, client_port, p")
+    fn another_layout_of_any_version_is_refused_in_clear_and_under_each_key() {
+        assert_eq!(Keeper::new().refusal(), None);
+        for (from, to, why) in [
+            (
+                "client_port, server_port, p",
+                "server_port, client_port, p",
+                "server_port, client_port",
+            ),
+            ("rule address_scan", "rule", "do not compile"),
+        ] {
+            let keeper = Keeper::new();
+            let is_refused = || {
+                keeper
+                    .refusal()
+                    .is_some_and(|said| said.contains("version 1") && said.contains(why))
+            };
+            keeper.edit_in_clear(from, to);
+            assert!(is_refused());
+            renew(keeper.data.path(), &keeper.keys()).unwrap();
+            assert!(is_refused());
+
+            let old = fs::read_dir(&keeper.access).unwrap().next().unwrap().unwrap().path();
+            Key::generate().save(keeper.access.path()).unwrap();
+            renew(keeper.data.path(), &keeper.keys()).unwrap();
+            fs::remove_file(old).unwrap();
+            assert!(is_refused());
+        }
+    }
+
+    #[test]
+    fn no_rule_stays_in_clear() {
+        let shows_rules = |keeper: &Keeper| {
+            fs::read_to_string(keeper.first()).is_ok_and(|text| text.contains("address_scan"))
         };
-        // As the releases wrote it.
-        let unguarded = |text: String| text.replacen("crc32", "other", 1);
-        let why = refusal_after(|text| unguarded(swap(text))).unwrap();
-        assert!(why.contains("version 1") && why.contains("server_port, client_port"), "{why}");
-        let why =
-            refusal_after(|text| unguarded(text.replace("rule address_scan", "rule"))).unwrap();
-        assert!(why.contains("do not compile"), "{why}");
+        for (from, to) in [("", ""), ("\"layout\"", "damaged")] {
+            let keeper = Keeper::new();
+            assert!(!shows_rules(&keeper));
+            keeper.edit_in_clear(from, to);
+            assert!(shows_rules(&keeper));
+            renew(keeper.data.path(), &keeper.keys()).unwrap();
+            assert!(!shows_rules(&keeper));
+        }
     }
 
     #[test]
     fn a_damaged_record_is_no_reason_to_stop() {
-        assert_eq!(refusal_after(|text| text[..100].into()), None);
-        for (from, to) in [
-            ("rule address_scan", "rule address_scao"),
-            ("port, p", "port, q"),
-            ("port, p", "port, s"),
-        ] {
-            assert_eq!(refusal_after(|text| text.replacen(from, to, 1)), None);
+        let keeper = Keeper::new();
+        let whole = fs::read(keeper.first()).unwrap();
+        let changed = |bits: u8| [&whole[..500], &[whole[500] ^ bits], &whole[501..]].concat();
+        for damaged in [whole[..100].to_vec(), changed(1), changed(3)] {
+            fs::write(keeper.first(), damaged).unwrap();
+            assert_eq!(keeper.refusal(), None);
         }
     }
 
     #[test]
     fn only_the_newest_versions_are_kept() {
-        let data = tempfile::tempdir().unwrap();
-        for version in [1, 2, KEPT_VERSIONS + 1] {
-            record(data.path(), version, &RuleSet::default()).unwrap();
-        }
-        let kept = records(data.path()).into_iter().map(|(version, _)| version);
+        let keeper = Keeper::new();
+        keeper.record(KEPT_VERSIONS + 1, &RuleSet::default());
+        let kept = records(keeper.data.path()).into_iter().map(|(version, _)| version);
         assert_eq!(Vec::from_iter(kept), [2, KEPT_VERSIONS + 1]);
     }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use seine_node::program;
+use seine_rules::{Program, RuleSet};
 use serde_json::json;
 
 use crate::fixture::{Earlier, Lab, until};
@@ -103,10 +104,12 @@ fn a_build_that_would_misread_the_data_changes_nothing() {
     // As if the earlier build's compiler had had two registers the other way round.
     let record = lab.path("cluster/data/keeper-2/layouts/1.json");
     let text = fs::read_to_string(&record).unwrap();
-    let swapped = text.replace("tier: client, server,", "tier: server, client,");
-    // With no checksum, as the releases wrote it. One that fails would mean damage.
-    let lines = swapped.split_inclusive('\n').filter(|line| !line.contains("\"crc32\""));
-    fs::write(&record, String::from_iter(lines)).unwrap();
+    let rules = RuleSet::builtin();
+    let layout = Program::shared(&rules).unwrap().stored_layout().to_owned();
+    let layout = layout.replace("tier: client, server,", "tier: server, client,");
+    // In clear and with no checksum, as the releases wrote it.
+    let swapped = json!({"format": 4, "build": earlier.build, "rules": rules, "layout": layout});
+    fs::write(&record, swapped.to_string()).unwrap();
 
     let before = pids(&lab);
     lab.seine("upgrade").exits(1).says("would misread").says(&earlier.build);
