@@ -59,7 +59,10 @@ impl Local {
         fs::create_dir_all(&logs).at(&logs)?;
         let path = self.log_path(name);
         let log = File::options().create(true).append(true).open(&path).at(&path)?;
-        let mut command = Command::new(&program);
+        // After an install, only the kernel still has this build.
+        let this_build = if program.exists() { &program } else { Path::new("/proc/self/exe") };
+        let mut command = Command::new(this_build);
+        command.arg0(seine_node::program::path());
         command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(log).spawn().at(&program)
     }

@@ -2,8 +2,8 @@
 //! It only ever starts nodes under new names, so one that has died stays dead.
 
 use std::fs::File;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use seine_cluster::status::Status;
 
@@ -13,6 +13,7 @@ use seine_node::{At, Error};
 use seine_node::{Client, Patience, files};
 
 const NAME: &str = "supervisor";
+const CHANGES: &str = "changes.lock";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// With no node running for this long, nobody is going to run `seine down`.
@@ -29,11 +30,16 @@ impl Local {
         client: &mut Client,
         change: impl FnOnce(&mut Client) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        // The next one starts now and waits for this lock, so that it outlives an interrupted command.
+        let _changing = self.lock(CHANGES, File::lock_shared)?;
         let was_supervised = self.stop_supervisor()?;
+        self.start_supervisor()?;
         let changed = change(client);
         let wanted =
             if changed.is_ok() { follows_traffic(&client.status()?) } else { was_supervised };
-        if wanted {
+        if !wanted {
+            self.stop_supervisor()?;
+        } else if self.roster.pid(NAME)?.is_none() {
             self.start_supervisor()?;
         }
         changed
@@ -53,15 +59,20 @@ impl Local {
 
     /// A node is on the roster only once it runs, so whoever starts it must not be killed meanwhile.
     pub(super) fn lock_starts(&self) -> Result<File, Error> {
-        let path = self.roster.run_file("starts.lock")?;
+        self.lock("starts.lock", File::lock)
+    }
+
+    fn lock(&self, name: &str, take: fn(&File) -> io::Result<()>) -> Result<File, Error> {
+        let path = self.roster.run_file(name)?;
         let lock = files::open_lock(&path)?;
-        lock.lock().at(&path)?;
+        take(&lock).at(&path)?;
         Ok(lock)
     }
 
     /// Runs until the pool's size is fixed, or the cluster is gone.
     pub fn supervise(&self) -> Result<(), Error> {
         let _running = self.roster.hold(NAME)?;
+        drop(self.lock(CHANGES, File::lock)?);
         let mut client = Client::connect(&self.access, Patience::silent(ANSWER_WITHIN))?;
         let mut alive_at = Instant::now();
         while self.path(SETTINGS).exists() && alive_at.elapsed() < DESERTED_AFTER {
