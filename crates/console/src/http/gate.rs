@@ -1,4 +1,4 @@
-//! Who may ask: anyone on this machine, or whoever has a token.
+//! Who may ask: whoever has a token, or without tokens this process's user and root.
 
 use std::fs;
 use std::net::IpAddr;
@@ -18,6 +18,7 @@ use subtle::ConstantTimeEq;
 use tokio_rustls::TlsAcceptor;
 
 use super::Refusal;
+use super::peer::Peer;
 use crate::error::{At, Error};
 
 /// Too long to guess online, so wrong tries need no limit.
@@ -25,6 +26,8 @@ const MIN_TOKEN_BYTES: usize = 20;
 const REREAD_AFTER: Duration = Duration::from_secs(1);
 /// Load balancers have no token, and these say only whether the node works.
 const OPEN_PATHS: [&str; 2] = ["/healthz", "/readyz"];
+/// Without tokens, a monitor that runs as another user may read it too.
+const METRICS_PATH: &str = "/metrics";
 
 #[derive(Clone, Debug, Default)]
 pub struct KeyFiles {
@@ -34,6 +37,7 @@ pub struct KeyFiles {
     pub tokens: Option<PathBuf>,
 }
 
+#[derive(Clone)]
 pub(super) struct Keys {
     pub tls: Option<TlsAcceptor>,
     tokens: Option<Vec<String>>,
@@ -53,17 +57,24 @@ impl Gate {
         if self.files.tls.is_some() { "https" } else { "http" }
     }
 
-    /// Follows the files, so that keys are renewed without a stop. Unusable ones change nothing.
+    /// Follows the files, so that keys are renewed without a stop. Each changes alone, and an
+    /// unusable one changes nothing.
     pub fn keys(&self) -> Arc<Keys> {
         let (at, keys) = &mut *self.read.lock();
         if at.elapsed() > REREAD_AFTER {
             *at = Instant::now();
-            match Keys::read(&self.files) {
-                Ok(fresh) => *keys = Arc::new(fresh),
-                Err(error) => tracing::warn!(%error, "keeping the previous HTTP keys"),
-            }
+            let Keys { tls, tokens } = Arc::make_mut(keys);
+            renew(tls, self.files.tls.as_deref().map(read_tls));
+            renew(tokens, self.files.tokens.as_deref().map(read_tokens));
         }
         keys.clone()
+    }
+}
+
+fn renew<T>(kept: &mut Option<T>, read: Option<Result<T, Error>>) {
+    match read.transpose() {
+        Ok(fresh) => *kept = fresh,
+        Err(error) => tracing::warn!(%error, "keeping the previous HTTP keys"),
     }
 }
 
@@ -75,7 +86,7 @@ impl Keys {
         })
     }
 
-    pub fn admit(&self, head: &Parts) -> Result<(), Refusal> {
+    pub fn admit(&self, head: &Parts, peer: &Peer) -> Result<(), Refusal> {
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         let refuse = |status, why: &str| Err(Refusal(status, why.into()));
         match &self.tokens {
@@ -87,7 +98,14 @@ impl Keys {
                 StatusCode::MISDIRECTED_REQUEST,
                 "without --http-tokens, the host must be localhost or a loopback address",
             ),
-            Some(tokens) if !OPEN_PATHS.contains(&head.uri.path()) => {
+            _ if OPEN_PATHS.contains(&head.uri.path()) => Ok(()),
+            None if head.uri.path() == METRICS_PATH || peer.is_trusted() => Ok(()),
+            None => refuse(
+                StatusCode::FORBIDDEN,
+                "without --http-tokens, only the user that runs this process and root may read \
+                 this. Set tokens, or run `seine console` with a reader's credential",
+            ),
+            Some(tokens) => {
                 let shown = header(header::AUTHORIZATION).and_then(shown_token).unwrap_or_default();
                 match tokens.iter().any(|token| token.as_bytes().ct_eq(&shown).into()) {
                     true => Ok(()),
@@ -97,7 +115,6 @@ impl Keys {
                     ),
                 }
             }
-            _ => Ok(()),
         }
     }
 }
@@ -153,6 +170,8 @@ fn read_tls(path: &Path) -> Result<TlsAcceptor, Error> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::{TcpListener, TcpStream};
+
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
@@ -161,9 +180,13 @@ mod tests {
     const TOKEN: &str = "0123456789abcdef0123:456";
 
     fn status(tokens: Option<&[&str]>, path: &str, name: &str, value: &str) -> u16 {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = listener.local_addr().unwrap();
+        let client = TcpStream::connect(server).unwrap();
+        let peer = Peer::new(client.local_addr().unwrap(), server);
         let tokens = tokens.map(|tokens| tokens.iter().map(ToString::to_string).collect());
         let request = hyper::Request::get(path).header(name, value).body(()).unwrap();
-        let admitted = Keys { tls: None, tokens }.admit(&request.into_parts().0);
+        let admitted = Keys { tls: None, tokens }.admit(&request.into_parts().0, &peer);
         admitted.map_or_else(|refusal| refusal.0.as_u16(), |()| 200)
     }
 
@@ -188,6 +211,18 @@ mod tests {
         assert_eq!(ask("/metrics", &format!("Bearer {}", &TOKEN[1..])), 401);
         assert_eq!(ask("/healthz", ""), 200);
         assert_eq!(status(Some(&[]), "/", "authorization", "Bearer "), 401);
+    }
+
+    #[test]
+    fn tokens_change_beside_an_unusable_certificate() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, TOKEN).unwrap();
+        let mut gate =
+            Gate::open(KeyFiles { tls: None, tokens: Some(file.path().into()) }).unwrap();
+        gate.files.tls = Some(file.path().into());
+        fs::write(&file, "# none").unwrap();
+        gate.read.lock().0 -= 2 * REREAD_AFTER;
+        assert_eq!(gate.keys().tokens, Some(Vec::new()));
     }
 
     proptest! {

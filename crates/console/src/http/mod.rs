@@ -1,6 +1,7 @@
 //! An HTTP server on one thread, which sleeps until somebody connects.
 
 mod gate;
+mod peer;
 mod reply;
 
 use std::convert::Infallible;
@@ -19,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use self::gate::Gate;
 pub use self::gate::KeyFiles;
+use self::peer::Peer;
 pub(crate) use self::reply::{Refusal, Reply, json, reply};
 use crate::{Error, Site};
 
@@ -97,11 +99,13 @@ impl Server {
 
 async fn visit(stream: TcpStream, gate: Arc<Gate>, site: Arc<Site>, has_asked: HasAsked) {
     let _ = stream.set_nodelay(true);
+    let (Ok(client), Ok(server)) = (stream.peer_addr(), stream.local_addr()) else { return };
+    let peer = Peer::new(client, server);
     match &gate.keys().tls {
-        None => converse(stream, &gate, &site, &has_asked).await,
+        None => converse(stream, &peer, &gate, &site, &has_asked).await,
         Some(tls) => {
             if let Ok(Ok(stream)) = timeout(SPEAK_WITHIN, tls.accept(stream)).await {
-                converse(stream, &gate, &site, &has_asked).await;
+                converse(stream, &peer, &gate, &site, &has_asked).await;
             }
         }
     }
@@ -109,13 +113,14 @@ async fn visit(stream: TcpStream, gate: Arc<Gate>, site: Arc<Site>, has_asked: H
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: &Peer,
     gate: &Gate,
     site: &Arc<Site>,
     has_asked: &HasAsked,
 ) {
     let service = service_fn(|request| async move {
         let (head, _) = request.into_parts();
-        let reply = match gate.keys().admit(&head) {
+        let reply = match gate.keys().admit(&head, peer) {
             Ok(()) => {
                 has_asked.get_or_init(|| ());
                 site.answer(head.uri).await

@@ -1,3 +1,4 @@
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -22,6 +23,17 @@ pub struct HttpArgs {
 }
 
 impl HttpArgs {
+    /// A node's work matters more than its port, which another node of the machine may have.
+    pub fn bind_for_node(&self, preferred: Option<SocketAddr>) -> anyhow::Result<Server> {
+        self.bind(preferred).or_else(|error| match error.downcast_ref() {
+            Some(Error::Listen { address, error: why }) if why.kind() == ErrorKind::AddrInUse => {
+                tracing::warn!("{error}; taking a free port instead");
+                Self { http: Some(SocketAddr::new(address.ip(), 0)), ..self.clone() }.bind(None)
+            }
+            _ => Err(error),
+        })
+    }
+
     /// Without `--http` it takes `preferred` if that is free, or else any loopback port.
     pub fn bind(&self, preferred: Option<SocketAddr>) -> anyhow::Result<Server> {
         let keys = || KeyFiles { tls: self.http_tls.clone(), tokens: self.http_tokens.clone() };

@@ -128,7 +128,7 @@ fn serve(args: &Args, name: &str, site: Site) -> anyhow::Result<String> {
         }
         None => Some(seine_console::DEFAULT_ADDRESS),
     };
-    let server = args.http.bind(preferred)?;
+    let server = args.http.bind_for_node(preferred)?;
     let address = server.address();
     tracing::info!(url = server.url(), "serving HTTP");
     std::thread::Builder::new().name("http".into()).spawn(move || server.serve(site))?;

@@ -4,6 +4,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use seine_drill::Node;
@@ -112,6 +113,24 @@ fn every_node_reports_its_own_figures_and_its_readiness() {
     lab.seine("up").exits(0);
     until("a keeper that is back", || get(&url(&lab, &keepers[1], "/readyz"), &[]).code == 200);
     assert_eq!(url(&lab, &keepers[1], "/readyz"), before);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn without_tokens_another_user_gets_only_metrics_and_health() {
+    let lab = Lab::up(Dir::new(), "--workers 1 --keepers 1");
+    let page = url(&lab, &lab.nodes("keeper")[0], "");
+    let code_for = |user: u32, url: &str| {
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", "-H", "Host: localhost", "-w", "%{stderr}%{http_code}"]);
+        Run::of(curl.arg(url).uid(user).current_dir("/")).stderr
+    };
+    for path in ["/", "/api/status", "/api/alerts", "/api/search", "/api/rules"] {
+        assert_eq!([0, 65534].map(|user| code_for(user, &(page.clone() + path))), ["200", "403"]);
+    }
+    for path in ["/metrics", "/healthz"] {
+        assert_eq!(code_for(65534, &(page.clone() + path)), "200");
+    }
 }
 
 #[test]
