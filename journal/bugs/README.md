@@ -4,17 +4,14 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 
 | Rows | State |
 |---|---|
-| [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K15](k15-shedding-on-a-forecast.md), [K16](k16-writer-cut-from-its-journal.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K20](k20-ring-change-doubles-frames.md), [K21](k21-silent-tap-hides-scanners.md), [K22](k22-receipt-after-a-handover.md), [K23](k23-pipe-beside-a-tap.md), [K24](k24-frames-count-twice.md) ([2](k24-last-second-on-busy-links.md)), [K25](k25-input-that-breaks-off.md) ([2](k25-older-file-bars-the-growing-one.md), [3](k25-refused-runs-change-the-source.md), [4](k25-strays-bar-the-unfinished-file.md)), [K26](k26-more-never-returns.md), [K27](k27-receipts.md), [K28](k28-settings.md), [K29](k29-a-copy-passes-for-a-missing-segment.md), [K30](k30-upgrade-from-0.1.0-loses-logins.md), [K31](k31-ftp-demand-for-tls.md) ([2](k31-ldap-steps-were-logins.md), [3](k31-redirect-before-refusal.md)), [K32](k32-answered-names.md) ([2](k32-early-dial.md), [3](k32-forms-of-a-name.md), [4](k32-outage-of-lasting-sessions.md), [5](k32-shared-connection.md), [6](k32-snmp-poller.md), [7](k32-trunk-outage.md), [8](k32-vnc-port-check.md)), [K33](k33-arista-r3.md) ([2](k33-guessing-under-tls.md), [3](k33-repeated-sctp-cookie.md)), [K34](k34-a-wider-window-raises-a-key-again.md) ([2](k34-datagram-patterns.md)), [K35](k35-stuck-nodes-keep-their-shards.md), [K36](k36-keepers-wait-too-early.md), [K37](k37-writing-plans-stalls-workers.md), [K42](k42-ways-back.md), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J12](j12-rule-change-loses-a-hello.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J24](j24-flood-past-its-threshold.md), [J25](j25-mapped-addresses.md), [J31](j31-pipes-and-forgotten-files.md), J34, [J36](j36-mapped-files.md), [J37](j37-blank-lines.md) ([2](j37-search-depends-on-cores.md)), [N22](n22-a-new-window-empties-tables.md) | Fixed. Each file says what its fix does not reach, and what the check of it found. K7, K13, K24, K27, K32, K34, K35 and K36 have open siblings. J34 is in K27's file. |
+| [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K15](k15-shedding-on-a-forecast.md), [K16](k16-writer-cut-from-its-journal.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K20](k20-ring-change-doubles-frames.md), [K21](k21-silent-tap-hides-scanners.md), [K22](k22-receipt-after-a-handover.md), [K23](k23-pipe-beside-a-tap.md), [K24](k24-frames-count-twice.md) ([2](k24-last-second-on-busy-links.md)), [K25](k25-input-that-breaks-off.md) ([2](k25-older-file-bars-the-growing-one.md), [3](k25-refused-runs-change-the-source.md), [4](k25-strays-bar-the-unfinished-file.md)), [K26](k26-more-never-returns.md), [K27](k27-receipts.md), [K28](k28-settings.md), [K29](k29-a-copy-passes-for-a-missing-segment.md), [K30](k30-upgrade-from-0.1.0-loses-logins.md), [K31](k31-ftp-demand-for-tls.md) ([2](k31-ldap-steps-were-logins.md), [3](k31-redirect-before-refusal.md)), [K32](k32-answered-names.md) ([2](k32-early-dial.md), [3](k32-forms-of-a-name.md), [4](k32-outage-of-lasting-sessions.md), [5](k32-shared-connection.md), [6](k32-snmp-poller.md), [7](k32-trunk-outage.md), [8](k32-vnc-port-check.md)), [K33](k33-arista-r3.md) ([2](k33-guessing-under-tls.md), [3](k33-repeated-sctp-cookie.md)), [K34](k34-a-wider-window-raises-a-key-again.md) ([2](k34-datagram-patterns.md)), [K35](k35-stuck-nodes-keep-their-shards.md), [K36](k36-keepers-wait-too-early.md), [K37](k37-writing-plans-stalls-workers.md), [K38](k38-tokens-and-rules-in-clear.md), [K41](k41-pool-shrinks-while-taps-wait.md) ([2](k41-pool-stops-growing.md)), [K42](k42-ways-back.md), [K44](k44-exit-code-for-an-old-refusal.md) ([2](k44-short-pages-and-abandoned-waits.md)), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J12](j12-rule-change-loses-a-hello.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J24](j24-flood-past-its-threshold.md), [J25](j25-mapped-addresses.md), [J31](j31-pipes-and-forgotten-files.md), J34, [J36](j36-mapped-files.md), [J37](j37-blank-lines.md) ([2](j37-search-depends-on-cores.md)), [J55](j55-second-node-dies-of-its-port.md), [J56](j56-any-user-reads-alerts.md), [N22](n22-a-new-window-empties-tables.md) | Fixed. Each file says what its fix does not reach, and what the check of it found. K7, K13, K24, K27, K32, K34, K35 and K36 have open siblings. J34 is in K27's file. |
 | J32, J54, N18, N21, N29 | Went with K23, K28, J31, J12 and K13. |
 | [K4](k4-lone-frames.md) ([2](k4-wild-stamps.md)) | Fixed, but for two wild stamps in a row that rise. |
 | [K11](k11-bad-sectors-and-flipped-bits.md) ([2](k11-full-disk-stops-an-upgrade.md)) | Fixed, but for the first or last sectors on most keepers. |
 | [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that joins over 2 s after the others. Control cannot wait for a tap of which it has never heard. |
-| K38 | Receipts are private. The token and the data folder are open. |
 | [K39](k39-rereading-holds-taps.md) ([2](k39-waits-start-again.md)) | The waits are fixed, and rereading a source that has ended. Rereading at a restart or takeover is open. |
 | [K40](k40-replica-that-is-cut-off.md) | The replica is named. The false delay after an election is open. |
-| [K41](k41-pool-shrinks-while-taps-wait.md) | Shrinking is fixed. Growth after Ctrl-C or an install is open. |
 | [K43](k43-keeper-passes-memory-in-recovery.md) ([2](k43-tuning-that-stops-the-cluster.md)) | The tuning is fixed. Memory in recovery is open, and one attempt failed. |
-| [K44](k44-exit-code-for-an-old-refusal.md) | The exit code is fixed. The API is open. |
 | [J5](j5-rotated-files-out-of-sight.md), [N27](n27-what-no-forwarder-can-know.md) | Fixed where the rotated file can be seen. The rest has no fix. |
 | [J7](j7-torn-sectors-and-empty-founders.md) | Torn sectors are fixed. Empty founders that no later keeper reaches still found a second cluster, which is kept apart. |
 | [J11](j11-sources-ship-what-they-doubt.md), [J13](j13-forged-reset-and-syn.md), [J14](j14-sound-junk.md), [J15](j15-pipelined-logins.md) ([2](j15-sip-nonce-from-another-port.md), [3](j15-ssh-guess-without-a-close.md), [4](j15-telnet-after-a-login.md)), [J23](j23-unopened-tunnel-in-silence.md), [J26](j26-srv6-vpn.md), [J29](j29-refused-sweep-of-a-busy-port.md), [J30](j30-flood-pushes-out-tunnel-fragments.md), N19, N20, [N35](n35-logins-that-wait.md), [N37](n37-amounts-fade-off-time.md), N38 | Fixed in part. The README has the rest. N19 is in the files of J23 and J30, N20 in J11's, and N38 in N35's. |
@@ -24,8 +21,8 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | J18, [J27](j27-ssh-miscounts.md), [J35](j35-what-0.1.0-never-stored.md), N11, N12, N13, [N16](n16-second-taps-file.md), N23, [N26](n26-restart-beside-a-dead-keeper.md) | Open, with an argument that there is no fix, and no attempt. That for J18 and N11 to N13 is in K21's file. |
 | [J39](j39-late-at-the-onset-of-an-overload.md), N32 | Open, and later than in 0.4.0, as the price of K15. |
 | [J9](j9-floods-blind-the-cluster.md), [J10](j10-forged-handshakes-pass-for-sampling.md), J50, [J52](j52-a-greedy-rule-is-not-named.md), N15 | Open, with a script. The status is mended for J9. No fix was tried for the rest. |
-| K45, K46, K47, K48, K49, K50, K51, K52 | Open, with browser tests. K50's "all three are down" was not reproduced. |
-| J1, J19, J20, J21, J22, J33, J55, J56, N2, N4, N5, N6, N7, N9, N10, N14, N17, N30, N36 | Open, with a script that shows the row or its main case. No fix was tried. |
+| [K45 to K52](k45-to-k52-console-and-search.md) | Fixed. K50's "all three are down" was not reproduced. |
+| J1, J19, J20, J21, J22, J33, N2, N4, N5, N6, N7, N9, N10, N14, N17, N30, N36 | Open, with a script that shows the row or its main case. No fix was tried. |
 | N8, N31, N34, N39 | Open, and shown in part. What is not shown of N39 has the same frames as honest traffic. |
 | J28 | All six cases were built and named. An attack sends the same frames up to the alert, so there is no test. |
 | J8 | Not reproduced in eight takeovers amid drops. |
@@ -98,6 +95,20 @@ turn, with a fresh seed each time. Nothing was refused, and all alerts equalled 
 
 Keepers take a third to a half more CPU. The likely causes are the [second sync](j7-torn-sectors-and-empty-founders.md) and the [check of a file's
 batches](j16-malformed-batches.md), which were not timed apart here. Live taps were not timed.
+
+720b750, with the fixes to thinning, shedding and files, then ran in turn with b38856c on the same kind of machine: 15 s paced at 2 Mpps, also with `,carrier`. Nothing was refused, and all alerts were equal.
+
+| ns a packet, three runs | 0.4.0 | 720b750 |
+|---|---|---|
+| Default mix, all | 506, 521, 516 | 645, 576, 539 |
+| Default mix, keepers | 79, 79, 78 | 152, 138, 127 |
+| Default mix, slowest alert in s | 0.30 | 0.44, 0.37, 0.32 |
+| Carrier, all | 1,037, 1,134, 1,112 | 1,690, 1,442, 1,517 |
+| Carrier, ingress | 658, 736, 703 | 1,060, 904, 962 |
+| Carrier, keepers | 171, 164, 173 | 325, 264, 273 |
+| Carrier, workers | 207, 234, 236 | 305, 274, 282 |
+| Carrier, journal bytes a packet | 15.9 | 21.4 |
+| Carrier, slowest alert in s | 0.39 to 0.41 | 0.44 to 0.59 |
 
 ## The package under systemd
 systemd 252 ran the Debian package in a container, with the shipped units, copied for six keepers. A live tap carried 2,000 frames a second for 330 s. The

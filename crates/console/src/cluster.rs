@@ -1,12 +1,14 @@
 //! Questions to control, asked only when somebody looks, and shared by all who look at once.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use seine_cluster::status::Status;
 use seine_node::{Access, Client, Error, Patience};
-use seine_rules::{Explanation, Program, RuleInfo};
+use seine_rules::{Explanation, Program, RuleInfo, excerpt};
 use serde::Serialize;
 
 /// Longer than an election, and well within a scrape's usual ten seconds.
@@ -24,8 +26,18 @@ pub(crate) struct Sample {
 
 #[derive(Serialize)]
 pub(crate) struct Rules {
-    rules: Vec<RuleInfo>,
+    /// The lines of each file.
+    files: BTreeMap<String, Vec<String>>,
+    rules: Vec<Rule>,
     state: Vec<Explanation>,
+}
+
+#[derive(Serialize)]
+struct Rule {
+    #[serde(flatten)]
+    info: RuleInfo,
+    /// Which lines of its file `seine rules show` prints.
+    lines: Vec<Range<usize>>,
 }
 
 type Sampled = Result<Arc<Sample>, String>;
@@ -66,6 +78,17 @@ impl Cluster {
     pub fn rules(&self) -> Result<Rules, String> {
         let newest = self.ask(Client::rules)?.pop().ok_or("the cluster has no rules")?;
         let program = Program::shared(&newest.rules).map_err(|errors| errors.to_string())?;
-        Ok(Rules { rules: program.rules(), state: program.explain() })
+        let (infos, mut files, mut rules) = (program.rules(), BTreeMap::new(), Vec::new());
+        for (file, text) in &newest.rules.files {
+            let lines = Vec::from_iter(text.lines());
+            let of_file = Vec::from_iter(infos.iter().filter(|rule| rule.file == *file));
+            for &info in &of_file {
+                let shown = excerpt(&lines, of_file.clone(), |rule| rule.name == info.name);
+                let runs = shown.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len());
+                rules.push(Rule { info: info.clone(), lines: runs.collect() });
+            }
+            files.insert(file.clone(), lines.into_iter().map(String::from).collect());
+        }
+        Ok(Rules { files, rules, state: program.explain() })
     }
 }

@@ -9,7 +9,7 @@ mod http;
 mod metrics;
 mod site;
 
-pub use alerts::{Results, SearchError, parse_start, parse_time};
+pub use alerts::{Results, SearchError, When, time_range};
 pub use error::Error;
 pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;

@@ -8,7 +8,7 @@ use seine_node::{Access, vitals};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-use crate::alerts::{self, SearchError};
+use crate::alerts::{self, Asker, SearchError, StillAsked};
 use crate::cluster::Cluster;
 use crate::http::{Refusal, Reply, json, reply};
 use crate::metrics::{self, Metrics};
@@ -104,11 +104,14 @@ impl Site {
             ("/api/advice", _) => Ok(json(&advice::by_kind())),
             ("/api/search", _) => {
                 let (filter, browse): (_, alerts::Browse) = query(&uri, &alerts::Browse::NAMES)?;
-                Ok(json(&self.search(move |access| browse.run(access, filter)).await?))
+                Ok(json(
+                    &self.search(move |access, asked| browse.run(access, filter, asked)).await?,
+                ))
             }
             ("/api/alerts", _) => {
                 let (filter, read): (_, alerts::Read) = query(&uri, &alerts::Read::NAMES)?;
-                let lines = self.search(move |access| read.run(access, filter)).await?;
+                let lines =
+                    self.search(move |access, asked| read.run(access, filter, asked)).await?;
                 let mut reply = reply("application/x-ndjson", lines.eve);
                 reply.headers_mut().insert("seine-next-offset", lines.next.into());
                 reply.headers_mut().insert("seine-oldest-offset", lines.oldest.into());
@@ -150,12 +153,14 @@ impl Site {
 
     async fn search<T: Send + 'static>(
         self: &Arc<Self>,
-        run: impl FnOnce(&Access) -> Result<T, SearchError> + Send + 'static,
+        run: impl FnOnce(&Access, StillAsked) -> Result<T, SearchError> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let found = self.blocking(|site| {
+        let asker = Asker::default();
+        let asked = asker.watch();
+        let found = self.blocking(move |site| {
             let busy = |_| format!("{MAX_ALERT_READS} reads are under way; try again");
             let _place = site.alert_reads.try_acquire().map_err(busy)?;
-            Ok(run(&site.access))
+            Ok(run(&site.access, &asked))
         });
         found.await?.map_err(|error| match error {
             SearchError::Cluster(error @ seine_node::Error::Denied(_)) => {
@@ -179,10 +184,7 @@ fn query<T: DeserializeOwned>(uri: &Uri, names: &[&str]) -> Result<(Filter, T), 
     let wrong = |why: String| Refusal(StatusCode::BAD_REQUEST, why);
     let text = uri.query().unwrap_or_default();
     let pairs: Vec<(String, String)> = serde_urlencoded::from_str(text).unwrap_or_default();
-    let mut filter = Filter::default();
-    for (name, value) in pairs.iter().filter(|(name, _)| !names.contains(&name.as_str())) {
-        alerts::set_parameter(&mut filter, name, value)
-            .map_err(|why| wrong(format!("{name}: {why}")))?;
-    }
+    let others = pairs.iter().filter(|(name, _)| !names.contains(&name.as_str()));
+    let filter = alerts::read_filter(others).map_err(wrong)?;
     Ok((filter, serde_urlencoded::from_str(text).map_err(|error| wrong(error.to_string()))?))
 }

@@ -3,7 +3,7 @@
 /** @import { Alert } from "./record.js" */
 /** @import { Found } from "./types" */
 
-import { ask, byId, el, emptyRow, fill, keyed, reason, titled, toggle } from "./dom.js";
+import { ask, askText, byId, el, emptyRow, fill, keyed, reason, titled, toggle } from "./dom.js";
 import { openAlert } from "./evidence.js";
 import { short, whole } from "./format.js";
 import { readAlert } from "./record.js";
@@ -12,8 +12,10 @@ import { changeView, view, watchView } from "./view.js";
 const PAGE_ALERTS = 15;
 const COLUMNS = 7;
 const TYPING_MS = 200;
-/** A search that nobody has asked for waits this many times as long as the last one took. */
+/** A search that nobody has asked for waits this many times as long as it takes. */
 const REST_FACTOR = 4;
+/** A list that has been due for longer is dimmed. */
+const OUTDATED_AFTER_MS = 3000;
 const SEVERITIES = [
   ["bad", "high"],
   ["warn", "medium"],
@@ -32,25 +34,45 @@ let found = null;
 let shown = null;
 let asked = 0;
 let restUntil = 0;
+let lastTook = 0;
+let upToDateAt = 0;
 let typing = 0;
 
-function wantedQuery() {
-  const wanted = new URLSearchParams({ limit: String(PAGE_ALERTS + 1) });
+const chosenRules = () =>
+  view()
+    .getAll("rule")
+    .flatMap((rules) => rules.split(","));
+
+/** The offset that the list ends below, or nothing if it has the newest alerts. */
+const before = () => view().get("before") ?? "";
+
+/**
+ * Asks for one alert more than a page holds, which shows whether another page follows.
+ * @param {Record<string, string>} place
+ */
+function queryAt(place) {
+  const wanted = new URLSearchParams({ limit: String(PAGE_ALERTS + 1), ...place });
   for (const name of ["rule", ...inputs.map((input) => input.name)]) {
     for (const value of view().getAll(name)) wanted.append(name, value);
   }
-  // The address has one for each step back.
-  const before = view().getAll("before").at(-1);
-  if (before) wanted.set("before", before);
   return wanted.toString();
 }
+
+const wantedQuery = () => queryAt(before() ? { before: before() } : {});
+
+/** Such as `15m`. A time with a date stays where it is. */
+const movesWithTheClock = () =>
+  ["since", "until"].some((name) => !/^(\d{4}-|$)/.test(view().get(name) ?? ""));
 
 async function search() {
   const [mine, began] = [++asked, performance.now()];
   restUntil = Infinity;
   const answer = await ask(`api/search?${query}`).catch(reason);
   if (mine !== asked) return;
-  restUntil = began + REST_FACTOR * (performance.now() - began);
+  // A costly search is slow every time, and one that met a fault only once.
+  const took = performance.now() - began;
+  restUntil = began + REST_FACTOR * Math.min(took, lastTook);
+  [lastTook, upToDateAt] = [took, performance.now()];
   list.ariaBusy = "false";
   list.classList.toggle("outdated", typeof answer === "string" && shown !== null);
   if (typeof answer !== "string") {
@@ -91,7 +113,7 @@ function offer(found) {
 
 /** @param {Found} found */
 function tally({ kept, by_rule, counted_all, alerts }) {
-  const chosen = view().getAll("rule");
+  const chosen = chosenRules();
   const counts = Object.entries(by_rule).filter(([it]) => !chosen.length || chosen.includes(it));
   const counted = counts.reduce((sum, [, count]) => sum + count, 0);
   const [matches, all] = [Math.max(counted, alerts.length), kept.end - kept.start];
@@ -105,25 +127,41 @@ function tally({ kept, by_rule, counted_all, alerts }) {
  * @param {Alert | undefined} lastShown if there are older ones
  */
 function showControls(counts, lastShown) {
-  const rules = [...new Set([...Object.keys(counts), ...view().getAll("rule")])].sort();
+  const rules = [...new Set([...Object.keys(counts), ...chosenRules()])].sort();
   fill(
     "facets",
     rules.map((rule) => facet(rule, counts[rule] ?? "")),
   );
-  const trail = view().getAll("before");
-  pager("newest", trail.length ? [] : null);
-  pager("newer", trail.length ? trail.slice(0, -1) : null);
-  pager("older", lastShown ? [...trail, lastShown.offset] : null);
+  pager("newest", before() ? () => turnTo("") : null);
+  pager("newer", before() ? () => void turnToNewer() : null);
+  pager("older", lastShown ? () => turnTo(lastShown.offset) : null);
+}
+
+/** @param {string} before */
+const turnTo = (before) => changeView("alerts", { before: [before] });
+
+/** The log may have grown since this page was left, so it is asked which alerts adjoin. */
+async function turnToNewer() {
+  const left = query;
+  list.ariaBusy = "true";
+  try {
+    const lines = await askText(`api/alerts?${queryAt({ from: before() })}`);
+    const next = lines.split("\n")[PAGE_ALERTS];
+    if (left === query) turnTo(next ? readAlert(next).offset : "");
+  } catch (error) {
+    list.ariaBusy = "false";
+    byId("alerts-note").replaceChildren(el("span", "error", reason(error)));
+  }
 }
 
 /**
  * @param {string} id
- * @param {string[] | null} before
+ * @param {(() => void) | null} turn
  */
-function pager(id, before) {
+function pager(id, turn) {
   // A button that is really disabled would drop the focus.
-  byId(id).ariaDisabled = String(!before);
-  byId(id).onclick = () => before && changeView("alerts", { before });
+  byId(id).ariaDisabled = String(!turn);
+  byId(id).onclick = turn;
 }
 
 /**
@@ -132,11 +170,11 @@ function pager(id, before) {
  */
 function facet(rule, count) {
   const choose = () => {
-    const chosen = new Set(view().getAll("rule"));
+    const chosen = new Set(chosenRules());
     if (!chosen.delete(rule)) chosen.add(rule);
     changeView("alerts", { rule: [...chosen], before: [] });
   };
-  return keyed(toggle(view().has("rule", rule), choose, rule, el("span", "note", count)), rule);
+  return keyed(toggle(chosenRules().includes(rule), choose, rule, el("span", "note", count)), rule);
 }
 
 /** @param {Alert} alert */
@@ -168,12 +206,15 @@ function row(alert) {
 }
 
 /**
- * Searches again if the log has grown.
+ * Searches again if the answer may have changed.
  * @param {number} saved
  */
 export async function refreshAlerts(saved) {
   if (found) offer(found);
-  if (performance.now() >= restUntil && (!found || found.kept.end < saved)) await search();
+  const [now, isDue] = [performance.now(), !found || found.kept.end < saved || movesWithTheClock()];
+  if (!isDue) upToDateAt = now;
+  if (found) list.classList.toggle("outdated", now - upToDateAt > OUTDATED_AFTER_MS);
+  if (isDue && now >= restUntil) await search();
 }
 
 watchView(() => {

@@ -10,6 +10,7 @@ import { changeView, view, watchView } from "./view.js";
 const STEP = "alert";
 /** The API's status for an offset that the log has not reached. */
 const PAST_THE_END = 409;
+const UNAVAILABLE = 503;
 /** @type {Record<string, string>} */
 const SOURCES = {
   true: "Could be spoofed: no completed handshake proves the source's address.",
@@ -20,6 +21,7 @@ const dialog = /** @type {HTMLDialogElement} */ (byId("evidence"));
 
 /** The one that was last chosen in the list, which needs no fetching. @type {Alert | null} */
 let chosen = null;
+let isUnanswered = false;
 
 /** @param {Alert} alert */
 export function openAlert(alert) {
@@ -29,13 +31,14 @@ export function openAlert(alert) {
 
 /** @param {string} offset */
 async function fetchAlert(offset) {
+  if (!/^\d+$/.test(offset)) throw new Error("An alert's offset is a whole number.");
   const path = `api/alerts?from=${encodeURIComponent(offset)}&limit=1`;
   const line = await askText(path).catch((/** @type {Error} */ error) => {
     if (error.cause !== PAST_THE_END) throw error;
   });
   if (!line) throw new Error("This cluster has no such alert.");
   const alert = readAlert(line);
-  if (alert.offset !== offset) throw new Error("Retention has dropped this alert.");
+  if (Number(alert.offset) !== Number(offset)) throw new Error("Retention has dropped this alert.");
   return alert;
 }
 
@@ -76,14 +79,27 @@ function show(offset, found) {
   if (!dialog.open) dialog.showModal();
 }
 
+/** @param {string} offset */
+async function load(offset) {
+  isUnanswered = false;
+  const found = await fetchAlert(offset).catch((/** @type {Error} */ error) => {
+    isUnanswered = error.cause === UNAVAILABLE || error.constructor !== Error;
+    return reason(error);
+  });
+  show(offset, found);
+}
+
+/** Asks again for an alert that the cluster was away for. */
+export function refreshEvidence() {
+  const offset = view().get("alert");
+  if (isUnanswered && offset !== null) void load(offset);
+}
+
 watchView(() => {
   const offset = view().get("alert");
   if (offset === null) dialog.close();
   else if (chosen?.offset === offset) show(offset, chosen);
-  else
-    void fetchAlert(offset)
-      .catch(reason)
-      .then((found) => show(offset, found));
+  else void load(offset);
 });
 
 byId("evidence-close").onclick = () => dialog.close();

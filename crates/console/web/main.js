@@ -5,6 +5,7 @@
 
 import { refreshAlerts } from "./alerts.js";
 import { ask, byId, el, fill, reason } from "./dom.js";
+import { refreshEvidence } from "./evidence.js";
 import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
 import { plot } from "./plots.js";
@@ -17,6 +18,7 @@ const REFRESH_MS = 1000;
 const OVERDUE_MS = 1500;
 /** Counters move a batch at a time, so a rate over one refresh would be ragged. */
 const RATE_OVER_MS = 3500;
+const ELSEWHERE = "every keeper serves the same console";
 
 /** @type {Status[]} */
 let recent = [];
@@ -51,6 +53,7 @@ function show(status) {
   plot(status, rate);
   showShards(status);
   showHealth(status, rate);
+  refreshEvidence();
   void refreshAlerts(status.alerts);
   void refreshRules(status.rules).then(arrive);
 }
@@ -77,7 +80,10 @@ function showSilence(why) {
 
 async function refresh() {
   const wasLive = byId("verdict").textContent !== "No answer";
-  const overdue = setTimeout(() => wasLive && showSilence("the answer is overdue"), OVERDUE_MS);
+  const overdue = setTimeout(
+    () => wasLive && showSilence(`the answer is overdue; ${ELSEWHERE}`),
+    OVERDUE_MS,
+  );
   try {
     const [answer] = await Promise.all([ask("api/status"), fetchAdvice()]);
     const status = /** @type {Status} */ (answer);
@@ -85,7 +91,7 @@ async function refresh() {
     if (recent.some((old) => old.server_id !== status.server_id)) return location.reload();
     show(status);
   } catch (error) {
-    const gone = "this node does not answer; every keeper serves the same console";
+    const gone = `this node does not answer; ${ELSEWHERE}`;
     showSilence(error instanceof TypeError || error instanceof DOMException ? gone : reason(error));
   } finally {
     clearTimeout(overdue);

@@ -13,7 +13,7 @@ const KEYWORDS = new Set(
 );
 
 /** @type {Rules} */
-let known = { rules: [], state: [] };
+let known = { files: {}, rules: [], state: [] };
 /** @type {number | null} */
 let version = null;
 
@@ -39,6 +39,19 @@ function colour(line, states) {
   });
 }
 
+/**
+ * The text has a parameter's default, which a setting may have replaced.
+ * @param {string} line
+ * @param {Rule} rule
+ */
+function override(line, { settings }) {
+  const [, parameter, written] = /^\s*param\s+(\w+)[^=]*=([^#]*)/.exec(line) ?? [];
+  const value = settings.find(({ name }) => name === parameter)?.value;
+  return value && value !== written?.trim()
+    ? [" ", el("span", "badge warn", `in force: ${value}`)]
+    : [];
+}
+
 /** @param {State} state */
 function card({ state, scope, placement, reason }) {
   const where = el("span", "note", placement === "worker" ? "on workers" : "in the store");
@@ -56,7 +69,7 @@ export function describeRules() {
 
 function show() {
   const chosen = view().get("source");
-  const rule = known.rules.find(({ name }) => name === chosen) ?? known.rules[0];
+  const rule = known.rules.find(({ name }) => chosen === null || name === chosen);
   const buttons = known.rules.map((listed) => {
     const choose = () => changeView("rules", { source: [listed.name] });
     const used = new Set(stateOf(listed).map(({ scope }) => scope));
@@ -66,22 +79,22 @@ function show() {
     return keyed(titled(button, listed.title), listed.name);
   });
   fill("rule-list", buttons);
-  byId("rule-title").textContent = rule?.title ?? "";
+  byId("rule-title").textContent =
+    rule?.title ?? (known.rules.length ? `No rule is named “${chosen ?? ""}”.` : "");
   byId("rule-description").dataset["describes"] = rule?.name ?? "";
   describeRules();
-  if (!rule) return;
+  if (!rule) return ["rule-source", "rule-state"].forEach((id) => fill(id, []));
   const states = stateOf(rule);
   // To raise an alert is to use the rule's fired keys.
   const names = new Map(
     states.map((state) => [state.state === "fired" ? "alert" : state.state, state]),
   );
-  const lines = rule.source
-    .trimEnd()
-    .split(/\r?\n/)
-    .map((line, nth) => {
-      const number = el("span", "line-number", String(rule.first_line + nth));
-      return el("div", "", number, ...colour(line, names));
-    });
+  const lines = rule.lines.flatMap(({ start, end }) =>
+    (known.files[rule.file] ?? []).slice(start, end).map((line, nth) => {
+      const number = el("span", "line-number", String(start + nth + 1));
+      return el("div", "", number, ...colour(line, names), ...override(line, rule));
+    }),
+  );
   const settings = rule.settings
     .filter(({ value }) => value)
     .map(({ name, value }) => el("p", "mono", `${name} = ${value}`));

@@ -104,6 +104,7 @@ export interface EveRecord {
 }
 
 export interface Rules {
+  files: Record<string, string[]>;
   rules: Rule[];
   state: State[];
 }
@@ -114,8 +115,7 @@ export interface Rule {
   description: string;
   enabled: boolean;
   file: string;
-  first_line: number;
-  source: string;
+  lines: { start: number; end: number }[];
   settings: { name: string; value: string }[];
 }
 

@@ -8,7 +8,7 @@ use seine_cluster::{Filter, Search, Want};
 use seine_node::{Access, Patience};
 use serde::{Deserialize, Serialize};
 
-use super::{Results, SearchError};
+use super::{Results, SearchError, StillAsked};
 use crate::cluster::ANSWER_WITHIN;
 
 const MAX_LIMIT: usize = 500;
@@ -37,7 +37,12 @@ pub(crate) struct Found {
 impl Browse {
     pub const NAMES: [&str; 2] = ["before", "limit"];
 
-    pub fn run(&self, access: &Access, filter: Filter) -> Result<Found, SearchError> {
+    pub fn run(
+        &self,
+        access: &Access,
+        filter: Filter,
+        asked: StillAsked,
+    ) -> Result<Found, SearchError> {
         let open = |search| Results::open(access, search, true, Patience::silent(ANSWER_WITHIN));
         let limit = self.limit.unwrap_or(100).clamp(1, MAX_LIMIT);
         let of_any_rule = Filter { rules: Vec::new(), ..filter.clone() };
@@ -49,6 +54,7 @@ impl Browse {
         while found.alerts.len() < limit
             && let Some(page) = listed.next_page()?
         {
+            asked()?;
             found.kept = page.kept.start..*end.get_or_insert(page.kept.end);
             let wanted = page.alerts.iter().take(limit - found.alerts.len());
             found.alerts.extend(wanted.map(|saved| saved.eve_line()));

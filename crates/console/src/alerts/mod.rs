@@ -7,7 +7,8 @@ mod read;
 mod results;
 
 pub(crate) use self::browse::Browse;
-pub(crate) use self::parameters::set_parameter;
-pub use self::parameters::{parse_start, parse_time};
+pub(crate) use self::parameters::read_filter;
+pub use self::parameters::{When, time_range};
 pub(crate) use self::read::Read;
+pub(crate) use self::results::{Asker, StillAsked};
 pub use self::results::{Results, SearchError};

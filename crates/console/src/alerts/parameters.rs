@@ -1,35 +1,65 @@
 //! A filter's parts, as people write them.
 
+use std::str::FromStr;
+
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
-use jiff::{SignedDuration, Span, Timestamp};
+use jiff::{Span, Timestamp};
 use seine_cluster::Filter;
-use seine_model::Time;
+use seine_model::{SECOND, Time};
 
-pub(crate) fn set_parameter(filter: &mut Filter, name: &str, value: &str) -> Result<(), String> {
-    match name {
-        "rule" => filter.rules.extend(value.split(',').map(String::from)),
-        "subject" if filter.subject != Default::default() => return Err("give it once".into()),
-        "subject" => filter.subject = value.parse()?,
-        "severity" => filter.severity = Some(value.parse().or(Err("give 1, 2 or 3"))?),
-        "since" => filter.since = Some(parse_start(value)?),
-        "until" => filter.until = Some(parse_time(value)?),
-        _ => return Err("no such parameter".into()),
+const DAY: Time = 24 * 3600 * SECOND;
+
+pub(crate) fn read_filter<'a>(
+    pairs: impl Iterator<Item = &'a (String, String)>,
+) -> Result<Filter, String> {
+    let (mut filter, mut since, mut until) = (Filter::default(), None, None);
+    for (name, value) in pairs {
+        let mut set = || {
+            match name.as_str() {
+                "rule" => filter.rules.extend(value.split(',').map(String::from)),
+                "subject" if filter.subject != Default::default() => Err("give it once")?,
+                "subject" => filter.subject = value.parse()?,
+                "severity" => filter.severity = Some(value.parse().or(Err("give 1, 2 or 3"))?),
+                "since" => since = Some(value.parse()?),
+                "until" => until = Some(value.parse()?),
+                _ => Err("no such parameter")?,
+            }
+            Ok(())
+        };
+        set().map_err(|why: String| format!("{name}: {why}"))?;
     }
-    Ok(())
+    (filter.since, filter.until) = time_range(since, until);
+    Ok(filter)
 }
 
 /// RFC 3339, a date or a time in UTC, Unix seconds, or a time ago such as `15m`.
-pub fn parse_time(text: &str) -> Result<Time, String> {
-    parse_at(text, Timestamp::now(), false)
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct When {
+    time: Time,
+    /// A time of day, which is still to come today.
+    is_later_today: bool,
 }
 
-/// The same for the start of a search, where a time of day that is still to come is yesterday's.
-pub fn parse_start(text: &str) -> Result<Time, String> {
-    parse_at(text, Timestamp::now(), true)
+impl FromStr for When {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        parse_at(text, Timestamp::now())
+    }
 }
 
-fn parse_at(text: &str, now: Timestamp, is_past: bool) -> Result<Time, String> {
+/// A start that is still to come today is yesterday's, and so is an end that follows it today.
+pub fn time_range(since: Option<When>, until: Option<When>) -> (Option<Time>, Option<Time>) {
+    let yesterdays_start = since.filter(|since| since.is_later_today);
+    let on_its_day = |when: When| match yesterdays_start {
+        Some(start) if when.is_later_today && when.time >= start.time => when.time - DAY,
+        _ => when.time,
+    };
+    (since.map(on_its_day), until.map(on_its_day))
+}
+
+fn parse_at(text: &str, now: Timestamp) -> Result<When, String> {
     let text = text.trim().trim_matches(['"', '\'']);
     let local = text.strip_suffix("UTC").or(text.strip_suffix('Z')).unwrap_or(text).trim_end();
     let today = now.to_zoned(TimeZone::UTC);
@@ -38,9 +68,7 @@ fn parse_at(text: &str, now: Timestamp, is_past: bool) -> Result<Time, String> {
     let of_day = || {
         let padded = if local.find(':')? == 1 { format!("0{local}") } else { local.into() };
         let dated = format!("{}T{padded}", today.date());
-        let time = dated.parse().ok().or_else(|| civil(&dated))?;
-        time.checked_sub(SignedDuration::from_hours(if is_past && time > now { 24 } else { 0 }))
-            .ok()
+        dated.parse().ok().or_else(|| civil(&dated))
     };
     let ago = || {
         let span = text.parse::<Span>().ok().filter(|_| !text.contains(':'))?;
@@ -55,16 +83,20 @@ fn parse_at(text: &str, now: Timestamp, is_past: bool) -> Result<Time, String> {
         _ => text.parse().ok().or_else(|| civil(local)).or_else(of_day).or_else(ago),
     };
     let time = time.ok_or("give a time such as 2027-01-04T12:00:00Z, 2027-01-04, 12:00 or 15m")?;
-    Ok(time.as_nanosecond().clamp(0, Time::MAX.into()) as Time)
+    let is_later_today = time > now && of_day().is_some();
+    Ok(When { time: time.as_nanosecond().clamp(0, Time::MAX.into()) as Time, is_later_today })
 }
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
-    use seine_model::SECOND;
 
     use super::*;
+
+    fn parse_time(text: &str) -> Result<Time, String> {
+        text.parse().map(|when: When| when.time)
+    }
 
     #[test]
     fn times_come_in_several_forms() {
@@ -98,10 +130,27 @@ mod tests {
             ("09:06+01:00", true, "2027-01-06T08:06:00Z"),
             ("20270106", true, "2027-01-06T00:00:00Z"),
         ] {
-            assert_eq!(parse_at(text, now, is_past), parse_time(meant), "{text}");
+            let when = parse_at(text, now).ok();
+            let time = if is_past { time_range(when, None).0 } else { time_range(None, when).1 };
+            assert_eq!(time, parse_time(meant).ok(), "{text}");
         }
         for unclear in ["25:00:00", "20271306", "2027"] {
             assert!(parse_time(unclear).is_err(), "{unclear}");
+        }
+    }
+
+    #[test]
+    fn two_times_of_day_span_less_than_a_day() {
+        let when = |text| parse_at(text, "2027-01-06T10:00:00Z".parse().unwrap()).ok();
+        for [since, until, start, end] in [
+            ["19:06", "19:10", "2027-01-05 19:06", "2027-01-05 19:10"],
+            ["23:00", "01:00", "2027-01-05 23:00", "2027-01-06 01:00"],
+            ["23:00", "11:00", "2027-01-05 23:00", "2027-01-06 11:00"],
+            ["09:00", "11:00", "2027-01-06 09:00", "2027-01-06 11:00"],
+            ["19:06", "2027-01-06 19:10", "2027-01-05 19:06", "2027-01-06 19:10"],
+        ] {
+            let meant = (parse_time(start).ok(), parse_time(end).ok());
+            assert_eq!(time_range(when(since), when(until)), meant, "{since} {until}");
         }
     }
 

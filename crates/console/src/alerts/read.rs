@@ -6,7 +6,7 @@ use seine_cluster::{Filter, LogMark, Search};
 use seine_node::{Access, Patience};
 use serde::Deserialize;
 
-use super::{Results, SearchError};
+use super::{Results, SearchError, StillAsked};
 use crate::cluster::ANSWER_WITHIN;
 
 const MAX_LIMIT: usize = 10_000;
@@ -43,9 +43,16 @@ impl Read {
     pub const NAMES: [&str; 4] = ["from", "limit", "wait", "mark"];
 
     /// Gives fewer lines than the limit only if it has searched to the end of the log.
-    pub fn run(&self, access: &Access, filter: Filter) -> Result<Lines, SearchError> {
-        let (limit, wait) =
-            (self.limit.clamp(1, MAX_LIMIT), Duration::from_secs(self.wait.min(MAX_WAIT_S)));
+    pub fn run(
+        &self,
+        access: &Access,
+        filter: Filter,
+        asked: StillAsked,
+    ) -> Result<Lines, SearchError> {
+        let (limit, wait) = (self.limit, Duration::from_secs(self.wait.min(MAX_WAIT_S)));
+        if !(1..=MAX_LIMIT).contains(&limit) {
+            return Err(SearchError::WrongLimit(MAX_LIMIT));
+        }
         let mark = Some(&self.mark).filter(|mark| !mark.is_empty());
         let seen = mark.map(|mark| mark.parse()).transpose().map_err(SearchError::WrongMark)?;
         let search = Search {
@@ -56,6 +63,7 @@ impl Read {
         let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
         let (began, mut lines, mut found) = (Instant::now(), Lines::default(), 0);
         while let Some(page) = results.next_page()? {
+            asked()?;
             (lines.next, lines.oldest, lines.mark) =
                 (page.rest.start, page.kept.start, page.newest);
             for saved in &page.alerts {

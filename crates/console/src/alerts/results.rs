@@ -1,6 +1,7 @@
 //! A search under way. It refuses one that could only find nothing, lest that read as an all-clear.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use seine_cluster::{Page, Search};
 use seine_node::{Access, Alerts, Client, Patience};
@@ -14,11 +15,30 @@ pub enum SearchError {
     UnknownRule { rule: String, known: String },
     #[error("the time range is empty: its end must be after its start")]
     EmptyTimeRange,
+    #[error("limit: give 1 to {0}")]
+    WrongLimit(usize),
+    #[error("nobody waits for the answer")]
+    Abandoned,
     #[error("mark: {0}")]
     WrongMark(&'static str),
     #[error(transparent)]
     Cluster(#[from] seine_node::Error),
 }
+
+/// The request that a search is for. It is dropped when its client hangs up.
+#[derive(Default)]
+pub(crate) struct Asker(Arc<()>);
+
+impl Asker {
+    /// Gives a check that fails once the asker has gone.
+    pub fn watch(&self) -> impl Fn() -> Result<(), SearchError> + use<> {
+        let asker = Arc::downgrade(&self.0);
+        move || asker.upgrade().map(drop).ok_or(SearchError::Abandoned)
+    }
+}
+
+/// Fails once nobody waits for the answer.
+pub(crate) type StillAsked<'a> = &'a dyn Fn() -> Result<(), SearchError>;
 
 pub struct Results {
     log: Alerts,

@@ -3,10 +3,9 @@ use std::net::IpAddr;
 use std::process::ExitCode;
 
 use seine_cluster::{Filter, SavedAlert, Search, Subject};
-use seine_console::{Results, SearchError, parse_start, parse_time};
+use seine_console::{Results, SearchError, When, time_range};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
-use seine_model::Time;
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
@@ -45,12 +44,12 @@ pub struct Args {
     subject: Option<Subject>,
 
     /// Only those at or after this time
-    #[arg(long, value_name = "TIME", value_parser = parse_start)]
-    since: Option<Time>,
+    #[arg(long, value_name = "TIME")]
+    since: Option<When>,
 
     /// Only those before this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<Time>,
+    #[arg(long, value_name = "TIME")]
+    until: Option<When>,
 
     /// Print a table for people, not JSON
     #[arg(long, short)]
@@ -63,6 +62,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { rules, subject, since, until, .. } = args;
+    let (since, until) = time_range(since, until);
     let filter =
         Filter { rules, subject: subject.unwrap_or_default(), severity: None, since, until };
     let search = Search { filter, ..Search::all_from(args.from) };

@@ -1,7 +1,7 @@
 //! What an alert can be found by, and what a person's words stand for.
 
 use std::borrow::Cow;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::str::FromStr;
 
 use seine_model::{Addr, Alert};
@@ -53,7 +53,8 @@ impl FromStr for Subject {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let mut words = text.split_ascii_whitespace().map(Word::typed);
+        let visible = |word: &&str| !word.chars().all(is_invisible);
+        let mut words = text.split_whitespace().filter(visible).map(Word::typed);
         let mut subject = Self::default();
         for place in &mut subject.0 {
             *place = words.next().transpose()?;
@@ -69,9 +70,16 @@ impl FromStr for Subject {
 impl Word {
     fn typed(word: &str) -> Result<Self, String> {
         let plain = undressed(word);
-        if let Some((first, open)) = addresses(&plain).or_else(|| addresses(without_root(&plain))) {
+        // An address is looked for amid whatever was pasted with it, such as `src_ip=`.
+        let is_inner = |c: char| c.is_alphanumeric() || ".:/-_@\\*".contains(c);
+        let pieces = Vec::from_iter(plain.split(|c| !is_inner(c)).map(without_label));
+        let mut found = pieces.iter().filter_map(|piece| {
+            addresses(piece).or_else(|| addresses(piece.trim_end_matches(['.', ':'])))
+        });
+        let (first, second) = (found.next(), found.next());
+        if let Some((first, open)) = first.filter(|_| second.is_none()) {
             return Ok(Self::Addresses { first, last: first | open });
-        } else if is_broken_address(&plain) {
+        } else if first.is_some() || pieces.into_iter().any(is_broken_address) {
             let advice = "give a whole address, or a prefix such as 192.0.2.0/24";
             return Err(format!("{word:?} is not an address; {advice}"));
         }
@@ -98,14 +106,16 @@ impl Word {
 /// A word without what reports and tickets put round and into it: quotes, brackets, the rest of a
 /// URL, and the `[.]` that keeps it from being a link.
 fn undressed(word: &str) -> String {
-    let mut word = word.to_lowercase().replace("\\.", ".");
+    let mut word = word.to_lowercase().replace(is_invisible, "").replace("\\.", ".");
     for [open, close] in [['[', ']'], ['(', ')'], ['{', '}']] {
         let signs = [".", ":", "::", "@", "/", "://"].map(|sign| (sign, sign));
         for (written, sign) in signs.into_iter().chain([("dot", "."), ("at", "@")]) {
             word = word.replace(&format!("{open}{written}{close}"), sign);
         }
     }
-    let word = word.trim_matches(|c| "\"'`“”‘’«»<>(){},;".contains(c));
+    let is_dress = |c| "\"'`“”‘’«»<>(){},;".contains(c);
+    let word = word.trim_start_matches(is_dress);
+    let word = word.trim_end_matches(|c| is_dress(c) || ".?!…".contains(c));
     let host = word.split_once("://").and_then(|(_, url)| url.split(['/', '?', '#']).next());
     let word = host.unwrap_or(word);
     match word.strip_prefix('[').and_then(|rest| rest.rsplit_once(']')) {
@@ -115,6 +125,19 @@ fn undressed(word: &str) -> String {
         }
         _ => word.trim_matches(['[', ']', '"', '\'']).into(),
     }
+}
+
+/// Soft hyphens, and marks of no width, which come along from mail and web pages.
+fn is_invisible(c: char) -> bool {
+    matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
+}
+
+/// Takes off a field's name, as in `src_ip:192.0.2.7`. Hexadecimal digits may begin an address.
+fn without_label(piece: &str) -> &str {
+    let is_label = |label: &str| {
+        label.starts_with(char::is_alphabetic) && !label.chars().all(|c| c.is_ascii_hexdigit())
+    };
+    piece.split_once(':').filter(|(label, _)| is_label(label)).map_or(piece, |(_, rest)| rest)
 }
 
 /// The flow's addresses, the rule's name, and each word of the subject and the evidence.
@@ -168,8 +191,10 @@ fn is_broken_address(word: &str) -> bool {
         word.chars().all(|c| c.is_digit(radix) || others.contains(c))
             && word.starts_with(|c: char| c.is_digit(radix))
     };
-    is_made_of("./*:-,", 10) && word.contains('.')
-        || is_made_of(":/*", 16) && (word.find(':') == Some(4) || word.contains("::"))
+    let before_port = word.split([':', '/']).next().unwrap_or_default();
+    before_port.parse::<Ipv4Addr>().is_ok()
+        || is_made_of("./*:-x", 10) && word.contains('.')
+        || is_made_of(":/*x", 16) && (word.find(':') == Some(4) || word.contains("::"))
 }
 
 fn is_time(value: &str) -> bool {
@@ -213,5 +238,35 @@ fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
         [("\"*.Evil[.]example\"", "evil.example"), ("'admin'", "'admin'"), ("'", "'")]
     {
         assert!(Word::typed(word).unwrap().finds(Term::Name(name)), "{word}");
+    }
+}
+
+#[test]
+fn a_pasted_address_is_found_or_refused() {
+    let subject = |text: &str| text.parse::<Subject>();
+    for address in ["192.0.2.7", "2001:db8::1", "fe80::", "192.0.2.0/24"] {
+        for (before, after) in [
+            ("(", ")."),
+            ("\"", "\"."),
+            ("", "?"),
+            ("", ":"),
+            ("src_ip=", ""),
+            ("source.ip:", ""),
+            ("\"src_ip\":\"", "\","),
+            ("\u{feff}", "\u{200b}"),
+            ("\u{200e} \u{a0}", "\u{3000}"),
+            ("client=", "#53"),
+        ] {
+            let pasted = format!("{before}{address}{after}");
+            assert!(subject(&pasted) == subject(address) || pasted == "fe80:::", "{pasted}");
+        }
+    }
+    for unclear in ["10.1.0.x", "10.1.X.X", "ip=10.1.0", "10.0.0.1,10.0.0.2", "10.0.0.1:22/tcp"] {
+        assert!(subject(unclear).is_err(), "{unclear}");
+    }
+    for name in ["192.0.2.7.example", "7.2.0.192.in-addr.arpa", "100@192.0.2.7", "cn=a,dc=b"] {
+        for word in [name.into(), format!("({name})?")] {
+            assert!(Word::typed(&word).unwrap().finds(Term::Name(name)), "{word}");
+        }
     }
 }

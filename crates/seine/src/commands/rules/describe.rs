@@ -52,8 +52,6 @@ pub fn explain(
     Ok(())
 }
 
-/// Prints rules with their comments, and whatever their files declare before them, so that the
-/// output can be edited and used.
 pub fn source(
     rules: &RuleSet,
     program: &Program,
@@ -63,19 +61,9 @@ pub fn source(
     let (selected, all) = (selection(program, names)?, program.rules());
     for (file, text) in &rules.files {
         let lines: Vec<_> = text.lines().collect();
-        let (mut declared, mut end) = (Vec::new(), 0);
-        for rule in all.iter().filter(|rule| rule.file == *file) {
-            let above = lines.get(end..rule.first_line as usize - 1).unwrap_or_default();
-            let comment =
-                above.iter().rposition(|line| !line.starts_with('#')).map_or(0, |at| at + 1);
-            end = rule.first_line as usize - 1 + rule.source.lines().count();
-            declared.extend(&above[..comment]);
-            if selected(&rule.name) {
-                declared.dedup_by(|a: &mut &str, b| a.is_empty() && b.is_empty());
-                let mut before = declared.drain(..).chain(above[comment..].iter().copied());
-                before.try_for_each(|line| writeln!(out, "{line}"))?;
-                writeln!(out, "{}", rule.source.trim_end())?;
-            }
+        let of_file = all.iter().filter(|rule| rule.file == *file);
+        for at in seine_rules::excerpt(&lines, of_file, |rule| selected(&rule.name)) {
+            writeln!(out, "{}", lines[at])?;
         }
     }
     Ok(())

@@ -1,5 +1,4 @@
-// The console's known issues. Each test asks for what would be right, and is expected to fail.
-// Move it to another file when it passes.
+// Searches, pages and links that could give a wrong impression.
 
 import assert from "node:assert/strict";
 import { after, before, describe } from "node:test";
@@ -7,7 +6,7 @@ import { after, before, describe } from "node:test";
 import { offsets, testsAt } from "./browser.mjs";
 import { Cluster } from "./cluster.mjs";
 
-const KNOWN = { todo: "a known issue", timeout: 60_000 };
+const LIMIT = { timeout: 60_000 };
 
 const unixSeconds = () => Math.floor(Date.now() / 1000);
 
@@ -28,7 +27,7 @@ async function whilePaused({ pid }, body) {
 
 describe("while alerts arrive", () => {
   const cluster = new Cluster();
-  const knownIssue = testsAt(() => cluster.url(), KNOWN);
+  const inPage = testsAt(() => cluster.url(), LIMIT);
   let ingress;
 
   before(() => {
@@ -41,7 +40,7 @@ describe("while alerts arrive", () => {
     cluster.stop();
   });
 
-  knownIssue("Newer shows the page that adjoins this one", async (page, shows) => {
+  inPage("Newer shows the page that adjoins this one", async (page, shows) => {
     await shows("#older[aria-disabled=false]");
     await page.click("#older");
     await shows("#newer[aria-disabled=false]");
@@ -52,7 +51,7 @@ describe("while alerts arrive", () => {
     assert.equal((await offsets(page)).at(-1), top + 1);
   });
 
-  knownIssue("the list follows the log after a search that had to wait", async (page, shows) => {
+  inPage("the list follows the log after a search that had to wait", async (page, shows) => {
     await shows("[data-offset]");
     await whilePaused(cluster.nodes()[0], async () => {
       await page.fill("[name=since]", "2020-01-01");
@@ -62,11 +61,23 @@ describe("while alerts arrive", () => {
     const note = await page.textContent("#alerts-note");
     await comesToSay(page, "#alerts-note", new RegExp(`^(?!${note}$)`), 6000);
   });
+
+  inPage("it shows a killed ingress, and rules that wait for it", async (page, shows) => {
+    await shows("#taps .calm", "open");
+    ingress.kill("SIGKILL");
+    await shows("#taps .bad");
+    await shows("#verdict", "Not keeping up");
+    const applying = cluster.spawn("rules apply --set port_scan.threshold=77");
+    await shows("#rules-note", "version 1; version 2 waits").finally(() => applying.kill());
+    await page.goto(`${cluster.url()}?source=port_scan`);
+    await shows("#rule-source", "rule port_scan");
+    assert.doesNotMatch(await page.textContent("#rule-state"), /threshold = 77/);
+  });
 });
 
 describe("when the input has ended", () => {
   const cluster = new Cluster();
-  const knownIssue = testsAt(() => cluster.url(), KNOWN);
+  const inPage = testsAt(() => cluster.url(), LIMIT);
   const start = unixSeconds() - 3600;
 
   before(() => {
@@ -84,7 +95,7 @@ describe("when the input has ended", () => {
     return isRefused ? "refused" : page.textContent("#alerts-note");
   }
 
-  knownIssue("an address is found as people paste it, or the search is refused", async (page) => {
+  inPage("an address is found as people paste it, or the search is refused", async (page) => {
     const ip = cluster.alerts("--rule port_scan")[0].src_ip;
     const pasted = [`(${ip}).`, `"${ip}".`, `${ip}?`, `src_ip=${ip}`, `${ip}\u200b`];
     const missed = [];
@@ -94,51 +105,52 @@ describe("when the input has ended", () => {
     assert.deepEqual(missed, []);
   });
 
-  knownIssue("two times of day four minutes apart do not span a day", async (page) => {
+  inPage("two times of day four minutes apart do not span a day", async (page) => {
     const timeIn = (minutes) => new Date(Date.now() + minutes * 60e3).toISOString().slice(11, 19);
     assert.match(await tally(page, { since: timeIn(2), until: timeIn(6) }), /^(0 of|refused)/);
   });
 
-  knownIssue("alerts leave the list as they grow older than a relative time", async (page) => {
+  inPage("alerts leave the list as they grow older than a relative time", async (page) => {
     const since = `${Math.ceil((Date.now() - Date.parse(cluster.alerts()[0].timestamp)) / 1e3) + 3}s`;
     await tally(page, { since });
     while (cluster.alerts(`--since ${since}`).length) await page.waitForTimeout(500);
     await comesToSay(page, "#alerts-note", /^0 of/);
   });
 
-  knownIssue("a list of rules in the address is counted as the command counts it", async (page) => {
+  inPage("a list of rules in the address is counted as the command counts it", async (page) => {
     const rule = "port_scan,address_scan";
     const { length } = cluster.alerts(`--rule ${rule}`);
     assert.match(await tally(page, { rule }), new RegExp(`^${length} of`));
   });
 
-  knownIssue("a rule is shown with the templates that it uses", async (page, shows) => {
+  inPage("a rule is shown with the templates that it uses", async (page, shows) => {
     await page.goto(`${cluster.url()}?source=password_guessing`);
     await shows("#rule-source", "rule password_guessing");
     const shown = await page.textContent("#rule-source");
     const lines = cluster.seine("rules show password_guessing").split("\n");
     const missing = lines.filter((line) => /^template|alert /.test(line) && !shown.includes(line));
     assert.deepEqual(missing, []);
+    assert.match(shown, /param threshold = 20 in force: 100/);
   });
 
-  knownIssue("an address that names no rule does not show another", async (page, shows) => {
+  inPage("an address that names no rule does not show another", async (page, shows) => {
     await page.goto(`${cluster.url()}?source=nope`);
     await shows("#rule-list button");
     await comesToSay(page, "#rules", /nope/, 500);
   });
 
-  knownIssue("an offset with leading zeros is not blamed on retention", async (page, shows) => {
+  inPage("an offset with leading zeros is not blamed on retention", async (page, shows) => {
     await page.goto(`${cluster.url()}?alert=007`);
     await shows("#evidence[open]");
     assert.doesNotMatch(await page.textContent("#evidence-summary"), /retention/i);
   });
 
-  knownIssue("a paused keeper's page says where else to look", async (page, shows) => {
+  inPage("a paused keeper's page says where else to look", async (page, shows) => {
     await shows("#verdict", /^Keeping up/);
     await whilePaused(cluster.nodes()[0], () => comesToSay(page, "#problems", /keeper/, 6000));
   });
 
-  knownIssue("a link to an alert opens it once the cluster is back", async (page, shows) => {
+  inPage("a link to an alert opens it once the cluster is back", async (page, shows) => {
     const [, second, third] = cluster.nodes();
     await whilePaused(second, () =>
       whilePaused(third, async () => {
