@@ -8,7 +8,7 @@ use super::pcap::{self, Pcap};
 use super::pcapng::Pcapng;
 use super::raw::RawInput;
 use super::record::{Parsed, Record};
-use crate::{Fault, ReadError};
+use crate::{Digests, Fault, ReadError};
 
 const MAGIC_BYTES: usize = 4;
 
@@ -20,6 +20,8 @@ pub struct CaptureFile {
     /// How many captures with frames have ended, and whether the present one has any.
     joined_after: u32,
     has_frames: bool,
+    /// A step that [`Self::next_digest`] has taken.
+    peeked: Option<Result<Step, ReadError>>,
 }
 
 enum Format {
@@ -45,6 +47,7 @@ impl CaptureFile {
             is_cut: false,
             joined_after: 0,
             has_frames: false,
+            peeked: None,
         };
         while !is_pipe && matches!(file.format, Format::Unknown) {
             match file.refill() {
@@ -85,7 +88,17 @@ impl CaptureFile {
         self.input.bytes()
     }
 
+    /// That of the frame which the next step gives, if it gives one.
+    pub fn next_digest(&mut self) -> Option<u64> {
+        self.peeked = Some(self.step());
+        let Some(Ok(Step::Record(record))) = self.peeked else { return None };
+        Some(Digests::of(&record.frame(record.data(self.buffer()), None)).exact)
+    }
+
     pub fn step(&mut self) -> Result<Step, ReadError> {
+        if let Some(step) = self.peeked.take() {
+            return step;
+        }
         loop {
             let step = match self.parse() {
                 Ok(None) => self.refill(),

@@ -4,17 +4,19 @@ mod directory;
 mod file;
 mod input;
 mod jumps;
+mod listing;
 mod pcap;
 mod pcapng;
 mod raw;
 mod record;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use seine_model::BURST;
 
 use crate::clock::at_end;
 use crate::{Borrower, Frames, Next, Part, ReadError, lend};
+use directory::Directory;
 use file::{CaptureFile, Step};
 use jumps::Jumps;
 use record::Record;
@@ -23,15 +25,15 @@ use record::Record;
 ///
 /// It never waits, so what is wrong with a pipe's content shows only when that is read.
 pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
-    let mut later_files = Vec::new();
-    if path != Path::new("-") && path.is_dir() {
-        later_files = directory::captures(path)?;
-        later_files.reverse();
-    }
-    let file = CaptureFile::open(later_files.pop().as_deref().unwrap_or(path))?;
+    let (file, directory) = if path != Path::new("-") && path.is_dir() {
+        let mut directory = Directory::list(path)?;
+        (directory.open_next()?, directory)
+    } else {
+        (Some(CaptureFile::open(path)?), Directory::default())
+    };
     Ok(Box::new(Jumps::new(FileFrames {
-        file: Some(file),
-        later_files,
+        file,
+        directory,
         ahead: Vec::new(),
         given: None,
         held: None,
@@ -45,8 +47,7 @@ pub fn open(path: &Path) -> Result<Box<dyn Frames>, ReadError> {
 struct FileFrames {
     /// `None` once all input has ended.
     file: Option<CaptureFile>,
-    /// The next is last.
-    later_files: Vec<PathBuf>,
+    directory: Directory,
     /// The next frames to give, while they are in the file's buffer.
     ahead: Vec<Record>,
     /// The last frame that was given.
@@ -90,7 +91,7 @@ impl Frames for FileFrames {
     fn part(&self) -> Part {
         let next = self.held.or(self.ahead.first().copied()).or(self.given);
         let joined_after = next.map_or(0, |next| next.joined_after);
-        Part { later_files: self.later_files.len(), joined_after }
+        Part { later_files: self.directory.unread_files(), joined_after }
     }
 }
 
@@ -154,8 +155,7 @@ impl FileFrames {
                 }
                 Err(error) => self.note(error),
             }
-            let next = self.later_files.pop().map(|path| directory::open_listed(&path));
-            self.file = next.and_then(|opened| opened.map_err(|error| self.note(error)).ok());
+            self.file = self.directory.open_next().map_err(|error| self.note(error)).ok().flatten();
         }
         Step::End
     }
@@ -164,7 +164,7 @@ impl FileFrames {
         if error.is_cut() {
             self.error.get_or_insert(error).is_passed = false;
         } else {
-            self.later_files.clear();
+            self.directory = Directory::default();
             self.error = Some(error);
         }
     }

@@ -192,6 +192,47 @@ fn a_directory_is_read_past_a_cut_file_but_not_past_a_false_one() {
 }
 
 #[test]
+fn a_directorys_files_are_followed_through_a_rotation_and_one_that_is_gone_is_an_error() {
+    let ring = tempfile::tempdir().unwrap();
+    let fill = |seconds: &[&[u64]]| {
+        let path = |nth: usize| ring.path().join(nth.to_string());
+        (0..)
+            .zip(seconds)
+            .for_each(|(nth, it)| fs::write(path(nth), pcap(&at_seconds(it))).unwrap())
+    };
+    fill(&[&[], &[5, 6], &[3, 4], &[1, 2]]);
+    let (mut renamed, mut overwritten) = (open(ring.path()).unwrap(), open(ring.path()).unwrap());
+    fill(&[&[9], &[7, 8], &[5, 6], &[3, 4]]);
+    let (frames, error) = drain(&mut *renamed);
+    assert_eq!((frames, error.is_none()), (at_seconds(&[1, 2, 3, 4, 5, 6]), true));
+    fill(&[&[9], &[7, 8], &[5, 6], &[10, 11]]);
+    let (frames, error) = drain(&mut *overwritten);
+    assert_eq!(frames, at_seconds(&[1, 2]));
+    assert!(error.unwrap().to_string().contains("overwritten"));
+}
+
+#[test]
+fn a_directory_loses_no_file_while_it_is_being_compressed() {
+    let (ring, frames) = (tempfile::tempdir().unwrap(), at_seconds(&Vec::from_iter(1..1_000)));
+    let path = |nth: usize| ring.path().join(format!("{nth}.pcap"));
+    (0..frames.len()).for_each(|nth| fs::write(path(nth), pcap(&frames[nth..=nth])).unwrap());
+    std::thread::scope(|scope| {
+        let compressing = scope.spawn(|| {
+            for nth in 0..frames.len() {
+                let copy = gzip(&fs::read(path(nth)).unwrap());
+                fs::write(path(nth).with_added_extension("gz"), copy).unwrap();
+                fs::remove_file(path(nth)).unwrap();
+            }
+        });
+        let mut was_finished = false;
+        while !std::mem::replace(&mut was_finished, compressing.is_finished()) {
+            let (read, error) = read_path(ring.path());
+            assert!(read == frames && error.is_none(), "{} frames, {error:?}", read.len());
+        }
+    });
+}
+
+#[test]
 fn frames_are_the_same_however_many_are_offered_at_once() {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, pcap(&many())).unwrap();
