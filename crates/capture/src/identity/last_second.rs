@@ -17,6 +17,8 @@ const REMEMBERED_FRAMES: usize = 1 << 20;
 /// Frames are forgotten a span at a time, and a span ends with either of these.
 const SPAN_FRAMES: usize = 4_096;
 const SPAN_MICROS: u64 = 125_000;
+/// Of a file that goes on, no more frames than this are told at once. More would slow bulk input.
+const TOLD_FRAMES: usize = 16_384;
 
 /// Frames that came one after another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +44,9 @@ pub struct Tail {
     spans: VecDeque<Span>,
     /// It lacks no frame that is stamped at or after this.
     whole_from: u64,
+    /// How many frames were added since [`Self::take_untold`].
+    #[serde(skip)]
+    untold: usize,
 }
 
 impl Tail {
@@ -52,6 +57,7 @@ impl Tail {
 
     #[inline(always)]
     pub fn add(&mut self, Digests { coarse, micros: stamp, .. }: Digests) {
+        self.untold += 1;
         match self.spans.back_mut() {
             Some(span) if span.takes(stamp) => {
                 (span.earliest, span.latest) = (span.earliest.min(stamp), span.latest.max(stamp));
@@ -68,6 +74,26 @@ impl Tail {
         }
     }
 
+    /// Those frames as far as it has them, unless they are too many.
+    fn take_untold(&mut self) -> Option<Self> {
+        let (mut left, mut spans) = (std::mem::take(&mut self.untold), VecDeque::new());
+        if left.min(self.frames()) > TOLD_FRAMES {
+            return None;
+        }
+        for span in self.spans.iter().rev() {
+            let digests = &span.digests[span.digests.len().saturating_sub(left)..];
+            left -= digests.len();
+            if !digests.is_empty() {
+                spans.push_front(Span { digests: digests.to_vec(), ..*span });
+            }
+        }
+        Some(Self { spans, whole_from: self.whole_from, untold: 0 })
+    }
+
+    fn frames(&self) -> usize {
+        self.spans.iter().map(|span| span.digests.len()).sum()
+    }
+
     fn append(&mut self, later: Self) {
         self.spans.extend(later.spans);
         self.whole_from = self.whole_from.max(later.whole_from);
@@ -76,7 +102,7 @@ impl Tail {
     /// Drops the frames that a source with this latest stamp refuses, and those beyond the limit.
     #[inline(never)]
     fn forget_before(&mut self, latest: u64) {
-        let mut frames: usize = self.spans.iter().map(|span| span.digests.len()).sum();
+        let mut frames = self.frames();
         while let Some(oldest) = self
             .spans
             .pop_front_if(|span| span.latest < second_before(latest) || frames > REMEMBERED_FRAMES)
@@ -100,6 +126,8 @@ pub struct LastSecond {
     /// How many of the last spans in `earlier` came after the last [`Self::take_news`].
     #[serde(skip)]
     untold: usize,
+    /// The copy has the start of `own`, so news need only add to that.
+    is_own_told: bool,
 }
 
 impl LastSecond {
@@ -128,9 +156,9 @@ impl LastSecond {
         self.had_earlier(frame) || own.any(|span| span.digests.contains(&frame.coarse))
     }
 
-    /// Whether it lacks frames that a source with this time would take again.
+    /// Whether it lacks frames of earlier files that a source with this time would take again.
     pub fn has_gap(&self, latest: Time) -> bool {
-        self.earlier.whole_from.max(self.own.whole_from) > second_before(micros(latest))
+        self.earlier.whole_from > second_before(micros(latest))
     }
 
     /// The present file becomes an earlier one. `latest` is the source's time.
@@ -139,33 +167,49 @@ impl LastSecond {
         own.spans.iter_mut().for_each(|span| span.digests.sort_unstable());
         self.untold += own.spans.len();
         self.earlier.append(own);
-        (self.until, self.is_apart) = (after(latest), false);
+        (self.until, self.is_apart, self.is_own_told) = (after(latest), false, false);
         self.earlier.forget_before(self.until.saturating_sub(1));
     }
 
-    /// What a copy needs in order to [`Self::follow`]. A file that is read again needs no record
-    /// of its own frames until it is done.
+    /// Takes up the end of the present file, which has been read again.
+    pub fn restore_own(&mut self, own: Tail) {
+        (self.own, self.is_own_told) = (own, false);
+    }
+
+    /// What a copy needs in order to [`Self::follow`]. A busy file's own frames are left out until
+    /// it is done, since reading it again restores them.
     pub fn take_news(&mut self, latest: Option<Time>, is_file_done: bool) -> Self {
-        let Tail { spans, whole_from } = &self.earlier;
+        let Tail { spans, whole_from, .. } = &self.earlier;
         let told = spans.len().saturating_sub(std::mem::take(&mut self.untold));
-        let earlier =
-            Tail { spans: spans.range(told..).cloned().collect(), whole_from: *whole_from };
-        let has_own = is_file_done || self.own.spans.is_empty();
-        let own = if has_own { self.own.clone() } else { Tail::unknown(latest) };
-        Self { earlier, own, ..*self }
+        let spans = spans.range(told..).cloned().collect();
+        let earlier = Tail { spans, whole_from: *whole_from, untold: 0 };
+        let is_own_told = std::mem::replace(&mut self.is_own_told, true) && !is_file_done;
+        if !is_own_told {
+            self.own.untold = usize::MAX;
+        }
+        let own = match self.own.take_untold() {
+            None if is_file_done => self.own.clone(),
+            untold => untold.unwrap_or(Tail::unknown(latest)),
+        };
+        Self { earlier, own, is_own_told, ..*self }
     }
 
     /// Takes in what a source with this time has told, if anything, with its new frames.
     pub fn follow(&mut self, news: Option<Self>, latest: Option<Time>) {
         match news {
-            Some(news) => {
-                let told = std::mem::replace(self, news).earlier;
-                let untold = std::mem::replace(&mut self.earlier, told);
-                self.earlier.append(untold);
+            Some(Self { earlier, own, until, is_apart, is_own_told, .. }) => {
+                if !is_own_told {
+                    self.own = Tail::default();
+                }
+                self.earlier.append(earlier);
+                self.own.append(own);
+                (self.until, self.is_apart) = (until, is_apart);
             }
             None => self.own = Tail::unknown(latest),
         }
-        self.earlier.forget_before(latest.map_or(0, micros));
+        for tail in [&mut self.earlier, &mut self.own] {
+            tail.forget_before(latest.map_or(0, micros));
+        }
     }
 }
 

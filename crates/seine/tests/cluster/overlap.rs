@@ -323,17 +323,17 @@ fn feed(lab: &Lab, line: &str, bytes: &[u8], accepted: u64) -> Process {
     writer
 }
 
-/// An upgrade from 0.4.0 leaves the same gap.
 #[test]
-fn without_a_record_of_the_last_second_a_file_is_searched_for_the_last_frame() {
+fn a_file_that_was_sealed_unfinished_keeps_its_last_second() {
     let early = Capture::new().syn(8_500, 99).syn(10_000, 10).0;
-    for (next, counts) in [(early, [14, 0]), (frames(5..11), [13, 5])] {
+    let filtered = Capture::new().syn(3_000, 3).syn(7_000, 7).syn(10_000, 10).0;
+    for (next, counts) in [(early, [14, 0]), (frames(5..11), [13, 5]), (filtered, [13, 2])] {
         let lab = Lab::up(
             Dir::new().with("next", next).with("hold", Capture::new().syn(0, 1).syn(0, 2).0),
             POOL,
         );
         lab.seine("ingest -r hold --more").exits(0);
-        // A file's first batch has a record, so the frames come in two.
+        // In two batches, of which the second must add to the first one's record.
         let (start, whole) = (frames(0..5), frames(0..10));
         let writer = feed(&lab, "ingest -r tap=-", &start, 5);
         writer.child.stdin.as_ref().unwrap().write_all(&whole[start.len()..]).unwrap();

@@ -239,13 +239,13 @@ impl Reading {
         stop
     }
 
-    /// For the next batch, if the journal needs it there.
+    /// For the next batch, if that changes it.
     pub(super) fn last_second(
         &mut self,
         intake: &Intake,
         ends_run: bool,
     ) -> Option<Box<LastSecond>> {
-        (std::mem::take(&mut self.has_begun_file) || ends_run)
+        (std::mem::take(&mut self.has_begun_file) || ends_run || intake.frames() > 0)
             .then(|| Box::new(self.last_second.take_news(intake.clock().latest(), ends_run)))
     }
 

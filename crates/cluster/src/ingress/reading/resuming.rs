@@ -65,7 +65,7 @@ impl Reading {
         if self.is_apart.is_none() {
             self.last_second = ledger.last_second();
             if let Some(tail) = self.known.newest_tail.take() {
-                self.last_second.own = tail;
+                self.last_second.restore_own(tail);
             }
             self.is_apart = Some(false);
             if let Some(first) = self.held.as_ref().filter(|_| self.needs_probe(ledger)) {
@@ -116,7 +116,7 @@ impl Reading {
         self.held.is_some() && from > self.file_began_at
     }
 
-    /// An upgrade or a seal leaves only the last frame on record.
+    /// An upgrade from 0.4.0 leaves only the last frame on record.
     fn needs_probe(&self, ledger: &Ledger) -> bool {
         !self.is_pipe()
             && self.known.last_digest.is_some()
