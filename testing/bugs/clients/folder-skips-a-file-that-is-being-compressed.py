@@ -11,7 +11,7 @@ import shutil
 import subprocess as sp
 import time
 
-from lib.bed import CONTROL, T, T0, ingest, main, pcap, saved, scan, source, up
+from lib.bed import CONTROL, T0, T, ingest, main, pcap, saved, scan, source, up
 
 FILES = 3000
 

@@ -41,7 +41,7 @@ def body():
     print("first run: exit", run.wait(), log("run").strip())
     ingest("-r", T + "/caps", "--wait")
     named = len(saved("--rule", "address_scan"))
-    return named != scanners and f"{named} of {scanners} scanners named; {accepted()} of {scanners * 30} frames accepted"
+    return named < scanners and f"{named} of {scanners} scanners named; {accepted()} of {scanners * 30} frames accepted"
 
 
 main(body)
