@@ -1,13 +1,16 @@
-# A leader that could not reach the next group kept its lead
+# A node that could not reach one group held all alerts
 **Found by** the check of the record. A partition's leader was cut from the three keepers of `central`, and no alert came for the whole cut, though its followers reached everything.
+So it went for a leader that had a replica of the other group, four members of five, over half of the worker nodes, the only worker node while it loaded, and the ingress of a file.
 
-**Cause.** A leader gave way for a slow disk or a backlog, and nothing told it that its own calls went nowhere.
+**Cause.** Only a group's own followers relayed calls. Each kind of caller then needed a rule of its own to be replaced, and each rule had gaps.
 
-**Fix.** If no keeper of a group has said a word to it for 3 s, it counts as slow for 10 s, as a [starved](starved-keeper.md) one does. A group that only lacks a leader still answers, and moves nothing.
+**Fix.** Any keeper relays. A caller whose probes go unanswered sends them through control's leader and through two more keepers in turn. Nobody has to be replaced.
 
-**Cost.** While the cut lasts, alerts stall for about 4 s in every 14, when the preferred leader tries again. With a minute in place of the 10 s, one outage left no member fit
-to take over (`record/outage-leaves-*`).
+**Tried first, and removed.** A leader that heard nothing from a group for 3 s counted as unfit for 10 s. With five replicas the lead went round among the unfit, and with a minute an outage left
+nobody fit. A leader that held a replica of the other group heard that one, and stayed.
 
-**What remains.** A leader that holds a replica of the other group hears that one, and keeps its lead (`record/leader-that-holds-*`).
+**Why the simulator missed it.** Where it judges delay, it cut only one link, or one node from all.
 
-**Test.** `record/keeper-cut-from-another-group-holds-all-alerts.py`.
+**Cost.** While a cut lasts, its traffic passes a third machine, and waits 0.4 s in every 10 s for the direct way. A call passes only one other keeper, so some keeper must reach both the caller and the leader.
+
+**Tests.** `testing/sim/src/cuts.rs`, `record/keeper-cut-from-another-group-*`, `record/leader-that-holds-*`, `record/idle-node-*` and `record/standby-of-a-file-*`.

@@ -9,6 +9,8 @@ mod ahead;
 mod bursts;
 mod check;
 #[cfg(test)]
+mod cuts;
+#[cfg(test)]
 mod elections;
 mod faults;
 #[cfg(test)]

@@ -13,7 +13,7 @@ use crate::actor::{Input, Now, Outbox, Peer};
 use crate::message::history::Moment;
 use crate::message::map::{Address, GroupId, Map};
 use crate::message::tuning::ms;
-use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb};
+use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Relay, Response, Verb};
 
 /// Longer than a leader holds a long poll.
 const PROBE_AFTER: Duration = ms(400);
@@ -22,9 +22,11 @@ const PROBE_AGAIN_AFTER: Duration = ms(100);
 /// probe, each stage of the path would find a frozen keeper out in turn.
 const DOUBT_LEADER_AFTER: Duration = ms(700);
 const PROBE_DOUBTED_AFTER: Duration = ms(40);
-/// Unanswered probes after which followers are asked to relay.
+/// Unanswered probes after which keepers are asked to relay.
 const RELAY_AFTER_PROBES: u32 = 3;
-/// How long to go through a follower before trying the leader again.
+/// Each probe then goes through the next so many of all keepers.
+const RELAYS_TRIED: usize = 2;
+/// How long to go through another keeper before trying the leader again.
 const RELAY_FOR: Duration = ms(10_000);
 
 struct Call<T> {
@@ -45,6 +47,13 @@ impl<T> Call<T> {
         (self.attempt, self.probes) = (self.attempt + 1, 0);
         (self.sent_to, self.due) = (None, Duration::ZERO);
     }
+}
+
+/// The way to a leader that did not answer directly.
+struct Detour {
+    via: Address,
+    to: Address,
+    until: Duration,
 }
 
 /// What a leader answered, or why it would not.
@@ -73,10 +82,9 @@ pub(crate) struct Calls<T> {
     seeds: Vec<Address>,
     map: Option<Arc<Map>>,
     leaders: BTreeMap<GroupId, Address>,
-    relayed_until: BTreeMap<GroupId, Duration>,
+    /// Each is kept beyond its end, since the cut may last.
+    detours: BTreeMap<GroupId, Detour>,
     answered_at: BTreeMap<GroupId, Duration>,
-    /// Since when no keeper has said a word about the open calls to each group.
-    unheard_since: BTreeMap<GroupId, Duration>,
     next_number: u64,
     open: BTreeMap<u64, Call<T>>,
     answers: VecDeque<(T, Answer)>,
@@ -91,9 +99,8 @@ impl<T> Calls<T> {
             seeds,
             map: None,
             leaders: BTreeMap::new(),
-            relayed_until: BTreeMap::new(),
+            detours: BTreeMap::new(),
             answered_at: BTreeMap::new(),
-            unheard_since: BTreeMap::new(),
             next_number: nonce.wrapping_mul(GOLDEN_RATIO) >> 8,
             open: BTreeMap::new(),
             answers: VecDeque::new(),
@@ -170,11 +177,6 @@ impl<T> Calls<T> {
         self.answers.retain(|(tag, _)| !is_it(tag));
     }
 
-    /// The longest time for which none of a group's keepers has been reached, not even a follower.
-    pub fn cut_off_for(&self, now: Now) -> Duration {
-        self.unheard_since.values().min().map_or(Duration::ZERO, |since| now.uptime - *since)
-    }
-
     pub fn poll_answer(&mut self) -> Option<(T, Answer)> {
         self.answers.pop_front()
     }
@@ -190,6 +192,7 @@ impl<T> Calls<T> {
             Input::Seeds(seeds) => self.add_seeds(seeds),
             Input::Lost(Peer::Keeper(address)) => {
                 self.leaders.retain(|_, leader| *leader != address);
+                self.detours.retain(|_, detour| detour.via != address);
                 for call in self.open.values_mut() {
                     if call.sent_to.as_ref() == Some(&address) {
                         call.due = call.due.min(now.uptime + PROBE_AGAIN_AFTER / 4);
@@ -202,7 +205,6 @@ impl<T> Calls<T> {
 
     fn respond(&mut self, now: Now, id: CallId, response: Response, body: Bytes) {
         let Some(call) = self.open.get_mut(&id.number) else { return };
-        self.unheard_since.remove(&call.group);
         if !matches!(response, Response::NotLeader { .. }) {
             self.answered_at.insert(call.group, now.uptime);
         }
@@ -210,10 +212,12 @@ impl<T> Calls<T> {
             Response::Done => Ok(body),
             Response::Denied(why) => Err(why),
             _ if id.attempt != call.attempt => return,
-            Response::Resend { to, relay } => {
-                let (group, former) = (call.group, call.sent_to.clone().filter(|at| *at != to));
-                self.leaders.insert(group, to);
-                self.relayed_until.insert(group, now.uptime + RELAY_FOR * u32::from(relay));
+            Response::Resend { to, via } => {
+                let (group, until) = (call.group, now.uptime + RELAY_FOR);
+                let former = call.sent_to.clone().filter(|at| at != via.as_ref().unwrap_or(&to));
+                self.leaders.insert(group, to.clone());
+                self.detours.remove(&group);
+                self.detours.extend(via.map(|via| (group, Detour { via, to, until })));
                 call.start_again();
                 // A group's calls then arrive in order. Other groups may have left that keeper too.
                 for other in
@@ -243,36 +247,48 @@ impl<T> Calls<T> {
     /// Sends what is due, and returns when more will be.
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let (mut next, mut refused) = (Duration::MAX, Vec::new());
-        self.unheard_since.retain(|group, _| self.open.values().any(|call| call.group == *group));
+        self.detours.retain(|_, detour| now.uptime < detour.until + RELAY_FOR);
         for (&number, call) in &mut self.open {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
                 let seeds = self.seeds.iter().filter(|_| call.group == GroupId::Control);
                 let leader = self.leaders.get(&call.group);
                 let mut candidates = leader.into_iter().chain(holders).chain(seeds);
-                let relayed =
-                    self.relayed_until.get(&call.group).is_some_and(|until| now.uptime < *until);
-                let path = if relayed || call.probes >= RELAY_AFTER_PROBES {
-                    Path::Relayed
-                } else {
-                    Path::Direct
-                };
+                let (group, detour) = (call.group, self.detours.get(&call.group));
                 let (port, heard) = (self.port, self.heard);
-                let id = CallId { port, number, attempt: call.attempt, path, heard };
-                let to = Port::Group(call.group);
+                let id = CallId { port, number, attempt: call.attempt, path: Path::Direct, heard };
+                let direct =
+                    |verb, body| wire::frame(Port::Group(group), Kind::Request(verb, id), body);
+                let relayed = |verb, to, body| {
+                    wire::frame(Port::Node, Kind::Relay(Relay { group, to, verb, call: id }), body)
+                };
                 if call.sent_to.is_some() {
-                    self.unheard_since.entry(call.group).or_insert(now.uptime);
                     for keeper in candidates.collect::<BTreeSet<_>>() {
-                        let probe = wire::frame(to, Kind::Request(Verb::Probe, id), []);
-                        out.send(Peer::Keeper(keeper.clone()), probe);
+                        out.send(Peer::Keeper(keeper.clone()), direct(Verb::Probe, Vec::new()));
+                    }
+                    if detour.is_some() || call.probes >= RELAY_AFTER_PROBES {
+                        // Control's leader is the likeliest to be in reach, and to reach the group.
+                        let known =
+                            detour.map(|it| &it.via).or(self.leaders.get(&GroupId::Control));
+                        let turn = (number.wrapping_mul(GOLDEN_RATIO) >> 48) as u32 + call.probes;
+                        let others = keepers_in_turn(self.map.as_deref(), &self.seeds, turn);
+                        for keeper in others.chain(known).collect::<BTreeSet<_>>() {
+                            out.send(
+                                Peer::Keeper(keeper.clone()),
+                                relayed(Verb::Probe, None, Vec::new()),
+                            );
+                        }
                     }
                     call.probes += 1;
                     call.due = now.uptime + 2 * PROBE_AGAIN_AFTER;
                 } else {
-                    call.sent_to = candidates.next().cloned();
+                    let detour = detour.filter(|detour| now.uptime < detour.until);
+                    call.sent_to = detour.map(|it| &it.via).or(candidates.next()).cloned();
                     if let Some(keeper) = call.sent_to.clone() {
-                        let kind = Kind::Request(call.verb, id);
-                        let frame = wire::frame(to, kind, call.body.clone());
+                        let frame = match detour {
+                            Some(it) => relayed(call.verb, Some(it.to.clone()), call.body.clone()),
+                            None => direct(call.verb, call.body.clone()),
+                        };
                         if let Some(why) = out.refusal(&frame) {
                             refused.push((id, format!("cannot ask {}: {why}", call.group)));
                             continue;
@@ -296,4 +312,17 @@ impl<T> Calls<T> {
         }
         next
     }
+}
+
+fn keepers_in_turn<'a>(
+    map: Option<&'a Map>,
+    seeds: &'a [Address],
+    turn: u32,
+) -> impl Iterator<Item = &'a Address> {
+    let all = match map {
+        Some(map) => Vec::from_iter(map.keepers.values().map(|keeper| &keeper.address)),
+        None => Vec::from_iter(seeds),
+    };
+    let first = turn as usize * RELAYS_TRIED % all.len().max(1);
+    all.into_iter().cycle().skip(first).take(RELAYS_TRIED)
 }

@@ -122,7 +122,6 @@ impl<M: StateMachine> Group<M> {
             log_bytes: 0,
             presumed_until: None,
             is_starved: false,
-            unfit_until: Duration::ZERO,
         };
         open.observe(env);
         Ok(open)

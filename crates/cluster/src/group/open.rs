@@ -17,10 +17,6 @@ use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port, Response};
 
 const HEALTH_EVERY: Duration = ms(1_000);
-/// A leader that reaches no keeper of another group for so long leaves the lead to its followers.
-const CUT_OFF_AFTER: Duration = ms(3_000);
-/// A follower cannot tell when the cut is over, and an outage may leave every member unfit.
-const UNFIT_FOR: Duration = ms(10_000);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
@@ -36,8 +32,6 @@ pub(super) struct Open<M: StateMachine> {
     pub log_bytes: u64,
     pub presumed_until: Option<Duration>,
     pub is_starved: bool,
-    /// It has led while it could not reach another group.
-    pub unfit_until: Duration,
 }
 
 /// Those who may have become voters. That leaves out a minority of newcomers whom a `log` from this
@@ -90,10 +84,7 @@ impl<M: StateMachine> Open<M> {
         if self.presumed_until.take_if(|until| *until <= now.uptime).is_some() {
             self.replica.presume_lost(&[]);
         }
-        if self.term.as_ref().is_some_and(|term| term.calls.cut_off_for(now) >= CUT_OFF_AFTER) {
-            self.unfit_until = now.uptime + UNFIT_FOR;
-        }
-        self.replica.set_unfit(self.is_starved || now.uptime < self.unfit_until);
+        self.replica.set_unfit(self.is_starved);
         let will_sync = self.term.is_some() && !self.replica.is_written();
         self.replica.drive(now.uptime, &mut |member, message, sealed_bytes| {
             if let Some(address) = env.view.map.address(member) {

@@ -12,9 +12,7 @@ use crate::group::state_machine::{Caller, Rejection, StateMachine};
 use crate::message::map::{Address, GroupId, KeeperId};
 use crate::message::survey::Inspection;
 use crate::message::tuning::ms;
-use crate::message::wire::{
-    self, CallId, Kind, Message, Path, Port, Response, Route, Verb, WireError,
-};
+use crate::message::wire::{self, Kind, Message, Path, Response, Route, Verb, WireError};
 
 /// An operator's word that keepers are lost lapses, so that it cannot excuse a later silence.
 const PRESUMED_FOR: Duration = ms(10_000);
@@ -102,27 +100,19 @@ impl<M: StateMachine> Open<M> {
         body: Bytes,
         out: &mut dyn Outbox,
     ) {
+        let role = match (role, caller.call.path) {
+            (Role::Keeper, Path::For(_, role)) | (role, _) => role,
+        };
         // Such a keeper looks for its own leader, or has heard of a new era first.
-        let is_own_call = role == Role::Keeper && !matches!(caller.call.path, Path::For(..));
-        if is_own_call && caller.call.heard.is_some_and(|it| !env.view.map.history.holds(it)) {
+        if role == Role::Keeper
+            && caller.call.heard.is_some_and(|it| !env.view.map.history.holds(it))
+        {
             return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
         }
         let leading = self.replica.leading();
         let Some(term) = self.term.as_mut().filter(|term| Some(term.number) == leading) else {
-            return match self.leader_address(env) {
-                Some(leader) if caller.call.path == Path::Relayed => {
-                    let call = CallId { path: Path::For(caller.connection, role), ..caller.call };
-                    let relayed = Kind::Request(verb, call);
-                    out.send(
-                        Peer::Keeper(leader),
-                        wire::frame(Port::Group(env.group), relayed, [body]),
-                    );
-                }
-                hint => caller.respond(Response::NotLeader { hint }, Vec::new(), out),
-            };
-        };
-        let role = match (role, caller.call.path) {
-            (Role::Keeper, Path::For(_, role)) | (role, _) => role,
+            let hint = self.leader_address(env);
+            return caller.respond(Response::NotLeader { hint }, Vec::new(), out);
         };
         if term.waiting.holds(caller) {
             return;
@@ -138,7 +128,7 @@ impl<M: StateMachine> Open<M> {
             Verb::Probe | Verb::Inspect => {
                 if let Some(here) = env.view.map.address(env.keeper) {
                     caller.respond(
-                        Response::Resend { to: here.clone(), relay: false },
+                        Response::Resend { to: here.clone(), via: None },
                         Vec::new(),
                         out,
                     );

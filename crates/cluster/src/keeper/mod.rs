@@ -3,6 +3,7 @@
 mod addresses;
 mod clock;
 mod gossip;
+mod relay;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -33,7 +34,7 @@ use crate::message::status::Builds;
 use crate::message::stored;
 use crate::message::survey::Inspection;
 use crate::message::watch::Watcher;
-use crate::message::wire::{self, CallId, Introduction, Kind, Message, Path, Port, Response, Verb};
+use crate::message::wire::{self, Introduction, Kind, Message, Path, Port, Response, Verb};
 use crate::store::{Central, Partition};
 
 /// Longer than a caller waits between two probes.
@@ -217,15 +218,6 @@ impl Keeper {
         caller.respond(Response::Done, vec![wire::pack(&seen)], out);
     }
 
-    fn relay_back(&self, call: CallId, mut response: Response, body: Bytes, out: &mut dyn Outbox) {
-        let Path::For(connection, _) = call.path else { return };
-        if let Response::Resend { .. } = response {
-            response = Response::Resend { to: self.me.address.clone(), relay: true };
-        }
-        let call = CallId { path: Path::Relayed, ..call };
-        Caller { connection, call }.respond(response, vec![body], out);
-    }
-
     fn replica(&mut self, group: GroupId, view: View) -> Box<dyn Actor> {
         self.nonce = self.nonce.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
         let (disk, background) = (self.host.disk(group), self.host.background(group));
@@ -280,7 +272,14 @@ impl Actor for Keeper {
                 role: Role::Keeper,
                 message: Message { kind: Kind::Response(call, response), body, .. },
                 ..
-            } if matches!(call.path, Path::For(..)) => self.relay_back(call, response, body, out),
+            } if matches!(call.path, Path::For(..)) => {
+                relay::pass_back(&self.me.address, call, response, body, out)
+            }
+            Input::Message {
+                connection,
+                role,
+                message: Message { kind: Kind::Relay(call), body, .. },
+            } => relay::pass_on(&self.map, (connection, role), call, body, out),
             Input::Message {
                 connection,
                 role: Role::Keeper,

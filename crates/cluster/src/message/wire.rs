@@ -80,13 +80,20 @@ impl CallId {
     }
 }
 
-/// A caller that is cut off from a leader, but not from its followers, goes through one of them.
+/// A caller that is cut off from a leader goes through any keeper that reaches both.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    pub group: GroupId,
+    /// `None` is for every member.
+    pub to: Option<Address>,
+    pub verb: Verb,
+    pub call: CallId,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Path {
     Direct,
-    /// Between the caller and the follower.
-    Relayed,
-    /// Between the follower and the leader: who the caller is to the follower.
+    /// Between a keeper that relays and the group: who the caller is to that keeper.
     For(ConnectionId, Role),
 }
 
@@ -112,6 +119,7 @@ pub(crate) enum Kind {
         run: u64,
     },
     Request(Verb, CallId),
+    Relay(Relay),
     Response(CallId, Response),
     /// The addresses of keepers that have moved, which may not know of each other.
     Moved(Vec<Address>),
@@ -149,10 +157,10 @@ pub(crate) enum Verb {
 pub(crate) enum Response {
     Done,
     Denied(String),
-    /// The leader does not have the call. `to` is the leader, or a follower that relays.
+    /// The leader does not have the call. `to` is the leader, and `via` the keeper that has relayed.
     Resend {
         to: Address,
-        relay: bool,
+        via: Option<Address>,
     },
     NotLeader {
         hint: Option<Address>,
