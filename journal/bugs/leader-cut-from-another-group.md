@@ -11,6 +11,6 @@ nobody fit. A leader that held a replica of the other group heard that one, and 
 
 **Why the simulator missed it.** Where it judges delay, it cut only one link, or one node from all.
 
-**Cost.** While a cut lasts, its traffic passes a third machine, and waits 0.4 s in every 10 s for the direct way. A call passes only one other keeper, so some keeper must reach both the caller and the leader.
+**Cost.** While a cut lasts, its traffic passes a third machine. A call passes only one other keeper, so some keeper must reach both the caller and the leader.
 
 **Tests.** `testing/sim/src/cuts.rs`, `record/keeper-cut-from-another-group-*`, `record/leader-that-holds-*`, `record/idle-node-*` and `record/standby-of-a-file-*`.

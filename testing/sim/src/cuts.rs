@@ -38,7 +38,7 @@ fn assert_is_bridged(mut run: Run, callers: &[ProcessId], group: &str) {
     for second in 8..20 {
         run.wait_until(WARM_UP + Duration::from_secs(second), |_| None).unwrap();
         let behind = Duration::from_nanos(run.site.world.wall() - run.status().saved_ns);
-        assert!(behind < Duration::from_secs(3), "{behind:?} at {second} s, cut from {group}");
+        assert!(behind < Duration::from_secs(1), "{behind:?} at {second} s, cut from {group}");
     }
     assert_eq!(outcome(run).0, None, "cut from {group}");
 }

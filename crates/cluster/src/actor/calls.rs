@@ -26,8 +26,6 @@ const PROBE_DOUBTED_AFTER: Duration = ms(40);
 const RELAY_AFTER_PROBES: u32 = 3;
 /// Each probe then goes through the next so many of all keepers.
 const RELAYS_TRIED: usize = 2;
-/// How long to go through another keeper before trying the leader again.
-const RELAY_FOR: Duration = ms(10_000);
 
 struct Call<T> {
     tag: T,
@@ -53,7 +51,6 @@ impl<T> Call<T> {
 struct Detour {
     via: Address,
     to: Address,
-    until: Duration,
 }
 
 /// What a leader answered, or why it would not.
@@ -82,7 +79,6 @@ pub(crate) struct Calls<T> {
     seeds: Vec<Address>,
     map: Option<Arc<Map>>,
     leaders: BTreeMap<GroupId, Address>,
-    /// Each is kept beyond its end, since the cut may last.
     detours: BTreeMap<GroupId, Detour>,
     answered_at: BTreeMap<GroupId, Duration>,
     next_number: u64,
@@ -213,11 +209,11 @@ impl<T> Calls<T> {
             Response::Denied(why) => Err(why),
             _ if id.attempt != call.attempt => return,
             Response::Resend { to, via } => {
-                let (group, until) = (call.group, now.uptime + RELAY_FOR);
+                let group = call.group;
                 let former = call.sent_to.clone().filter(|at| at != via.as_ref().unwrap_or(&to));
                 self.leaders.insert(group, to.clone());
                 self.detours.remove(&group);
-                self.detours.extend(via.map(|via| (group, Detour { via, to, until })));
+                self.detours.extend(via.map(|via| (group, Detour { via, to })));
                 call.start_again();
                 // A group's calls then arrive in order. Other groups may have left that keeper too.
                 for other in
@@ -247,7 +243,6 @@ impl<T> Calls<T> {
     /// Sends what is due, and returns when more will be.
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let (mut next, mut refused) = (Duration::MAX, Vec::new());
-        self.detours.retain(|_, detour| now.uptime < detour.until + RELAY_FOR);
         for (&number, call) in &mut self.open {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
@@ -282,7 +277,10 @@ impl<T> Calls<T> {
                     call.probes += 1;
                     call.due = now.uptime + 2 * PROBE_AGAIN_AFTER;
                 } else {
-                    let detour = detour.filter(|detour| now.uptime < detour.until);
+                    // Once the cut is over, this comes first, and its answer ends the detour.
+                    if let Some(Detour { to, .. }) = detour {
+                        out.send(Peer::Keeper(to.clone()), direct(Verb::Probe, Vec::new()));
+                    }
                     call.sent_to = detour.map(|it| &it.via).or(candidates.next()).cloned();
                     if let Some(keeper) = call.sent_to.clone() {
                         let frame = match detour {
