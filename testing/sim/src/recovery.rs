@@ -231,3 +231,21 @@ fn checkpoints_of_many_pieces_are_saved_and_loaded() {
     assert!(run.wait_until(by, is_trimmed).unwrap());
     crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
+
+#[test]
+fn a_node_that_stops_just_after_it_has_joined_hands_over_every_shard() {
+    let mut run = start(|scenario| {
+        (scenario.worker_nodes, scenario.fault_level) = (vec![1; 2], FaultLevel::Storm);
+        scenario.charter.shape.tuning.transfer_piece_bytes = 100;
+    });
+    hold_until(&mut run, 3, |_| true);
+    let id = run.site.the(Job::Worker(1));
+    for runs_for_ms in (200..1_000).step_by(40) {
+        run.site.down_until[id] = Duration::MAX;
+        run.site.world.stop(id);
+        let has_ended = |run: &Run| (!run.site.world.is_up(id)).then_some(());
+        assert!(run.wait_until(run.site.world.now + Duration::from_secs(5), has_ended).unwrap());
+        run.site.down_until[id] = Duration::ZERO;
+        run.wait_until(run.site.world.now + Duration::from_millis(runs_for_ms), |_| None).unwrap();
+    }
+}

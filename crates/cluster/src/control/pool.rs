@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::message::control::{Change, Node};
-use crate::message::map::{Charter, PoolSize};
+use crate::message::map::{Charter, PoolSize, ShardId};
 use crate::message::watch::NodeId;
 use crate::message::wire::WireError;
 
@@ -48,6 +48,10 @@ impl Pool {
 
     pub fn workers(&self) -> u32 {
         self.nodes.values().map(|node| node.workers).sum()
+    }
+
+    pub fn owns(&self, node: NodeId, shard: ShardId) -> bool {
+        self.owners.get(usize::from(shard)) == Some(&Some(node))
     }
 
     pub fn apply(&mut self, change: Change, index: u64) -> Result<(), WireError> {

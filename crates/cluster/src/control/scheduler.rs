@@ -209,8 +209,10 @@ impl Scheduler {
             self.planned = balance::moves(&pool.owners, &self.costs(pool), &weights, true).into();
             for beat in self.heard.values().map(|heard| &heard.beat) {
                 let keeps_working = weights.get(&beat.id).is_some_and(|weight| *weight > 0.0);
-                self.planned
-                    .retain(|(shard, _)| !(keeps_working && beat.slow_shard == Some(*shard)));
+                // A node goes on naming a shard for a moment after it has handed that over.
+                let slow =
+                    beat.slow_shard.filter(|shard| keeps_working && pool.owns(beat.id, *shard));
+                self.planned.retain(|(shard, _)| slow != Some(*shard));
                 // It may be slow whatever it has, so it gets nothing in return for a hot shard.
                 let is_full = is_strained && beat.busy >= SATURATED;
                 self.planned.retain(|(_, to)| !(is_full && *to == beat.id));
@@ -219,7 +221,7 @@ impl Scheduler {
         }
         for (id, heard) in &mut self.heard {
             for shard in heard.beat.released.drain(..) {
-                if pool.owners.get(usize::from(shard)) == Some(&Some(*id)) {
+                if pool.owns(*id, shard) {
                     moves.extend(self.leaving.remove_entry(&shard));
                 }
             }
