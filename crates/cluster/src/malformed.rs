@@ -223,6 +223,7 @@ fn rules_are_refused_before_the_map_outgrows_a_frame() {
         progress: vec![(0, progress.clone())],
         trim,
         limit: None,
+        witness: None,
     };
     for command in [advance(0), set(70)] {
         control.apply(2, command, Bytes::new()).unwrap();
@@ -299,7 +300,12 @@ fn a_damaged_snapshot_is_an_error_or_harmless() {
         || Control::new(&charter()),
         |control, _| {
             let rules = control::Command::Request(Request::SetRules(charter().rules));
-            let advance = control::Command::Advance { progress: Vec::new(), trim: 1, limit: None };
+            let advance = control::Command::Advance {
+                progress: Vec::new(),
+                trim: 1,
+                limit: None,
+                witness: None,
+            };
             for command in [register(), rules, advance, control::Command::Target(2)] {
                 let _ = control.apply(9, command, Bytes::new());
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::run::Run;
-use crate::scenario::{Feed, Scenario, WARM_UP};
+use crate::scenario::{Feed, Scenario, WARM_UP, keeper};
 use crate::site::Site;
 
 #[test]
@@ -47,4 +47,39 @@ fn a_store_logs_large_images_with_no_change_of_leader() {
     let first = run.leader_of("partition-0");
     let another_leads = |run: &Run| (run.leader_of("partition-0") != first).then_some(());
     assert!(!run.wait_until(WARM_UP + Duration::from_secs(20), another_leads).unwrap());
+}
+
+#[test]
+fn a_new_leader_shows_no_delay_that_alerts_did_not_have() {
+    let (scenario, rng) = Scenario::long_and_calm(|it| it.sources[0].feed == Feed::Paced);
+    let mut run = Run::new(Site::new(scenario, rng));
+    run.wait_until(WARM_UP + Duration::from_secs(12), |_| None).unwrap();
+    run.site.world.kill(run.leader_of("control"));
+    let is_late = |run: &Run| (run.status().delay_ms > 3_000).then_some(());
+    assert!(!run.wait_until(WARM_UP + Duration::from_secs(18), is_late).unwrap());
+}
+
+#[test]
+fn a_new_leader_has_the_totals_though_the_store_is_away() {
+    let (mut scenario, rng) = Scenario::long_and_calm(|it| it.sources[0].feed == Feed::Live);
+    (scenario.charter.founders, scenario.charter.shape.replicas) =
+        ((0..7).map(keeper).collect(), 3);
+    let mut run = Run::new(Site::new(scenario, rng));
+    run.wait_until(WARM_UP + Duration::from_secs(8), |_| None).unwrap();
+    let before = run.status();
+    run.wait_until(WARM_UP + Duration::from_secs(9), |_| None).unwrap();
+    let members = |name| &before.groups.iter().find(|group| group.name == name).unwrap().members;
+    let mut away = members("central").clone();
+    away.sort_by_key(|name| members("control").contains(name));
+    for (names, until_s) in [(&members("control")[..], 12), (&away[..2], 60)] {
+        for name in names {
+            let id = run.site.world.find(name).unwrap();
+            run.site.world.processes[id].paused_until = WARM_UP + Duration::from_secs(until_s);
+        }
+    }
+    run.wait_until(WARM_UP + Duration::from_secs(18), |_| None).unwrap();
+    let after = run.status();
+    assert!(after.named_problems.iter().any(|it| it.kind.name() == "totals_unknown"));
+    assert!(after.alerts >= before.alerts && after.packets.applied >= before.packets.applied);
+    assert!(after.delay_ms > 5_000 && before.packets.applied > 0);
 }

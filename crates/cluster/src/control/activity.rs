@@ -1,114 +1,118 @@
-//! What each source has done of late, which its totals do not show.
+//! What has happened of late, which totals do not show. It is replicated, so an election changes nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
 use seine_model::{SECOND, Time};
+use serde::{Deserialize, Serialize};
 
-use super::sources::SourceTracker;
 use super::{Control, total};
-use crate::message::ledger::{Progress, Standing, Totals};
+use crate::message::control::{Saved, Witness};
+use crate::message::ledger::{Progress, Totals};
 use crate::message::map::SourceId;
 use crate::message::tuning::ms;
 
-const READ_EVERY: Duration = ms(100);
 /// A loss shows for longer than Prometheus usually leaves between two scrapes.
 pub(super) const SHOWS_FOR: Duration = ms(30_000);
 /// A tap is silent once it pauses for this many times its longest recent pause, within these bounds.
 const PAUSES: Time = 4;
 const SILENT_AFTER: (Time, Time) = (10 * SECOND, 60 * SECOND);
-/// A pause counts for half after this much packet time.
-const HALF_LIFE: Time = 300 * SECOND;
+/// A pause fades as if over this much packet time, and so counts for half after five minutes.
+const FADES_OVER: Time = 430 * SECOND;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Activities {
     sources: BTreeMap<SourceId, Activity>,
-    read_at: Option<Duration>,
-    /// `None` until the store has reported to this leader.
-    pub withheld: Option<Counter>,
+    pub saved: Saved,
+    withheld: LastLoss,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Activity {
-    pub late: Counter,
-    /// Refused for overload, a full spool or full memory.
-    pub shed: Counter,
-    pub dropped: Counter,
+    pub late: LastLoss,
+    pub shed: LastLoss,
+    pub dropped: LastLoss,
     pub pauses: Pauses,
-    /// When its ingress last said that most frames give no packet, and what share.
-    pub undecoded: Option<(Duration, u8)>,
+}
+
+impl Control {
+    /// Before the progress that was `heard` replaces what is known.
+    pub(super) fn record_activity(&mut self, heard: &[(SourceId, Progress)], witness: Witness) {
+        for (source, progress) in heard {
+            if self.is_news(*source, progress) {
+                let mut activity = self.activity_after(*source, progress, witness.at);
+                activity.pauses.is_fault |= witness.links_down.contains(source);
+                self.activities.sources.insert(*source, activity);
+            }
+        }
+        self.activities.withheld = self.activities.withheld_after(&witness.saved, witness.at);
+        self.activities.saved = witness.saved;
+    }
+
+    /// With progress that may be newer than what is committed.
+    pub(super) fn activity_after(
+        &self,
+        source: SourceId,
+        progress: &Progress,
+        at: Time,
+    ) -> Activity {
+        let Activity { late, shed, dropped, mut pauses } =
+            self.activities.sources.get(&source).cloned().unwrap_or_default();
+        let (before, after) = (&self.progress[&source].totals, &progress.totals);
+        let grew = |count: fn(&Totals) -> u64| count(after) > count(before);
+        pauses.read(progress, self.map.sources[&source].start);
+        Activity {
+            late: late.after(grew(late_frames), at),
+            shed: shed.after(grew(shed_frames), at),
+            dropped: dropped.after(grew(|it| total([it.kernel_drops, it.card_drops])), at),
+            pauses,
+        }
+    }
 }
 
 impl Activities {
-    pub fn of(&self, source: SourceId) -> Option<&Activity> {
-        self.sources.get(&source)
-    }
-
-    pub fn hear_undecoded(&mut self, source: SourceId, percent: Option<u8>, now: Duration) {
-        if let Some(percent) = percent {
-            self.sources.entry(source).or_default().undecoded = Some((now, percent));
-        }
-    }
-
-    pub fn read(&mut self, control: &Control, sources: &SourceTracker, now: Duration) {
-        if self.read_at.is_some_and(|at| now - at < READ_EVERY) {
-            return;
-        }
-        // What a new leader finds may be long past.
-        let at = self.read_at.replace(now).map(|_| now);
-        if sources.has_heard_saved {
-            let at = self.withheld.as_ref().map(|_| now);
-            self.withheld.get_or_insert_default().read(sources.saved.tally.withheld, at);
-        }
-        for (&source, info) in &control.map.sources {
-            let activity = self.sources.entry(source).or_default();
-            let progress = sources.latest(control, source);
-            let Totals { refused, refused_at, kernel_drops, card_drops, .. } = &progress.totals;
-            let is_watched = info.live && progress.standing == Standing::Open;
-            let recent = progress.promised.saturating_sub(SHOWS_FOR.as_nanos() as Time);
-            let read = |counter: &mut Counter, reasons: &[Refusal]| {
-                // A tap's own time tells a new leader whether its refusals are past.
-                let mut times = reasons.iter().filter_map(|reason| refused_at.get(reason));
-                let is_recent = is_watched && times.any(|&time| time > recent);
-                let frames = reasons.iter().filter_map(|reason| refused.get(reason).copied());
-                counter.read(total(frames), at.or(is_recent.then_some(now)));
-            };
-            read(&mut activity.late, &[Refusal::Late]);
-            read(&mut activity.shed, &[Refusal::Overload, Refusal::NoMemory]);
-            activity.dropped.read(total([*kernel_drops, *card_drops]), at);
-            let health = sources.taps.of(&info.name).and_then(|taps| taps.health(progress, now));
-            activity.pauses.is_fault |= health.is_some_and(|(health, _)| health.link_down);
-            activity.pauses.read(progress, info.start);
-        }
+    pub fn withheld_after(&self, saved: &Saved, at: Time) -> LastLoss {
+        // The first total after an upgrade may be of any age.
+        let grew = self.saved.until > 0 && saved.tally.withheld > self.saved.tally.withheld;
+        self.withheld.after(grew, at)
     }
 }
 
-/// A total that should stay as it is.
-#[derive(Default)]
-pub(super) struct Counter {
-    total: u64,
-    grew_at: Option<Duration>,
+pub(super) fn late_frames(totals: &Totals) -> u64 {
+    total(totals.refused.get(&Refusal::Late).copied())
 }
 
-impl Counter {
-    fn read(&mut self, total: u64, at: Option<Duration>) {
-        if total > self.total {
-            *self = Self { total, grew_at: at };
-        }
+/// Refused for overload, a full spool or full memory.
+pub(super) fn shed_frames(totals: &Totals) -> u64 {
+    total(
+        [Refusal::Overload, Refusal::NoMemory]
+            .iter()
+            .filter_map(|it| totals.refused.get(it))
+            .copied(),
+    )
+}
+
+/// When a total that should stay as it is last grew, by the keepers' clocks, while that still shows.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct LastLoss(Option<Time>);
+
+impl LastLoss {
+    fn after(self, grew: bool, now: Time) -> Self {
+        Self(grew.then_some(now).or(self.0.filter(|_| self.is_within(SHOWS_FOR, now))))
     }
 
-    pub fn if_recent(&self, now: Duration) -> Option<u64> {
-        self.if_grown_within(SHOWS_FOR, now)
+    pub fn is_recent(self) -> bool {
+        self.0.is_some()
     }
 
-    pub fn if_grown_within(&self, span: Duration, now: Duration) -> Option<u64> {
-        self.grew_at.filter(|at| now - *at < span).map(|_| self.total)
+    pub fn is_within(self, span: Duration, now: Time) -> bool {
+        self.0.is_some_and(|at| Duration::from_nanos(at.abs_diff(now)) < span)
     }
 }
 
 /// In packet time, so that a tap whose frames are only held up is not taken for a silent one.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Pauses {
     session: u64,
     frames: u64,
@@ -131,14 +135,14 @@ impl Pauses {
             // Until its first batch, a session stands at a horizon that may be old.
             _ if progress.promised <= session_start => {}
             None => {
-                // A new leader goes on with a silence that began before it led.
+                // A silence may have begun before an upgrade.
                 let last =
                     progress.last.filter(|last| *last > session_start && totals.refused.is_empty());
                 self.since = last.or(Some(progress.promised));
             }
             Some(since) if has_frames => {
                 let pause = progress.promised.saturating_sub(since);
-                let kept = self.longest as f64 * 0.5f64.powf(pause as f64 / HALF_LIFE as f64);
+                let kept = self.longest as f64 / (1.0 + pause as f64 / FADES_OVER as f64);
                 let usual = if std::mem::take(&mut self.is_fault) { 0 } else { pause };
                 self.longest = (kept as Time).max(usual).min(SILENT_AFTER.1);
                 self.since = Some(progress.promised);
@@ -206,12 +210,9 @@ mod tests {
     }
 
     #[test]
-    fn a_loss_shows_for_a_while_unless_it_came_before_this_leader() {
-        let mut counter = Counter::default();
-        counter.read(5, None);
-        counter.read(5, Some(ms(100)));
-        assert_eq!(counter.if_recent(ms(100)), None);
-        counter.read(7, Some(ms(200)));
-        assert_eq!([30_000, 30_200].map(|at| counter.if_recent(ms(at))), [Some(7), None]);
+    fn a_loss_shows_for_a_while_even_by_a_clock_that_is_a_little_behind() {
+        let loss = LastLoss::default().after(true, 100 * SECOND);
+        let shows = [60, 99, 129, 130].map(|second| loss.after(false, second * SECOND).is_recent());
+        assert_eq!(shows, [false, true, true, false]);
     }
 }

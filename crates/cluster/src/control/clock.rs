@@ -35,6 +35,8 @@ pub(super) struct ClusterTime {
     pub keepers: Time,
     /// What taps follow. It is never before a time that they have reached.
     pub taps: Time,
+    /// The keepers' clocks alone, however far packet time has run ahead of them.
+    pub wall: Time,
 }
 
 #[derive(Default)]
@@ -79,7 +81,7 @@ impl ClusterClock {
             context.propose(&Command::Lead(Lead { time, clock }));
             context.settled = false;
         }
-        Some(ClusterTime { keepers: time, taps: time.max(reached) })
+        Some(ClusterTime { keepers: time, taps: time.max(reached), wall: clock })
     }
 
     /// A clock that is put right must not carry the lead with it, so a leader goes by its uptime.

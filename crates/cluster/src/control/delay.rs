@@ -27,6 +27,8 @@ pub(super) struct Delay {
     /// The clock's time since which some live source has been open.
     live_since: Option<Time>,
     saved: Time,
+    /// Whether `saved` has been read. An earlier leader has seen to all before that.
+    has_begun: bool,
     /// When the saved time has lately moved, and the delay just before.
     peaks: VecDeque<(Duration, Duration)>,
 }
@@ -48,7 +50,7 @@ impl Delay {
 
     /// `clock` is the packet time of a frame that a live tap sees now.
     pub fn read(&mut self, control: &Control, sources: &SourceTracker, now: Duration, clock: Time) {
-        let saved = sources.saved.until;
+        let saved = sources.latest_saved(control).until;
         let mut position =
             Position { saved, furthest: control.horizon, live_start: None, schedules: Vec::new() };
         for (&source, info) in &control.map.sources {
@@ -64,6 +66,9 @@ impl Delay {
     }
 
     fn follow(&mut self, position: &Position, now: Duration, clock: Time) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.saved = position.saved;
+        }
         self.is_paced = position.live_start.is_some() || !position.schedules.is_empty();
         self.live_since = position.live_start.and(self.live_since.or(Some(clock)));
         let timed = self.promises.back().map_or(self.saved, |(time, _)| *time);

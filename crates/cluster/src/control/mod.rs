@@ -50,7 +50,8 @@ pub(crate) struct Leader {
     placer: placement::Placer,
     gauge: pressure::PressureGauge,
     scaler: scaler::Scaler,
-    activity: activity::Activities,
+    /// The time on the keepers' clocks at this turn, or on its own until it has heard theirs.
+    wall: Time,
     delay: delay::Delay,
     replies: replies::Replies,
     clock: clock::ClusterClock,
@@ -67,8 +68,8 @@ impl Leader {
     /// The totals can take elections in two more groups. `seine status` waits a little longer.
     const TOTALS_AFTER: Duration = Duration::from_millis(4_000);
 
-    /// A new leader first hears from the other groups, or its totals would fall to zero. It also
-    /// needs the time, or it could not tell that live taps are behind.
+    /// A new leader first hears from the other groups, whose totals may be newer than the committed ones. It
+    /// also needs the time, or it could not tell that live taps are behind.
     fn give_status(
         &mut self,
         control: &Control,
@@ -154,7 +155,12 @@ impl StateMachine for Control {
         match command {
             Command::Era { name, snapshot } => self.begin_era(name, snapshot, last_index)?,
             Command::Request(request) => return Ok(pack(&self.grant(request)?)),
-            Command::Advance { progress, trim, limit } => self.advance(progress, trim, limit),
+            Command::Advance { progress, trim, limit, witness } => {
+                if let Some(witness) = witness {
+                    self.record_activity(&progress, *witness);
+                }
+                self.advance(progress, trim, limit)
+            }
             Command::Pool(change) => self.pool.apply(change, index)?,
             Command::Lead(lead) => self.lead = lead,
             Command::Target(workers) => self.pool.aim_at(workers),
@@ -206,14 +212,14 @@ impl StateMachine for Control {
                         leader.scheduler.hear(beat, caller.connection, now)
                     }
                     Watcher::Ingress { session, schedule, undecoded_percent, is_pressed } => {
-                        leader.activity.hear_undecoded(session.source, undecoded_percent, now);
+                        leader.sources.hear_undecoded(session.source, undecoded_percent, now);
                         leader.sources.hear_writer(self, session, schedule, is_pressed, now)
                     }
                     Watcher::Tap(report) => {
                         for (&source, _) in
                             self.map.sources.iter().filter(|(_, info)| info.name == report.source)
                         {
-                            leader.activity.hear_undecoded(source, report.undecoded_percent, now);
+                            leader.sources.hear_undecoded(source, report.undecoded_percent, now);
                         }
                         leader.sources.taps.hear(report, caller.connection, now)
                     }
@@ -258,12 +264,13 @@ impl StateMachine for Control {
             }
             return Duration::MAX;
         }
-        leader.activity.read(self, &leader.sources, context.now.uptime);
         let time = leader.clock.read(self, &leader.sources.taps, context);
+        leader.wall = time.map_or(context.now.wall, |time| time.wall);
         let present = time.map_or(self.horizon, |time| time.taps);
         leader.delay.read(self, &leader.sources, context.now.uptime, present);
         let status_at = leader.give_status(self, time.is_some(), context);
-        let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, .. } = leader;
+        let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, wall, .. } =
+            leader;
         let now = context.now.uptime;
         gauge.read(self, sources, scheduler, now);
         let all_led = placer.are_all_groups_led(self, now);
@@ -274,12 +281,19 @@ impl StateMachine for Control {
             return told_at.min(status_at);
         }
         let present = time.map_or(context.now.wall, |time| time.taps);
-        let due =
-            sources.plan(self, gauge.disk_room, present, context).min(status_at).min(review_at);
+        let due = sources
+            .plan(self, gauge.disk_room, (present, *wall), context)
+            .min(status_at)
+            .min(review_at);
         let due =
             due.min(scaler.plan(self, (sources, scheduler, &gauge.pressure), all_led, context));
-        let due =
-            due.min(scheduler.plan(self, &sources.saved.tally, &gauge.pressure, all_led, context));
+        let due = due.min(scheduler.plan(
+            self,
+            &sources.latest_saved(self).tally,
+            &gauge.pressure,
+            all_led,
+            context,
+        ));
         let due = due.min(placer.plan(self, &gauge.disks, context));
         due.min(watchers.answer(self, sources, scheduler, &bulletin, context))
     }

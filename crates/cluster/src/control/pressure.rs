@@ -95,7 +95,7 @@ impl PressureGauge {
     }
 
     fn keeper_fills(&self, control: &Control, sources: &SourceTracker) -> Vec<(Memory, f64)> {
-        let (map, saved) = (&control.map, &sources.saved);
+        let (map, saved) = (&control.map, sources.latest_saved(control));
         let central =
             saved.tally.store_bytes.saturating_sub(total(saved.partition_bytes.iter().copied()));
         let partitions = (0..).map(GroupId::Partition).zip(saved.partition_bytes.iter().copied());
@@ -149,8 +149,8 @@ fn hot_shards(control: &Control, scheduler: &Scheduler) -> Vec<ShardId> {
     let (mut hot, least) = (Vec::new(), OnceCell::new());
     for (id, _) in scheduler.heard.iter().filter(|(_, heard)| heard.beat.busy >= SATURATED) {
         let least = *least.get_or_init(|| scheduler.median_packets_per_s().saturating_mul(HOT));
-        let owns = |shard: ShardId| control.pool.owners.get(usize::from(shard)) == Some(&Some(*id));
-        let own = scheduler.packets_per_s.iter().filter(|(shard, _)| owns(**shard));
+        let own =
+            scheduler.packets_per_s.iter().filter(|(shard, _)| control.pool.owns(*id, **shard));
         let total: u64 = own.clone().map(|(_, &rate)| u64::from(rate)).sum();
         let workers = control.pool.nodes.get(id).map_or(1, |node| node.workers.max(1));
         let is_hot = |rate: u32| rate > least && u64::from(rate) * 4 * u64::from(workers) > total;

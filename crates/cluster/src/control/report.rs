@@ -12,7 +12,7 @@ use crate::message::map::KeeperId;
 use crate::message::status::{Group, Keeper, Packets, Rules, Source, Status, WorkerNode};
 
 pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> Status {
-    let (map, pool, saved) = (&control.map, &control.pool, &leader.sources.saved);
+    let (map, pool, saved) = (&control.map, &control.pool, leader.sources.latest_saved(control));
     let now = context.now.uptime;
     let latest = || control.progress.keys().map(|&source| leader.sources.latest(control, source));
     let (&from_ns, scheduled) = map.rules.last_key_value().expect("some rules are always in force");

@@ -11,7 +11,7 @@ use super::state::merged_time;
 use super::taps::{Candidates, Patience, Taps};
 use super::{Control, total};
 use crate::group::state_machine::Context;
-use crate::message::control::{Command, Saved};
+use crate::message::control::{Command, Saved, Witness};
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{Clock, Pressure, Session, SourceId};
 use crate::message::tap::{CaptureId, TapHealth, TapNews};
@@ -36,6 +36,8 @@ pub(super) struct SourceTracker {
     heard: BTreeMap<SourceId, Progress>,
     /// When each file's ingress was last heard, its schedule then, and whether it was pressed.
     writers: BTreeMap<SourceId, (Duration, Option<Schedule>, bool)>,
+    /// When each ingress last said that most frames give no packet, and what share.
+    pub undecoded: BTreeMap<SourceId, (Duration, u8)>,
     hold: Hold,
     pub taps: Taps,
     /// Each source's session, and when its journal was first heard to have it.
@@ -82,6 +84,10 @@ impl SourceTracker {
         }
     }
 
+    pub fn hear_undecoded(&mut self, source: SourceId, percent: Option<u8>, now: Duration) {
+        self.undecoded.extend(percent.map(|percent| (source, (now, percent))));
+    }
+
     /// Where a paced source should be by now, unless its ingress has gone.
     pub fn schedule(&self, source: SourceId, now: Duration) -> Option<Schedule> {
         let &(at, schedule, _) = self.writers.get(&source)?;
@@ -115,6 +121,12 @@ impl SourceTracker {
     pub fn latest<'a>(&'a self, control: &'a Control, source: SourceId) -> &'a Progress {
         let heard = self.heard.get(&source).filter(|heard| control.is_news(source, heard));
         heard.unwrap_or(&control.progress[&source])
+    }
+
+    /// The same for the store's totals. Only what this leader has heard is passed on to ingress.
+    pub fn latest_saved<'a>(&'a self, control: &'a Control) -> &'a Saved {
+        let committed = &control.activities.saved;
+        if self.saved.until >= committed.until { &self.saved } else { committed }
     }
 
     /// How long the source's present session has been open without moving from where it began.
@@ -206,7 +218,7 @@ impl SourceTracker {
         &mut self,
         control: &Control,
         disk_room: Room,
-        present: Time,
+        (present, wall): (Time, Time),
         context: &mut Context,
     ) -> Duration {
         let now = context.now.uptime;
@@ -229,7 +241,14 @@ impl SourceTracker {
         let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
         if trim <= control.trim && horizon <= control.horizon && news.clone().next().is_none() {
             self.news_since = None;
-            return if control.horizon < merged { now + STEP_EVERY } else { Duration::MAX };
+            if control.horizon < merged {
+                return now + STEP_EVERY;
+            } else if *self.latest_saved(control) == control.activities.saved {
+                return Duration::MAX;
+            }
+            // The totals go along with the next step, unless there is none.
+            let due = self.stepped_at + 2 * ms(control.map.shape.tuning.batch_ms);
+            return if now < due { due } else { self.step(control, (trim, limit), wall, context) };
         }
         let closing = news.clone().any(|(_, heard)| heard.standing != Standing::Open);
         let step_every = STEP_EVERY + STEP_PER_NODE * control.pool.nodes.len() as u32;
@@ -237,11 +256,25 @@ impl SourceTracker {
         // Lesser news waits for the end of the batch, which will most likely bring one.
         let wait = ms(control.map.shape.tuning.batch_ms) * u32::from(!is_worth_a_round);
         let due = (self.stepped_at + step_every).max(*self.news_since.get_or_insert(now) + wait);
-        if now < due {
-            return due;
-        }
-        let progress = news.map(|(source, heard)| (*source, heard.clone())).collect();
-        context.propose(&Command::Advance { progress, trim, limit: Some(limit) });
+        if now < due { due } else { self.step(control, (trim, limit), wall, context) }
+    }
+
+    fn step(
+        &mut self,
+        control: &Control,
+        (trim, limit): (Time, Time),
+        at: Time,
+        context: &mut Context,
+    ) -> Duration {
+        let now = context.now.uptime;
+        let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
+        let progress = Vec::from_iter(news.map(|(source, heard)| (*source, heard.clone())));
+        let is_down =
+            |source: &SourceId| self.health(control, *source, now).is_some_and(|it| it.link_down);
+        let links_down = progress.iter().map(|(source, _)| *source).filter(is_down).collect();
+        let witness = Witness { at, saved: self.latest_saved(control).clone(), links_down };
+        let (limit, witness) = (Some(limit), Some(Box::new(witness)));
+        context.propose(&Command::Advance { progress, trim, limit, witness });
         (self.stepped_at, self.news_since) = (now, None);
         Duration::MAX
     }

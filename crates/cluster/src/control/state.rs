@@ -10,6 +10,7 @@ use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::absences::RESTARTS_WITHIN;
+use super::activity::Activities;
 use super::pool::Pool;
 use crate::group::state_machine::Rejection;
 use crate::message::control::{Claim, Reply, Request};
@@ -47,6 +48,8 @@ pub(crate) struct Control {
     pub(super) lead: Lead,
     #[serde(default)]
     pub(super) acknowledged: Skipped,
+    #[serde(default)]
+    pub(super) activities: Activities,
 }
 
 impl Control {
@@ -62,6 +65,7 @@ impl Control {
             past_rules: BTreeMap::new(),
             lead: Lead::default(),
             acknowledged: Skipped::default(),
+            activities: Activities::default(),
         }
     }
 

@@ -77,6 +77,9 @@ pub(crate) enum Command {
         /// The horizon goes no further. Formats up to 4 have none.
         #[serde(default)]
         limit: Option<Time>,
+        /// Formats up to 4 have none.
+        #[serde(default)]
+        witness: Option<Box<Witness>>,
     },
     Pool(Change),
     Keeper(KeeperInfo),
@@ -146,6 +149,15 @@ pub(crate) struct Saved {
     pub alerts: u64,
     pub tally: Tally,
     pub partition_bytes: Vec<u64>,
+}
+
+/// What the leader knows at a step of the horizon, so that the next one's status can go on from there.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    /// The time on the keepers' clocks.
+    pub at: Time,
+    pub saved: Saved,
+    pub links_down: Vec<SourceId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -47,9 +47,10 @@ pub(super) fn find(
              alerts on scans can name honest hosts: mirror every frame"
         )));
     }
-    let withheld = leader.activity.withheld.as_ref();
-    if let Some(events) = withheld.and_then(|count| count.if_grown_within(WITHHELD_SHOWS_FOR, now))
-    {
+    let withheld =
+        control.activities.withheld_after(leader.sources.latest_saved(control), leader.wall);
+    if withheld.is_within(WITHHELD_SHOWS_FOR, leader.wall) {
+        let events = status.withheld_events;
         problems.push(Kind::EventsWithheld.of_cluster(format!(
             "unanswered tries are kept from the rules ({events} so far), because a source loses \
              frames or is missing, so scans may go unnamed"
@@ -60,7 +61,7 @@ pub(super) fn find(
         problems.push(Kind::RulesOutdated.of_cluster(text));
     }
     if !leader.sources.has_heard_saved {
-        let text = "the store has not reported since an election: its totals read 0";
+        let text = "the store has not reported since an election: its totals are from before";
         problems.push(Kind::TotalsUnknown.of_cluster(text));
     }
 }

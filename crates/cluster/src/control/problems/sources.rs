@@ -6,8 +6,9 @@ use seine_detect::Reach;
 use seine_model::{SECOND, Time};
 
 use super::BEHIND_AFTER;
-use crate::control::activity::{Activity, SHOWS_FOR};
+use crate::control::activity::{Activity, SHOWS_FOR, late_frames, shed_frames};
 use crate::control::{Control, Leader};
+use crate::message::ledger::Totals;
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{BlindSpan, Blindness, Source, Standing, Status};
 
@@ -38,7 +39,10 @@ pub(super) fn find(
                 || held_back > BEHIND_AFTER && leader.sources.is_away(control, id, now));
         let absence = absence(source, is_away, status, furthest, held_back);
         let mut found = Vec::from_iter(absence.or(is_unstarted.then(unstarted)));
-        found.extend(leader.activity.of(id).into_iter().flat_map(|seen| losses(source, seen, now)));
+        let progress = leader.sources.latest(control, id);
+        let activity = control.activity_after(id, progress, leader.wall);
+        let undecoded = leader.sources.undecoded.get(&id).filter(|(at, _)| now - *at < SHOWS_FOR);
+        found.extend(losses(source, &progress.totals, &activity, undecoded.map(|it| it.1)));
         found.extend(ingress_faults(source));
         let name = &source.name;
         let named = |(kind, what): (Kind, _)| kind.of(name, format!("the source {name:?} {what}"));
@@ -105,22 +109,29 @@ fn absence(
 }
 
 /// Frames that go uninspected.
-fn losses(source: &Source, activity: &Activity, now: Duration) -> Vec<(Kind, String)> {
+fn losses(
+    source: &Source,
+    totals: &Totals,
+    activity: &Activity,
+    undecoded_percent: Option<u8>,
+) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
-    if let Some(frames) = activity.late.if_recent(now) {
+    if activity.late.is_recent() {
+        let frames = late_frames(totals);
         let what = format!(
             "has frames refused as late ({frames} so far): time had passed them when they came"
         );
         found.push((Kind::SourceLate, what));
     }
-    if let Some(frames) = activity.shed.if_recent(now).filter(|_| source.live) {
+    if activity.shed.is_recent() && source.live {
+        let frames = shed_frames(totals);
         let what = format!(
             "has had frames refused ({frames} so far), because the cluster was too slow, or its \
              memory or the spool was full: attacks in them are missed"
         );
         found.push((Kind::FramesRefused, what));
     }
-    if activity.dropped.if_recent(now).is_some()
+    if activity.dropped.is_recent()
         || recent_spans(source).any(|span| span.cause != Blindness::NoCapture)
     {
         let Source { kernel_drops, card_drops, .. } = source;
@@ -137,9 +148,7 @@ fn losses(source: &Source, activity: &Activity, now: Duration) -> Vec<(Kind, Str
             format!("was blind for {seconds:.1} s with no ingress, and missed {frames} frames");
         found.push((Kind::FramesMissed, what));
     }
-    if let Some((_, percent)) =
-        activity.undecoded.filter(|(at, _)| now - *at < SHOWS_FOR && !source.standing.is_sealed())
-    {
+    if let Some(percent) = undecoded_percent.filter(|_| !source.standing.is_sealed()) {
         let what = format!(
             "has {percent}% of its frames in a form that is not decoded: `seine detect` on a capture of it says why"
         );
@@ -158,7 +167,7 @@ fn losses(source: &Source, activity: &Activity, now: Duration) -> Vec<(Kind, Str
     found
 }
 
-/// Newest first. Unlike the leader's own memory, these outlast an election.
+/// Newest first.
 fn recent_spans(source: &Source) -> impl Iterator<Item = &BlindSpan> {
     let since = source.promised_ns.saturating_sub(SHOWS_FOR.as_nanos() as Time);
     let spans = source.blind_spans.iter().rev().filter(|_| source.standing == Standing::Open);
