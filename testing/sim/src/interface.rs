@@ -45,8 +45,8 @@ impl Interface {
     ) -> Self {
         let Surroundings { true_wall, wall_error_ns, .. } = *surroundings.lock();
         let seen = wire.partition_point(|frame| frame.due() + delay < true_wall) as u64;
-        let counters =
-            Counters { series, seen_before: seen as i64, seen, is_up: true, ..Counters::default() };
+        let named = Counters { series, port: series, ..Counters::default() };
+        let counters = Counters { seen_before: seen as i64, seen, is_up: true, ..named };
         Self {
             wire: wire.clone(),
             ring: VecDeque::new(),

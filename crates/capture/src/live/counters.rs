@@ -20,6 +20,10 @@ pub struct Counters {
     /// Names the interface's counter: two captures with equal `series` can compare their counts.
     /// It differs by boot, network namespace and interface, so it changes if that is made anew.
     pub series: u64,
+    /// The series that this one goes on from, since `any` has only gained interfaces. The rest are 0.
+    pub extends: [u64; 8],
+    /// Names what is captured, by boot, network namespace and name. So it outlasts a series.
+    pub port: u64,
     /// The interface's count of frames, in both directions, before this capture's first. Adding
     /// the frames read and `kernel_drops` gives the capture's place in the series. For that to
     /// hold after a change of series, this is then reckoned anew, and may be negative.
@@ -34,6 +38,7 @@ pub struct Counters {
     /// Frames that an interface which was deleted and made anew saw before the capture found it.
     pub missed: u64,
     /// Whether the interface exists, is up and has a carrier, and has had one since the last reading.
+    /// So must each link that only listens, under a bond or among `any`.
     pub is_up: bool,
     /// When the drops had been counted, by the clock that stamps the frames.
     pub read_at: Time,
@@ -43,14 +48,18 @@ pub struct Counters {
     pub card_lag: Time,
 }
 
-/// The same in every process and build, since it is stored.
-pub fn series(socket: &Socket, interfaces: impl Iterator<Item = u32>) -> u64 {
+/// Names this boot and the socket's network namespace.
+pub fn host(socket: &Socket) -> u64 {
     let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     // A namespace's inode may be used again, so it serves only where the kernel has no cookie.
     let namespace = get_option(socket, libc::SOL_SOCKET, SO_NETNS_COOKIE)
         .or_else(|_| fs::metadata("/proc/thread-self/ns/net").map(|file| file.ino()));
-    let words = boot.into_iter().map(u64::from).chain(namespace).chain(interfaces.map(u64::from));
-    words.fold(0, |mixed, word| (mixed.rotate_left(29) ^ word).wrapping_mul(GOLDEN_RATIO))
+    name(0, boot.into_iter().map(u64::from).chain(namespace))
+}
+
+/// The same in every process and build, since it is stored.
+pub fn name(host: u64, words: impl Iterator<Item = impl Into<u64>>) -> u64 {
+    words.fold(host, |mixed, word| (mixed.rotate_left(29) ^ word.into()).wrapping_mul(GOLDEN_RATIO))
 }
 
 /// The bounds that one reading of the interface's count, between two of the socket's, puts on the

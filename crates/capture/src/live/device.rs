@@ -19,6 +19,9 @@ const LOOKS_FOR_A_SURVEY: usize = 4;
 /// These count all that their parts receive, also what they discard.
 const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 
+/// A link that receives this many frames for each that it sends only listens.
+const LISTENS_FROM: u64 = 10;
+
 /// Whether captures of these two interfaces would see some of the same frames.
 pub fn share_frames(one: &str, other: &str) -> bool {
     one == other || one == ANY || other == ANY
@@ -48,9 +51,12 @@ pub struct Device {
     all: Vec<Link>,
     passed: Vec<Link>,
     cards: Vec<Card>,
+    /// Those of several that only listen. Each may carry one direction of what the others carry.
+    listening: Vec<Link>,
     /// Since then.
     looks: usize,
     has_flapped: bool,
+    host: u64,
     series: u64,
 }
 
@@ -68,6 +74,7 @@ impl Device {
         let (name, (links, all, passed, cards, looks, has_flapped, series)) =
             (name.into(), Default::default());
         let mut device = Self {
+            host: counters::host(&netlink.socket),
             name,
             warn,
             netlink,
@@ -76,6 +83,7 @@ impl Device {
             all,
             passed,
             cards,
+            listening: Vec::new(),
             looks,
             has_flapped,
             series,
@@ -109,8 +117,26 @@ impl Device {
         self.series
     }
 
+    /// As [`Counters::extends`](super::Counters::extends). A new interface has the highest index, and
+    /// counts from 0. A card may have come from another namespace, with its count.
+    pub fn extends<const N: usize>(&self) -> [u64; N] {
+        let made = self.links.iter().skip(1).rev().take_while(|link| link.kind.is_some());
+        let mut earlier = made.zip(1..).map(|(_, gained)| self.series_without(gained));
+        [(); N].map(|()| earlier.next().unwrap_or(0))
+    }
+
+    fn series_without(&self, newest: usize) -> u64 {
+        let links = &self.links[..self.links.len() - newest];
+        counters::name(self.host, links.iter().map(|link| link.index))
+    }
+
+    /// As [`Counters::port`](super::Counters::port).
+    pub fn port(&self) -> u64 {
+        counters::name(self.host, self.named().map_or(&self.name, |link| &link.name).bytes())
+    }
+
     pub fn is_up(&self) -> bool {
-        self.links.iter().any(Link::has_carrier)
+        self.links.iter().any(Link::has_carrier) && self.listening.iter().all(Link::has_carrier)
     }
 
     /// Whether the carrier has been away since the last call.
@@ -217,8 +243,7 @@ impl Device {
             self.links.clone_from(&self.all);
         }
         if !self.links.is_empty() {
-            let indexes = self.links.iter().map(|link| link.index);
-            self.series = counters::series(&self.netlink.socket, indexes);
+            self.series = self.series_without(0);
         }
         let passed = if self.name == ANY { self.all.clone() } else { self.passed_by_named() };
         let has = |links: &[Link], link: &Link| links.iter().any(|it| it.index == link.index);
@@ -236,7 +261,25 @@ impl Device {
             }
         }
         self.passed = passed;
+        self.follow_listening();
         Ok(())
+    }
+
+    /// The host's own links come and go with both directions, and so hide no answer.
+    fn follow_listening(&mut self) {
+        let before = mem::take(&mut self.listening);
+        let listens = |Statistics { frames, received, .. }| {
+            frames.wrapping_sub(received).saturating_mul(LISTENS_FROM) < received
+        };
+        for link in self.passed.iter().filter(|link| self.passed.len() > 1 && !link.is_loopback()) {
+            let is_known = before.iter().any(|it| it.index == link.index);
+            if is_known || link.is_enabled() && self.netlink.statistics(link).is_ok_and(listens) {
+                self.listening.push(link.clone());
+            }
+        }
+        let state = |link: &Link| (link.index, link.carrier_changes);
+        let has_changed = |link: &Link| self.listening.iter().all(|it| state(it) != state(link));
+        self.has_flapped |= before.iter().any(|link| link.has_carrier() && has_changed(link));
     }
 
     /// Offloads and drops are the matter of the cards under a bond, a bridge or a VLAN.

@@ -117,7 +117,7 @@ impl Candidates {
         self.dead_session = self.dead_session.max(report.dead_session);
         let known = self.by_capture.remove(&report.capture);
         // A capture that has ended no longer names its interface.
-        report.series = report.series.or(known.as_ref().and_then(|known| known.report.series));
+        report.port = report.port.or(known.as_ref().and_then(|known| known.report.port));
         let unbroken = known.as_ref().filter(|known| now - known.heard_at < HEARD_WITHIN);
         let heard_since = unbroken.map_or(now, |known| known.heard_since);
         let offset = report.health.clock_offset_ns;
@@ -253,12 +253,15 @@ impl Candidates {
         // Another copy of the mirror may be earlier or later, and no frame tells which until then.
         let overlaps = |candidate: &Candidate| {
             last_writer.is_none_or(|it| {
-                it.report.series == candidate.report.series || it.report.link_up_since > settled
+                it.report.port == candidate.report.port || it.report.link_up_since > settled
             }) || candidate.has_seen_since(settled.saturating_sub(OVERLAP))
         };
         let is_journal_there = self.present(now).any(|it| it.report.reach == JournalReach::Steady);
         let rank = |candidate: &Candidate| {
-            let TapReport { standby, leaving, link_up_since, reach, .. } = candidate.report;
+            let TapReport { standby, leaving, link_up_since, reach, port, .. } = candidate.report;
+            // Two captures of one interface have one link, whichever notices a change first.
+            let beside = writer.filter(|writer| writer.report.port == port);
+            let link_up_since = link_up_since.max(beside.map_or(0, |it| it.report.link_up_since));
             // A capture counts from a little after its start, but a writer's has already gone on.
             let goes_on = is_writer(candidate) && candidate.is_capturing_at(settled + NEAR);
             let resumes_at = if goes_on { settled } else { candidate.resumes_at(settled)? };

@@ -37,13 +37,6 @@ pub(crate) struct InterfaceCount {
     pub frames: i64,
 }
 
-impl InterfaceCount {
-    pub fn since(self, earlier: Self) -> Option<u64> {
-        let frames = self.frames.saturating_sub(earlier.frames).max(0) as u64;
-        (self.series == earlier.series).then_some(frames)
-    }
-}
-
 /// One run of a machine. Its uptime is the same for all its processes, whatever its clock says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Boot {
@@ -103,9 +96,26 @@ pub(crate) struct TapMark {
     /// How far its times are set back, because its mirror is late. Formats up to 3 do not say.
     #[serde(default)]
     pub delay: Option<Time>,
+    /// Names its interface, also if that is made anew. Formats up to 4 do not say.
+    #[serde(default)]
+    pub port: Option<u64>,
+    /// The earlier series that its count goes on from.
+    #[serde(default)]
+    pub extends: Vec<u64>,
 }
 
 impl TapMark {
+    /// The frames that its interface has seen since an earlier count, if that can be told.
+    pub fn frames_since(&self, earlier: InterfaceCount) -> Option<u64> {
+        let frames = self.count.frames.saturating_sub(earlier.frames).max(0) as u64;
+        (self.count.series == earlier.series || self.extends.contains(&earlier.series))
+            .then_some(frames)
+    }
+
+    pub fn shares_interface_with(&self, other: &Self) -> bool {
+        self.count.series == other.count.series || self.port.is_some() && self.port == other.port
+    }
+
     pub fn landmarks(&self) -> Vec<Landmark> {
         let last =
             self.tail.last().map(|&hash| Landmark { hash, time: self.tail_time, frames_after: 0 });
@@ -158,8 +168,8 @@ pub(crate) struct TapReport {
     pub capturing_since: Option<Time>,
     /// Since when its link has been up without a break. The end of time while it is down.
     pub link_up_since: Time,
-    /// That of its interface's count, which only captures of one interface share.
-    pub series: Option<u64>,
+    /// Names its interface.
+    pub port: Option<u64>,
     /// The other spans of time whose frames it holds.
     pub spans: Vec<Range<Time>>,
     pub reach: JournalReach,

@@ -231,7 +231,7 @@ impl Chunk {
     /// Counts the losses that have no count, by how far the interface's has moved since `before`.
     /// The mark's count is then the place up to which the source has accounted for every frame.
     pub fn balance(&mut self, before: InterfaceCount) {
-        let (mut counted, seen) = (self.counted(), self.tap.mark.count.since(before));
+        let (mut counted, seen) = (self.counted(), self.tap.mark.frames_since(before));
         let TapBatch { mark, blind_spans, .. } = &mut self.tap;
         // A later chunk will list drops that reach across the seam.
         let is_open = mark.unlisted_from.is_some_and(|from| from < mark.seam);

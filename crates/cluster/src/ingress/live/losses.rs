@@ -88,9 +88,10 @@ impl Losses {
             mark.last_drop.max((from < up_since && up_since <= until).then_some(up_since));
         mark.unlisted_from =
             self.next_drops().map(|span| span.from_ns).filter(|from| *from < until);
-        let Counters { series, seen_before, .. } = self.counters;
+        let Counters { series, extends, port, seen_before, .. } = self.counters;
         let frames = seen_before.saturating_add_unsigned(read + self.listed_drops);
-        mark.count = InterfaceCount { series, frames };
+        (mark.count, mark.port) = (InterfaceCount { series, frames }, Some(port));
+        mark.extends = extends.into_iter().filter(|series| *series != 0).collect();
         spans
     }
 }

@@ -16,6 +16,8 @@ use crate::message::tap::{Boot, FAR, Landmark, NEAR, OVERLAP, TapMark};
 
 /// Two captures that date their machine's boot this closely give a frame the same time.
 const SAME_CLOCK: u64 = 5_000;
+/// A mirror is seldom later by this much than it is for most frames.
+const JITTER: Time = NEAR / 5;
 
 /// Neighbouring chunks of the capture that is to go on. A frame's place is its number among their
 /// accepted frames.
@@ -70,6 +72,11 @@ impl Window {
         let is_tied = matches!(seam, Seam::Whole(_))
             || seam != WAIT && self.chunks[0].tap.mark.since.saturating_add(FAR) <= mark.until;
         let lag = skew.or_else(|| is_tied.then(|| self.lag(mark))?);
+        if let (Seam::Whole(settled), Some(lag), None) = (&mut seam, lag, skew)
+            && let Some(time) = self.overshoot(settled.end, mark, lag)?
+        {
+            seam = Seam::Gap(std::mem::take(settled), time);
+        }
         // What the mark's capture dropped after its last frame is counted, so it is not sent too.
         if let (Seam::Whole(settled), Some(lag)) = (&seam, lag)
             && let Some(dropped) = mark.last_drop.filter(|time| *time > mark.tail_time)
@@ -89,19 +96,14 @@ impl Window {
     pub fn skew(&self, mark: &TapMark) -> Option<i64> {
         let is_past = |chunk: &&Chunk| chunk.outline.span_for(mark).end >= mark.until;
         let at_mark = self.chunks.iter().find(is_past).or(self.chunks.last())?;
-        let mut series = self.chunks.iter().map(|chunk| chunk.tap.mark.count.series);
-        let is_shared = series.all(|series| series == mark.count.series);
+        let is_shared = self.chunks.iter().all(|chunk| chunk.tap.mark.shares_interface_with(mark));
         is_shared.then(|| Boot::step_from(at_mark.tap.mark.boot, mark.boot))
     }
 
     /// Either mirror can hold some frames up, so this is the median of a few that lie apart.
     fn lag(&self, mark: &TapMark) -> Option<i64> {
         let lag_of = |(landmark, place): (Landmark, i64)| {
-            let in_chunk = || {
-                let place = usize::try_from(place).ok()?;
-                let (places, chunk) = self.placed().find(|(places, _)| places.contains(&place))?;
-                chunk.times().ok()?.get(place - places.start).copied()
-            };
+            let in_chunk = || self.time_at(usize::try_from(place).ok()?);
             let time = self.listed(&landmark).map(|own| own.time).or_else(in_chunk)?;
             time.checked_signed_diff(landmark.time)
         };
@@ -109,6 +111,22 @@ impl Window {
         let mut lags = Vec::from_iter(found.step_by(2).take(5).filter_map(lag_of));
         lags.sort_unstable();
         lags.get(lags.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// Counting on across equal frames goes too far if this mirror has left some out, and then only
+    /// the stamps show it. Gives the time up to which it may have passed over new frames.
+    fn overshoot(&self, end: usize, mark: &TapMark, lag: i64) -> Result<Option<Time>, SliceError> {
+        if end
+            <= self.frames_before(mark.until.saturating_add_signed(lag).saturating_add(JITTER))?
+        {
+            return Ok(None);
+        }
+        let mut sightings = BTreeMap::from_iter(mark.tail.iter().map(|hash| (*hash, 0)));
+        for hash in self.chunks.iter().flat_map(Chunk::hashes) {
+            sightings.entry(hash).and_modify(|seen| *seen += 1);
+        }
+        let is_proved = sightings.values().any(|seen| *seen == 1);
+        Ok(if is_proved { None } else { self.time_at(end - 1) })
     }
 
     fn on_one_interface(&self, mark: &TapMark, skew: i64) -> Result<Seam, SliceError> {
@@ -123,7 +141,9 @@ impl Window {
         let first = &self.chunks[0];
         let by_count = mark.count.frames.saturating_sub(first.tap.mark.count.frames);
         let by_count = usize::try_from(by_count.saturating_add_unsigned(first.offered)).ok();
-        let by_count = by_count.filter(|_| !self.chunks.iter().any(Chunk::has_lost_frames));
+        let is_recounted = |chunk: &Chunk| chunk.tap.mark.count.series != mark.count.series;
+        let by_count = by_count
+            .filter(|_| !self.chunks.iter().any(|it| it.has_lost_frames() || is_recounted(it)));
         // A corrected clock is less exact than the count, but some cards update that late.
         let near = self.frames_before(until.saturating_sub(NEAR))?
             ..=self.frames_before(until.saturating_add(NEAR))?;
@@ -141,8 +161,17 @@ impl Window {
                 self.settle(end, mark, reach.max(count / 2), false)
             }
         };
+        // Each capture finds an interface that is made anew at a time of its own.
+        let finds_it = |chunk: &Chunk| {
+            is_recounted(chunk)
+                && chunk.tap.mark.link_down
+                && chunk.reaches_into(ours(mark.tail_time)..until)
+        };
+        let is_remade = self.chunks.iter().any(finds_it);
         Ok(match ends.find_map(settle) {
-            Some(settled) if settled.end == 0 => Seam::Gap(settled, until.max(self.span.start)),
+            Some(settled) if settled.end == 0 || is_remade => {
+                Seam::Gap(settled, until.max(self.span.start))
+            }
             Some(settled) => Seam::Whole(settled),
             None => self.gap_until(until.saturating_add(NEAR))?,
         })
@@ -295,6 +324,11 @@ impl Window {
             true => 0..0,
             false => ending_by(places.start)..ending_by(places.end - 1) + 1,
         }
+    }
+
+    fn time_at(&self, place: usize) -> Option<Time> {
+        let (places, chunk) = self.placed().find(|(places, _)| places.contains(&place))?;
+        chunk.times().ok()?.get(place - places.start).copied()
     }
 
     fn frames_before(&self, time: Time) -> Result<usize, SliceError> {

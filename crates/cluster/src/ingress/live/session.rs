@@ -63,7 +63,7 @@ impl TapIngress {
                 .map(|(_, info)| info.session),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
             link_up_since,
-            series: losses.map(|losses| losses.counters.series),
+            port: losses.map(|losses| losses.counters.port),
             spans: runs.filter(|_| offers).map(|run| run.span()).collect(),
             reach: self.journal_probe.reach(now.uptime),
             knows_time,

@@ -49,8 +49,8 @@ impl Frames for Ring {
 fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
     let seen_before = wire.partition_point(|frame| frame.0 < span.start) as i64;
     let frames = wire.iter().copied().filter(|frame| span.contains(&frame.0)).collect();
-    let ring =
-        Ring(frames, [0; 8], Counters { series, seen_before, is_up: true, ..Counters::default() });
+    let counters = Counters { series, port: series, seen_before, ..Counters::default() };
+    let ring = Ring(frames, [0; 8], Counters { is_up: true, ..counters });
     let mut clock = TapClock::new(Now { uptime: Duration::ZERO, wall: EPOCH }, Machine::default());
     let [since, now] = [span.start, span.end + SECOND / 10].map(Duration::from_nanos);
     let mut recorder =
@@ -94,6 +94,38 @@ fn one_unique_frame_among_repeats_ties_two_copies_together() {
             assert_whole(&delayed(&wire, delay), &wire, 1);
         }
     }
+}
+
+#[test]
+fn equal_frames_that_a_copy_has_left_out_are_a_gap_and_none_is_doubled() {
+    for (period, left_out) in [(1, 20), (1, 900), (3, 300)] {
+        let theirs = wire(MS, |n| if n == 5_000 { u32::MAX } else { n % period });
+        let mut ours = delayed(&theirs, 300 * MS);
+        ours.drain(6_000..6_000 + left_out);
+        let (seam, had) = seam(&theirs, &ours, 1, 0..16 * SECOND);
+        let Seam::Gap(settled, until) = seam else { panic!("{seam:?}") };
+        assert_eq!((settled.end, until), (had, EPOCH + ours[had - 1].0));
+    }
+}
+
+#[test]
+fn an_interface_whose_count_begins_anew_is_still_the_same_one() {
+    let wire = wire(MS, |_| 7);
+    let mark = capture(&wire, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let seam = |span: Range<Time>, is_down_at: Time| {
+        let mut chunks = capture(&wire, 1, span.clone());
+        for chunk in &mut chunks {
+            chunk.tap.mark.link_down = chunk.reaches_into(is_down_at..is_down_at + 1);
+            chunk.tap.mark.port = mark.port;
+        }
+        let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
+        window.seam(&mark).unwrap().0
+    };
+    let settled = |end| Settled { end, swapped: Vec::new() };
+    assert_eq!(seam(0..14 * SECOND, 0), Seam::Whole(settled(8_000)));
+    assert_eq!(seam(0..14 * SECOND, mark.until - 1), Seam::Gap(settled(8_000), mark.until));
+    let restart = MARK_AT + 300 * MS;
+    assert_eq!(seam(restart..14 * SECOND, 0), Seam::Gap(settled(0), EPOCH + restart));
 }
 
 #[test]
