@@ -8,6 +8,6 @@
 **Fix.** Each tells the other its taps. The old one ends those that the successor lacks. A successor refuses to start if an interface
 has changed its name, since any overlap of two sources counts twice, and a gap loses frames.
 
-**Cost.** Renaming a tap takes a restart. Releases up to 0.4.0 do not tell their taps, so a reload from one is not checked.
+**Cost.** Renaming a tap takes a restart.
 
 **Test.** `a_reload_refuses_a_missing_or_renamed_tap_and_ends_a_removed_one` in `crates/seine/tests/cluster/reload.rs`.

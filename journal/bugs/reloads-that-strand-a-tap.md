@@ -11,6 +11,13 @@
 They cost nothing. The check of these fixes found the last row, a dropped tap that took its equally dropped standby for a successor, and a successor that was started again after a seal.
 Only a death by a signal now counts as a crash.
 
-**What remains.** A process of 0.4.0 does not end a tap that its successor lacks, and tells that nothing of its taps. The upgrade's steps say to seal it.
+Two more were found by the checks of reloads and of upgrades.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An old process that still read a pipe opened a sealed tap again (`live/old-process-*`). | A successor that exits with 1 for a seal looked like one that had failed. | A seal is noted at the tap's post, where the old process looks. |
+| A tap that the upgrade from 0.4.0 dropped from the config held all alerts (`live/upgrade-that-*`). | 0.4.0 neither ends such a tap nor tells its taps. | The successor reads them from the posts that the old process holds open. It takes that tap over too, and ends it after the switch. It also refuses a renamed tap now. |
+
+**What remains.** A post's folder does not give back a source's name that has unusual signs and is no interface's. Such a tap must still be sealed.
 
 **Tests.** `live/reload-in-outage-*`, `live/writer-and-standby-*`, `live/successor-crash-*`, `live/second-reload-renames-*` and `live/reload-to-any-*`.

@@ -24,6 +24,7 @@ pub use driver::{Driver, random};
 pub use error::{At, Error};
 pub use ingest::{
     IngestEvent, IngestOptions, Ingested, Interface, Roster, Schedule, Signals, Sources, ingest,
+    taps_of,
 };
 pub use keeper::{check_keeper, run_keeper};
 pub use layouts::check_layouts;

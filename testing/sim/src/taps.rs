@@ -4,6 +4,7 @@ mod waiting;
 
 use std::time::Duration;
 
+use seine_capture::Refusal;
 use seine_cluster::status::Standing;
 use seine_cluster::{Bug, Request};
 use seine_detect::{BlindSpan, Blindness, SourceReceipt};
@@ -410,16 +411,27 @@ fn frames_that_were_thinned_for_older_rules_never_give_a_wrong_answer() {
         let text = format!("rule only {{ on {events} {{ alert client, client_port }} }}");
         RuleSet::from_files(vec![("only.seine".into(), text)])
     };
-    let mut run = steady_tap(|scenario| scenario.charter.rules = only("attempt_failed"));
-    let tap = run.site.the(Job::Feeder(0));
-    run.site.down_until[tap] = FAULT_AT + Duration::from_secs(4);
-    run.site.world.stop(tap);
-    run.wait_until(FAULT_AT + Duration::from_secs(3), |_| None).unwrap();
-    let reading = only("tls_hello, dns_query, login_failed");
-    run.site.record.lock().requests.push_back(Request::SetRules(reading));
-    cut_off(&mut run, |job| job == Job::Feeder(0), 10);
-    let (receipt, _) = receipt(run);
-    assert!(receipt.accepted > receipt.refused, "{receipt:?}");
+    let refusals = |spool_bytes| {
+        let mut run = steady_tap(|scenario| {
+            scenario.charter.rules = only("attempt_failed");
+            scenario.sources[0].spool_bytes = spool_bytes;
+        });
+        let tap = run.site.the(Job::Feeder(0));
+        run.site.down_until[tap] = FAULT_AT + Duration::from_secs(4);
+        run.site.world.stop(tap);
+        run.wait_until(FAULT_AT + Duration::from_secs(3), |_| None).unwrap();
+        let reading = only("tls_hello, dns_query, login_failed");
+        run.site.record.lock().requests.push_back(Request::SetRules(reading));
+        cut_off(&mut run, |job| job == Job::Feeder(0), 10);
+        let (receipt, _) = receipt(run);
+        assert!(receipt.accepted > receipt.refused, "{receipt:?}");
+        Vec::from_iter(receipt.refusals.iter().map(|range| range.reason))
+    };
+    assert_eq!(refusals(1 << 30), []);
+    assert!(
+        refusals(256 << 10).contains(&Refusal::Late),
+        "that spool has no room for whole frames"
+    );
 }
 
 #[test]

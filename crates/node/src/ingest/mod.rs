@@ -23,6 +23,7 @@ use seine_detect::Receipt;
 use seine_model::Time;
 use seine_rules::RuleSet;
 
+pub use self::relief::taps_of;
 pub use self::succession::Roster;
 pub use self::tap::Interface;
 use self::tap::LiveTap;
@@ -64,6 +65,8 @@ pub struct IngestOptions {
     pub spool_dir: Option<PathBuf>,
     /// Leave the rules, zones and absences out of the receipt. All versions of the rules can be large.
     pub omits_settings: bool,
+    /// Taps that are taken over only to be ended.
+    pub dropped_taps: Vec<String>,
 }
 
 #[derive(Clone, Default)]

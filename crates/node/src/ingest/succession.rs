@@ -29,6 +29,8 @@ pub struct Roster {
 pub(super) struct Watch {
     source: String,
     is_standby: bool,
+    /// It is captured only until the cluster has switched to this build.
+    is_dropped: bool,
     builds: CapturingBuilds,
     show_at: Option<Instant>,
     has_switched: bool,
@@ -37,9 +39,22 @@ pub(super) struct Watch {
 
 impl Watch {
     /// The tap must be capturing.
-    pub fn new(source: String, is_standby: bool, builds: CapturingBuilds) -> Self {
+    pub fn new(
+        source: String,
+        is_standby: bool,
+        is_dropped: bool,
+        builds: CapturingBuilds,
+    ) -> Self {
         let show_at = Some(Instant::now() + SHOW_BUILD_AFTER);
-        Self { source, is_standby, builds, show_at, has_switched: false, is_retired: false }
+        Self {
+            source,
+            is_standby,
+            is_dropped,
+            builds,
+            show_at,
+            has_switched: false,
+            is_retired: false,
+        }
     }
 
     /// Says whether a successor captures the source.
@@ -54,12 +69,12 @@ impl Watch {
         } else if driver.check_build().is_err() {
             signals.superseded.store(true, Ordering::Relaxed);
         }
+        if self.is_dropped && driver.was_admitted {
+            self.retire(driver);
+        }
         let Some(successor) = signals.successor.lock().clone() else { return self.has_switched };
         if !successor.taps.contains_key(&self.source) {
-            if !driver.actor.is_stopping() && !std::mem::replace(&mut self.is_retired, true) {
-                tracing::warn!("{}: the successor has no such tap, so it ends", self.source);
-                driver.actor.retire(now());
-            }
+            self.retire(driver);
             return false;
         }
         // Control puts a newer ingress first only if neither is a standby.
@@ -67,5 +82,12 @@ impl Watch {
             driver.actor.hand_over();
         }
         true
+    }
+
+    fn retire(&mut self, driver: &mut Driver<dyn SourceIngress>) {
+        if !driver.actor.is_stopping() && !std::mem::replace(&mut self.is_retired, true) {
+            tracing::warn!("{}: the new settings have no such tap, so it ends", self.source);
+            driver.actor.retire(now());
+        }
     }
 }

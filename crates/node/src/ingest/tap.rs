@@ -111,7 +111,8 @@ impl LiveTap {
         };
         let open = || Ok(((self.interface.open)(self.post.has_captured())?, now()));
         let tap = TapIngress::new(options, (spool, keys), open).map_err(Error::Other)?;
-        Ok((Box::new(tap), Watch::new(self.source().into(), standby, builds)))
+        let is_dropped = self.options.dropped_taps.contains(&self.interface.source);
+        Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds)))
     }
 }
 

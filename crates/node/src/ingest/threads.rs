@@ -48,9 +48,23 @@ struct Running<'a> {
     abort: Arc<AtomicBool>,
     /// When it was found to have ended, or could not be started again.
     ended_at: Option<Instant>,
+    is_sealed: bool,
     shown: Arc<Mutex<Shown>>,
     start: Sender<Pace>,
     thread: JoinHandle<Ended>,
+}
+
+impl Running<'_> {
+    /// A seal ends a tap for good, also in a process that had passed it on.
+    fn follow_seal(&mut self) {
+        let Some(tap) = self.tap.filter(|_| !self.is_sealed) else { return };
+        let Shown { phase, is_passed_on, .. } = self.shown.lock().clone();
+        self.is_sealed = phase == Phase::Failed(IngressError::Sealed);
+        if self.is_sealed {
+            tap.post.note_seal();
+        }
+        self.is_sealed |= is_passed_on && phase.is_over() && tap.post.is_sealed();
+    }
 }
 
 pub(super) struct Threads<'a> {
@@ -96,7 +110,7 @@ impl<'a> Threads<'a> {
             changed: self.changes.0.clone(),
         };
         let thread = thread::spawn(move || source.run(&starts));
-        Ok(Running { name, tap, abort, ended_at: None, shown, start, thread })
+        Ok(Running { name, tap, abort, ended_at: None, is_sealed: false, shown, start, thread })
     }
 
     /// Returns when every source is done or has failed.
@@ -141,6 +155,7 @@ impl<'a> Threads<'a> {
             drop(shown);
             on_event(IngestEvent::Progress { frames, bytes });
             let _ = client.patience.bear(waited, || why);
+            self.running.iter_mut().for_each(Running::follow_seal);
             if is_over {
                 return (receipt_pace, self.join());
             }
@@ -170,7 +185,7 @@ impl<'a> Threads<'a> {
             Instant::now()
         });
         let is_orphaned = (failure.is_some() || is_passed_on)
-            && phase != Phase::Failed(IngressError::Sealed)
+            && !source.is_sealed
             && self.signals.successor.lock().is_none();
         let Some(tap) = source.tap.filter(|_| is_orphaned && ended_at.elapsed() >= RESTART_AFTER)
         else {

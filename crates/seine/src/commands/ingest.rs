@@ -133,11 +133,11 @@ fn tap(input: &Input) -> anyhow::Result<Tap> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (access, mut inputs) = (args.cluster.access()?, args.inputs.inputs_with(&args.ring)?);
-    succession::inherit(&mut inputs)?;
+    let dropped = succession::inherit(&mut inputs)?;
     let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
     seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
-    let sources = sources(&inputs)?;
+    let sources = sources(&[&inputs[..], &dropped].concat())?;
     // Before the run, so that a wrong path costs no frames.
     args.receipt.as_deref().map(receipt::check_writable).transpose()?;
     let mut signals = Signals::default();
@@ -161,6 +161,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         spool_bytes: args.spool,
         spool_dir: args.spool_dir,
         omits_settings: args.receipt.is_none(),
+        dropped_taps: dropped.into_iter().map(|tap| tap.name).collect(),
     };
     let mut client = Client::connect(&access, patience(None))?;
 

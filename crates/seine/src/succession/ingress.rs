@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
+use std::os::unix::process::parent_id;
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,7 +17,7 @@ use std::{env, fs};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use seine_capture::share_frames;
-use seine_node::{Roster, Signals, program};
+use seine_node::{Roster, Signals, program, taps_of};
 use signal_hook::consts::SIGHUP;
 
 use crate::args::Input;
@@ -67,18 +68,19 @@ pub fn roster(inputs: &[Input], is_standby: bool) -> Roster {
     Roster { build: program::build().into(), is_standby, taps }
 }
 
-/// Keeps of the inputs what this process may take over, if it is a successor.
-pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<()> {
+/// Keeps of the inputs what this process may take over, if it is a successor. Returns the taps that
+/// it must also take over and end, since builds up to 0.4.0 do not end what their successor lacks.
+pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<Vec<Input>> {
     if env::var_os(IS_SUCCESSOR).is_none() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     for file in inputs.extract_if(.., |input| !input.live) {
         eprintln!("warning: {}: a successor takes only the taps, and reads no file", file.name);
     }
     anyhow::ensure!(!inputs.is_empty(), "a successor needs an interface");
-    let theirs =
-        env::var(PREDECESSOR).map_or(Ok(Roster::default()), |it| serde_json::from_str(&it));
-    let (theirs, ours) = (theirs?.taps, roster(inputs, false).taps);
+    let told = env::var(PREDECESSOR).ok().map(|it| serde_json::from_str::<Roster>(&it));
+    let (is_told, ours) = (told.is_some(), roster(inputs, false).taps);
+    let theirs = told.transpose()?.map_or_else(|| taps_of(parent_id()), |told| told.taps);
     for (was, interface) in theirs.iter().filter(|(name, its)| ours.get(*name) != Some(its)) {
         let is_renamed = |(name, its): &(&String, &String)| {
             *name != was && share_frames(its, interface) && theirs.get(*name) != Some(its)
@@ -90,7 +92,8 @@ pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<()> {
             );
         }
     }
-    Ok(())
+    let dropped = theirs.iter().filter(|(name, _)| !is_told && !ours.contains_key(*name));
+    Ok(dropped.map(|(name, interface)| inputs[0].on_interface(name, interface)).collect())
 }
 
 /// Tells the predecessor, if there is one, that this process captures every interface.

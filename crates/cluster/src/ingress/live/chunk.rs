@@ -81,6 +81,10 @@ pub(super) struct Encoding {
 }
 
 impl Encoding {
+    pub fn of(&Shape { secret, shards, zones, .. }: &Shape, rules: Vec<u32>) -> Self {
+        Self { secret, shards, zones, rules }
+    }
+
     pub fn is_sharded_for(&self, shape: &Shape) -> bool {
         (self.secret, self.shards) == (shape.secret, shape.shards)
     }
@@ -99,6 +103,9 @@ pub(super) struct Chunk {
     pub slices: Bytes,
     /// A [`frame_hash`] for each accepted frame, in little-endian order.
     pub hashes: Bytes,
+    /// The accepted frames as they were captured, or else nothing.
+    #[serde(default)]
+    pub originals: Bytes,
 }
 
 /// What becomes of a frame that a chunk holds.
@@ -112,7 +119,7 @@ pub(super) enum Fate {
 
 impl Chunk {
     pub fn bytes(&self) -> u64 {
-        (self.slices.len() + self.hashes.len() + size_of::<Self>()) as u64
+        (self.slices.len() + self.hashes.len() + self.originals.len() + size_of::<Self>()) as u64
     }
 
     pub fn hashes(&self) -> impl ExactSizeIterator<Item = u32> {

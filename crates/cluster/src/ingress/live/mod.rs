@@ -26,6 +26,7 @@ mod fuzzing;
 mod landmarks;
 mod leaving;
 mod losses;
+mod originals;
 mod reach;
 mod recorder;
 mod recording;

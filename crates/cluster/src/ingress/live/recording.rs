@@ -29,6 +29,9 @@ impl TapIngress {
                 return;
             }
         }
+        if self.followed.is_some() || !self.spool.has_room_to_spare() {
+            recorder.forgo_originals();
+        }
         let everything = Permit::all(recorder.batch_bytes());
         let permit = match (&self.writer, &self.control.view) {
             _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),

@@ -287,6 +287,11 @@ impl Spool {
         self.fills_one_part_in(2)
     }
 
+    /// Whether it can hold more than it must. Much in memory means a tap too fast for that.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.bytes < self.limit_bytes / 4 && self.memory_bytes < UNWRITTEN_BYTES / 4
+    }
+
     fn fills_one_part_in(&self, parts: u64) -> bool {
         self.bytes >= self.limit_bytes / parts
             || self.write_error.is_some() && self.memory_bytes >= UNWRITTEN_BYTES / parts

@@ -12,6 +12,7 @@ use seine_model::{SECOND, Time};
 use seine_rules::{Program, RuleSet};
 
 use super::chunk::{Chunk, Fate, Outline, uncounted};
+use super::originals::Reencoder;
 use super::seam::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
 use crate::actor::Now;
@@ -42,6 +43,7 @@ pub(super) struct Writer {
     has_begun: bool,
     /// The capture that it last looked through for the mark, and how far that went.
     sought: Option<(CaptureId, Time)>,
+    reencoder: Reencoder,
 }
 
 /// How a capture's chunks enter the source.
@@ -81,6 +83,7 @@ impl Writer {
             rules: 0,
             has_begun: ledger.tap.is_some(),
             sought: None,
+            reencoder: Reencoder::default(),
             outgoing: Outgoing::new(session, ledger),
         }
     }
@@ -224,7 +227,7 @@ impl Writer {
 
     /// Makes one chunk of these in the source's time, with no frame that is settled or too early.
     fn enter(
-        &self,
+        &mut self,
         mut chunks: Vec<Chunk>,
         Entry { seam, delay, settled, gap }: Entry,
         held: &Holdings,
@@ -234,6 +237,9 @@ impl Writer {
             chunk.begin_at(seam);
             chunk.adopt_groups_of(shape);
             chunk.shift_books(-(delay as i64));
+            if !is_complete(chunk, self.floor, held) {
+                self.reencoder.encode(chunk, held.map);
+            }
         }
         let late_before = match chunks.iter().all(|chunk| is_complete(chunk, self.floor, held)) {
             // A frame may wait for the source's own last one, which another clock stamped. But
