@@ -11,7 +11,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that joins over 2 s after the others. Control cannot wait for a tap of which it has never heard. |
 | [K39](k39-rereading-holds-taps.md) ([2](k39-waits-start-again.md)) | The waits are fixed, and rereading a source that has ended. Rereading at a restart or takeover is open. |
 | [K40](k40-replica-that-is-cut-off.md) | The replica is named. The false delay after an election is open. |
-| [K43](k43-keeper-passes-memory-in-recovery.md) ([2](k43-tuning-that-stops-the-cluster.md)) | The tuning is fixed. Memory in recovery is open, and one attempt failed. |
+| [K43](k43-keeper-passes-memory-in-recovery.md) ([2](k43-tuning-that-stops-the-cluster.md)) | Fixed. |
 | [J5](j5-rotated-files-out-of-sight.md), [N27](n27-what-no-forwarder-can-know.md) | Fixed where the rotated file can be seen. The rest has no fix. |
 | [J7](j7-torn-sectors-and-empty-founders.md) | Torn sectors are fixed. Empty founders that no later keeper reaches still found a second cluster, which is kept apart. |
 | [J11](j11-sources-ship-what-they-doubt.md), [J13](j13-forged-reset-and-syn.md), [J14](j14-sound-junk.md), [J15](j15-pipelined-logins.md) ([2](j15-sip-nonce-from-another-port.md), [3](j15-ssh-guess-without-a-close.md), [4](j15-telnet-after-a-login.md)), [J23](j23-unopened-tunnel-in-silence.md), [J26](j26-srv6-vpn.md), [J29](j29-refused-sweep-of-a-busy-port.md), [J30](j30-flood-pushes-out-tunnel-fragments.md), N19, N20, [N35](n35-logins-that-wait.md), [N37](n37-amounts-fade-off-time.md), N38 | Fixed in part. The README has the rest. N19 is in the files of J23 and J30, N20 in J11's, and N38 in N35's. |
@@ -20,7 +20,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | [N24](n24-skipped-updates.md), [N25](n25-what-no-replica-can-know.md) | Fixed in part. The files argue why the rest has no fix. |
 | J18, [J27](j27-ssh-miscounts.md), [J35](j35-what-0.1.0-never-stored.md), N11, N12, N13, [N16](n16-second-taps-file.md), N23, [N26](n26-restart-beside-a-dead-keeper.md) | Open, with an argument that there is no fix, and no attempt. That for J18 and N11 to N13 is in K21's file. |
 | [J39](j39-late-at-the-onset-of-an-overload.md), N32 | Open, and later than in 0.4.0, as the price of K15. |
-| [J9](j9-floods-blind-the-cluster.md), [J10](j10-forged-handshakes-pass-for-sampling.md), J50, [J52](j52-a-greedy-rule-is-not-named.md), N15 | Open, with a script. The status is mended for J9. No fix was tried for the rest. |
+| [J9](j9-floods-blind-the-cluster.md), [J10](j10-forged-handshakes-pass-for-sampling.md), J50, [J52](j52-a-greedy-rule-is-not-named.md), N15 | Open, with a script. The status and `--memory` are mended for J9. |
 | [K45 to K52](k45-to-k52-console-and-search.md) | Fixed. K50's "all three are down" was not reproduced. |
 | J1, J19, J20, J21, J22, J33, N2, N4, N5, N6, N7, N9, N10, N14, N17, N30, N36 | Open, with a script that shows the row or its main case. No fix was tried. |
 | N8, N31, N34, N39 | Open, and shown in part. What is not shown of N39 has the same frames as honest traffic. |

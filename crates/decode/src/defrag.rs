@@ -1,6 +1,6 @@
 //! Puts IP fragments back together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use seine_model::{Addr, Fragment, Packet, SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
@@ -54,8 +54,8 @@ pub struct Datagram {
     len: Option<u32>,
     /// All bytes before the first hole.
     head: Piece,
-    /// The others by offset, with no overlaps.
-    pieces: BTreeMap<u32, Piece>,
+    /// The others by offset, with no overlaps. A tree would take 400 bytes for a lone one.
+    pieces: VecDeque<(u32, Piece)>,
     memory_bytes: usize,
 }
 
@@ -127,11 +127,11 @@ impl Datagram {
         }
         // The first copy of a byte wins, so only holes are filled.
         let mut at = start.max(self.head.len);
-        if let Some((&offset, before)) = self.pieces.range(..at).next_back() {
+        if let Some((offset, before)) = self.pieces.range(..self.place_of(at)).next_back() {
             at = at.max(offset.saturating_add(before.len));
         }
-        let later = self.pieces.range(at.min(end)..end);
-        let later = later.map(|(&offset, next)| (offset, offset.saturating_add(next.len)));
+        let later = self.pieces.range(self.place_of(at)..).take_while(|(offset, _)| *offset < end);
+        let later = later.map(|(offset, next)| (*offset, offset.saturating_add(next.len)));
         let mut holes = Vec::new();
         for (hole_end, resume) in later.chain([(end, end)]) {
             holes.extend((at < hole_end).then(|| (at, hole_end - at)));
@@ -141,9 +141,14 @@ impl Datagram {
             let captured = packet.payload.get((at - start) as usize..).unwrap_or_default();
             self.fill(at, len, &captured[..captured.len().min(len as usize)]);
         }
-        while let Some(piece) = self.pieces.remove(&self.head.len) {
+        while let Some((_, piece)) = self.pieces.pop_front_if(|(at, _)| *at == self.head.len) {
             self.head.append(piece.len, &piece.captured);
         }
+    }
+
+    /// That of the first piece at or after this offset.
+    fn place_of(&self, offset: u32) -> usize {
+        self.pieces.partition_point(|(at, _)| *at < offset)
     }
 
     fn fill(&mut self, offset: u32, len: u32, captured: &[u8]) {
@@ -151,7 +156,9 @@ impl Datagram {
         if offset == self.head.len {
             self.head.append(len, captured);
         } else {
-            self.pieces.insert(offset, Piece { len, captured: captured.to_vec() });
+            self.pieces.reserve_exact(usize::from(self.pieces.is_empty()));
+            let piece = Piece { len, captured: captured.to_vec() };
+            self.pieces.insert(self.place_of(offset), (offset, piece));
         }
     }
 }
@@ -197,7 +204,7 @@ impl Defragmenter {
             ttl: 0,
             len: None,
             head: Piece::default(),
-            pieces: BTreeMap::new(),
+            pieces: VecDeque::new(),
             memory_bytes: DATAGRAM_OVERHEAD_BYTES,
         });
         datagram.add(packet, fragment);

@@ -1,5 +1,6 @@
 //! The allocator. Fresh pages are dear, above all on a virtual machine, so it takes few of them.
 
+use std::ffi::c_long;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -23,22 +24,21 @@ static START: AtomicUsize = AtomicUsize::new(0);
 
 /// Call it before any other thread starts.
 pub fn tune() {
-    keep_freed_memory();
-    keep_huge_pages_whole();
+    // Nodes free and take the same buffers many times a second.
+    keep_freed_memory(60_000);
+    // Giving back a part of a huge page splits it. This makes that rare, though mimalloc still does it.
+    set_least_purge(2048);
     start_on_small_pages();
 }
 
-/// Nodes free and take the same buffers many times a second. So freed memory is kept for a minute
-/// instead of a second.
-fn keep_freed_memory() {
+fn keep_freed_memory(ms: c_long) {
     // SAFETY: the call takes no pointer, and no other thread exists yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, 60_000) };
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MS, ms) };
 }
 
-/// Giving back a part of a huge page splits it. This makes that rare, though mimalloc still does it.
-fn keep_huge_pages_whole() {
+fn set_least_purge(kib: c_long) {
     // SAFETY: as above.
-    unsafe { libmimalloc_sys::mi_option_set(LEAST_PURGE_KIB, 2048) };
+    unsafe { libmimalloc_sys::mi_option_set(LEAST_PURGE_KIB, kib) };
 }
 
 /// Huge pages speed up large tables. But a small heap is sparse, and on a virtual machine a fresh huge page
@@ -48,6 +48,20 @@ fn start_on_small_pages() {
     let start = (&raw const *first_block).expose_provenance();
     START.store(start, Relaxed);
     advise(start - start % rustix::param::page_size(), SMALL_BYTES, libc::MADV_NOHUGEPAGE);
+}
+
+/// Memory that is kept for later, and the unused parts of huge pages, came to a quarter of a gigabyte on a
+/// keeper in recovery. A node with no room for that does without both. Call it before any other thread starts.
+pub fn fit_node(limit_bytes: u64) {
+    const ROOMY_BYTES: u64 = 1 << 30;
+    if limit_bytes >= ROOMY_BYTES {
+        return settle_on_huge_pages();
+    }
+    keep_freed_memory(10);
+    set_least_purge(0);
+    // SAFETY: the call takes no pointer. Without it, the purge that is due in a minute would hold up all others.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+    forgo_huge_pages();
 }
 
 /// From now on, the parts of the heap that have filled up move to huge pages, or back to them. That pays within a minute or so.
@@ -93,9 +107,13 @@ fn advise(at: usize, bytes: usize, size_of_pages: libc::c_int) {
 pub fn expect_threads(count: usize) {
     const MANY: usize = 32;
     if count >= MANY {
-        // SAFETY: the call takes no pointer, and a kernel that refuses it changes nothing.
-        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize) };
+        forgo_huge_pages();
     }
+}
+
+fn forgo_huge_pages() {
+    // SAFETY: the call takes no pointer, and a kernel that refuses it changes nothing.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize) };
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 that another tap shows a few seconds later.
 
 The flood has 50,000 sources a second for 20 s, and each node has `--memory 256MiB`. With `subnet` the sources lie in one /64.
-With `fragments` it is 50,000 lone fragments a second.
+With `fragments` it is 50,000 lone fragments a second. With `fragments small` they have 8 bytes, and only the nodes' memory is judged.
 
 control: the flood has 500 a second."""
 
@@ -19,7 +19,7 @@ if "subnet" in sys.argv:
     ends, varied_at = (addr("2001:db8:6::"), addr("2001:db8::5")), 14 + 20
     packet = ip(*ends, 6, tcp(*ends, 40000, 80, SYN))
 elif "fragments" in sys.argv:
-    packet, varied_at = ip(bytes(4), SERVER, 17, bytes(200), frag=100), 14 + 12
+    packet, varied_at = ip(bytes(4), SERVER, 17, bytes(8 if "small" in sys.argv else 200), frag=100), 14 + 12
 else:
     packet, varied_at = ip(bytes(4), SERVER, 6, tcp(bytes(4), SERVER, 40000, 80, SYN)), 14 + 12
 frame, flood, other = ether(packet), Cap(tmp + "/flood.pcap").close(), Cap(tmp + "/other.pcap")
@@ -36,6 +36,11 @@ expected = {alert for alert in named(detect("-r", other.close())) if alert[0] ==
 assert len(expected) == 5
 cluster = Cluster(memory="256MiB")
 ingested(cluster, "-r", flood)
+if "small" in sys.argv:
+    statuses = [open(f"/proc/{pid}/status").read() for pid in cluster.pids()]
+    peaks = [int(status.split("VmHWM:")[1].split()[0]) >> 10 for status in statuses]
+    print("peaks in MiB:", peaks)
+    verdict(max(peaks) > 256)
 found = expected & set(ingested(cluster, "-r", other.path))
 print(
     f"{len(found)} of {len(expected)} sweeps are named;", {s["name"]: s["refused"] for s in cluster.status()["sources"]}

@@ -64,13 +64,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::heap::settle_on_huge_pages();
     crate::logs::start()?;
     let stop = exit::stop_on_signal()?;
     let mut access = args.cluster.access()?;
     access.seeds.splice(..0, args.seeds.iter().map(|seed| seed.as_str().into()));
     let credential = access.credential()?;
     let memory = memory(&args, credential.role())?;
+    crate::heap::fit_node(memory.bytes);
     match credential.role() {
         Role::Keeper => {
             let data = args.data.as_deref().ok_or_else(|| usage("a keeper needs --data FOLDER"))?;
