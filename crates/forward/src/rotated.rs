@@ -24,14 +24,14 @@ pub(crate) fn state_folder(path: &Path) -> PathBuf {
 pub(crate) struct Neighbour {
     path: PathBuf,
     pub metadata: Metadata,
-    /// What follows the forwarded file's name and a `.` or `-`, if it is named after that.
-    suffix: Option<Vec<u8>>,
+    /// See [`suffix`].
+    suffix: Option<String>,
 }
 
 impl Neighbour {
-    /// Such as `eve.json.1`, `eve.json.2.gz` and `eve.json-20270104`.
+    /// Such as `eve.json.1`, `eve.json.2.gz`, `eve.json-20270104` and `eve.1.json`.
     fn is_numbered(&self) -> bool {
-        self.suffix.as_ref().and_then(|suffix| suffix.first()).is_some_and(u8::is_ascii_digit)
+        self.suffix.as_ref().is_some_and(|suffix| starts_with_digit(suffix))
     }
 
     fn is_compressed(&self) -> bool {
@@ -85,6 +85,23 @@ pub(crate) fn has_raced(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
 }
 
+/// What rotation has added to `name` after a `.` or `-`, if `found` is named after that. With
+/// logrotate's `extension`, a number comes before the extension.
+fn suffix(name: &str, found: &str) -> Option<String> {
+    let after = |start: &str| found.strip_prefix(start)?.strip_prefix(['.', '-']);
+    let before_extension = || {
+        let (stem, extension) = name.split_at(name.rfind('.')?);
+        let rest = after(stem)?;
+        let number = rest.strip_suffix(".gz").unwrap_or(rest).strip_suffix(extension)?;
+        starts_with_digit(number).then_some(number)
+    };
+    after(name).or_else(before_extension).map(String::from)
+}
+
+fn starts_with_digit(text: &str) -> bool {
+    text.starts_with(|first: char| first.is_ascii_digit())
+}
+
 /// The recorded file and those named after `path`: in its folder, in that folder's own folders,
 /// and where rotation was last seen to move it.
 pub(crate) fn neighbours(path: &Path, record: &Record) -> io::Result<Vec<Neighbour>> {
@@ -98,13 +115,19 @@ pub(crate) fn neighbours(path: &Path, record: &Record) -> io::Result<Vec<Neighbo
     folders.retain(|other| other.is_dir() && !state_folder(&other.join(name)).exists());
     folders.push(folder.into());
 
+    // So do those of one in the same folder, whose name may pass for that of a rotated file.
+    let forwarded = |entry: fs::DirEntry| {
+        Some(entry.file_name().to_str()?.strip_prefix('.')?.strip_suffix(".forwarder")?.to_owned())
+    };
+    let name = name.to_string_lossy();
+    let others =
+        Vec::from_iter(list(folder).filter_map(forwarded).filter(|it| it.len() > name.len()));
+
     let mut neighbours = Vec::new();
     for entry in folders.iter().flat_map(|folder| list(folder)) {
-        let found = entry.file_name();
-        let suffix = match found.as_encoded_bytes().strip_prefix(name.as_encoded_bytes()) {
-            Some([b'.' | b'-', suffix @ ..]) => Some(suffix.to_vec()),
-            _ => None,
-        };
+        let found = entry.file_name().to_string_lossy().into_owned();
+        let is_theirs = |other: &String| *other == found || suffix(other, &found).is_some();
+        let suffix = suffix(&name, &found).filter(|_| !others.iter().any(is_theirs));
         let metadata = match entry.metadata() {
             Ok(metadata) => metadata,
             Err(error) if suffix.is_some() && has_raced(&error) => return Err(error),

@@ -195,6 +195,19 @@ fn without_its_state_it_does_not_repeat_the_rotated_files() {
 }
 
 #[test]
+fn a_rotated_file_may_keep_its_extension_and_is_told_from_another_forwarders() {
+    for rotated in ["eve.1.json", "eve-20270104.json"] {
+        let logs = Logs::new();
+        let other = logs.dir.path().join("eve-2.json");
+        catch_up(&mut EveFile::open(&other, None).unwrap(), 9);
+        fs::copy(&other, logs.dir.path().join("eve-2.1.json")).unwrap();
+        fs::write(logs.dir.path().join(rotated), lines(0..5)).unwrap();
+        let error = EveFile::open(&logs.path(""), None).err().unwrap().to_string();
+        assert!(error.contains("--from 5"), "{error}");
+    }
+}
+
+#[test]
 fn the_saved_state_covers_a_file_that_was_taken_away() {
     let logs = Logs::new();
     let version_1 = r#"{"format":1,"first":2,"begun_unix_s":1799064000,"next":7,

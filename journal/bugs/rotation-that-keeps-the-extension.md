@@ -1,0 +1,10 @@
+# The forwarder did not know files that keep their extension
+**Found by** the check of the forwarder's fixes (`clients/forward-repeats-all-after-a-torn-line.py extension`).
+
+**How it showed.** logrotate's `extension .json` names a rotated file `eve.1.json`. With its state gone, the forwarder wrote the whole log again.
+
+**Cause.** It looked only for names that begin with `eve.json`, also after `copytruncate` or a kill.
+
+**Fix.** A number before the extension counts too. Names that belong to another forwarder in the folder, such as `eve-2.json`, do not.
+
+**Test.** `a_rotated_file_may_keep_its_extension_…` in `crates/forward/tests/forward.rs`.
