@@ -140,7 +140,7 @@ impl Given {
     pub fn one(&self, ty: &Type) -> Checked<Constant> {
         match &self.form {
             Ok(constant) => self.convert(constant, ty),
-            Err(text) => self.convert(&bare(text, Some(ty)), ty),
+            Err(text) => self.convert(&bare(text, Some(ty))[0], ty),
         }
     }
 
@@ -152,7 +152,7 @@ impl Given {
                 .split([',', '\n', '\r'])
                 .map(str::trim)
                 .filter(|member| !member.is_empty());
-            Constant::List(members.map(|member| bare(member, ty.as_ref())).collect())
+            Constant::List(members.flat_map(|member| bare(member, ty.as_ref())).collect())
         });
         let ty = ty.or(list.member_type()).unwrap_or(Type::Text);
         list.members().iter().map(|member| self.convert(member, &ty)).collect()
@@ -173,8 +173,23 @@ impl Given {
     }
 }
 
-/// Reads a flag's value, in which text has no quotes, and is spelt as in alerts.
-fn bare(text: &str, ty: Option<&Type>) -> Constant {
+/// Reads a flag's value, in which text has no quotes. Gives each thing that it may mean.
+fn bare(text: &str, ty: Option<&Type>) -> Vec<Constant> {
     let parsed = text.parse().ok().map(Constant::Bool).or_else(|| Constant::parse(text));
-    parsed.filter(|_| ty != Some(&Type::Text)).unwrap_or_else(|| Constant::Text(unescape(text)))
+    match parsed.filter(|_| ty != Some(&Type::Text)) {
+        Some(constant) => vec![constant],
+        None => readings(text).into_iter().map(Constant::Text).collect(),
+    }
+}
+
+/// Text may be spelt as in alerts, where each `\` begins a byte. With one `\` it may as well be a
+/// Windows name, such as `CORP\xfeng`.
+fn readings(text: &str) -> Vec<Vec<u8>> {
+    let (literal, spelt) = (Vec::from(text), unescape(text));
+    let escapes = (literal.len() - spelt.len()) / (r"\xnn".len() - 1);
+    match text.matches('\\').count() {
+        backslashes if backslashes > escapes => vec![literal],
+        1 => vec![literal, spelt],
+        _ => vec![spelt],
+    }
 }

@@ -68,6 +68,8 @@ fn a_list_may_have_a_member_on_each_line_and_spell_it_as_alerts_do() {
     for list in ["bob\nmüller", "\u{feff}bob\r\nmüller\r\n", r"bob,m\xc3\xbcller"] {
         assert_eq!(show(list), show("bob,müller"));
     }
+    assert!(show(r"CORP\xfeng").contains(r"CORP\x5cxfeng,CORP\xfeng"));
+    assert!(show(r"CORP\x5cxfeng").contains(r",CORP\x5cxfeng"));
 }
 
 #[test]
