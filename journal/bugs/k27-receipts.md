@@ -16,4 +16,17 @@
 **Tests.** `crates/seine/tests/cluster/receipts.rs`, `a_receipt_that_has_forgotten_…` in `crates/seine/tests/detect.rs`, and `replaced_rules_are_listed_while_they_fit`.
 
 **The check of this fix** found two faults that it had brought, both mended: a link to a redirected output was replaced (`clients/receipt-to-*`), and a run that met damage beside an empty source
-kept the last run's receipt (`clients/receipt-is-stale-*`). Two older ones are open: `detect` rejects the receipt of a file that overlaps the one before, and of a ring that was sorted as it grew (`clients/receipt-of-*`).
+kept the last run's receipt (`clients/receipt-is-stale-*`).
+
+Later checks found these.
+
+| Script or lead | Cause | Fix |
+|---|---|---|
+| `clients/receipt-of-overlapping-*` | Numbering began at the first frame with the file's digest, also within an earlier file. | A file begins where a capture does, or once the earlier files' frames have all been accepted. |
+| `clients/receipt-of-sorted-*` | Frames that were read again are listed as refused, and sorting leaves one copy of them. | If the sorted input has just as many frames as the cluster accepted, none is skipped. The frames at the borders had another order, so `detect` says so and exits with 3. |
+| `field/receipt-of-0.4.0-*` | Tables now outlive a change of window, also in the replay of an older receipt. | Such a receipt lacks `accepted_before`. Its replay empties those tables, and warns that detection has changed in other ways too. |
+| A receipt over 256 MiB was not read. | A limit against endless files. | It is parsed as it is read, and has no limit. |
+
+**Not covered.** A receipt that is written after an upgrade does not say which changes of rules came before it.
+
+**Tests.** `receipts::a_receipts_file_is_not_…`, `receipts::a_ring_that_was_sorted_…`, and `a_receipt_may_have_any_size` and `a_new_window_empties_…` in `crates/seine/tests/detect.rs`.

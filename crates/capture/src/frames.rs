@@ -54,6 +54,11 @@ pub trait Frames: Send {
         false
     }
 
+    /// How many frames it has, if it has been sorted and thus holds none twice.
+    fn sorted_frames(&self) -> Option<u64> {
+        None
+    }
+
     /// `None` unless it is a live capture. It takes a few system calls.
     fn counters(&mut self) -> Option<Counters> {
         None

@@ -148,6 +148,10 @@ impl Frames for Sorted {
         Part { later_files: self.later_borders().len(), joined_after: 0 }
     }
 
+    fn sorted_frames(&self) -> Option<u64> {
+        Some(self.places.len() as u64)
+    }
+
     fn buffer(&self) -> &[u8] {
         &self.copy
     }

@@ -28,6 +28,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// Whether 0.4.0 or earlier wrote it. One that was written by hand has no checksum.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.sources.iter().any(|source| source.checksum != 0 && source.accepted_before.is_none())
+    }
+
     pub(crate) fn group_key(&self) -> u64 {
         self.sources.iter().find_map(|source| source.group_key).unwrap_or(0)
     }
@@ -88,8 +93,10 @@ pub struct SourceReceipt {
     /// The files whose frames it numbers, in order. A live tap has none.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub files: Vec<ListedFile>,
-    /// The frames that the source had accepted from other files before those.
-    pub accepted_before: u64,
+    /// The frames that the source had accepted from other files before those. Releases up to 0.4.0
+    /// left it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub accepted_before: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,6 +23,7 @@ mod config;
 mod exit;
 mod heap;
 mod logs;
+mod output;
 mod progress;
 mod receipt;
 mod rehearsal;

@@ -1,7 +1,8 @@
 //! A receipt on the disk: writing it whole, and holding a run of the reference against it.
 
+use std::fs::{self, File};
+use std::io::{self, BufReader};
 use std::path::Path;
-use std::{fs, io};
 
 use anyhow::Context;
 use indicatif::HumanCount;
@@ -9,13 +10,14 @@ use seine_detect::{Mismatch, Receipt, RefusedRange, Summary, eve_timestamp};
 
 use crate::exit::usage;
 
-const MAX_BYTES: u64 = 256 << 20;
-
+/// It is parsed as it is read, so a receipt may have any size, and another file fails at once.
 pub fn read(path: &Path) -> anyhow::Result<Receipt> {
-    let text = seine_files::read(path, MAX_BYTES)
-        .with_context(|| format!("cannot read the receipt {}", path.display()))?;
-    serde_json::from_slice(&text)
-        .map_err(|error| usage(format!("{} is not a receipt: {error}", path.display())))
+    let cannot_read = || format!("cannot read the receipt {}", path.display());
+    let file = File::open(path).with_context(cannot_read)?;
+    serde_json::from_reader(BufReader::new(file)).map_err(|error| match error.is_io() {
+        true => anyhow::Error::new(error).context(cannot_read()),
+        false => usage(format!("{} is not a receipt: {error}", path.display())),
+    })
 }
 
 pub fn write(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
@@ -76,6 +78,13 @@ pub fn doubts(receipt: &Receipt, summary: &Summary, has_own_rules: bool) -> Vec<
                 message: format!(
                     "{name}: the cluster had {} frames from earlier files, which are not read",
                     HumanCount(frames)
+                ),
+                is_only_partial: true,
+            },
+            Mismatch::Resorted => Doubt {
+                message: format!(
+                    "{name}: the cluster had these frames, but sorted them as their files came, so \
+                     it took those at the files' borders in another order"
                 ),
                 is_only_partial: true,
             },

@@ -107,6 +107,39 @@ fn a_receipts_rules_start_at_their_time() {
 }
 
 #[test]
+fn a_receipt_may_have_any_size() {
+    let dir = Dir::new().with("a.pcap", Capture::scan(27).0);
+    let mut command = dir.command("detect -r a.pcap --receipt /dev/stdin");
+    let mut detect = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let (mut pipe, blanks) = (detect.stdin.take().unwrap(), vec![b' '; 1 << 20]);
+    (0..257).for_each(|_| pipe.write_all(&blanks).unwrap());
+    pipe.write_all(br#"{"sources": []}"#).unwrap();
+    drop(pipe);
+    assert!(detect.wait().unwrap().success());
+    dir.seine("detect -r a.pcap --receipt /dev/zero").exits(2).says("not a receipt");
+}
+
+#[test]
+fn a_new_window_empties_its_table_only_in_the_receipt_of_an_earlier_release() {
+    let detect = |accepted_before| {
+        let wider = RuleSet::load(None, &["address_scan.window=120s".into()]).unwrap();
+        let rules = vec![
+            ScheduledRules { from_ns: 0, rules: RuleSet::builtin() },
+            ScheduledRules { from_ns: (START_US + SECOND_US + 15_500) * 1000, rules: wider },
+        ];
+        let name = "a.pcap".into();
+        let sources =
+            vec![SourceReceipt { name, checksum: 7, accepted_before, ..SourceReceipt::default() }];
+        let receipt =
+            serde_json::to_vec(&Receipt { sources, rules, ..Receipt::default() }).unwrap();
+        let dir = Dir::new().with("a.pcap", Capture::scan(30).0).with("r.json", receipt);
+        dir.seine("detect -r a.pcap --receipt r.json").exits(0)
+    };
+    assert_eq!(detect(Some(0)).alerts(), SCAN);
+    assert_eq!(detect(None).says("an earlier release").alerts(), NONE);
+}
+
+#[test]
 fn a_receipt_that_has_forgotten_the_rules_of_its_first_frame_is_an_error() {
     let detect = |from_ns| {
         let rules = vec![ScheduledRules { from_ns, rules: RuleSet::builtin() }];

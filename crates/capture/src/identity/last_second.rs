@@ -136,6 +136,11 @@ impl LastSecond {
         Self { earlier: Tail::unknown(latest), own: Tail::unknown(latest), ..Self::default() }
     }
 
+    /// Of a source whose frames up to its latest time are all to be refused.
+    pub fn forgotten(latest: Option<Time>) -> Self {
+        Self { own: Tail::unknown(latest), ..Self::default() }
+    }
+
     /// Whether an earlier file may have brought this frame.
     #[inline(always)]
     pub fn may_repeat(&self, frame: Digests) -> bool {

@@ -354,6 +354,14 @@ impl Ledger {
         self.last_second.as_deref().cloned().unwrap_or(LastSecond::unknown(self.progress.last))
     }
 
+    /// Frees the last second of a source that has ended, once any frame of it would be late.
+    pub fn forget_frames_before(&mut self, horizon: Time) {
+        let Progress { standing, last, .. } = self.progress;
+        if standing.is_sealed() && last < Some(horizon) {
+            self.last_second.iter_mut().for_each(|record| **record = LastSecond::forgotten(last));
+        }
+    }
+
     /// Returns the batch's blind spots.
     pub fn record(&mut self, batch: Batch, bytes: usize) -> Vec<BlindSpot> {
         let spots = super::blind_spots::of(&batch, self);
@@ -449,7 +457,7 @@ impl Ledger {
         let accepted_before = self.progress.totals.accepted.saturating_sub(totals.accepted);
         SourceReceipt {
             name: String::new(),
-            accepted_before: if files.is_empty() { 0 } else { accepted_before },
+            accepted_before: Some(if files.is_empty() { 0 } else { accepted_before }),
             files,
             offered: mark.frames + u64::from(self.file.ends_in_doubt()),
             accepted: totals.accepted,

@@ -62,6 +62,8 @@ pub struct Reference<F> {
     detector: Arc<Detector>,
     /// The detectors still to come, latest first.
     upcoming: Vec<(Time, Arc<Detector>)>,
+    /// Whether a table outlives a change of its window, which it did not up to 0.4.0.
+    keeps_tables: bool,
     flows: Flows,
     blind: BlindSpots,
     rules: Whole,
@@ -100,6 +102,7 @@ impl<F: FnMut(Alert)> Reference<F> {
         let mut taps: Vec<_> =
             ranked.map(|(rank, input)| Tap::new(rank, input, &options)).collect();
         let mut reference = Self::new(options.schedule.clone(), blind, on_alert);
+        reference.keeps_tables = !options.receipt.iter().any(Receipt::is_of_earlier_release);
         reference.merge(&mut taps, &mut options);
 
         let last_frame = taps.iter().filter_map(Tap::latest).max();
@@ -121,7 +124,18 @@ impl<F: FnMut(Alert)> Reference<F> {
         let (_, detector) = upcoming.pop().expect("a schedule has a first detector");
         let (flows, rules) = (Flows::default(), Whole::new(detector.program().clone()));
         let raised = Vec::new();
-        Self { detector, upcoming, flows, blind, rules, next_chore: 0, raised, alerts: 0, on_alert }
+        Self {
+            detector,
+            upcoming,
+            keeps_tables: true,
+            flows,
+            blind,
+            rules,
+            next_chore: 0,
+            raised,
+            alerts: 0,
+            on_alert,
+        }
     }
 
     /// Always reads the tap that is furthest behind, and waits for it: nothing later is safe to apply.
@@ -180,7 +194,9 @@ impl<F: FnMut(Alert)> Reference<F> {
         while let Some((from, detector)) = self.upcoming.pop_if(|(from, _)| *from <= until) {
             self.fire_timers(from);
             self.flush();
-            self.rules.set_program(detector.program().clone(), from);
+            // Nothing is left to carry over at the end of time.
+            let carried_at = if self.keeps_tables { from } else { Time::MAX };
+            self.rules.set_program(detector.program().clone(), carried_at);
             self.flows.change_config(&detector.config);
             self.detector = detector;
         }

@@ -7,7 +7,7 @@ use seine_capture::{
 use seine_model::{Arrival, Bodies, Burst, Endpoints, Packet, SECOND, Time};
 
 use super::ahead::Ahead;
-use super::numbering::Numbering;
+use super::numbering::{Numbering, Position};
 use super::{Options, Progress, SourceSummary};
 use crate::{Grouper, RefusedRange};
 
@@ -31,7 +31,11 @@ pub(super) struct Tap {
     promised: Time,
     /// From the receipt: the ranges not yet passed, latest first.
     listed: Vec<RefusedRange>,
+    /// From the receipt: how many frames it has a verdict on.
+    judged: u64,
     numbering: Option<Numbering>,
+    /// How many frames came before the part that is being read.
+    part_began_at: u64,
     /// The part that is being read, and what those before it brought, if they can overlap.
     overlaps: Option<(Part, LastSecond)>,
     grouper: Grouper,
@@ -56,7 +60,8 @@ impl Tap {
     pub fn new(rank: u16, (name, frames): (String, Box<dyn Frames>), options: &Options) -> Self {
         let mut receipts = options.receipt.iter().flat_map(|receipt| &receipt.sources);
         let receipt = receipts.find(|source| source.name == name).cloned().unwrap_or_default();
-        let (numbering, mut listed) = (Numbering::of(&receipt), receipt.refusals);
+        let (numbering, mut listed) =
+            (Numbering::of(&receipt, frames.sorted_frames()), receipt.refusals);
         listed.sort_by_key(|range| Reverse(range.first));
         Self {
             rank,
@@ -67,7 +72,9 @@ impl Tap {
             clock_time: 0,
             promised: receipt.promised_ns,
             listed,
+            judged: receipt.offered,
             numbering,
+            part_began_at: 0,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
             ahead: Ahead::new(rank, &options.schedule),
             summary: SourceSummary { name, ..SourceSummary::default() },
@@ -147,6 +154,7 @@ impl Tap {
             && std::mem::replace(part, next) != next
         {
             last_second.begin_file(self.source.latest());
+            self.part_began_at = self.summary.frames;
         }
     }
 
@@ -162,13 +170,21 @@ impl Tap {
         for at in 0..frames.len() {
             let frame = &mut frames[at];
             progress.captured_bytes += frame.data.len() as u64;
+            let position = Position {
+                is_border: self.overlaps.is_none() || self.summary.frames == self.part_began_at,
+                accepted: self.summary.frames - self.summary.refused,
+            };
             self.summary.frames += 1;
             let is_digested = self.numbering.is_some() || self.overlaps.is_some();
             let digests = is_digested.then(|| Digests::of(frame));
             let number = match self.numbering.as_mut().zip(digests) {
-                Some((numbering, digests)) => numbering.next(digests.exact),
+                Some((numbering, digests)) => numbering.next(digests.exact, position),
                 None => Some(self.summary.frames),
             };
+            // The cluster may have judged its stamp by other frames than those that follow it here.
+            if number.is_some_and(|number| number <= self.judged) {
+                frame.next_time = None;
+            }
             let listed = number.and_then(|number| self.listed_refusal(frame, number));
             match (listed, clock.admit_from(self.clock_time, frame)) {
                 (Some(reason), _) => self.refuse(*frame, reason, true),

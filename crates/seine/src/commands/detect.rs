@@ -1,4 +1,3 @@
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -64,7 +63,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         inputs.iter().map(|it| open(it, inputs.len() > 1)).collect::<anyhow::Result<_>>()?;
     let receipt = options.receipt.clone().unwrap_or_default();
     // Made before the run, so that a wrong path costs no waiting.
-    let create = |path| File::create(path).with_context(|| cannot("write the summary", path));
+    let create =
+        |path| crate::output::create(path).with_context(|| cannot("write the summary", path));
     let summary_file = args.summary.as_deref().map(create).transpose()?;
     if !options.live.is_empty() {
         options.stop = exit::stop_on_signal()?;
@@ -117,6 +117,12 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
         if inputs.iter().all(|input| input.name != *name) {
             eprintln!("warning: the receipt's source `{name}` is not read; add -r {name}=FILE");
         }
+    }
+    if receipt.is_of_earlier_release() {
+        eprintln!(
+            "warning: an earlier release wrote this receipt, and its cluster's alerts differ where \
+             detection has changed since; that release's `seine detect` gives them exactly"
+        );
     }
     // Rules on the command line take the place of the receipt's first.
     for (index, scheduled) in receipt.rules.iter().enumerate() {

@@ -104,7 +104,7 @@ fn write_file(frames: &mut dyn Frames, path: &Path) -> anyhow::Result<u64> {
 }
 
 fn create(path: &Path) -> anyhow::Result<File> {
-    File::create(path).with_context(|| writing(path))
+    crate::output::create(path).with_context(|| writing(path))
 }
 
 fn writing(path: &Path) -> String {

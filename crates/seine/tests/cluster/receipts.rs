@@ -59,3 +59,25 @@ fn a_receipts_frames_are_found_among_earlier_files_and_other_input_is_an_error()
     fs::write(lab.path("ring/3"), scan(20..30, 5).syn(0, 98).0).unwrap();
     detect().exits(1).says("lacks frames");
 }
+
+#[test]
+fn a_receipts_file_is_not_taken_to_begin_in_the_one_that_it_overlaps() {
+    let dir = Dir::new().with("ring/1", scan(0..20, 0).0).with("ring/2", scan(10..30, 0).0);
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r ring=ring/1 --more").exits(0);
+    lab.seine("ingest -r ring=ring/2 --receipt receipt.json --wait").exits(3);
+    assert_eq!(lab.equals_reference("-r ring --receipt receipt.json"), 1);
+}
+
+#[test]
+fn a_ring_that_was_sorted_as_it_grew_keeps_the_frames_that_were_read_again() {
+    let lab = Lab::up(Dir::new().with("ring/1", scan(0..9, 0).syn(10, 10).0), POOL);
+    lab.seine("ingest -r ring --sort --more").exits(0);
+    fs::write(lab.path("ring/2"), scan(11..30, 0).syn(9, 9).0).unwrap();
+    lab.seine("ingest -r ring --sort --receipt receipt.json --wait").exits(3);
+    let run = lab.dir.seine("detect -r ring --sort --receipt receipt.json");
+    assert_eq!(run.exits(3).says("in another order").alerts(), lab.seine("alerts").alerts());
+    assert_eq!(lab.seine("alerts").alerts().len(), 1);
+    fs::write(lab.path("ring/2"), scan(12..31, 0).syn(9, 9).0).unwrap();
+    lab.dir.seine("detect -r ring --sort --receipt receipt.json").exits(1).says("lacks frames");
+}
