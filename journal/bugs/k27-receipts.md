@@ -25,8 +25,9 @@ Later checks found these.
 | `clients/receipt-of-overlapping-*` | Numbering began at the first frame with the file's digest, also within an earlier file. | A file begins where a capture does, or once the earlier files' frames have all been accepted. |
 | `clients/receipt-of-sorted-*` | Frames that were read again are listed as refused, and sorting leaves one copy of them. | If the sorted input has just as many frames as the cluster accepted, none is skipped. The frames at the borders had another order, so `detect` says so and exits with 3. |
 | `field/receipt-of-0.4.0-*` | Tables now outlive a change of window, also in the replay of an older receipt. | Such a receipt lacks `accepted_before`. Its replay empties those tables, and warns that detection has changed in other ways too. |
+| `--receipt /dev/fd/1 >>FILE` erased the file, and `--wait` sent a stream two receipts. | The path was opened anew for each. `--summary` and `generate` did so too. | The open file is used as it is, and gets only the last receipt. |
 | A receipt over 256 MiB was not read. | A limit against endless files. | It is parsed as it is read, and has no limit. |
 
 **Not covered.** A receipt that is written after an upgrade does not say which changes of rules came before it.
 
-**Tests.** `receipts::a_receipts_file_is_not_…`, `receipts::a_ring_that_was_sorted_…`, and `a_receipt_may_have_any_size` and `a_new_window_empties_…` in `crates/seine/tests/detect.rs`.
+**Tests.** `receipts::a_receipts_file_is_not_…`, `receipts::a_ring_that_was_sorted_…`, `receipts::a_stream_keeps_…`, and `a_receipt_may_have_any_size` and `a_new_window_empties_…` in `crates/seine/tests/detect.rs`.

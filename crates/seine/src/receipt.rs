@@ -1,8 +1,8 @@
 //! A receipt on the disk: writing it whole, and holding a run of the reference against it.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader};
-use std::path::Path;
+use std::io::{self, BufReader, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use indicatif::HumanCount;
@@ -20,34 +20,53 @@ pub fn read(path: &Path) -> anyhow::Result<Receipt> {
     })
 }
 
-pub fn write(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
-    let text = serde_json::to_string(receipt)? + "\n";
-    let written = match is_stream(path) {
-        true => fs::write(path, text),
-        false => {
-            seine_files::replace(&fs::canonicalize(path).unwrap_or(path.into()), text.as_ref())
-        }
-    };
-    written.with_context(|| cannot_write(path))
+/// Where a run's receipt goes.
+pub struct Destination {
+    path: PathBuf,
+    inherited: Option<File>,
 }
 
-/// Fails as [`write`] would, but leaves the last receipt alone.
-pub fn check_writable(path: &Path) -> anyhow::Result<()> {
-    let real = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-    let checked = match real.parent() {
-        _ if is_stream(path) => Ok(()),
-        Some(folder) if !real.is_dir() => tempfile::tempfile_in(folder).map(drop),
-        _ => Err(io::ErrorKind::IsADirectory.into()),
-    };
-    checked.with_context(|| cannot_write(path))
-}
+impl Destination {
+    /// Fails as [`Self::write`] would, but leaves the last receipt alone.
+    pub fn check(path: &Path) -> anyhow::Result<Self> {
+        let check = || {
+            let new = Self { path: path.into(), inherited: crate::output::inherited(path)? };
+            let real = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+            match real.parent() {
+                _ if new.is_stream() => Ok(new),
+                Some(folder) if !real.is_dir() => tempfile::tempfile_in(folder).map(|_| new),
+                _ => Err(io::ErrorKind::IsADirectory.into()),
+            }
+        };
+        check().with_context(|| cannot_write(path))
+    }
 
-/// Such as `/dev/stdout`, which must not be replaced even where it leads to a file.
-fn is_stream(path: &Path) -> bool {
-    const MOST_LINKS: usize = 40;
-    let links = std::iter::successors(Some(path.to_owned()), |link| fs::read_link(link).ok());
-    links.take(MOST_LINKS).any(|link| link.starts_with("/proc") || link.starts_with("/dev/fd"))
-        || path.exists() && !path.is_file() && !path.is_dir()
+    /// A stream is never replaced, even where it leads to a file, so it gets only one receipt.
+    pub fn is_stream(&self) -> bool {
+        let path = &self.path;
+        self.inherited.is_some()
+            || path.starts_with("/proc")
+            || path.exists() && !path.is_file() && !path.is_dir()
+    }
+
+    pub fn has_receipt(&self) -> bool {
+        self.path.is_file() && !self.is_stream()
+    }
+
+    pub fn write(&self, receipt: &Receipt) -> anyhow::Result<()> {
+        let (path, text) = (&self.path, serde_json::to_string(receipt)? + "\n");
+        let send = |mut stream: &File| stream.write_all(text.as_ref());
+        let written = match &self.inherited {
+            Some(stream) => send(stream),
+            None if self.is_stream() => {
+                File::options().append(true).open(path).and_then(|stream| send(&stream))
+            }
+            None => {
+                seine_files::replace(&fs::canonicalize(path).unwrap_or(path.into()), text.as_ref())
+            }
+        };
+        written.with_context(|| cannot_write(path))
+    }
 }
 
 fn cannot_write(path: &Path) -> String {

@@ -132,14 +132,14 @@ fn tap(input: &Input) -> anyhow::Result<Tap> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    // Before the run, so that a wrong path costs no frames, and stands for no file of its own.
+    let destination = args.receipt.as_deref().map(receipt::Destination::check).transpose()?;
     let (access, mut inputs) = (args.cluster.access()?, args.inputs.inputs_with(&args.ring)?);
     let dropped = succession::inherit(&mut inputs)?;
     let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
     seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
     let sources = sources(&[&inputs[..], &dropped].concat())?;
-    // Before the run, so that a wrong path costs no frames.
-    args.receipt.as_deref().map(receipt::check_writable).transpose()?;
     let mut signals = Signals::default();
     if !sources.interfaces.is_empty() {
         crate::logs::start()?;
@@ -175,7 +175,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 IngestEvent::Settled(receipt) => {
                     progress.finish();
                     // The wait that follows may be cut short. A failure shows at the last write.
-                    args.receipt.iter().for_each(|path| _ = receipt::write(path, receipt));
+                    let file = destination.iter().filter(|it| !it.is_stream());
+                    file.for_each(|file| _ = file.write(receipt));
                 }
             }
         })?;
@@ -188,8 +189,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let counts = ingested.receipt.sources.iter().map(|source| source.offered);
     let is_blank = (interrupted || !ingested.failures.is_empty())
         && if has_taps { counts.max() } else { counts.min() }.unwrap_or(0) == 0;
-    if let Some(path) = args.receipt.filter(|path| !(is_blank && path.is_file())) {
-        receipt::write(&path, &ingested.receipt)?;
+    if let Some(destination) = destination.filter(|it| !(is_blank && it.has_receipt())) {
+        destination.write(&ingested.receipt)?;
     }
     report(&ingested, began.elapsed().as_secs_f64(), has_taps);
     if !ingested.cuts.is_empty() && !args.wait && !args.more {

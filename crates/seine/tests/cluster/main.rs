@@ -12,6 +12,7 @@ mod elastic;
 mod encryption;
 mod exact;
 mod faults;
+mod file_model;
 mod http;
 mod identity;
 mod ingest;

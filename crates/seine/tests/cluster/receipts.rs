@@ -81,3 +81,19 @@ fn a_ring_that_was_sorted_as_it_grew_keeps_the_frames_that_were_read_again() {
     fs::write(lab.path("ring/2"), scan(12..31, 0).syn(9, 9).0).unwrap();
     lab.dir.seine("detect -r ring --sort --receipt receipt.json").exits(1).says("lacks frames");
 }
+
+#[test]
+fn a_stream_keeps_what_it_held_and_gets_one_receipt() {
+    let lab = Lab::up(Dir::new().with("a", scan(0..30, 0).0).with("out", "{}\n"), POOL);
+    let append = |mut command: std::process::Command| {
+        command.stdout(fs::File::options().append(true).open(lab.path("out")).unwrap());
+        assert!(command.output().unwrap().status.success());
+        fs::read_to_string(lab.path("out")).unwrap()
+    };
+    let text = append(lab.command("ingest -r a --wait --receipt /dev/fd/1"));
+    assert!(text.starts_with("{}\n") && text.lines().count() == 2, "{text}");
+    assert!(append(lab.dir.command("detect -r a --summary /dev/stdout")).starts_with(&text));
+    let piped = lab.seine("ingest -r a --wait --receipt /dev/stdout").exits(0);
+    assert_eq!(piped.records().len(), 1);
+    lab.seine("ingest -r a --receipt /dev/fd/99").exits(1).says("cannot write the receipt");
+}
