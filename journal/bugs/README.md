@@ -68,6 +68,9 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A slow disk's syncs counted twice](slow-syncs-count-twice.md)
 - [A burst of communities behind a good poll was missed](snmp-burst-behind-a-poll.md)
 - [One stale community named a poller](snmp-stale-community-named.md)
+- [A route that moved to another tap and back hid logins](route-that-moves-back.md)
+- [One missed segment dropped the logins that waited behind it](new-start-drops-waiting-bytes.md)
+- [A rules folder's hidden files were read](hidden-rule-files.md)
 - [A standby took a tap that had only just started](standby-takes-a-starting-tap.md)
 - [A starved keeper went on leading](starved-keeper.md)
 - [A worker node that stutters kept its shards](stuttering-worker.md)

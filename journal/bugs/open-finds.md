@@ -4,6 +4,7 @@ processes, and its control held. No fix was tried yet. Other faults that the che
 
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
+| `clients/a-cluster-takes-only-*` | clients | Every node's map lists every source, so there is a limit, and one that has ended keeps its place for its ledger. The error says to use a name again. |
 | `record/keepers-wait-misses-*` | record | Followers never talk, so nobody knows of a cut between them. |
 | `record/idle-node-*` | the check of K35 | A lone node is held against the horizon only once it has loaded, since a large load shows no progress. |
 | `record/standby-of-a-file-*` | the check of K16 | Only live taps ask their journal whether they reach it. |

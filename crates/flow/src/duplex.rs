@@ -193,9 +193,17 @@ impl Duplex {
     #[inline]
     pub fn admit(&mut self, from_client: bool, packet: &Packet, reading: &mut Reading) -> bool {
         let (readers, seq) = (reading.config.readers(), first_seq(packet));
-        let follows = self.follows(readers, from_client, packet);
-        if !follows && !self.is_woken_by(readers, from_client, packet) {
-            return false;
+        let mut follows = self.follows(readers, from_client, packet);
+        if !follows {
+            if !self.is_woken_by(readers, from_client, packet) {
+                return false;
+            }
+            // What waits behind a hole would go with the old stream, and may lead up to this segment.
+            let Self { directions, conversation, gap, .. } = self;
+            let stream = &mut directions[usize::from(from_client)].stream;
+            stream
+                .read_before(seq, &mut |read| reading.read((conversation, gap), from_client, read));
+            follows = self.follows(readers, from_client, packet);
         }
         let Self { directions, synchronised, conversation, gap } = self;
         let Half { start, stream } = &mut directions[usize::from(from_client)];

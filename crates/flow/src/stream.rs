@@ -211,11 +211,18 @@ impl Stream {
         }
     }
 
-    /// Turns whatever is missing before `seq` into gaps.
-    pub fn skip_to(&mut self, seq: u32, reader: &mut impl FnMut(Read)) {
+    /// Reads the bytes that wait before `seq`, and turns the holes among them into gaps. Gives the
+    /// place of `seq` among those that wait.
+    pub fn read_before(&mut self, seq: u32, reader: &mut impl FnMut(Read)) -> u64 {
         let passed = self.waiting.as_ref().map_or(0, |waiting| waiting.passed);
         let to = passed + self.ahead(seq).max(0) as u64;
         self.read_while(|waiting| waiting.pieces.range(..=to).next().is_some(), reader);
+        to
+    }
+
+    /// Turns whatever is missing before `seq` into gaps.
+    pub fn skip_to(&mut self, seq: u32, reader: &mut impl FnMut(Read)) {
+        let to = self.read_before(seq, reader);
         if let Ok(len @ 1..) = u32::try_from(self.ahead(seq)) {
             reader(Read::Hole { seq: std::mem::replace(&mut self.next_seq, seq), len });
             self.waiting.iter_mut().for_each(|waiting| waiting.passed = to);

@@ -139,6 +139,9 @@ fn rule_files_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let entries = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
     let mut paths = entries.collect::<io::Result<Vec<PathBuf>>>()?;
     paths.retain(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case(FILE_EXTENSION)));
+    // Editors and copies leave hidden files beside the real ones.
+    paths
+        .retain(|path| path.file_name().is_some_and(|it| !it.as_encoded_bytes().starts_with(b".")));
     paths.sort();
     Ok(paths)
 }

@@ -133,8 +133,12 @@ fn a_directory_is_its_rule_files_in_order() {
     let directory = tempfile::tempdir().unwrap();
     let load = || RuleSet::load(Some(directory.path()), &[]);
     assert!(matches!(load(), Err(LoadError::NoFiles(_))));
-    let files: [(&str, &[u8]); 3] =
-        [("b.seine", b"rule b { } # caf\xc3\xa9"), ("a.seine", b"rule a { }"), ("notes.txt", b"?")];
+    let files: [(&str, &[u8]); 4] = [
+        ("b.seine", b"rule b { } # caf\xc3\xa9"),
+        ("a.seine", b"rule a { }"),
+        ("notes.txt", b"?"),
+        ("._a.seine", b"\xb0"),
+    ];
     files
         .iter()
         .for_each(|(name, text)| std::fs::write(directory.path().join(name), text).unwrap());

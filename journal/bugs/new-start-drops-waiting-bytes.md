@@ -1,0 +1,8 @@
+# One missed segment dropped all the logins that waited behind it
+**Found by** the check of the clients: 27 refusals of Redis named nobody, also in `seine detect`.
+
+**Cause.** A reader's stretch is measured from the hole. A refusal beyond it started the stream anew, and the bytes that waited went with the old stream, unread and uncounted.
+
+**Fix.** Those bytes are read first, with their holes as gaps. The stream starts anew only if the segment is still out of reach. It costs nothing.
+
+**Tests.** `what_waits_behind_a_hole_is_read_before_a_stream_starts_anew`, and `clients/missed-segment-drops-*`.
