@@ -110,6 +110,26 @@ fn a_torn_sector_loses_no_entry_that_was_synced() {
 }
 
 #[test]
+fn the_end_of_the_log_is_known_without_its_files_unless_a_copy_is_damaged() {
+    let directory = tempfile::tempdir().unwrap();
+    for count in [3, 0, 1, 2] {
+        let (mut replica, _) = lead(disk(&directory), 1 << 20).unwrap();
+        for _ in 0..count {
+            replica.propose("entry".into()).unwrap();
+            drive(&mut replica);
+        }
+        let last = replica.status().last_index;
+        drop(replica);
+        // Opening alone must not lose it either.
+        Replica::open(Config::new(1, vec![1], 7), Box::new(disk(&directory)), Duration::ZERO)
+            .unwrap();
+        assert_eq!(disk(&directory).noted_end().map(|end| end.index), Some(last));
+    }
+    fs::write(directory.path().join("last-block"), "junk").unwrap();
+    assert_eq!(disk(&directory).noted_end(), None);
+}
+
+#[test]
 fn an_append_after_a_sync_waits_for_no_copy() {
     let directory = tempfile::tempdir().unwrap();
     let mut disk = disk(&directory);

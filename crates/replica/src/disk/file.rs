@@ -19,6 +19,7 @@ use super::{
     direct::{Appender, Buffer},
     last_block::LastBlock,
 };
+use crate::Position;
 
 const SPARE_SUFFIX: &str = ".spare";
 const MAX_SPARES: usize = 32;
@@ -192,6 +193,14 @@ impl Disk for FileDisk {
         Ok(())
     }
 
+    fn note_end(&mut self, end: Position) {
+        self.last_block.end = Some(end);
+    }
+
+    fn noted_end(&self) -> Option<Position> {
+        self.last_block.stored_end()
+    }
+
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
         let start = Instant::now();
         let has_grown = self.unsynced.as_deref() == Some(name);
@@ -203,7 +212,11 @@ impl Disk for FileDisk {
                 appender.file().sync_data()?;
                 copying.join().unwrap_or_else(|panic| resume_unwind(panic))
             })?,
-            Some(appender) => appender.file().sync_data()?,
+            // The last run may have ended between an append and its note.
+            Some(appender) => {
+                appender.file().sync_data()?;
+                self.last_block.catch_up(name, appender.tail())?;
+            }
             None => File::open(self.path.join(name))?.sync_data()?,
         }
         self.unsynced.take_if(|unsynced| unsynced == name);

@@ -3,6 +3,8 @@
 //! An append rewrites the block that its file ends in, and a power loss may leave a sector that was
 //! being written as neither old nor new. So those bytes are first synced here. That is done
 //! while the append before is being synced, which still needs its own copy, so two files take turns.
+//!
+//! Each copy also says where the log ends, which a file with a bad sector may no longer show.
 
 use std::{
     fs::{self, File},
@@ -14,20 +16,22 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::direct::MIN_BLOCK_BYTES;
-use crate::encoding::serialize;
+use crate::{Position, encoding::serialize};
 
 const NAMES: [&str; 2] = ["last-block", "last-block-2"];
 
 /// Stored after its checksum.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Block<'a> {
+    end: Option<Position>,
+    /// Empty once the copy is forgotten.
     file: &'a str,
     offset: u64,
     bytes: &'a [u8],
 }
 
 impl<'a> Block<'a> {
-    /// None if it is torn, or was erased.
+    /// None if it is torn.
     fn decode(stored: &'a [u8]) -> Option<Self> {
         let (checksum, body) = stored.split_first_chunk()?;
         let (block, junk) = postcard::take_from_bytes(body).ok()?;
@@ -56,34 +60,49 @@ pub struct LastBlock {
     /// The newer comes first.
     copies: [BlockCopy; 2],
     /// Where the bytes that this run has saved last end, in the newer one's file.
-    saved_end: Option<u64>,
+    saved_up_to: Option<u64>,
+    /// The end of the log, for the next copy.
+    pub end: Option<Position>,
 }
 
 impl LastBlock {
     /// Puts each copy back if its original differs.
     pub fn recover(directory: &Path) -> io::Result<Self> {
         let [one, other] = NAMES.map(|name| BlockCopy::recover(directory, name));
-        Ok(Self { copies: [one?, other?], saved_end: None })
+        let recovered = Self { copies: [one?, other?], saved_up_to: None, end: None };
+        Ok(Self { end: recovered.stored_end(), ..recovered })
     }
 
-    /// Does nothing if those bytes are the last that were saved.
+    /// It takes both copies, since a damaged one may have been the newer.
+    pub fn stored_end(&self) -> Option<Position> {
+        Some(self.copies[0].end?.max(self.copies[1].end?))
+    }
+
+    /// Saves if the stored end falls short. One that is unknown misleads nobody.
+    pub fn catch_up(&mut self, file: &str, tail: (u64, &[u8])) -> io::Result<()> {
+        let is_short = self.stored_end().is_some_and(|stored| Some(stored) < self.end);
+        if is_short { self.save(file, tail) } else { Ok(()) }
+    }
+
+    /// Does nothing if those bytes and that end are the last that were saved.
     pub fn save(&mut self, file: &str, (offset, bytes): (u64, &[u8])) -> io::Result<()> {
-        let end = Some(offset + bytes.len() as u64);
-        if bytes.is_empty() || self.saved_end == end && self.copies[0].is_of(file) {
+        let (up_to, end) = (Some(offset + bytes.len() as u64), self.end);
+        let has_bytes = bytes.is_empty() || self.saved_up_to == up_to && self.copies[0].is_of(file);
+        if has_bytes && self.copies[0].end == end {
             return Ok(());
         }
-        let body = serialize(&Block { file, offset, bytes });
         self.copies.swap(0, 1);
-        (self.copies[0].of, self.saved_end) = (Some(file.to_owned()), None);
-        self.copies[0].write([&crc32fast::hash(&body).to_le_bytes()[..], &body].concat())?;
-        self.saved_end = end;
+        (self.copies[0].of, self.saved_up_to) = (Some(file.to_owned()), None);
+        self.copies[0].write(&Block { end, file, offset, bytes }, 0)?;
+        self.saved_up_to = up_to;
         Ok(())
     }
 
     /// Must come before anything but an append changes that file.
     pub fn forget(&mut self, file: &str) -> io::Result<()> {
         for copy in self.copies.iter_mut().filter(|copy| copy.is_of(file)) {
-            copy.write(vec![0xff; fs::metadata(&copy.path)?.len() as usize])?;
+            let erased = Block { end: copy.end, ..Block::default() };
+            copy.write(&erased, fs::metadata(&copy.path)?.len() as usize)?;
             copy.of = None;
         }
         Ok(())
@@ -95,6 +114,7 @@ struct BlockCopy {
     file: Option<File>,
     /// The file that the copy is of.
     of: Option<String>,
+    end: Option<Position>,
 }
 
 impl BlockCopy {
@@ -107,15 +127,17 @@ impl BlockCopy {
             Err(_) => fs::remove_file(&path).map(|()| Vec::new())?,
         };
         let block = Block::decode(&stored);
+        let end = block.as_ref().and_then(|block| block.end);
+        let block = block.filter(|block| !block.file.is_empty());
         block.iter().try_for_each(|block| block.mend(directory))?;
-        Ok(Self { path, file: None, of: block.map(|block| block.file.to_owned()) })
+        Ok(Self { path, file: None, of: block.map(|block| block.file.to_owned()), end })
     }
 
     fn is_of(&self, file: &str) -> bool {
         self.of.as_deref() == Some(file)
     }
 
-    fn write(&mut self, mut stored: Vec<u8>) -> io::Result<()> {
+    fn write(&mut self, block: &Block, least_bytes: usize) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             none => {
@@ -125,8 +147,12 @@ impl BlockCopy {
                 none.insert(file)
             }
         };
-        stored.resize(stored.len().next_multiple_of(MIN_BLOCK_BYTES), 0);
+        let body = serialize(block);
+        let mut stored = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
+        stored.resize(stored.len().max(least_bytes).next_multiple_of(MIN_BLOCK_BYTES), 0);
         file.write_all_at(&stored, 0)?;
-        file.sync_data()
+        file.sync_data()?;
+        self.end = block.end;
+        Ok(())
     }
 }

@@ -13,6 +13,7 @@ use rand_pcg::Pcg64Mcg;
 use seine_encryption::{Key, Keyring};
 
 use super::{Disk, Part};
+use crate::Position;
 
 const SECTOR_BYTES: usize = 4096;
 
@@ -28,6 +29,7 @@ struct State {
     operations_until_failure: Option<u64>,
     syncs: u64,
     has_met_bad_sector: bool,
+    unsynced_end: Option<Position>,
 }
 
 #[derive(Clone, Default)]
@@ -35,6 +37,7 @@ struct Files {
     present: BTreeMap<String, File>,
     /// Removed since the last sync, so a power loss may bring them back.
     removed: BTreeMap<String, File>,
+    end: Option<Position>,
 }
 
 #[derive(Clone, Default)]
@@ -55,7 +58,7 @@ impl MemoryDisk {
     /// Loses or tears what was not synced. Drop the replica first.
     pub fn power_loss(&self, seed: u64) {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let Files { present, removed } = &mut self.state().files;
+        let Files { present, removed, .. } = &mut self.state().files;
         for file in present.values_mut() {
             if let Some(replaced) = file.replaced.take().filter(|_| random.random()) {
                 *file = *replaced;
@@ -136,7 +139,8 @@ impl MemoryDisk {
     /// Takes the files of `copy`. A new disk as the copy wipes this one.
     pub fn roll_back(&self, copy: &Self) {
         let files = copy.state().files.clone();
-        self.state().files = files;
+        let mut state = self.state();
+        (state.files, state.unsynced_end) = (files, None);
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -230,10 +234,18 @@ impl Disk for MemoryDisk {
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        let Files { present, removed } = &mut self.operate()?.files;
+        let Files { present, removed, .. } = &mut self.operate()?.files;
         let file = present.remove(name).ok_or(io::ErrorKind::NotFound)?;
         removed.entry(name.to_owned()).or_insert(file);
         Ok(())
+    }
+
+    fn note_end(&mut self, end: Position) {
+        self.state().unsynced_end = Some(end);
+    }
+
+    fn noted_end(&self) -> Option<Position> {
+        self.state().files.end
     }
 
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
@@ -241,6 +253,7 @@ impl Disk for MemoryDisk {
         let file = state.file(name)?;
         file.synced_len = file.data.len();
         state.files.removed.clear();
+        state.files.end = state.unsynced_end.take().or(state.files.end);
         for file in state.files.present.values_mut() {
             (file.name_is_synced, file.replaced) = (true, None);
         }

@@ -12,6 +12,8 @@ pub use file::FileDisk;
 pub use memory::MemoryDisk;
 use seine_encryption::Keyring;
 
+use crate::Position;
+
 /// Bytes to append, which are made in the buffer that the disk writes from.
 pub trait Part {
     fn size(&self) -> usize;
@@ -66,6 +68,12 @@ pub trait Disk: Send {
     fn retire(&mut self, name: &str, _len: u64) -> io::Result<()> {
         self.remove(name)
     }
+
+    /// Where the log ends. The next sync stores that apart from its files, which can become unreadable.
+    fn note_end(&mut self, end: Position);
+
+    /// No less than what was noted before the last sync. None if that cannot be read.
+    fn noted_end(&self) -> Option<Position>;
 
     /// Makes durable this file's content, and which files were created, renamed and removed. Returns how long
     /// that took, with the appends to it.

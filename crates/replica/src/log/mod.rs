@@ -94,10 +94,8 @@ impl LogStore {
             None => LogMetadata::new(Position::default(), Membership::founding(&config.founders)),
         };
         let mut wal = Wal::recover(&mut salvage, &mut metadata, config.segment_bytes)?;
-        let former_end =
-            if salvage.unreadable.is_empty() { None } else { Wal::former_end(&mut salvage)? };
-        let former_end = former_end.map(|end| end.max(metadata.base()));
-        let unreadable = BTreeSet::from_iter(salvage.unreadable.into_keys());
+        let unreadable = salvage.unreadable;
+        let former_end = disk.noted_end().map(|end| end.max(metadata.last()));
         if unreadable.is_empty() && wal.commit_seen > metadata.last().index {
             if metadata.members_at(metadata.last().index).voters.iter().eq([&config.id]) {
                 return Err(Error::Lost);

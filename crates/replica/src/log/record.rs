@@ -141,14 +141,14 @@ impl RecordFile {
         Ok(Records { file: self, end: offset + rest.len() as u64, rest })
     }
 
-    /// The bodies of at most `most_bytes` from `offset` on, whatever damage lies between them, each
-    /// with the offset after it. Every place is tried, since a body is valid only in its own file.
+    /// The bodies of at most `most_bytes` from `offset` on, whatever damage lies between them.
+    /// Every place is tried, since a body is valid only in its own file.
     pub fn short_records(
         &self,
         disk: &mut dyn Disk,
         offset: u64,
         most_bytes: usize,
-    ) -> Result<Vec<(u64, Bytes)>, Error> {
+    ) -> Result<Vec<Bytes>, Error> {
         let bytes = disk.read(&self.name.text, offset, u32::MAX as usize - offset as usize)?;
         let longest = self.frame_bytes() + most_bytes;
         let lengths = bytes.windows(LENGTH_BYTES).map(|mut length| length.get_u32_le() as usize);
@@ -156,7 +156,7 @@ impl RecordFile {
         let bodies = starts.filter_map(|(at, _)| {
             let rest = BytesMut::from(&bytes[at..bytes.len().min(at + longest)]);
             let mut records = Records { file: self, end: offset + (at + rest.len()) as u64, rest };
-            records.next()?.map(|body| (records.offset(), body))
+            records.next()?
         });
         Ok(bodies.collect())
     }

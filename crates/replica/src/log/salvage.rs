@@ -1,11 +1,11 @@
 //! The disk as recovery sees it: a sector that cannot be read is zeros, and so damage like any other.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use bytes::Bytes;
 use seine_encryption::Keyring;
 
-use crate::{Disk, Part};
+use crate::{Disk, Part, Position};
 
 /// The kernel fails whole pages.
 const PAGE_BYTES: u64 = 4 << 10;
@@ -14,13 +14,13 @@ const MOST_BAD_PAGES: usize = 16;
 
 pub struct Salvage<'a> {
     disk: &'a mut dyn Disk,
-    /// The files that have such sectors, and the offset of the last in each.
-    pub unreadable: BTreeMap<String, u64>,
+    /// The files that have such sectors.
+    pub unreadable: BTreeSet<String>,
 }
 
 impl<'a> Salvage<'a> {
     pub fn new(disk: &'a mut dyn Disk) -> Self {
-        Self { disk, unreadable: BTreeMap::new() }
+        Self { disk, unreadable: BTreeSet::new() }
     }
 
     fn try_read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Option<Bytes>> {
@@ -44,8 +44,7 @@ impl Disk for Salvage<'_> {
                 Some(page) if page.is_empty() => break,
                 Some(page) => bytes.extend_from_slice(&page),
                 None => {
-                    let last = self.unreadable.entry(name.to_owned()).or_default();
-                    *last = at.max(*last);
+                    self.unreadable.insert(name.to_owned());
                     bytes.resize(bytes.len() + wanted, 0);
                     bad_pages += 1;
                 }
@@ -76,6 +75,14 @@ impl Disk for Salvage<'_> {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
+    }
+
+    fn note_end(&mut self, end: Position) {
+        self.disk.note_end(end);
+    }
+
+    fn noted_end(&self) -> Option<Position> {
+        self.disk.noted_end()
     }
 
     fn sync(&mut self, name: &str) -> io::Result<Duration> {

@@ -1,7 +1,7 @@
 //! One file of the write-ahead log.
 //!
-//! It opens with the position that it follows. What comes after is consecutive entries, and each
-//! write ends in a record of Raft's hard state and of how far the log has come.
+//! It opens with the position that it follows. What comes after is consecutive entries, and a
+//! record of Raft's hard state wherever that has changed.
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,8 @@ use crate::{
 };
 
 pub const KIND: &str = "log";
-/// A tag and five varints.
-const MAX_STATE_BYTES: usize = 51;
+/// A tag and three varints.
+const MAX_STATE_BYTES: usize = 31;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -27,9 +27,7 @@ pub struct HardState {
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Entry(Entry),
-    /// What 0.4.0 and earlier wrote in place of `End`.
     State(HardState),
-    End(HardState, Position),
 }
 
 impl Record {
@@ -81,25 +79,11 @@ impl Segment {
     /// The highest commit index that can be found beyond what has been scanned.
     pub fn commit_beyond(&self, disk: &mut dyn Disk) -> Result<u64, Error> {
         let bodies = self.file.short_records(disk, self.file.len, MAX_STATE_BYTES)?;
-        let commits = bodies.into_iter().filter_map(|(_, body)| match Record::decode(body)? {
-            Record::State(state) | Record::End(state, _) => Some(state.commit),
+        let commits = bodies.into_iter().filter_map(|body| match Record::decode(body)? {
+            Record::State(state) => Some(state.commit),
             Record::Entry(_) => None,
         });
         Ok(commits.max().unwrap_or(0))
-    }
-
-    /// The last entry, whatever damage lies before it, and the offset after its record. None if
-    /// the file does not end in a record that says so.
-    pub fn end(&self, disk: &mut dyn Disk) -> Result<Option<(Position, u64)>, Error> {
-        let bodies = self.file.short_records(disk, self.file.start, MAX_STATE_BYTES)?;
-        let found =
-            bodies.into_iter().rev().find_map(|(after, body)| match Record::decode(body)? {
-                Record::End(_, last) => Some((last, after)),
-                _ => None,
-            });
-        let (last, after) = found.unwrap_or((self.previous, self.file.start));
-        let mut rest = self.file.read(disk, after, u32::MAX as usize - after as usize)?;
-        Ok(rest.next().flatten().is_none().then_some((last, after)))
     }
 
     pub fn put(&mut self, record: Record) {
@@ -109,7 +93,7 @@ impl Segment {
                 self.file.put_sealed(head, entry.data, entry.seal);
                 self.ends.push(self.file.len as u32);
             }
-            Record::State(_) | Record::End(..) => self.file.put(head, Bytes::new()),
+            Record::State(_) => self.file.put(head, Bytes::new()),
         }
     }
 

@@ -9,7 +9,6 @@ use super::{
     file_name::FileName,
     metadata::LogMetadata,
     record::RecordFile,
-    salvage::Salvage,
     segment::{HardState, KIND, Record, Segment},
 };
 use crate::{
@@ -64,7 +63,7 @@ impl Wal {
             wal.state = state;
             segment.scan(disk, |record| match record {
                 Record::Entry(entry) => chain.push(&entry),
-                Record::State(state) | Record::End(state, _) => wal.state = state,
+                Record::State(state) => wal.state = state,
             })?;
             commit_seen = commit_seen.max(segment.commit_beyond(disk)?);
             wal.last = chain.last();
@@ -76,14 +75,6 @@ impl Wal {
         }
         wal.commit_seen = commit_seen;
         Ok(wal)
-    }
-
-    /// Where the log ended before any of it became unreadable, if its newest file shows that.
-    pub fn former_end(disk: &mut Salvage) -> Result<Option<Position>, Error> {
-        let Some(name) = FileName::list(disk, KIND)?.pop() else { return Ok(None) };
-        let Some((segment, _)) = Segment::open(disk, &name)? else { return Ok(None) };
-        let Some((last, after)) = segment.end(disk)? else { return Ok(None) };
-        Ok(disk.unreadable.get(&name.text).is_none_or(|at| *at < after).then_some(last))
     }
 
     /// Removes from the disk all that recovery left out.
@@ -105,21 +96,21 @@ impl Wal {
         entries: impl Iterator<Item = Entry>,
         state: HardState,
     ) -> Result<(), Error> {
-        let follows = previous;
         for entry in entries {
             let term = entry.term;
             self.segment_after(disk, previous)?.put(Record::Entry(entry));
             previous = Position { term, index: previous.index + 1 };
             self.last = previous;
         }
-        if state != self.state || previous != follows {
-            self.segment_after(disk, previous)?.put(Record::End(state, previous));
+        if state != self.state {
+            self.segment_after(disk, previous)?.put(Record::State(state));
             self.state = state;
         }
         self.append(disk)
     }
 
     pub fn sync(&mut self, disk: &mut dyn Disk) -> Result<Duration, Error> {
+        disk.note_end(self.last);
         self.segments.last().map_or(Ok(Duration::ZERO), |open| Ok(disk.sync(&open.file.name.text)?))
     }
 

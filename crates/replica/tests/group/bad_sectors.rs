@@ -32,7 +32,9 @@ fn a_bad_sector_in_any_file_is_repaired_even_when_all_restart() {
 /// The third log is whole, and reaches as far as the damaged ones show that they did.
 #[test]
 fn bad_sectors_on_two_of_three_disks_are_repaired() {
-    for segment_bytes in [20_000, 1 << 20] {
+    // Each sector in turn, so also the first and the last of the newest file.
+    for (segment_bytes, sector) in (0..16).flat_map(|sector| [(20_000, sector), (1 << 20, sector)])
+    {
         let mut group = running(3);
         group.config.segment_bytes = segment_bytes;
         (1..=3).for_each(|id| group.stop(id, ms(0)));
@@ -40,7 +42,7 @@ fn bad_sectors_on_two_of_three_disks_are_repaired() {
         (0..50).for_each(|_| _ = commit(&mut group, 1_000));
         group.run(ms(500));
         (1..=3).for_each(|id| group.stop(id, ms(0)));
-        assert!([2, 3].iter().all(|&id| group.member(id).disk.spoil_sector(id)));
+        assert!([2, 3].iter().all(|&id| group.member(id).disk.spoil_sector(sector)));
         assert_recovers(group);
     }
 }

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use seine_cluster::{Actor, Background, DiskOpener, GroupId, Input, KeeperHost};
 use seine_encryption::Keyring;
-use seine_replica::{Disk, MemoryDisk, Part};
+use seine_replica::{Disk, MemoryDisk, Part, Position};
 
 /// What still fits on a full disk, so that writes tear.
 const FULL_ROOM_BYTES: u64 = 11;
@@ -194,6 +194,14 @@ impl Disk for Folder {
     fn remove(&mut self, name: &str) -> io::Result<()> {
         drop(self.hardware.operate()?);
         self.files.remove(name)
+    }
+
+    fn note_end(&mut self, end: Position) {
+        self.files.note_end(end);
+    }
+
+    fn noted_end(&self) -> Option<Position> {
+        self.files.noted_end()
     }
 
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
