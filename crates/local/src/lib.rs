@@ -103,7 +103,24 @@ impl Local {
         files::read_versioned(&self.path(SETTINGS))
     }
 
-    pub fn add_keeper(&self, keeper: &KeeperInfo) -> Result<Node, Error> {
+    /// Starts a keeper at a new address, under the first of these names that is not on the roster.
+    pub fn start_keeper(
+        &mut self,
+        names: impl IntoIterator<Item = String>,
+    ) -> Result<Option<KeeperInfo>, Error> {
+        let (_starts, listed) = (self.lock_starts()?, self.roster.nodes()?);
+        let is_free = |name: &String| listed.iter().all(|node| node.name != *name);
+        let Some(name) = names.into_iter().find(is_free) else { return Ok(None) };
+        let keeper = KeeperInfo { name, address: free_address().into() };
+        // Another command may have added one since they were read.
+        self.access.seeds = Access::open(&self.access.dir)?.seeds;
+        self.access.seeds.push(keeper.address.clone());
+        self.start(&[self.add_keeper(&keeper)?])?;
+        self.share_seeds()?;
+        Ok(Some(keeper))
+    }
+
+    fn add_keeper(&self, keeper: &KeeperInfo) -> Result<Node, Error> {
         let KeeperInfo { name, address } = keeper;
         let access = self.access.grant(Role::Keeper, name, &self.path("access").join(name))?;
         self.add(name, Role::Keeper, &access.dir, &["--address", address], address)
@@ -240,13 +257,14 @@ impl Local {
         let gone: Vec<_> = self.roster.nodes()?.into_iter().filter(goes).collect();
         // A worker node that leaves in good order is not reported as dead.
         self.ask_to_stop(gone.iter().filter(|node| node.role == Role::Worker))?;
+        let _between_starts = self.lock_starts()?;
         self.signal(&gone, Signal::KILL)?;
         self.roster
             .edit(|nodes| nodes.retain(|node| gone.iter().all(|gone| gone.name != node.name)))
     }
 
     /// Gives every node's folder the seeds that this one has.
-    pub fn share_seeds(&self) -> Result<(), Error> {
+    fn share_seeds(&self) -> Result<(), Error> {
         let folders = self.path("access");
         for folder in fs::read_dir(&folders).at(&folders)? {
             Access { dir: folder.at(&folders)?.path(), ..self.access.clone() }.save_seeds()?;

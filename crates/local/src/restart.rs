@@ -8,9 +8,11 @@ use seine_node::{Client, Error};
 
 impl Local {
     /// Stops one node and starts it again with this program, once the others can do without it.
-    /// Returns when it has its share of the work back.
+    /// Returns when it has its share of the work back, or another command has removed it.
     pub fn restart(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
-        self.unsupervised(client, |client| self.stop_and_start(client, node))
+        let restarted = self.unsupervised(client, |client| self.stop_and_start(client, node));
+        let _between_starts = self.lock_starts()?;
+        if self.roster.lists(&node.name)? { restarted } else { Ok(()) }
     }
 
     fn stop_and_start(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
@@ -30,7 +32,12 @@ impl Local {
             // Until then, its earlier run would be taken for the new one.
             client.wait_until(|status| !has_joined(status, node))?;
         }
+        let starts = self.lock_starts()?;
+        if !self.roster.lists(&node.name)? {
+            return Ok(());
+        }
         self.start(only)?;
+        drop(starts);
         self.wait_for(client, only, |status| {
             node.role != Role::Worker || status.settled && has_joined(status, node)
         })?;
@@ -38,6 +45,7 @@ impl Local {
             let is_ready = |survey: &Survey| {
                 let mut keepers = survey.keepers.iter().filter(|keeper| keeper.name == node.name);
                 keepers.any(|keeper| keeper.groups_not_ready.is_empty())
+                    || matches!(self.roster.lists(&node.name), Ok(false))
             };
             client.survey_until(&[], is_ready)?;
         }

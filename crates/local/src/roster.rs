@@ -80,6 +80,10 @@ impl Roster {
         Ok(nodes)
     }
 
+    pub fn lists(&self, name: &str) -> Result<bool, Error> {
+        Ok(self.nodes()?.iter().any(|node| node.name == name))
+    }
+
     pub fn edit(&self, edit: impl FnOnce(&mut Vec<Node>)) -> Result<(), Error> {
         let path = self.run_file("nodes.lock")?;
         let lock = files::open_lock(&path)?;

@@ -57,7 +57,8 @@ impl Local {
         Ok(self.signal_named(&[NAME], Signal::KILL)? > 0)
     }
 
-    /// A node is on the roster only once it runs, so whoever starts it must not be killed meanwhile.
+    /// A node is on the roster only once it runs, so whoever starts it must not be killed meanwhile,
+    /// and nobody else may name or remove one.
     pub(super) fn lock_starts(&self) -> Result<File, Error> {
         self.lock("starts.lock", File::lock)
     }

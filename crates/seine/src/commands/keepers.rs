@@ -88,19 +88,19 @@ fn add(cluster: &ClusterArgs) -> anyhow::Result<()> {
     };
     let local = Local::open(&cluster.dir)?.ok_or_else(elsewhere)?;
     let mut client = cluster.patient_client()?;
-    let name = format!("keeper-{}", client.status()?.keepers.len() + 1);
-    start(local, &mut client, &name)?;
-    println!("{name}");
+    let names = (client.status()?.keepers.len() + 1..).map(|number| format!("keeper-{number}"));
+    start(local, &mut client, names)?.inspect(|keeper| println!("{}", keeper.name));
     Ok(())
 }
 
-fn start(mut local: Local, client: &mut Client, name: &str) -> anyhow::Result<()> {
-    let keeper = KeeperInfo { name: name.into(), address: seine_local::free_address().into() };
-    local.access.seeds.push(keeper.address.clone());
-    local.start(&[local.add_keeper(&keeper)?])?;
-    local.share_seeds()?;
+fn start(
+    mut local: Local,
+    client: &mut Client,
+    names: impl IntoIterator<Item = String>,
+) -> anyhow::Result<Option<KeeperInfo>> {
+    let Some(keeper) = local.start_keeper(names)? else { return Ok(None) };
     client.wait_until(|status| status.keepers.iter().any(|it| *it.address == *keeper.address))?;
-    Ok(())
+    Ok(Some(keeper))
 }
 
 fn restore(cluster: &ClusterArgs, name: &str) -> anyhow::Result<()> {
@@ -108,10 +108,9 @@ fn restore(cluster: &ClusterArgs, name: &str) -> anyhow::Result<()> {
     client.request(Request::Retire { keeper: name.into(), retired: false })?;
     // `remove` has stopped it, and taken it off the roster.
     if let Some(local) = Local::open(&cluster.dir)?
-        && local.roster.nodes()?.iter().all(|node| node.name != name)
         && local.access.dir.join("data").join(name).exists()
     {
-        start(local, &mut client, name)?;
+        start(local, &mut client, [name.into()])?;
     }
     eprintln!("{name} may hold replicas again.");
     Ok(())

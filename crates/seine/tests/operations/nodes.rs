@@ -112,3 +112,24 @@ fn a_keeper_that_was_removed_runs_again_once_it_is_restored() {
     assert_eq!(lab.nodes("keeper").len(), 4);
     lab.seine("keepers remove keeper-2").exits(0);
 }
+
+#[test]
+fn commands_that_change_the_keepers_can_run_at_once() {
+    let lab = Lab::up(Dir::new(), "--keepers 1 --workers 1 --shards 8");
+    let adds = [(); 3].map(|()| lab.spawn("keepers add"));
+    let mut names = adds.map(|add| finish(add).exits(0).stdout);
+    names.sort();
+    assert_eq!(names.concat(), "keeper-2\nkeeper-3\nkeeper-4\n");
+
+    // The restart has read the roster, and waits for the keeper that is paused.
+    let paused = lab.nodes("keeper").remove(0);
+    paused.signal(Signal::STOP).unwrap();
+    let mut restart = lab.spawn("restart keeper-4");
+    until("the restart's wait", || !restart.stderr().is_empty());
+    restart.signal(Signal::STOP).unwrap();
+    paused.signal(Signal::CONT).unwrap();
+    lab.seine("keepers remove keeper-4").exits(0);
+    restart.signal(Signal::CONT).unwrap();
+    finish(restart).exits(0);
+    assert_eq!(lab.nodes("keeper").len(), 3);
+}
