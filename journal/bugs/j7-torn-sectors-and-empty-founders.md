@@ -42,9 +42,14 @@ Before it founds control it listens for 0.8 s. Later keepers call the founders e
 **Tests.** `founders_that_all_return_empty_join_the_cluster_that_has_left_them` and `a_group_that_has_lost_every_disk_has_no_leader_rather_than_an_empty_log`.
 The first was also played on real processes.
 
-**Still open.** Empty founders that no later keeper reaches in that time found a second cluster
-(`known_issue_empty_founders_that_hear_from_no_later_keeper_found_a_second_cluster`). They have exactly the files and hear exactly the frames of their first
-start, so no rule can tell the two apart. The two then [stay apart](two-histories-mix.md). A mark in the access folder would not close the gap: a rebuilt
-machine gets a fresh copy, and the mark would stop whoever empties the data to start over. Only a command that founds a cluster would, and every documented way to start one would then have to change.
+**While the later keepers are away**, that was not enough. So a founder notes in its access folder which later keepers hold data. With an empty disk it founds nothing
+until each has been heard with an empty disk too, or is presumed lost. A later keeper that calls it goes on the same list. That also mends a fault of [an earlier fix](two-histories-mix.md):
+a founder that had once heard a later keeper never founded again, even after that one was emptied. Whoever starts over without the later keepers now needs one command, which the status names.
+The tests are `empty_founders_that_hear_from_no_later_keeper_wait_for_them`, `empty_founders_start_over_once_the_later_keeper_is_emptied_too_or_presumed_lost` and
+`operator/empty-founders-wait-for-later-keepers.py`.
+
+**Still open.** If all founders have lost their access folders as well, and no later keeper reaches them, they found a second cluster
+(`known_issue_empty_founders_with_new_access_folders_found_a_second_cluster`, `operator/second-cluster-spoils-the-first.py`). They have exactly the files and hear exactly the frames of their first
+start, so no rule can tell the two apart. The two then stay apart. Only a command that founds a cluster would close that gap, and every documented way to start one would then have to change.
 
 **The check of the copy** found that it more than doubled what a slow disk costs, which [is mended](slow-syncs-count-twice.md).

@@ -13,24 +13,33 @@ The simulator restored all keepers or none, and its second cluster shared no kee
 - A keeper takes only a map that follows from its own. Raft frames and keepers' calls carry the sender's era, and count only in that history.
 - Gossip finds keepers of another history, and the status names them as `keeper_foreign`. They do not exit, since either side may be the one to keep.
 - A map of an earlier release is of era 0, up to its version. That is enough to tell it from any later founding or restore.
-- A later keeper that starts beside restored ones has a map that does follow from theirs. They believe it only after 10 s without control, or if it hears control.
 - A second cluster that has never had a source still dissolves into a running first one. Without that, `such_a_second_cluster_costs_the_first_nothing` failed.
 
 A mark of the founding in each log would not have changed at a restore. Letting the older founding win was rejected: it hides the newer one's saved alerts, and
 one forgotten keeper would end a cluster that was started over on purpose. So the first script's last demand, that the first cluster's alerts are shown while the
 second runs, cannot be met.
 
-**Cost.** About 24 bytes a Raft frame. A keeper whose map knows none of the keepers with a newer one waits 10 s longer in an outage. One that has missed over 256 eras must be emptied.
+**Cost.** About 24 bytes a Raft frame. A keeper whose peers have all been replaced waits 10 s longer, or for an operator if it is no longer needed. One that has missed over 256 eras must be emptied.
 
 **The check of this fix** found two faults that it had brought. An empty keeper believed any sender, and so joined a lone foreign one; it now doubts a newcomer as others do, and founds nothing
 meanwhile (`operator/empty-keeper-*`). And the tools took the first history that answered, and advised moving the good keepers' data away; they now take the one that runs, or else that most
 keepers have, and advise no side (`operator/outage-calls-*`, `operator/keepers-wait-hangs-across-*`).
 
-**What is left.** A copy cannot be told from an old disk. So a later keeper that keeps its data and starts with the restored ones still undoes or spoils the restore if it has a name that the copy
-knows, or has control's quorum (`operator/returned-*`, `operator/later-keepers-*`, `operator/local-restore-is-*`). The manual says again to empty such keepers first. Only a restore that marks the
-copies would mend that. A later keeper that runs for over 10 s beside restored keepers with no quorum still makes them pass for old disks, which is all that they are to it
-(`known_issue_a_restored_keeper_that_is_long_alone_with_a_later_one_takes_its_map`).
-A foreign keeper whose `map` file is lost as well joins with its logs, by reading.
+**That check also showed** that a later keeper still undid or wrecked a restore if the copy knew its name, if it had control's quorum, or if it was alone with a restored keeper for 10 s
+(`operator/returned-*`, `operator/later-keepers-*`, `operator/local-restore-is-*`). A copy cannot be told from an old disk by itself, but a restore takes back every keeper that held data in it.
+So until it has heard control, a keeper with data now takes maps and frames only from those, and calls only those. `seine up` starts a removed keeper that such a one waits for.
+
+- If all of them are gone, an old disk must still catch up unaided. So after 10 s in which no other member of its control has spoken, it takes a map that needs it, and in which
+  those members are a minority of every group. That history is whole even if they were all restored.
+- Otherwise it keeps its data, is named, and waits for them or for `presume-lost`.
+- Telling a copy by its inode was rejected: a snapshot of a disk keeps it, and a single old disk is a copy too.
+
+A keeper whose `map` was damaged took its logs into any history. The map now has a second copy, which costs no sync.
+
+**What is left.** Where later keepers have a majority of every group, a restored keeper that is alone with them for 10 s is an old disk to them, and then vouches for them. The restore is undone,
+and nothing is mixed. So it is if a keeper whose copy is missing starts empty beside them. `seine up` runs the later history if no restored keeper is on its roster.
 
 **Tests.** In the simulator: `a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it`, `a_keeper_that_joined_after_the_copy_is_kept_apart_from_the_restored_cluster`
 and `two_histories_that_both_run_keep_their_data_and_name_each_other`. Also `a_keeper_of_a_lost_history_is_not_counted_though_its_map_is_later`.
+For the later fix: `later_keepers_that_have_a_quorum_and_start_first_leave_the_copies_alone`, `a_restored_keeper_that_is_long_alone_with_a_later_one_keeps_its_map`,
+`a_damaged_map_is_read_from_its_copy`, and `an_old_disk_whose_peers_have_all_been_replaced_catches_up_by_itself` against a stricter rule.

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 pub use rustix::process::Signal;
 use seine_cluster::status::Status;
-use seine_cluster::{Charter, KeeperInfo, MemoryLimit};
+use seine_cluster::{Charter, KeeperInfo, MemoryLimit, Survey, SurveyedKeeper};
 use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
@@ -236,14 +236,23 @@ impl Local {
             return Ok(());
         }
         let has_failed = || nodes.iter().any(|node| self.has_stopped(node));
-        client.survey_until(&[], |survey| !survey.keepers.is_empty() || has_failed())?;
-        for keeper in client.survey()?.keepers {
-            if !keeper.up && removed.contains(&keeper.name) {
-                let keeper = KeeperInfo { name: keeper.name, address: keeper.address };
-                self.start(&[self.add_keeper(&keeper)?])?;
+        loop {
+            let needed = |survey: &Survey| {
+                let mut down = survey.keepers.iter().filter(|keeper| !keeper.up);
+                down.find(|keeper| removed.contains(&keeper.name)).cloned()
+            };
+            let is_clear =
+                |survey: &Survey| survey.is_running || needed(survey).is_some() || has_failed();
+            client.survey_until(&[], is_clear)?;
+            // The first keeper to answer may have missed a removal.
+            let survey = client.survey()?;
+            if let Some(SurveyedKeeper { name, address, .. }) = needed(&survey) {
+                removed.retain(|other| *other != name);
+                self.start(&[self.add_keeper(&KeeperInfo { name, address })?])?;
+            } else if is_clear(&survey) {
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// All that a node has confirmed is on disk, so each can simply be killed.

@@ -50,6 +50,13 @@ pub fn describe_keepers(survey: &Survey) -> String {
     if !down.is_empty() {
         lines.push(format!("Start {}, and all resumes by itself", down.join(", ")));
     }
+    if survey.keepers.iter().any(|keeper| keeper.in_doubt) {
+        lines.push(
+            "A keeper in doubt has an old or empty disk beside keepers that joined later. After a \
+             restore, or to start over, start those with empty data folders too"
+                .into(),
+        );
+    }
     let blocking: Vec<_> = down.into_iter().filter(|name| awaited.contains(name)).collect();
     if !blocking.is_empty() && survey.groups_without_majority.is_empty() {
         let command = format!("seine keepers presume-lost {}", blocking.join(" "));
@@ -59,7 +66,9 @@ pub fn describe_keepers(survey: &Survey) -> String {
 }
 
 fn describe(keeper: &SurveyedKeeper) -> String {
-    let SurveyedKeeper { name, address, up, foreign, waiting_for, groups_not_ready } = keeper;
+    let SurveyedKeeper { name, address, up, foreign, in_doubt, waiting_for, groups_not_ready } =
+        keeper;
+    let up_as = if *in_doubt { "up but in doubt" } else { "up" };
     let state = if *foreign {
         "is kept apart, since its data is of another founding or restore; make sure which of the \
          two you want before you give either up"
@@ -68,9 +77,9 @@ fn describe(keeper: &SurveyedKeeper) -> String {
         "is down".into()
     } else if !waiting_for.is_empty() {
         let awaited: Vec<_> = waiting_for.iter().map(String::as_str).collect();
-        format!("is up, and waits for {}", awaited.join(", "))
-    } else if !groups_not_ready.is_empty() {
-        format!("is up; replicas without a leader or catching up: {}", groups_not_ready.len())
+        format!("is {up_as}, and waits for {}", awaited.join(", "))
+    } else if *in_doubt || !groups_not_ready.is_empty() {
+        format!("is {up_as}; replicas without a leader or catching up: {}", groups_not_ready.len())
     } else {
         "is ready".into()
     };

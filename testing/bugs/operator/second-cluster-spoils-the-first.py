@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Founded on k1 to k3. k4 and k5 are added, and k2 and k3 removed, so all data is on k1, k4 and k5. After a power loss the founders come back with empty disks (one
-copy in three), take traffic and restart twice before k4 and k5 return. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
+copy in three) and new access folders, take traffic and restart twice before k4 and k5 return. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
 At the end the founders are emptied again, so that only what k4 and k5 hold is read. With `control` k4 and k5 start first."""
 
 import shutil
@@ -47,6 +47,8 @@ def body():
     before = alerts()
     say(len(before), "alerts;", {g["name"]: g["members"] for g in status()["groups"]})
     end(*FOUNDERS, *LATER, "w1")
+    [shutil.rmtree(f"{D}/access/{k}") for k in FOUNDERS]
+    [must(cli("grant", "keeper", k, "--out", f"{D}/access/{k}")) for k in FOUNDERS]
     [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
     [keeper(k) for k in LATER * CONTROL + FOUNDERS]
     worker("w1")

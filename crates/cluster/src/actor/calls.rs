@@ -76,6 +76,8 @@ pub(crate) struct Calls<T> {
     pub port: Port,
     /// Goes with each call.
     pub heard: Option<Moment>,
+    /// Other keepers may lead to a history that a restore has replaced.
+    pub asks_only_holders: bool,
     seeds: Vec<Address>,
     map: Option<Arc<Map>>,
     leaders: BTreeMap<GroupId, Address>,
@@ -92,6 +94,7 @@ impl<T> Calls<T> {
         Self {
             port,
             heard: None,
+            asks_only_holders: false,
             seeds,
             map: None,
             leaders: BTreeMap::new(),
@@ -246,7 +249,12 @@ impl<T> Calls<T> {
         for (&number, call) in &mut self.open {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
-                let seeds = self.seeds.iter().filter(|_| call.group == GroupId::Control);
+                let may_ask = |address: &&Address| {
+                    !self.asks_only_holders
+                        || self.map.as_ref().is_some_and(|map| map.has_holder_at(address))
+                };
+                let seeds =
+                    self.seeds.iter().filter(|it| call.group == GroupId::Control && may_ask(it));
                 let leader = self.leaders.get(&call.group);
                 let mut candidates = leader.into_iter().chain(holders).chain(seeds);
                 let (group, detour) = (call.group, self.detours.get(&call.group));
@@ -267,7 +275,7 @@ impl<T> Calls<T> {
                             detour.map(|it| &it.via).or(self.leaders.get(&GroupId::Control));
                         let turn = (number.wrapping_mul(GOLDEN_RATIO) >> 48) as u32 + call.probes;
                         let others = keepers_in_turn(self.map.as_deref(), &self.seeds, turn);
-                        for keeper in others.chain(known).collect::<BTreeSet<_>>() {
+                        for keeper in others.filter(may_ask).chain(known).collect::<BTreeSet<_>>() {
                             out.send(
                                 Peer::Keeper(keeper.clone()),
                                 relayed(Verb::Probe, None, Vec::new()),

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::actor::{Input, Now, Outbox, Peer};
 use crate::message::history::Moment;
-use crate::message::map::{Address, GroupId, KeeperId, Map, keeper_id};
+use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, keeper_id};
 use crate::message::survey::Inspection;
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Port, Response, Verb};
@@ -25,6 +25,8 @@ pub struct Survey {
     pub keepers: Vec<SurveyedKeeper>,
     /// Groups of which at most half of the voters are up.
     pub groups_without_majority: Vec<String>,
+    /// Whether some keeper hears control.
+    pub is_running: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -34,7 +36,9 @@ pub struct SurveyedKeeper {
     pub up: bool,
     /// It answers with the data of another founding or restore, and so is not up.
     pub foreign: bool,
-    /// The keepers whose silence keeps its replicas from rejoining.
+    /// Others have, or may have, later data than it has, and it cannot tell whether that counts.
+    pub in_doubt: bool,
+    /// The keepers whose silence keeps it in doubt, or its replicas from rejoining.
     pub waiting_for: BTreeSet<String>,
     /// Its replicas that are silent, have no leader, or have yet to catch up.
     pub groups_not_ready: Vec<String>,
@@ -62,6 +66,8 @@ pub(crate) struct Surveyor {
     running: BTreeSet<KeeperId>,
     /// When each last answered, and the version of its map.
     keepers: BTreeMap<KeeperId, (Duration, Moment)>,
+    /// Whose word each keeper in doubt waits for.
+    doubts: BTreeMap<KeeperId, Vec<KeeperInfo>>,
     replicas: BTreeMap<(KeeperId, GroupId), (Duration, seine_replica::Status)>,
     /// What each group had committed when its leader was first heard.
     committed: BTreeMap<GroupId, u64>,
@@ -79,6 +85,7 @@ impl Surveyor {
             map: None,
             running: BTreeSet::new(),
             keepers: BTreeMap::new(),
+            doubts: BTreeMap::new(),
             replicas: BTreeMap::new(),
             committed: BTreeMap::new(),
             refusal: None,
@@ -99,7 +106,8 @@ impl Surveyor {
 
     fn hear(&mut self, now: Now, body: &Bytes) {
         match wire::unpack(body) {
-            Ok((Inspection::Keeper { id, map, hears_control }, _)) => {
+            Ok((Inspection::Keeper { id, map, hears_control, awaited }, _)) => {
+                self.doubts.insert(id, awaited);
                 self.keepers.insert(id, (now.uptime, map.moment()));
                 let leads_to = |old: &Map, new: &Map| {
                     old.version <= new.version && new.history.holds(old.moment())
@@ -169,13 +177,22 @@ impl Surveyor {
         let is_up = |id: &KeeperId| is_kin(id) == Some(true);
         let replica =
             |id, group| self.replicas.get(&(id, group)).filter(|_| is_kin(&id) != Some(false));
-        let keepers = map.keepers.iter().filter_map(|(&id, keeper)| {
+        let doubts =
+            |id: &KeeperId| self.doubts.get(id).filter(|_| is_up(id)).into_iter().flatten();
+        let awaited = BTreeMap::from_iter(self.doubts.keys().flat_map(doubts).map(|k| (k.id(), k)));
+        let mut known = awaited.clone();
+        known.extend(map.keepers.iter().map(|(&id, keeper)| (id, keeper)));
+        let keepers = known.into_iter().filter_map(|(id, keeper)| {
             let mut surveyed = SurveyedKeeper {
                 name: keeper.name.clone(),
                 address: keeper.address.clone(),
                 up: is_up(&id),
                 foreign: is_kin(&id) == Some(false),
-                waiting_for: BTreeSet::new(),
+                in_doubt: doubts(&id).next().is_some(),
+                waiting_for: doubts(&id)
+                    .filter(|k| !is_up(&k.id()))
+                    .map(|k| k.name.clone())
+                    .collect(),
                 groups_not_ready: Vec::new(),
             };
             let held = map.groups.iter().filter(|(_, placed)| placed.holders().any(|k| k == id));
@@ -196,7 +213,8 @@ impl Surveyor {
                 surveyed.waiting_for.extend(awaited.map(|keeper| keeper.name.clone()));
             }
             // One that is down and holds nothing has been removed.
-            (surveyed.up || !surveyed.groups_not_ready.is_empty()).then_some(surveyed)
+            let is_needed = !surveyed.groups_not_ready.is_empty() || awaited.contains_key(&id);
+            (surveyed.up || is_needed).then_some(surveyed)
         });
         let mut keepers: Vec<_> = keepers.collect();
         keepers.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
@@ -210,14 +228,14 @@ impl Surveyor {
             !newest.unwrap_or(&founding).has_majority(is_there)
         });
         let groups_without_majority = short.map(|(group, _)| group.to_string()).collect();
-        Ok(Survey { keepers, groups_without_majority })
+        Ok(Survey { keepers, groups_without_majority, is_running: self.running.iter().any(is_up) })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::map::{Charter, KeeperInfo, Shape};
+    use crate::message::map::{Charter, Shape};
 
     #[test]
     fn keepers_that_a_group_is_only_moving_to_make_no_majority() {
@@ -256,7 +274,8 @@ mod tests {
             map.history.begin(era, 1);
             map.keepers.extend(["a", "b"].map(|name| (keeper_id(name), info(name))));
             map.groups.values_mut().for_each(|placed| placed.wanted = vec![keeper_id("b")]);
-            wire::pack(&Inspection::Keeper { id: keeper_id(name), map, hears_control })
+            let (id, awaited) = (keeper_id(name), Vec::new());
+            wire::pack(&Inspection::Keeper { id, map, hears_control, awaited })
         };
         let (restored, lost) = (answer("a", 5, true), answer("b", 9, false));
         for answers in [[&restored, &lost], [&lost, &restored]] {

@@ -32,7 +32,9 @@ impl Senders {
     pub fn admit(&mut self, env: &ReplicaEnv, route: Route, out: &mut dyn Outbox) -> bool {
         let (Route { from, run, descent, .. }, map) = (route, &env.view.map);
         let expected = Route { descent, ..env.route(from, run, env.keeper) };
-        if route != expected || !map.history.is_kin(map.version, descent) {
+        // It may be left over from before a restore.
+        let is_doubted = env.view.clock.index == 0 && map.version > 0 && !map.is_holder(from);
+        if route != expected || is_doubted || !map.history.is_kin(map.version, descent) {
             return false;
         } else if self.latest.get(&from) == Some(&run) {
             return true;

@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::doubt::Doubt;
 use crate::actor::{Now, Outbox, Peer};
 use crate::message::history::{Moment, Strangers};
-use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map};
+use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Introduction, Kind, Port};
 
@@ -27,21 +28,17 @@ const ASK_AFTER: Duration = ms(700);
 const CALL_FOUNDERS_EVERY: Duration = ms(300);
 /// How long a keeper with no map listens for such a call, with time for the caller to connect.
 pub(super) const FOUND_AFTER: Duration = ms(800);
-/// How long restored keepers have to form a quorum, before one that joined after their copy can
-/// make them look like old disks of the lost cluster.
-const BELIEVE_NEWCOMER_AFTER: Duration = ms(10_000);
 
 pub(crate) struct Gossip {
     me: KeeperInfo,
-    seeds: Vec<Address>,
+    pub seeds: BTreeSet<Address>,
     /// Where others have heard keepers that the map has elsewhere. They are asked once.
     pub rumours: BTreeSet<Address>,
     pub strangers: Strangers,
-    /// Whether it has been offered a newer map that it does not believe yet.
-    pub is_doubting: bool,
+    pub doubt: Doubt,
     ask_at: Option<Duration>,
-    /// When it first asked since control's last answer.
-    asking_since: Option<Duration>,
+    /// Whether it has asked since control's last answer.
+    is_asking: bool,
     has_heard_control: bool,
     /// Empty on a founder.
     founders: Vec<Address>,
@@ -49,20 +46,27 @@ pub(crate) struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(me: KeeperInfo, charter: &Charter, seeds: Vec<Address>) -> Self {
+    pub fn new(
+        me: KeeperInfo,
+        charter: &Charter,
+        seeds: Vec<Address>,
+        later: Vec<KeeperInfo>,
+    ) -> Self {
+        let seeds = seeds.into_iter().chain(later.iter().map(|it| it.address.clone())).collect();
+        let doubt = Doubt::new(me.id(), later);
         let came_later = charter.founders.iter().all(|founder| founder.id() != me.id());
         let founders = charter.founders.iter().filter(|_| came_later);
         let founders = founders.map(|founder| founder.address.clone()).collect();
-        let (rumours, strangers, ask_at, asking_since, has_heard_control, call_at) =
+        let (rumours, strangers, ask_at, is_asking, has_heard_control, call_at) =
             Default::default();
         Self {
             me,
             seeds,
             rumours,
             strangers,
-            is_doubting: false,
+            doubt,
             ask_at,
-            asking_since,
+            is_asking,
             has_heard_control,
             founders,
             call_at,
@@ -70,18 +74,18 @@ impl Gossip {
     }
 
     pub fn control_answered(&mut self) {
-        (self.ask_at, self.asking_since, self.has_heard_control) = (None, None, true);
+        (self.ask_at, self.is_asking, self.has_heard_control) = (None, false, true);
     }
 
     pub fn hears_control(&self) -> bool {
-        self.has_heard_control && self.asking_since.is_none()
+        self.has_heard_control && !self.is_asking
     }
 
     pub fn drive(&mut self, now: Now, map: &Map, out: &mut dyn Outbox) -> Duration {
         let mut ask_at = *self.ask_at.get_or_insert(now.uptime + ASK_AFTER);
         if ask_at <= now.uptime {
             ask_at = *self.ask_at.insert(now.uptime + ASK_AFTER);
-            self.asking_since.get_or_insert(now.uptime);
+            self.is_asking = true;
             let known = map.keepers.values().map(|keeper| &keeper.address).chain(&self.seeds);
             let rumours = std::mem::take(&mut self.rumours);
             for keeper in known.chain(&rumours).collect::<BTreeSet<_>>() {
@@ -90,8 +94,7 @@ impl Gossip {
         }
         // While control answers, its members call for all.
         let holds_control = map.groups[&GroupId::Control].holders().any(|id| id == self.me.id());
-        let founders =
-            self.founders.iter().filter(|_| holds_control || self.asking_since.is_some());
+        let founders = self.founders.iter().filter(|_| holds_control || self.is_asking);
         // Control's only member has no peer that could say where it has moved.
         let is_control = map.groups[&GroupId::Control].wanted == [self.me.id()];
         let others = map.keepers.values().filter(|it| is_control && it.id() != self.me.id());
@@ -108,16 +111,18 @@ impl Gossip {
         self.call_at.min(ask_at)
     }
 
-    /// Returns the sender's map if that came and should replace `mine`. Only committed maps are ever
-    /// handed out. Of two keepers, the one with the later version can tell whether they have parted.
+    /// Returns the sender's map if that came and should replace that of `view`. Only committed maps
+    /// are ever handed out. Of two keepers, the one with the later version can tell whether they
+    /// have parted.
     pub fn hear(
         &mut self,
         now: Now,
-        mine: &Map,
+        view: &View,
         (from, sender, body): (Peer, Introduction, Bytes),
         out: &mut dyn Outbox,
     ) -> Option<Arc<Map>> {
-        let version = sender.version;
+        let (mine, version) = (&*view.map, sender.version);
+        self.doubt.hear(now.uptime, mine, &sender);
         let gives_way = mine.sources.is_empty() && sender.has_sources && sender.hears_control;
         if gives_way && sender.cluster == mine.cluster() {
             if body.is_empty() {
@@ -131,18 +136,20 @@ impl Gossip {
             self.note_stranger(now, sender.keeper);
             return None;
         } else if version.index < mine.version {
-            out.send(from, self.frame(Kind::Gossip, mine, Some(wire::pack(mine))));
+            out.send(from.clone(), self.frame(Kind::Gossip, mine, Some(wire::pack(mine))));
         } else if version.index > mine.version && body.is_empty() {
-            out.send(from, self.frame(Kind::Gossip, mine, None));
+            out.send(from.clone(), self.frame(Kind::Gossip, mine, None));
         }
         let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
-        let is_believed = sender.hears_control
-            || mine.keepers.contains_key(&sender.keeper.id())
-            || self.asking_since.is_some_and(|since| now.uptime >= since + BELIEVE_NEWCOMER_AFTER);
         let is_newer = theirs.version > mine.version && theirs.history.holds(mine.moment());
-        let is_usable = is_newer && theirs.may_replace(mine);
-        self.is_doubting |= is_usable && !is_believed;
-        (is_believed && is_usable).then_some(theirs)
+        (is_newer && theirs.may_replace(mine)).then_some(())?;
+        if self.doubt.believes(now.uptime, view, &sender, &theirs) {
+            return Some(theirs);
+        } else if self.doubt.is_lasting(now.uptime) {
+            out.send(from, self.frame(Kind::Stranger, mine, None));
+            self.note_stranger(now, sender.keeper);
+        }
+        None
     }
 
     pub fn note_stranger(&mut self, now: Now, keeper: KeeperInfo) {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod clock;
+mod doubt;
 mod gossip;
 mod relay;
 
@@ -53,6 +54,10 @@ pub trait KeeperHost: Send {
     /// A lost or damaged map may be `None`. The keeper then joins the first cluster that it finds.
     fn load_map(&mut self) -> Option<Bytes>;
     fn save_map(&mut self, map: &[u8]);
+    /// The keepers that a founder last knew to hold data, but for founders. They are stored apart
+    /// from its data, so that it does not found the cluster again when that is lost.
+    fn load_later_keepers(&mut self) -> Vec<KeeperInfo>;
+    fn save_later_keepers(&mut self, keepers: &[KeeperInfo]);
     /// The room left on the disk, if that is known.
     fn free_bytes(&mut self) -> Option<u64>;
     /// This keeper's build, and the peers whose connections it refuses for theirs.
@@ -117,9 +122,10 @@ impl Keeper {
             (crc32fast::hash(map).to_le_bytes() == *checksum).then(|| stored::load(&saved).ok())?
         });
         let map = saved.map_or_else(|| Map::founding(&charter), |(map, _)| map);
+        let later = if map.version == 0 { host.load_later_keepers() } else { Vec::new() };
         let (calls, map) = (Calls::new(Port::Node, seeds.clone(), nonce), Arc::new(map));
         let control = Subscription::of_keeper(Map::clone(&map));
-        let gossip = Gossip::new(me.clone(), &charter, seeds);
+        let gossip = Gossip::new(me.clone(), &charter, seeds, later);
         Self {
             me,
             host,
@@ -185,6 +191,12 @@ impl Keeper {
         let mut saved = wire::pack_to_vec(map);
         saved.extend(crc32fast::hash(&saved).to_le_bytes());
         self.host.save_map(&saved);
+        let is_founder = |id| self.charter.founders.iter().any(|founder| founder.id() == id);
+        if map.version > 0 && is_founder(self.me.id()) {
+            let later =
+                map.keepers.iter().filter(|(id, _)| map.is_holder(**id) && !is_founder(**id));
+            self.host.save_later_keepers(&Vec::from_iter(later.map(|(_, keeper)| keeper.clone())));
+        }
     }
 
     fn arrange(&mut self, view: &View, word: Word) {
@@ -206,14 +218,17 @@ impl Keeper {
         }
     }
 
-    fn describe(&self, caller: Caller, out: &mut dyn Outbox) {
+    fn describe(&self, now: Now, caller: Caller, out: &mut dyn Outbox) {
         let mut map = Box::new(Map::clone(&self.map));
         // Any role may ask.
         map.redact();
+        let awaited =
+            self.control.view.as_ref().map(|it| self.gossip.doubt.awaited(now.uptime, it));
         let seen = Inspection::Keeper {
             id: self.me.id(),
             map,
             hears_control: self.gossip.hears_control(),
+            awaited: awaited.unwrap_or_default(),
         };
         caller.respond(Response::Done, vec![wire::pack(&seen)], out);
     }
@@ -298,7 +313,7 @@ impl Actor for Keeper {
                 }
                 let heard = (Peer::Caller(connection), sender, body);
                 if let Some(view) = &mut self.control.view
-                    && let Some(newer) = self.gossip.hear(now, &view.map, heard, out)
+                    && let Some(newer) = self.gossip.hear(now, view, heard, out)
                 {
                     if newer.history.holds(view.map.moment()) {
                         view.map = newer;
@@ -309,9 +324,20 @@ impl Actor for Keeper {
             }
             Input::Message {
                 connection,
-                message: Message { kind: Kind::Request(Verb::Inspect, call), .. },
-                ..
-            } => self.describe(Caller { connection, call }, out),
+                role,
+                message: Message { kind: Kind::Request(Verb::Inspect, call), body, .. },
+            } => {
+                if let (Role::Operator, Ok((lost, _))) = (role, wire::unpack(&body))
+                    && let Some(view) = &self.control.view
+                {
+                    self.gossip.doubt.presume_lost(now.uptime, view, lost);
+                }
+                self.describe(now, Caller { connection, call }, out);
+            }
+            Input::Seeds(seeds) => {
+                self.gossip.seeds.extend(seeds.iter().cloned());
+                self.calls.add_seeds(seeds);
+            }
             Input::Message {
                 role: Role::Keeper,
                 message: Message { kind: Kind::Moved(addresses), .. },
@@ -357,11 +383,12 @@ impl Actor for Keeper {
         let before = std::mem::replace(&mut self.map, view.map.clone());
         let has_moves = !Arc::ptr_eq(&before, &view.map) && before.keepers != view.map.keepers;
         self.calls.speak_for(view.map.clone());
+        self.calls.asks_only_holders = view.clock.index == 0 && view.map.has_data_on(self.me.id());
         let found_at = *self.found_at.get_or_insert(now.uptime + FOUND_AFTER);
         let word = match () {
             _ if view.clock.index > 0 => Word::Control,
             _ if view.map.version > 0 || self.control.answers > 0 => Word::Earlier,
-            _ if now.uptime >= found_at && !self.gossip.is_doubting => Word::Unopposed,
+            _ if now.uptime >= found_at && self.gossip.doubt.allows_founding() => Word::Unopposed,
             _ => Word::Charter,
         };
         let arranged = Some((view.map.moment(), word));

@@ -157,7 +157,8 @@ fn presume_lost(cluster: &ClusterArgs, lost: &[String], confirmed: bool) -> anyh
     client.patience.limit = None;
     client.survey_until(lost, |survey| {
         let up = || survey.keepers.iter().filter(|keeper| keeper.up);
-        up().next().is_some() && up().all(|keeper| keeper.groups_not_ready.is_empty())
+        up().next().is_some()
+            && up().all(|keeper| !keeper.in_doubt && keeper.groups_not_ready.is_empty())
     })?;
     eprintln!("The cluster goes on without {names}, and with less slack. Add a keeper now.");
     Ok(())

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
-use seine_cluster::{Actor, Background, DiskOpener, GroupId, Input, KeeperHost};
+use seine_cluster::{Actor, Background, DiskOpener, GroupId, Input, KeeperHost, KeeperInfo};
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part, Position};
 
@@ -57,6 +57,8 @@ pub enum HostRequest {
 #[derive(Default)]
 pub struct State {
     pub storage: Storage,
+    /// It is in the access folder, which outlives the data disk.
+    pub later_keepers: Vec<KeeperInfo>,
     pub requests: Vec<HostRequest>,
     /// The time for the actor that is running. Each sync moves it on.
     pub now: Duration,
@@ -139,6 +141,14 @@ impl KeeperHost for Hardware {
         let state = self.state();
         let room = state.room_bytes.unwrap_or(u64::MAX);
         Some(if state.now < state.full_until { FULL_ROOM_BYTES } else { room })
+    }
+
+    fn load_later_keepers(&mut self) -> Vec<KeeperInfo> {
+        self.state().later_keepers.clone()
+    }
+
+    fn save_later_keepers(&mut self, keepers: &[KeeperInfo]) {
+        self.state().later_keepers = keepers.into();
     }
 
     fn load_map(&mut self) -> Option<Bytes> {

@@ -119,16 +119,62 @@ fn return_empty_and_cut_off(run: &mut Run, founders: &[ProcessId]) -> bool {
 }
 
 #[test]
+fn empty_founders_that_hear_from_no_later_keeper_wait_for_them() {
+    for replicas in [1, 3] {
+        let (mut run, founders) = moved(replicas);
+        assert!(!return_empty_and_cut_off(&mut run, &founders), "they founded a second cluster");
+        wait(&mut run, 10);
+        assert_nothing_lost(run);
+    }
+}
+
+/// Their access folders are granted afresh.
+fn rebuild_machines(run: &Run, keepers: &[ProcessId]) {
+    keepers.iter().for_each(|&id| run.site.hardware(id).state().later_keepers.clear());
+}
+
+#[test]
+fn empty_founders_start_over_once_the_later_keeper_is_emptied_too_or_presumed_lost() {
+    for (are_rebuilt, returns) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut run = founded(3, 1);
+        let (founders, later) = (run.members("control"), [run.site.the(Job::Keeper(3))]);
+        run.grow().unwrap();
+        // They would say that the log has stepped back.
+        let users = run.site.all(|job| !matches!(job, Job::Keeper(_) | Job::Administrator));
+        stop(&mut run, &[&founders[..], &users].concat());
+        wait(&mut run, 2);
+        run.site.record.lock().status = None;
+        wipe(&mut run, &founders);
+        rebuild_machines(&run, if are_rebuilt { &founders } else { &[] });
+        resume(&mut run, &founders, 0);
+        wait(&mut run, 3);
+        stop(&mut run, &later);
+        let founds = |run: &Run| (copies(run, founders[0]).len() > 1).then_some(());
+        assert!(!run.wait_until(run.site.world.now + seconds(20), founds).unwrap());
+        if returns {
+            wipe(&mut run, &later);
+            resume(&mut run, &later, 0);
+        } else {
+            let name = run.site.world.processes[later[0]].name.to_string();
+            run.site.record.lock().lost = Some((run.site.world.now, name));
+        }
+        assert!(run.wait_until(run.site.world.now + seconds(5), founds).unwrap());
+    }
+}
+
+#[test]
 #[should_panic(expected = "founded a second cluster")]
-fn known_issue_empty_founders_that_hear_from_no_later_keeper_found_a_second_cluster() {
+fn known_issue_empty_founders_with_new_access_folders_found_a_second_cluster() {
     let (mut run, founders) = moved(3);
+    rebuild_machines(&run, &founders);
     assert!(!return_empty_and_cut_off(&mut run, &founders), "they founded a second cluster");
 }
 
 #[test]
 fn such_a_second_cluster_costs_the_first_nothing() {
     let (mut run, founders) = moved(3);
-    return_empty_and_cut_off(&mut run, &founders);
+    rebuild_machines(&run, &founders);
+    assert!(return_empty_and_cut_off(&mut run, &founders));
     wait(&mut run, 10);
     assert_nothing_lost(run);
 }
@@ -191,6 +237,7 @@ fn a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it(
     stop(&mut run, &[&later[..], &follower].concat());
     run.site.record.lock().status = None;
     wipe(&mut run, &founders);
+    rebuild_machines(&run, &founders);
     wait(&mut run, 10);
     assert_kept_apart(&mut run, &later, 0);
 
@@ -245,8 +292,7 @@ fn a_keeper_that_joined_after_the_copy_is_kept_apart_from_the_restored_cluster()
 }
 
 #[test]
-#[should_panic(expected = "took the lost cluster's map")]
-fn known_issue_a_restored_keeper_that_is_long_alone_with_a_later_one_takes_its_map() {
+fn a_restored_keeper_that_is_long_alone_with_a_later_one_keeps_its_map() {
     let mut run = founded(3, 1);
     let founders = run.members("control");
     let copied = copy_disks(&run, &founders);
@@ -260,6 +306,50 @@ fn known_issue_a_restored_keeper_that_is_long_alone_with_a_later_one_takes_its_m
     assert!(map(&run) == restored, "it did not wait for the other restored keepers");
     wait(&mut run, 10);
     assert!(map(&run) == restored, "it took the lost cluster's map");
+}
+
+/// The founders are back at a copy from before `removed` of them were replaced. All are down.
+fn restored_beside_replacements(removed: usize) -> (Run, Vec<ProcessId>, Vec<ProcessId>) {
+    let mut run = founded(3, removed);
+    let founders = run.members("control");
+    let copied = copy_disks(&run, &founders);
+    run.grow().unwrap();
+    run.retire(&founders[3 - removed..]);
+    run.wait_for_moves().unwrap();
+    let later = run.site.all(|job| matches!(job, Job::Keeper(3..)));
+    stop(&mut run, &[&founders[..], &later].concat());
+    put_back(&run, &founders, copied);
+    (run, founders, later)
+}
+
+#[test]
+fn later_keepers_that_have_a_quorum_and_start_first_leave_the_copies_alone() {
+    for (removed, starts) in
+        [(3, [5, 35, 65]), (2, [5, 10, 65]), (2, [65, 5, 35]), (1, [5, 35, 65])]
+    {
+        let (mut run, founders, later) = restored_beside_replacements(removed);
+        let users = run.site.all(|job| !matches!(job, Job::Keeper(_)));
+        stop(&mut run, &users);
+        resume(&mut run, &later, 0);
+        founders.iter().zip(starts).for_each(|(&id, after)| resume(&mut run, &[id], after));
+        wait(&mut run, 70);
+        stop(&mut run, &later);
+        resume(&mut run, &users, 0);
+        wait(&mut run, 10);
+        let status = run.status();
+        assert!(is_whole(&status) && status.keepers.len() == 3, "{removed}: {:?}", status.problems);
+        assert_nothing_lost(run);
+    }
+}
+
+#[test]
+fn an_old_disk_whose_peers_have_all_been_replaced_catches_up_by_itself() {
+    let (mut run, founders, later) = restored_beside_replacements(2);
+    resume(&mut run, &[&founders[..1], &later].concat(), 0);
+    wait(&mut run, 30);
+    let status = run.status();
+    assert!(status.keepers.len() == 5 && status.groups.iter().all(|it| it.caught_up.len() == 3));
+    assert_nothing_lost(run);
 }
 
 #[test]

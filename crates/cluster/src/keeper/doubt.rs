@@ -1,0 +1,121 @@
+//! Whose word a keeper takes between its start and control's first answer.
+//!
+//! It cannot tell whether its own disk is old, or all were restored from a copy. Only the keepers
+//! that held data beside it can: a restore takes all of them back, so one that has a later map
+//! shows that there was none. Any other keeper may be left over from the history that was given up.
+//!
+//! A founder with an empty disk cannot tell its first start from a lost disk. So it founds nothing
+//! while a later keeper may have the cluster's data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::message::map::{GroupId, KeeperId, KeeperInfo, Map, Placement, View};
+use crate::message::tuning::ms;
+use crate::message::wire::Introduction;
+
+/// How long restored keepers have to start, before a lone one passes for an old disk.
+const BELIEVE_NEWCOMER_AFTER: Duration = ms(10_000);
+/// By then each keeper that is up has been asked a few times.
+const SHOWS_AFTER: Duration = ms(2_000);
+
+pub(super) struct Doubt {
+    me: KeeperId,
+    /// Those that had data when they were last heard of, while this keeper has no map.
+    later: BTreeMap<KeeperId, KeeperInfo>,
+    /// When it was first offered a map that it has not taken.
+    since: Option<Duration>,
+    /// When another member of its control last spoke with no later map.
+    fellow_heard_at: Duration,
+    lost: BTreeSet<KeeperId>,
+}
+
+impl Doubt {
+    pub fn new(me: KeeperId, later: Vec<KeeperInfo>) -> Self {
+        let later = later.into_iter().map(|keeper| (keeper.id(), keeper)).collect();
+        let (since, fellow_heard_at, lost) = Default::default();
+        Self { me, later, since, fellow_heard_at, lost }
+    }
+
+    /// Notes what the sender's introduction shows, with or without a map.
+    pub fn hear(&mut self, now: Duration, mine: &Map, sender: &Introduction) {
+        let (id, version) = (sender.keeper.id(), sender.version.index);
+        if version == 0 {
+            self.later.remove(&id);
+        } else if version <= mine.version && self.fellows(mine).any(|fellow| fellow == id) {
+            self.fellow_heard_at = now;
+        }
+    }
+
+    /// Whether to take `theirs`, which follows from the map of `view`.
+    pub fn believes(
+        &mut self,
+        now: Duration,
+        view: &View,
+        sender: &Introduction,
+        theirs: &Map,
+    ) -> bool {
+        let (mine, since) = (&*view.map, *self.since.get_or_insert(now));
+        let has_waited = now >= since.max(self.fellow_heard_at) + BELIEVE_NEWCOMER_AFTER;
+        let is_believed = if view.clock.index > 0 || mine.is_holder(sender.keeper.id()) {
+            true
+        } else if mine.has_data_on(self.me) {
+            let is_excused = self.fellows(mine).all(|fellow| self.lost.contains(&fellow));
+            is_excused && !self.lost.is_empty() || has_waited && self.may_be_only_old(mine, theirs)
+        } else {
+            sender.hears_control || has_waited
+        };
+        if is_believed {
+            self.since = None;
+        } else {
+            self.later.insert(sender.keeper.id(), sender.keeper.clone());
+        }
+        is_believed
+    }
+
+    /// Whether `theirs` needs this keeper, and no group of it would step back if all members of
+    /// this keeper's control were restored after all.
+    fn may_be_only_old(&self, mine: &Map, theirs: &Map) -> bool {
+        let control = &mine.groups[&GroupId::Control];
+        let outlives_restore = |Placement { wanted, .. }: &Placement| {
+            let restored = wanted.iter().filter(|id| control.wanted.contains(id));
+            restored.count() <= wanted.len() / 2
+        };
+        theirs.is_holder(self.me)
+            && theirs.groups.values().all(|it| it.wanted == [self.me] || outlives_restore(it))
+    }
+
+    fn fellows(&self, mine: &Map) -> impl Iterator<Item = KeeperId> {
+        mine.groups[&GroupId::Control].holders().filter(|id| *id != self.me)
+    }
+
+    /// Whether it has refused a map for so long that an operator has to choose.
+    pub fn is_lasting(&self, now: Duration) -> bool {
+        self.since.is_some_and(|since| now >= since + BELIEVE_NEWCOMER_AFTER)
+    }
+
+    pub fn allows_founding(&self) -> bool {
+        self.later.is_empty()
+    }
+
+    /// The keepers whose word would end it.
+    pub fn awaited(&self, now: Duration, view: &View) -> Vec<KeeperInfo> {
+        let mine = &*view.map;
+        let shows = self.since.is_some_and(|since| now >= since + SHOWS_AFTER);
+        if mine.version == 0 {
+            self.later.values().cloned().collect()
+        } else if shows && view.clock.index == 0 && mine.has_data_on(self.me) {
+            let fellows = self.fellows(mine).filter(|id| !self.lost.contains(id));
+            fellows.filter_map(|id| mine.keepers.get(&id)).cloned().collect()
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// It counts only for those that are awaited now, so that it excuses no later silence.
+    pub fn presume_lost(&mut self, now: Duration, view: &View, lost: Vec<KeeperId>) {
+        let awaited = self.awaited(now, view);
+        self.lost.extend(awaited.iter().map(KeeperInfo::id).filter(|id| lost.contains(id)));
+        self.later.retain(|id, _| !lost.contains(id));
+    }
+}

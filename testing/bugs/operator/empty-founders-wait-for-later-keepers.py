@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""k4 and k5 have replaced k2 and k3. After a power loss the founders come back with empty disks while those two are away. They must not found a second cluster,
+the status must name whom they wait for, and all alerts must be back once k4 and k5 are.
+With `emptied` the founders have heard k4, and then k4 and k5 are emptied too: a new cluster must be founded. With `lost` that takes `presume-lost`.
+With `control` the founders keep their disks."""
+
+import shutil
+import sys
+import time
+
+from lib.ops import (
+    CONTROL,
+    D,
+    T,
+    alerts,
+    cli,
+    end,
+    init,
+    keeper,
+    main,
+    must,
+    ready,
+    scans_file,
+    show,
+    status,
+    until,
+    worker,
+)
+
+FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
+
+
+def empty(keepers):
+    [shutil.rmtree(f"{T}/data/{k}") for k in keepers]
+
+
+def body():
+    init(3, "--journals", 1, "--partitions", 1)
+    [must(cli("grant", "keeper", k, "--out", f"{D}/access/{k}")) for k in LATER]
+    [keeper(k) for k in FOUNDERS]
+    worker("w1")
+    ready()
+    must(cli("ingest", "-r", "a=" + scans_file("a", 1, 20, 1.7e9), "--wait"))
+    [keeper(k) for k in LATER]
+    assert until(lambda: len(status().get("keepers", [])) == 5)
+    [must(cli("keepers", "remove", k)) for k in ("k2", "k3")]
+    must(cli("keepers", "wait"))
+    before = alerts()
+    end(*FOUNDERS, *LATER)
+    CONTROL or empty(FOUNDERS)
+    [keeper(k) for k in ["k4"] * ("emptied" in sys.argv) + FOUNDERS]
+    time.sleep(4)
+    r = show(cli("status"))
+    if r.returncode == 0:
+        return "the founders have founded a second cluster"
+    if "k5" not in r.stdout + r.stderr:
+        return "the status does not name the keepers that have the data"
+    if "emptied" in sys.argv:
+        end("k4")
+        empty(LATER)
+        before = []
+    if "lost" in sys.argv:
+        must(show(cli("keepers", "presume-lost", *LATER, "--disks-are-intact", t=20)))
+        before = []
+    else:
+        [keeper(k) for k in LATER]
+    if show(cli("keepers", "wait", t=30)).returncode:
+        return "the cluster does not run"
+    return alerts() != before and "the log has other alerts"
+
+
+main(body)
