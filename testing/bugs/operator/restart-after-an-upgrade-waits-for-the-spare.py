@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """0.4.0 is moving a group onto k4, which it cannot reach and which then dies. The upgrade goes on without k4. Then the three keepers that hold all data
-restart once more, and must go on again. With `control` they do not restart."""
+restart once more, and must go on again. With `control` they do not restart. With `early` one of them has also restarted before the others were up."""
 
 import os
+import sys
 import time
 
 from lib.ops import (
@@ -47,6 +48,10 @@ def body():
     say(len(alerts()), "alerts; moving:", [g["name"] for g in status()["groups"] if g["rebuilding"]], verdict())
     end(*running, "k4", "w1")
     install(NEW)
+    if "early" in sys.argv:
+        keeper("k1")
+        time.sleep(2)
+        end("k1")
     [keeper(k) for k in running]
     worker("w1")
     must(cli("ingest", "-r", "u=" + scans_file("u", 4, 10, 1.7e9 + 150), "--wait"))

@@ -129,15 +129,16 @@ impl Placer {
                 }
             }
             for (&group, placement) in &control.map.groups {
-                let settled = self.health.get(&group).filter(|h| h.has_settled(placement));
-                let Some(state) = settled.map(|health| &health.replica.group_state) else {
-                    continue;
-                };
-                // First, so that no copy is deleted before the map says where the log went.
-                if placement.reached.is_none() || state.members.index > placement.moved_at() {
+                let Some(health) = self.health.get(&group) else { continue };
+                let (state, has_settled) =
+                    (&health.replica.group_state, health.has_settled(placement));
+                let has_moved = has_settled && state.members.index > placement.moved_at();
+                // First, so that no copy is deleted before the map says where the log went. A move
+                // from before format 5 may never settle, and has no record to restart from.
+                if placement.reached.is_none() || has_moved {
                     context.propose(&Command::Reached { group, state: state.clone() });
                 }
-                if !placement.outgoing.is_empty() {
+                if has_settled && !placement.outgoing.is_empty() {
                     context.propose(&Command::Placed { group, since: placement.since });
                 }
             }

@@ -6,7 +6,7 @@ mod doubt;
 mod gossip;
 mod relay;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,8 +79,8 @@ pub struct Keeper {
     addresses: Addresses,
     /// Control's, with those addresses.
     map: Arc<Map>,
-    /// The one that it started with, if that was saved before format 5.
-    map_before_upgrade: Option<Arc<Map>>,
+    /// Each group's `since` in the last map that it saved before format 5. It is saved after the map.
+    placed_before_upgrade: BTreeMap<GroupId, u64>,
     /// Whether control has had it at this address since it started.
     was_listed: bool,
     refusal: Option<String>,
@@ -115,13 +115,9 @@ impl Keeper {
         nonce: u64,
         mut host: Box<dyn KeeperHost>,
     ) -> Self {
-        let saved = host.load_map();
-        let is_upgraded = saved.as_ref().is_some_and(|saved| saved.first() < Some(&wire::FORMAT));
-        let saved = saved.and_then(|saved| {
-            let (map, checksum) = saved.split_last_chunk()?;
-            (crc32fast::hash(map).to_le_bytes() == *checksum).then(|| stored::load(&saved).ok())?
-        });
-        let map = saved.map_or_else(|| Map::founding(&charter), |(map, _)| map);
+        let saved = host.load_map().and_then(read_saved);
+        let (map, placed_before_upgrade) =
+            saved.unwrap_or_else(|| (Map::founding(&charter), BTreeMap::new()));
         let later = if map.version == 0 { host.load_later_keepers() } else { Vec::new() };
         let (calls, map) = (Calls::new(Port::Node, seeds.clone(), nonce), Arc::new(map));
         let control = Subscription::of_keeper(Map::clone(&map));
@@ -135,7 +131,7 @@ impl Keeper {
             calls,
             control,
             addresses: Addresses::default(),
-            map_before_upgrade: is_upgraded.then(|| map.clone()),
+            placed_before_upgrade,
             map,
             was_listed: false,
             refusal: None,
@@ -189,6 +185,7 @@ impl Keeper {
 
     fn save(&mut self, map: &Map) {
         let mut saved = wire::pack_to_vec(map);
+        saved.extend(wire::pack_to_vec(&self.placed_before_upgrade));
         saved.extend(crc32fast::hash(&saved).to_le_bytes());
         self.host.save_map(&saved);
         let is_founder = |id| self.charter.founders.iter().any(|founder| founder.id() == id);
@@ -237,8 +234,7 @@ impl Keeper {
         self.nonce = self.nonce.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
         let (disk, background) = (self.host.disk(group), self.host.background(group));
         let (keeper, memory) = (self.me.id(), self.memory);
-        let placed = self.map_before_upgrade.as_ref().and_then(|map| map.groups.get(&group));
-        let placed_before_upgrade = placed.map(|placement| placement.since);
+        let placed_before_upgrade = self.placed_before_upgrade.get(&group).copied();
         let env = ReplicaEnv {
             group,
             keeper,
@@ -429,6 +425,17 @@ impl Actor for Keeper {
         let due = due.min(self.pulse.due);
         if now.uptime < found_at { due.min(found_at) } else { due }
     }
+}
+
+fn read_saved(saved: Bytes) -> Option<(Map, BTreeMap<GroupId, u64>)> {
+    let (body, checksum) = saved.split_last_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(())?;
+    let (map, rest): (Map, _) = stored::load(&saved.slice_ref(body)).ok()?;
+    let placed = match saved.first() < Some(&wire::FORMAT) {
+        true => map.groups.iter().map(|(&group, placement)| (group, placement.since)).collect(),
+        false => wire::unpack(&rest).map(|(placed, _)| placed).unwrap_or_default(),
+    };
+    Some((map, placed))
 }
 
 /// Points a caller of a group that is not here at a keeper that has it.
