@@ -8,11 +8,10 @@ use crate::site::Site;
 
 #[test]
 fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
-    let (_, journal_bytes) = replay_after_elections(6_000, u64::MAX);
-    for (after_ms, after_bytes) in [(6_000, u64::MAX), (u64::MAX / 1_000_000, journal_bytes / 3)] {
-        let (replay, _) = replay_after_elections(after_ms, after_bytes);
-        assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
-    }
+    let (replay, journal_bytes) = replay_after_elections(6_000, u64::MAX);
+    assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
+    // No time bounds this replay, since a period in bytes grows with the checkpoints.
+    replay_after_elections(u64::MAX / 1_000_000, journal_bytes / 3);
 }
 
 /// A live tap may be silent, and then no bytes call for a checkpoint.
@@ -27,10 +26,14 @@ fn replay_after_elections(after_ms: u64, after_bytes: u64) -> (Duration, u64) {
     (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (after_ms, after_bytes);
     let mut run = Run::new(Site::new(scenario, rng));
 
+    let mut trimmed = Vec::new();
     for round in 0..6 {
         run.wait_until(WARM_UP + Duration::from_secs(3 * round), |_| None).unwrap();
+        trimmed.push(run.status().trimmed_ns);
         run.site.world.kill(run.leader_of("control"));
     }
+    // The first period has ended by then.
+    assert!(trimmed[2..].is_sorted_by(|a, b| a < b), "a leader trimmed nothing: {trimmed:?}");
 
     let status = run.status();
     assert!(status.horizon_ns > 0);
