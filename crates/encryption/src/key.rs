@@ -52,12 +52,17 @@ impl Key {
         self.id
     }
 
-    /// Writes it into `dir` in one step, with the time of its issue, readable by its owner only.
+    /// Writes it into `dir` in one step, with the time of its issue, readable by its owner only. One
+    /// that is there keeps its time, or it would take over from the key that has replaced it.
     pub fn save(&self, dir: &Path) -> io::Result<()> {
+        let path = dir.join(self.id.file_name());
+        if Self::load(&path).is_ok() {
+            return Ok(());
+        }
         let (secret, issued) = (hex::encode(self.secret), SystemTime::UNIX_EPOCH.elapsed());
         let text =
             format!("{}\n{secret}\n{}\n", FIRST_LINES[1], issued.unwrap_or_default().as_nanos());
-        seine_files::replace(&dir.join(self.id.file_name()), text.as_bytes())
+        seine_files::replace(&path, text.as_bytes())
     }
 
     pub(crate) fn is_file_name(name: &str) -> bool {

@@ -70,6 +70,8 @@ fn a_key_that_is_added_takes_over_and_the_old_one_still_decrypts() {
     let (old, new) = (Key::generate(), Key::generate());
     old.save(dir.path()).unwrap();
     new.save(dir.path()).unwrap();
+    // The old authority may grant once more.
+    old.save(dir.path()).unwrap();
     // A restore or a copy may date the files in any order.
     let new_file = fs::File::open(dir.path().join(new.id().file_name())).unwrap();
     new_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
