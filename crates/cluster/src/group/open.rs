@@ -19,6 +19,7 @@ use crate::message::wire::{self, Kind, Port, Response};
 const HEALTH_EVERY: Duration = ms(1_000);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
+const WAITING_SNAPSHOT_BYTES: u64 = 16 << 20;
 
 pub(super) struct Open<M: StateMachine> {
     pub replica: Replica,
@@ -190,7 +191,12 @@ impl<M: StateMachine> Open<M> {
     fn compact(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
         // A snapshot must cost less than the log that it replaces.
         let least_bytes = env.view.map.shape.tuning.snapshot_after_bytes.max(1);
-        if self.log_bytes >= least_bytes.max(2 * self.snapshot_bytes) {
+        // They wait in memory until the log can be trimmed, so large ones make for fewer trims.
+        let has_room = || {
+            self.snapshots.iter().map(|(_, it)| it.len() as u64).sum::<u64>()
+                < WAITING_SNAPSHOT_BYTES
+        };
+        if self.log_bytes >= least_bytes.max(2 * self.snapshot_bytes) && has_room() {
             let snapshot = self.machine.snapshot();
             (self.snapshot_bytes, self.log_bytes) = (snapshot.len() as u64, 0);
             self.snapshots.push_back((self.applied, snapshot));
