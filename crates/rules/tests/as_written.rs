@@ -166,3 +166,16 @@ fn known_issue_an_odd_wider_window_raises_a_key_again() {
     fail(&mut run, 0..1);
     assert_eq!(run.raised(), NOTHING, "raised again");
 }
+
+#[test]
+#[should_panic(expected = "amounts have faded early")]
+fn known_issue_a_key_with_very_many_amounts_fades_early() {
+    let threshold = 100_001;
+    let mut run = Run::new(&counting(KINDS[0], threshold), &[]);
+    for _ in 0..2 * threshold {
+        run.now += 60 * SECOND / u64::from(threshold - 1);
+        fail(&mut run, 0..1);
+    }
+    fail(&mut run, 0..1);
+    assert!(run.raised() == ["r 10.0.0.1"], "amounts have faded early");
+}

@@ -144,3 +144,11 @@ fn a_flood_of_tries_is_bounded() {
         assert!((256 * remembered..350 * remembered).contains(&bytes), "{bytes} for {remembered}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the login is lost")]
+fn known_issue_a_login_behind_many_pipelined_ones_loses_its_verdict() {
+    let script = [up("AUTH a\r\n".repeat(101)), down(WRONGPASS.repeat(100) + "+OK\r\n")];
+    let found = Player::plain().play(&readers(&[]), 6379, &script);
+    assert!(names(&found).contains(&"+"), "the login is lost");
+}

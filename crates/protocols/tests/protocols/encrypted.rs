@@ -208,3 +208,12 @@ fn a_try_counts_again_if_its_length_changes_or_its_refusal_is_delayed() {
     assert_eq!(tries(&[60; 4], 2000), [4]);
     assert_eq!(tries(&[60; 4], 0), [1]);
 }
+
+#[test]
+#[should_panic(expected = "it passes for a poll")]
+fn known_issue_other_commands_between_tries_hide_them() {
+    let (refused, others) = ((60, 75), [(40, 50), (41, 170), (44, 60), (47, 65)]);
+    let script = session(others.map(|other| [refused, other]).as_flattened());
+    let found = Player::plain().play(&readers(&[]), 993, &script);
+    assert!(names(&found) == ["short_session"], "it passes for a poll");
+}
