@@ -27,3 +27,19 @@ The first version read logins behind a hole that 0.4.0 had lost, and got some of
 `no_missing_segment_makes_a_login_false_or_costs_more_than_one` and `a_segment_that_the_close_overtakes_costs_no_login` now lose and delay each segment of six dialogues in turn.
 
 A login behind a missed USER has no name, so `suspect_login` cannot excuse it as anonymous, and still names the client in `missed-user-*`.
+
+## Two missing segments gave a false break-in
+**Found by** the check of gaps: `field/two-missed-segments-are-a-break-in.py`.
+
+**Cause.** A command behind a hole was read after the gap that held its reply, so all later replies paired one off. And a reader trusted its pairing straight after a gap,
+so with a client that pipelines, one missing segment was enough.
+
+**Fix.** Each segment that is read first makes gaps of the holes that it acknowledges, in one place for both directions. The queue of commands counts the replies that are owed across a gap,
+and until that count comes out even no user is reported as let in.
+
+**Cost.** A true login is lost if it follows a gap that held no command or several replies, or two gaps of a client that pipelines.
+
+**Left.** A hole that holds two commands or two replies of a client that pipelines can look exactly like one of a client that takes turns. Only reporting no success after any gap would close that,
+and would lose each break-in behind one missing segment. `known_issue_one_hole_with_two_…` shows it.
+
+**Test.** `missing_segments_let_in_nobody_who_was_refused` loses each choice of up to three segments.

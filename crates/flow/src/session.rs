@@ -331,11 +331,11 @@ impl Session {
     /// Reads a segment, after the held ones that come before it.
     #[inline]
     fn read(&mut self, header: &Header, bytes: &[u8], reading: &mut Reading) -> Option<u32> {
-        if !self.held.is_empty() || self.duplex.gap.is_some() {
-            self.acknowledge(header, reading);
-        }
-        if self.duplex.stream(!header.from_client).has_hole() {
-            self.pass_holes(header, reading);
+        if !self.held.is_empty()
+            || self.duplex.gap.is_some()
+            || self.duplex.stream(!header.from_client).has_hole()
+        {
+            self.make_way(header, None, reading);
         }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let place = (header.from_client, header.seq);
@@ -346,14 +346,21 @@ impl Session {
 
     /// What a segment of a dialogue acknowledges is read before it, even from behind a hole. The
     /// missing bytes have reached their receiver, and will not be sent again. But a gap would drop a
-    /// login that awaits its verdict, so that comes first.
+    /// login that awaits its verdict, so that comes first. The other direction may be about to read at `next`.
     #[cold]
-    fn pass_holes(&mut self, &Header { from_client, ack, .. }: &Header, reading: &mut Reading) {
-        let other = self.duplex.stream(!from_client);
-        if let Some(ack) = ack.filter(|&ack| other.ahead(ack) <= other.waiting_to())
+    fn make_way(&mut self, header: &Header, next: Option<u32>, reading: &mut Reading) {
+        self.acknowledge(header, reading);
+        let &Header { from_client, seq, ack, .. } = header;
+        if let Some(ack) = ack
+            && self.duplex.next_seq(!from_client).is_some_and(|read| distance(read, ack) > 0)
+            && next.or(self.shown_to(!from_client)).is_some_and(|shown| distance(ack, shown) >= 0)
             && [false, true].into_iter().all(|side| self.duplex.conversation.may_be_dialogue(side))
             && (from_client || !self.duplex.conversation.has_try())
         {
+            // Commands that wait behind a hole may have their replies in this one.
+            if from_client && self.duplex.stream(true).has_hole() {
+                self.duplex.skip_to(true, seq, reading);
+            }
             self.duplex.skip_to(!from_client, ack, reading);
         }
     }
@@ -386,15 +393,8 @@ impl Session {
             if is_taken && self.duplex.stream(!from_client).ahead(segment.header.end()) > 0 {
                 self.trusted = self.trusted.least(segment.header.credit.with_sound_ack());
             }
-            // The hole before this segment came before that one too.
-            if segment.reason == Reason::Early
-                && segment.header.ack == Some(seq)
-                && self
-                    .duplex
-                    .next_seq(from_client)
-                    .is_some_and(|next_seq| self.held.whole_from(from_client, next_seq) == next_seq)
-            {
-                self.duplex.skip_to(from_client, seq, reading);
+            if segment.reason == Reason::Early {
+                self.make_way(&segment.header, Some(seq), reading);
             }
             self.release(segment, is_taken, reading);
         }

@@ -12,27 +12,105 @@ const MAX_NOTABLE: usize = 4096;
 pub(crate) struct Waiting<T> {
     /// Each with the number of plain commands just before it.
     notable: VecDeque<(u32, T)>,
-    plain_after: u32,
+    tail: Tail,
+}
+
+/// Saved as one number, which reads the count that earlier formats hold in its place.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+struct Tail {
+    /// The plain commands after the last notable one.
+    plain: u32,
+    /// Replies that are due to commands which were missed or dropped. Below zero, it counts replies that found no command.
+    owed: i8,
+    /// From a gap until a reply leaves nothing waiting and nothing owed.
+    is_in_doubt: bool,
+    /// Up to 2, which also stands for more replies owed than are counted.
+    gaps: u8,
+    /// Whether the client has ever sent a command while a reply was due.
+    is_pipelined: bool,
+}
+
+impl From<u64> for Tail {
+    fn from(bits: u64) -> Self {
+        let (plain, owed, gaps) = (bits as u32, (bits >> 32) as i8, (bits >> 40) as u8);
+        let [is_in_doubt, is_pipelined] = [48, 49].map(|at| bits >> at & 1 != 0);
+        Self { plain, owed, is_in_doubt, gaps, is_pipelined }
+    }
+}
+
+impl From<Tail> for u64 {
+    fn from(Tail { plain, owed, is_in_doubt, gaps, is_pipelined }: Tail) -> Self {
+        Self::from(plain)
+            | Self::from(owed as u8) << 32
+            | Self::from(gaps) << 40
+            | Self::from(is_in_doubt) << 48
+            | Self::from(is_pipelined) << 49
+    }
 }
 
 impl<T> Default for Waiting<T> {
     fn default() -> Self {
-        Self { notable: VecDeque::new(), plain_after: 0 }
+        Self { notable: VecDeque::new(), tail: Tail::default() }
     }
 }
 
 impl<T> Waiting<T> {
     pub fn push(&mut self, command: Option<T>) {
+        self.tail.owed = self.tail.owed.max(0);
+        self.tail.is_pipelined |= self.tail.owed > 0 || !self.is_empty();
         match command {
             Some(command) if self.notable.len() < MAX_NOTABLE => {
-                self.notable.push_back((std::mem::take(&mut self.plain_after), command));
+                self.notable.push_back((std::mem::take(&mut self.tail.plain), command));
             }
-            _ => self.plain_after = self.plain_after.saturating_add(1),
+            _ => self.tail.plain = self.tail.plain.saturating_add(1),
         }
     }
 
     /// Answers the oldest command, if any waits, and returns it if it is notable.
     pub fn pop(&mut self) -> Option<T> {
+        if self.is_empty() {
+            self.pass_reply();
+            return None;
+        }
+        let command = self.take_oldest();
+        self.tail.is_in_doubt &= self.tail.owed > 0 || !self.is_empty();
+        command
+    }
+
+    /// Notes a reply to none of the commands that wait.
+    pub fn pass_reply(&mut self) {
+        self.tail.owed = self.tail.owed.saturating_sub(1);
+    }
+
+    /// Whether the latest reply is known to be its command's. If not, it may be an earlier or a later
+    /// one's, and lets in no known user.
+    pub fn is_in_step(&self) -> bool {
+        // Where turns overlap, the errors of two gaps can cancel out.
+        let Tail { is_in_doubt, gaps, is_pipelined, .. } = self.tail;
+        !(is_in_doubt || is_pipelined && gaps > 1)
+    }
+
+    /// Drops the commands at a gap, and gives them. A gap is taken to hold one command or one reply,
+    /// and one of no known length for a fresh start.
+    pub fn gap(&mut self, from_client: bool, len: u32) -> Self {
+        let dropped = std::mem::take(self);
+        if len != u32::MAX {
+            let notable = dropped.notable.iter().map(|&(plain, _)| i64::from(plain) + 1);
+            let owed = notable.sum::<i64>()
+                + i64::from(dropped.tail.plain)
+                + i64::from(dropped.tail.owed)
+                + if from_client { 1 } else { -1 };
+            let (owed, gaps) = match i8::try_from(owed.max(i8::MIN.into())) {
+                Ok(owed) => (owed, dropped.tail.gaps.min(1) + 1),
+                Err(_) => (i8::MAX, 2),
+            };
+            self.tail = Tail { plain: 0, owed, is_in_doubt: true, gaps, ..dropped.tail };
+        }
+        dropped
+    }
+
+    fn take_oldest(&mut self) -> Option<T> {
         match self.notable.front_mut() {
             Some((0, _)) => {
                 let (_, command) = self.notable.pop_front()?;
@@ -42,7 +120,7 @@ impl<T> Waiting<T> {
                 return Some(command);
             }
             Some((plain_before, _)) => *plain_before -= 1,
-            None => self.plain_after = self.plain_after.saturating_sub(1),
+            None => self.tail.plain -= 1,
         }
         None
     }
@@ -64,7 +142,7 @@ impl<T> Waiting<T> {
 
     /// The newest command, if it is notable.
     pub fn back_mut(&mut self) -> Option<&mut T> {
-        self.notable.back_mut().filter(|_| self.plain_after == 0).map(|(_, command)| command)
+        self.notable.back_mut().filter(|_| self.tail.plain == 0).map(|(_, command)| command)
     }
 
     /// The newest notable command that `pick` gives anything for.
@@ -84,7 +162,7 @@ impl<T> Waiting<T> {
 
     pub fn map<U>(self, mut convert: impl FnMut(T) -> U) -> Waiting<U> {
         let notable = self.notable.into_iter().map(|(plain, command)| (plain, convert(command)));
-        Waiting { notable: notable.collect(), plain_after: self.plain_after }
+        Waiting { notable: notable.collect(), tail: self.tail }
     }
 
     /// Makes the last `most` of each run of plain commands notable, as `command`.
@@ -94,9 +172,9 @@ impl<T> Waiting<T> {
     {
         let mut all = Self::default();
         let runs = self.notable.into_iter().map(|(plain, notable)| (plain, Some(notable)));
-        for (plain, notable) in runs.chain([(self.plain_after, None)]) {
+        for (plain, notable) in runs.chain([(self.tail.plain, None)]) {
             let few = plain.min(most as u32);
-            all.plain_after = all.plain_after.saturating_add(plain - few);
+            all.tail.plain = all.tail.plain.saturating_add(plain - few);
             (0..few).map(|_| command.clone()).chain(notable).for_each(|each| all.push(Some(each)));
         }
         all
@@ -112,7 +190,7 @@ impl<T> Waiting<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.notable.is_empty() && self.plain_after == 0
+        self.notable.is_empty() && self.tail.plain == 0
     }
 
     pub fn heap_bytes(&self, bytes_of: impl Fn(&T) -> usize) -> usize {

@@ -250,3 +250,96 @@ fn a_segment_that_the_close_overtakes_costs_no_login() {
         }
     }
 }
+
+/// Tries of `a` to `d`, of which only the last is right, as pairs of a command and its reply.
+fn exchanges(port: u16) -> (&'static str, Vec<[String; 2]>) {
+    let users = [("a", "YTp4", "AGEAeA=="), ("b", "Yjp4", "AGIAeA=="), ("c", "Yzp4", "AGMAeA==")];
+    let tries =
+        users.into_iter().chain([("d", "ZDp4", "AGQAeA==")]).flat_map(|(user, basic, plain)| {
+            let verdict = |no, yes| if user == "d" { yes } else { no };
+            let get = |header| format!("GET / HTTP/1.1\r\n{header}");
+            let status = |code| format!("HTTP/1.1 {code} x\r\nContent-Length: 0\r\n");
+            let (name, pass) = (format!("USER {user}"), "PASS x".to_owned());
+            match port {
+                21 => [[name, "331 Go".into()], [pass, verdict("530 No", "230 In").into()]],
+                110 => [[name, "+OK".into()], [pass, verdict("-ERR No", "+OK").into()]],
+                25 => [
+                    ["NOOP".into(), "250 Ok".into()],
+                    [format!("AUTH PLAIN {plain}"), verdict("535 No", "235 In").into()],
+                ],
+                _ => [
+                    [get(String::new()), status("200")],
+                    [
+                        get(format!("Authorization: Basic {basic}\r\n")),
+                        status(verdict("401", "200")),
+                    ],
+                ],
+            }
+        });
+    let greeting = match port {
+        21 | 25 => "220 Ready\r\n",
+        110 => "+OK Ready\r\n",
+        _ => "",
+    };
+    (greeting, Vec::from_iter(tries.map(|pair| pair.map(|line| line + "\r\n"))))
+}
+
+/// The client sends `batch` commands at a time, and keeps `ahead` more on their way.
+fn pipelined(port: u16, (batch, ahead): (usize, usize), step_ms: u64) -> Vec<Sent> {
+    let (greeting, exchanges) = exchanges(port);
+    let mut talk = Talk::tcp(port);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
+    if !greeting.is_empty() {
+        talk.say(DOWN, greeting);
+    }
+    let (mut commands, mut ms) = (exchanges.iter(), (0..).step_by(step_ms as usize));
+    for (nth, replies) in exchanges.chunks(batch).enumerate() {
+        for [command, _] in commands.by_ref().take(batch + if nth == 0 { ahead } else { 0 }) {
+            talk.at(ms.next().unwrap()).say(UP, command);
+        }
+        replies.iter().for_each(|[_, reply]| _ = talk.at(ms.next().unwrap()).say(DOWN, reply));
+    }
+    talk.flags(UP, FIN | ACK).flags(DOWN, FIN | ACK);
+    talk.trace
+}
+
+/// Who is let in if the tap misses those of the 16 turns whose bits are set in `lost`.
+fn entries(whole: &[Sent], lost: u16) -> Vec<String> {
+    let first = whole.len() - 2 - 16;
+    let is_lost = |at: usize| (first..first + 16).contains(&at) && lost >> (at - first) & 1 != 0;
+    let kept = whole.iter().enumerate().filter(|&(at, _)| !is_lost(at));
+    let mut found = logins(Vec::from_iter(kept.map(|(_, sent)| sent.clone())));
+    found.retain(|each| each.starts_with('+'));
+    found
+}
+
+#[test]
+fn missing_segments_let_in_nobody_who_was_refused() {
+    const IN_TURN: (usize, usize) = (1, 0);
+    let cases =
+        [(IN_TURN, 1, 3), (IN_TURN, 2000, 2), ((2, 0), 1, 2), ((4, 0), 1, 2), ((1, 1), 1, 1)];
+    for (port, (pace, step_ms, most)) in
+        [21, 25, 80, 110].into_iter().flat_map(|p| cases.map(|c| (p, c)))
+    {
+        let whole = pipelined(port, pace, step_ms);
+        for lost in (0..=u16::MAX).filter(|lost| lost.count_ones() <= most) {
+            let found = entries(&whole, lost);
+            // Few holes before the last try do not cost it.
+            let spared = if (pace, step_ms) == (IN_TURN, 1) {
+                2
+            } else {
+                u32::from(pace.1 == 0 && pace.0 < 4)
+            };
+            let is_due = lost >> 12 == 0 && lost.count_ones() <= spared;
+            let is_right = found == ["+d"]
+                || !is_due && (found.is_empty() || found == ["+"] && (port < 80 || lost >> 8 != 0));
+            assert!(is_right, "{port} {pace:?} {step_ms} {lost:016b}: {found:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the replies are paired one off")]
+fn known_issue_one_hole_with_two_pipelined_commands_passes_for_one_command() {
+    assert_eq!(entries(&pipelined(110, (1, 1), 1), 0b11), ["+d"], "the replies are paired one off");
+}

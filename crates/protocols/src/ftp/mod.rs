@@ -153,6 +153,7 @@ impl Control {
                 .skip_to(MAX_SKIPPED, |sent| matches!(sent, Sent::User(_) | Sent::UserV2))
             && matches!(self.waiting.front(), Some(Sent::Pass(_) | Sent::PassV2(_)))
         {
+            self.waiting.pass_reply();
             return Next::Cleartext;
         }
         let sent = self.waiting.pop();
@@ -172,6 +173,9 @@ impl Control {
                 self.user = user;
             }
             (_, 530) if judges_nothing(reply, &self.user) => {}
+            (Some(Sent::Pass(_)), 230) if !self.waiting.is_in_step() => {
+                emit(Credentials::unseen(Service::Ftp, true))
+            }
             (Some(Sent::Pass(password)), 230 | 530) => {
                 let login = Finding::login(Service::Ftp, code == 230, &self.user, password);
                 emit(login.unasked_if(is_one_way))
@@ -221,9 +225,9 @@ impl Cleartext for Control {
         Next::Cleartext
     }
 
-    fn gap(&mut self, from_client: bool, _len: u32) {
+    fn gap(&mut self, from_client: bool, len: u32) {
         let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
-        if let Some(user) = std::mem::take(&mut self.waiting).into_last(name) {
+        if let Some(user) = self.waiting.gap(from_client, len).into_last(name) {
             self.user = user;
         }
         if from_client {

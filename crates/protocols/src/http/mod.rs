@@ -73,6 +73,7 @@ impl Http {
             _ if head.is_stale() => &None,
             401 => for_server,
             407 => for_proxy,
+            _ if !self.waiting.is_in_step() => &None,
             200..=299 | 304 if for_server.is_some() => for_server,
             200..=299 | 304 => for_proxy,
             301..=303 | 307 | 308 => {
@@ -109,7 +110,8 @@ impl Protocol for Http {
 
     fn gap(&mut self, from_client: bool, len: u32) {
         if !self.messages(from_client).gap(len.into()) {
-            (self.waiting, self.is_paired) = (Waiting::default(), false);
+            self.waiting.gap(from_client, len);
+            self.is_paired = false;
         }
     }
 

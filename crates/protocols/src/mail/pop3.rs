@@ -116,6 +116,7 @@ impl Session {
         }
         match self.waiting.pop() {
             Some(Sent::User(user)) => self.user = user,
+            Some(Sent::Pass(_) | Sent::Login(_)) if is_ok && !self.waiting.is_in_step() => {}
             Some(Sent::Pass(password)) if is_ok || is_error && blames_credentials(text) => {
                 emit(Finding::login(Service::Pop3, is_ok, &self.user, password));
             }
@@ -160,9 +161,9 @@ impl Cleartext for Session {
         Next::Cleartext
     }
 
-    fn gap(&mut self, from_client: bool, _len: u32) {
+    fn gap(&mut self, from_client: bool, len: u32) {
         let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
-        if let Some(user) = std::mem::take(&mut self.waiting).into_last(name) {
+        if let Some(user) = self.waiting.gap(from_client, len).into_last(name) {
             self.user = user;
         }
         if from_client {

@@ -101,6 +101,9 @@ impl Session {
         let is_verdict =
             code == 235 || code == 535 && blames_credentials(text) && !text.starts_with(b"4.");
         match (self.waiting.pop(), code) {
+            (Some(Sent::Auth(_)), 235) if !self.waiting.is_in_step() => {
+                emit(Credentials::unseen(Service::Smtp, true));
+            }
             (Some(Sent::Auth(credentials)), _) if is_verdict => {
                 emit(credentials.judged(Service::Smtp, code == 235));
             }
@@ -165,7 +168,7 @@ impl Cleartext for Session {
             Expecting::Chunk(left) if u64::from(len) <= *left => return *left -= u64::from(len),
             _ => (self.commands, self.expecting) = (Commands::default(), Expecting::KnownCommand),
         }
-        self.waiting = Waiting::default();
+        self.waiting.gap(from_client, len);
     }
 
     fn has_try(&self) -> bool {

@@ -244,9 +244,11 @@ fn any_other_gap_drops_requests_and_reading_resumes() {
         gap_up(1),
         up("ET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n"),
         get("d"),
-        down(GRANTED),
     ];
-    check(80, &script, &["+a", "-b", "-c", "+d"]);
+    let with = |response| [&script[..], &[down(response)]].concat();
+    check(80, &with(REFUSED), &["+a", "-b", "-c", "-d"]);
+    // This may be the answer to either of the two requests before.
+    check(80, &with(GRANTED), &["+a", "-b", "-c"]);
 }
 
 #[test]
