@@ -7,7 +7,7 @@
 first datagram, judges a short burst. It asks for only half a second: with a whole one, onesixtyone hid at Net-SNMP when its first guess was right.
 A community that worked is kept until it has not been used for 2 hours.
 
-**Cost.** An alert can come 1 s later. A contact is reported once a minute, so at an agent that he has just reached, a guesser can send under 200 communities in one second, once in a window.
+**Cost.** An alert can come 1 s later. A contact is reported once a minute, so at an agent that he has just reached, a guesser can send under 200 communities in one second, once in a window. [A timer](verdicts-that-were-put-off.md) has since mended that.
 Each UDP contact takes one more look-up on a worker.
 
 **Test.** `a_community_has_a_second_to_be_answered_and_one_that_was_outlasts_an_outage` in `crates/rules/tests/searches.rs`.

@@ -5,6 +5,6 @@
 
 **Fix.** Every request judges.
 
-**Left.** Rules have no timers. So under 200 guesses in one second on an old flow are missed if the client then leaves the agent alone for a window. Until the second is over they look like an honest poller's requests.
+Bursts that no request follows needed [a timer](verdicts-that-were-put-off.md).
 
 **Test.** `a_known_community_excuses_no_guess_and_a_stale_password_is_none` in `crates/rules/tests/searches.rs`, whose price is held against a burst again.

@@ -5,6 +5,6 @@
 
 **Fix.** Those of the last half second count only one for each older one. Not counting them at all would miss a guesser who stops just past the threshold.
 
-**Left.** A poller with ten stale communities for one agent is named if it also asks with ten new ones at once.
+[A timer](verdicts-that-were-put-off.md) has since replaced that.
 
 **Test.** `a_known_community_excuses_no_guess_and_a_stale_password_is_none` in `crates/rules/tests/searches.rs`.

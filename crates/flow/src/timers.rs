@@ -21,6 +21,8 @@ pub enum Purpose {
     Hole(u32),
     /// Settles what readers hold back, if the server has sent nothing from this position on.
     Silence(u32),
+    /// Tells the rules that an answer has had its time. Its `sender` is the client.
+    Answer,
 }
 
 #[derive(Clone, Copy)]

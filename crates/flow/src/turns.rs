@@ -4,7 +4,8 @@ use std::hint::select_unpredictable;
 
 use seine_decode::Datagram;
 use seine_model::{
-    Arrival, Bodies, Burst, Endpoints, Event, EventData, Moment, Packet, Time, mark, proto,
+    Arrival, Bodies, Burst, Endpoints, Event, EventData, EventKind, Moment, Packet, Time, mark,
+    proto,
 };
 
 use crate::flow::{Flow, bit, of, serial};
@@ -187,13 +188,17 @@ impl<'a> Turns<'a> {
     #[inline(never)]
     fn fire(&mut self, flow: &mut Flow, (time, timer): &(Time, Timer)) {
         let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
-        // A flow that is forgotten at this very time is so by a timer set no earlier than this.
-        if flow.serial != flow_serial || flow.deadline < *time {
-            return;
-        }
         let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
+        // A flow that is forgotten at this very time is so by a timer set no earlier than this.
+        let is_stale = flow.serial != flow_serial || flow.deadline < *time;
         let output = &mut Output { config, key, moment, emit: self.emit };
         match purpose {
+            // A client does not escape its verdict by ending the flow.
+            Purpose::Answer => {
+                let (endpoints, data) = (key.endpoints(sender), EventData::AnswerDue {});
+                return (self.emit)(&mut Event { moment, endpoints, flow_serial, data });
+            }
+            _ if is_stale => return,
             Purpose::Hole(seq) => {
                 return self.sessions.give_up(flow, seq, sender, self.counts, output);
             }
@@ -231,12 +236,18 @@ impl<'a> Turns<'a> {
                 bodies.complete(arrival, packet, scratch);
             }
         };
-        let output = &mut Output {
-            config,
-            key,
-            moment: Moment::of_packet(arrival.stamp()),
-            emit: self.emit,
+        let cause = arrival.stamp();
+        let emit = &mut |event: &mut Event| {
+            if let Some(delay) = event.kind().patience()
+                && config.wants(EventKind::AnswerDue)
+            {
+                let (sender, serial) = (Side::high_if(event.endpoints != *ends), event.flow_serial);
+                let purpose = Purpose::Answer;
+                self.timers.set(delay, Timer { ends: *ends, sender, serial, purpose, cause });
+            }
+            (self.emit)(event);
         };
+        let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
         match ends.proto {
             proto::TCP if !config.readers().may_read_segment(packet.flags, packet.len) => {}
             proto::TCP => {

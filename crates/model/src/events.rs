@@ -4,6 +4,7 @@
 //! Stored updates carry an event's fields in the order given here, so a new field goes last.
 
 use crate::field::{Digest, Field, FieldValue, PatternIndex, ServiceId, Value, declare_events};
+use crate::{SECOND, Time};
 
 declare_events! {
     Packet "packet" "every packet" {
@@ -119,6 +120,20 @@ declare_events! {
     ChallengeMet "challenge_met" "a SIP client goes on to answer a challenge, whatever comes of it" {
         service: ServiceId,
         user: &'a [u8] = "or `\"\"`",
+        withdrawn: bool = "if it comes again, since the server could not judge that request",
+    }
+    AnswerDue "answer_due" "1 s after each `dns_query` or `community_sent`, and 2 s after each `login_put_off`, whatever has come since" {}
+}
+
+impl EventKind {
+    /// How long after such an event [`Self::AnswerDue`] follows.
+    #[inline(always)]
+    pub fn patience(self) -> Option<Time> {
+        match self {
+            Self::DnsQuery | Self::CommunitySent => Some(SECOND),
+            Self::LoginPutOff => Some(2 * SECOND),
+            _ => None,
+        }
     }
 }
 

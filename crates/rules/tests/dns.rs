@@ -5,7 +5,7 @@ mod common;
 use common::price::Price;
 use common::{NOTHING, Run, START, event, host, with_fields, with_texts};
 use fastrand::Rng;
-use seine_model::EventKind::{self, ContactMade, ContactMissed, DnsAnswered, DnsQuery, Nxdomain};
+use seine_model::EventKind::{self, ContactMissed, DnsAnswered, DnsQuery, Nxdomain};
 use seine_model::{SECOND, Time, Value, proto};
 
 const WORDS: [&str; 8] = ["shop", "night", "star", "works", "cloud", "sports", "blue", "market"];
@@ -42,6 +42,7 @@ fn fired(count: u64, mut one: impl FnMut(&mut Run, &mut Rng)) -> Vec<String> {
         run.now += 50 * SECOND / count;
         one(&mut run, &mut rng);
     }
+    run.wait(SECOND);
     run.alerts.into_iter().map(|alert| alert.rule).collect()
 }
 
@@ -282,18 +283,44 @@ fn a_floods_names_count_though_some_pass_for_words() {
 
 #[test]
 fn an_answer_amid_a_burst_only_puts_off_the_verdict() {
-    let named = |answers, (pause, next)| {
+    let named = |answers| {
         let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
         for _ in 0..300 {
             send(&mut run, DnsQuery, 0, A, &(random(rng, "bcdfg", 10) + ".victim.com"));
             run.now += SECOND / 1000;
         }
         (0..answers).for_each(|_| send(&mut run, DnsAnswered, 0, A, ""));
-        run.now += pause;
-        send(&mut run, next, 0, A, "www.example.org");
+        // Neither this name nor the silence after it hides the flood.
+        send(&mut run, DnsQuery, 0, A, "bcdfgbcdfg.decoy.com");
+        run.wait(SECOND);
         run.raised() == ["domain_flood victim.com"]
     };
-    for next in [(SECOND * 6 / 10, ContactMade), (20 * SECOND, DnsQuery)] {
-        assert!(named(1, next) && !named(280, next));
+    assert!(named(1) && !named(280));
+}
+
+#[test]
+fn names_that_are_answered_late_or_nearly_all_are_no_flood() {
+    const MS: Time = SECOND / 1000;
+    for (bursts, size, delay, lost_every, ports) in
+        [(8, 100, 1500 * MS, 1000, 100), (8, 100, 1500 * MS, 1000, 1), (1, 5000, 50 * MS, 10, 5000)]
+    {
+        let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
+        let times =
+            (0..bursts * size).map(|nth| (nth / size * 5 * SECOND + nth % size * MS / 10, nth));
+        let answers = times.clone().filter(|(_, nth)| nth % lost_every != 0);
+        let mut steps = Vec::from_iter(times.map(|(time, nth)| (time, DnsQuery, nth)));
+        steps.extend(answers.map(|(time, nth)| (time + delay, DnsAnswered, nth)));
+        steps.sort_by_key(|step| step.0);
+        for (time, kind, nth) in steps {
+            let name = random(rng, "bcdfg", 10) + ".shop.com";
+            let mut step = event(kind, host(1), host(100), 53);
+            (step.endpoints.client_port, run.now) = ((nth % ports) as u16, START + time);
+            run.send(with_texts(
+                step,
+                &[("name", name.as_bytes()), ("registered_domain", b"shop.com")],
+            ));
+        }
+        run.wait(SECOND);
+        assert_eq!(run.raised(), NOTHING, "{bursts} {ports}");
     }
 }

@@ -521,3 +521,42 @@ fn typos_in_other_connections_excuse_no_guess_in_this_one() {
     }
     assert_eq!(logins.rules(), ["flow_guessing"]);
 }
+
+#[test]
+fn a_typo_may_be_mended_over_another_connection_of_a_pool() {
+    for (pool, typos, has_forms) in [(2, 1, false), (3, 2, false), (7, 3, false), (3, 3, true)] {
+        let (mut run, mut binds) = (Run::new("", &[]), 0);
+        for (person, nth) in (0..200).flat_map(|person| (0..=typos).map(move |nth| (person, nth))) {
+            let kind = if nth == typos { LoginSucceeded } else { LoginFailed };
+            let mut bind = event(kind, NAT, SERVER, 389);
+            (binds, run.now) = (binds + 1, run.now + SECOND);
+            bind.endpoints.client_port = binds % pool;
+            let (form, attempt) = if has_forms { (nth, 0) } else { (0, nth) };
+            let (user, password) = (format!("{person}@{form}"), 1 + person * 4 + attempt);
+            let fields =
+                [("user", Value::Text(user.as_bytes())), ("password", Value::Number(password))];
+            run.send(with_fields(bind, &fields));
+        }
+        assert_eq!(run.raised(), NOTHING, "{pool} {typos}");
+    }
+}
+
+#[test]
+fn delays_count_once_they_are_due_and_a_bad_request_takes_back_none() {
+    let named = |steps: &[(EventKind, bool)]| {
+        let mut run = Run::new("", &[]);
+        for &(kind, withdrawn) in steps.iter().cycle().take(30 * steps.len()) {
+            let fields =
+                [("user", Value::Text(b"a")), ("withdrawn", Value::Number(withdrawn.into()))];
+            run.now += SECOND / 1000;
+            run.send(with_fields(event(kind, NAT, SERVER, 5060), &fields));
+        }
+        run.wait(2 * SECOND);
+        !run.alerts.is_empty()
+    };
+    let (put_off, met, withdrawn) =
+        ((LoginPutOff, false), (ChallengeMet, false), (ChallengeMet, true));
+    assert!(named(&[put_off]) && named(&[put_off, met, withdrawn]));
+    // The second is a trunk whose calls go round in a loop.
+    assert!(!named(&[put_off, met]) && !named(&[met, withdrawn]));
+}

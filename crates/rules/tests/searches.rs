@@ -28,6 +28,7 @@ fn fired(count: u32, gap: Time, step: impl Fn(&mut Run, u32)) -> Vec<String> {
         run.now += gap;
         step(&mut run, nth);
     }
+    run.wait(SECOND);
     let mut rules = Vec::from_iter(run.alerts.into_iter().map(|alert| alert.rule));
     rules.dedup();
     rules
@@ -224,4 +225,22 @@ fn a_key_is_named_where_it_is_tried_more_often_than_a_job_runs() {
         send(run, if nth % 5 == 0 { LoginSucceeded } else { KeyRefused }, &ssh)
     };
     assert_eq!(fired(1000, SECOND, among_logins), NOTHING);
+}
+
+#[test]
+fn a_burst_of_communities_is_judged_when_its_answers_are_due() {
+    let burst = |is_answered| {
+        fired(2, 2 * SECOND, |run, round| {
+            let communities = if round == 0 { 0..15 } else { 15..500 };
+            let kinds = [CommunitySent, CommunityAccepted];
+            for kind in &kinds[..1 + usize::from(is_answered && round == 1)] {
+                let count = if is_answered { usize::MAX } else { 15 };
+                for nth in communities.clone().take(count) {
+                    send(run, *kind, &[("password", Value::Number(nth))]);
+                }
+            }
+        })
+    };
+    assert_eq!(burst(false), ["snmp_guessing"]);
+    assert_eq!(burst(true), NOTHING);
 }

@@ -23,6 +23,23 @@ fn the_client_of_a_dns_response_is_its_receiver() {
 }
 
 #[test]
+fn each_query_has_its_answer_due_a_second_later() {
+    let query = [&NXDOMAIN[..2], &[1, 0], &NXDOMAIN[4..]].concat();
+    for up in [UP, DOWN] {
+        let mut talk = Talk::new(proto::UDP, 53);
+        talk.ends.client_port = 53;
+        talk.send(up, 0, 0, &query).at(300).send(up, 0, 0, &query).send(!up, 0, 0, NXDOMAIN);
+        let kinds = [DnsQuery, AnswerDue];
+        assert_eq!(
+            talk.events(&kinds),
+            [(DnsQuery, 0), (DnsQuery, 300), (AnswerDue, 1000), (AnswerDue, 1300)]
+        );
+        let seen = talk.run(&config(&kinds)).0;
+        assert!(seen.iter().all(|each| each.ends == seen[0].ends));
+    }
+}
+
+#[test]
 fn dns_over_tcp_needs_no_handshake_or_query_and_stops_at_a_gap() {
     let mut talk = Talk::tcp(53);
     let message = [&[0, NXDOMAIN.len() as u8], NXDOMAIN].concat();

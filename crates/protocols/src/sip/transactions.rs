@@ -15,8 +15,8 @@ use crate::Service;
 use crate::protocol::{Emit, Finding};
 
 const FORBIDDEN: u16 = 403;
-/// A proxy finds these faults in a request before it looks at the credentials (RFC 3261, 16.3).
-const BAD_REQUESTS: [u16; 4] = [400, 416, 420, 483];
+/// A proxy finds these faults in a request before it looks at the credentials (RFC 3261, 16.3 and 21).
+const BAD_REQUESTS: [u16; 9] = [400, 413, 414, 416, 420, 482, 483, 505, 513];
 /// One beyond this many takes the place of the oldest. A trunk has many at once.
 const MAX_REMEMBERED: usize = 256;
 /// RFC 3261 gives up a transaction after this time.
@@ -56,8 +56,9 @@ fn challenges(status: u16) -> bool {
     matches!(status, 401 | 407)
 }
 
-fn challenge_met(user: &[u8], from_client: bool) -> Finding<'_> {
-    Finding { data: EventData::ChallengeMet { service: Service::Sip.into(), user }, from_client }
+fn challenge_met(user: &[u8], from_client: bool, withdrawn: bool) -> Finding<'_> {
+    let data = EventData::ChallengeMet { service: Service::Sip.into(), user, withdrawn };
+    Finding { data, from_client }
 }
 
 fn remember<T>(list: &mut VecDeque<T>, entry: T) {
@@ -96,7 +97,7 @@ impl Transactions {
         if !self.requests.iter().any(is_same) {
             // The final response may be long in coming.
             if self.knows(answer.nonce) {
-                emit(challenge_met(&answer.user, true));
+                emit(challenge_met(&answer.user, true, false));
             }
             remember(
                 &mut self.requests,
@@ -131,9 +132,13 @@ impl Transactions {
                 emit(login.unless_let_in(is_forbidden));
             } else if is_challenge && is_stranger {
                 emit(Finding::put_off(Service::Sip, &user));
-            } else if !was_known && !challenges(status) && !BAD_REQUESTS.contains(&status) {
+            } else if BAD_REQUESTS.contains(&status) {
+                if was_known {
+                    emit(challenge_met(&user, false, true));
+                }
+            } else if !was_known && !challenges(status) {
                 // The challenge may have come in another connection.
-                emit(challenge_met(&user, false));
+                emit(challenge_met(&user, false, false));
             }
             if status < 300 {
                 for earlier in self.requests.iter_mut().filter(|earlier| was_let_in(earlier)) {

@@ -75,6 +75,7 @@ pub fn describe(finding: Finding) -> String {
         UserRefused => format!("?{}", text("user")),
         UserAccepted if number("doubtful") == 1 => format!("=?{}", text("user")),
         LoginPutOff => format!("~{}", text("user")),
+        ChallengeMet if number("withdrawn") == 1 => format!("!^{}", text("user")),
         ChallengeMet => format!("^{}", text("user")),
         UserAccepted => format!("={}", text("user")),
         LoginFailed | SnmpRefused => format!("-{}", text("user")),

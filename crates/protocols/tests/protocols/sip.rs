@@ -238,4 +238,5 @@ fn a_nonce_from_elsewhere_puts_off_a_client_until_it_meets_a_challenge() {
         assert_eq!(around(nonce, status), ["~ann", "^ann", "~ann"]);
     }
     assert_eq!(around("other", 483), ["~ann"; 2]);
+    assert_eq!(around("new", 483), ["~ann", "^ann", "!^ann", "~ann"]);
 }

@@ -3,6 +3,7 @@
 
 pub mod price;
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -80,6 +81,9 @@ pub struct Run {
     /// The sizes of the updates that shards have sent, and how many reached the central tier.
     pub updates: Vec<usize>,
     pub central_updates: usize,
+    /// The `answer_due` events that flows would raise, by their time and their order.
+    due: BTreeMap<(Time, usize), Event<'static>>,
+    sent: usize,
 }
 
 impl Run {
@@ -95,6 +99,8 @@ impl Run {
             alerts: Vec::new(),
             updates: Vec::new(),
             central_updates: 0,
+            due: BTreeMap::new(),
+            sent: 0,
         }
     }
 
@@ -106,9 +112,29 @@ impl Run {
         self.central.set_program(program, self.now);
     }
 
-    /// Stamps the event with `now`, and checks that both ways raise the same alerts.
-    pub fn send(&mut self, mut event: Event) {
-        event.moment = Moment::of_packet(Stamp { time: self.now, source: 0, tie: 0 });
+    /// Stamps the event with `now`.
+    pub fn send(&mut self, event: Event) {
+        self.wait(0);
+        if let Some(patience) = event.kind().patience() {
+            self.sent += 1;
+            let Event { moment, endpoints, flow_serial, .. } = event;
+            let due = Event { moment, endpoints, flow_serial, data: EventData::AnswerDue {} };
+            self.due.insert((self.now + patience, self.sent), due);
+        }
+        self.handle(event, self.now);
+    }
+
+    pub fn wait(&mut self, span: Time) {
+        self.now += span;
+        while let Some(first) = self.due.first_entry().filter(|first| first.key().0 <= self.now) {
+            let ((time, _), event) = first.remove_entry();
+            self.handle(event, time);
+        }
+    }
+
+    /// Checks that both ways raise the same alerts.
+    fn handle(&mut self, mut event: Event, time: Time) {
+        event.moment = Moment::of_packet(Stamp { time, source: 0, tie: 0 });
         if !self.is_sliced {
             return self.whole.event(&event, &mut self.alerts);
         }
