@@ -11,3 +11,11 @@ If most have one, `detect` warns and the status shows `frames_undecoded`. No pro
 **Tests.** `a_tunnel_that_is_not_opened_gets_a_warning`, `a_tunnel_that_is_not_opened_is_named`, and `rules/unknown-tunnel-hides-all-in-silence.py`.
 
 **Open.** Encrypted tunnels, tunnels over TCP and those under half of a source's frames raise no warning.
+
+## What the check of this fix found
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `live/quiet-tap-with-*` | One sample stood for 1,021 frames, and was weighed against those of the last 30 s. | The gap between samples starts anew every 5 s, which costs up to 500 more decodings each time. | `a_sample_stands_for_few_frames_once_the_tap_is_quiet` |
+| `rules/fragmented-unknown-*` | A first fragment is shorter than the packet inside it. | That packet may be as long as a jumbo frame, and the fragment counts for two. | `a_tunnel_that_is_not_opened_shows_in_its_fragments` |
+
+A tunnel whose datagrams all come in four or more fragments still raises no warning.

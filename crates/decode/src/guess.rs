@@ -93,7 +93,7 @@ pub fn is_known(kind: u16) -> bool {
 }
 
 /// The length that an IP header claims, if that is possible. Offload leaves it at 0.
-fn claimed_len(rest: Rest) -> Option<u32> {
+pub fn claimed_len(rest: Rest) -> Option<u32> {
     let header = rest.peek::<6>().ok()?;
     let (len, least) = match header[0] {
         first @ 0x45..=0x4f => (be16(header, 2).into(), u32::from(first & 0xf) * 4),

@@ -110,16 +110,18 @@ pub fn skip_links(mut kind: u16, rest: &mut Rest, zones: Zones) -> Result<u16, U
     }
 }
 
+#[inline(always)]
+pub fn is_vlan(kind: u16) -> bool {
+    use ether::*;
+    matches!(kind, VLAN | SERVICE_VLAN | EARLY_QINQ | LEGACY_QINQ | OTHER_LEGACY_QINQ)
+}
+
 /// Skips one header that says what follows it. `None` if `kind` is no such header.
 #[inline(always)]
 pub fn skip_tag(kind: u16, rest: &mut Rest, zones: Zones) -> Result<Option<u16>, Undecoded> {
     Ok(Some(match kind {
         ether::ETHERNET => ethernet(rest)?,
-        ether::VLAN
-        | ether::SERVICE_VLAN
-        | ether::EARLY_QINQ
-        | ether::LEGACY_QINQ
-        | ether::OTHER_LEGACY_QINQ => vlan(rest, zones)?,
+        _ if is_vlan(kind) => vlan(rest, zones)?,
         ether::PPPOE => rest.skip(6).map(|()| ether::PPP)?,
         ether::PPP => ppp(rest)?,
         ether::BACKBONE => rest.skip(4).map(|()| ether::ETHERNET)?,

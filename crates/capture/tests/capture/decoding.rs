@@ -1,7 +1,7 @@
 //! Link layers, IP and tunnels.
 
 use seine_capture::{Frame, Headers, Source, Zones, link};
-use seine_model::{Addr, Packet, SECOND, Stamp, proto, tcp::ACK};
+use seine_model::{Addr, Packet, SECOND, Stamp, Time, proto, tcp::ACK};
 
 use crate::build::*;
 
@@ -470,5 +470,58 @@ fn a_routed_packet_is_for_its_last_segment() {
     ] {
         let ip = ipv6(43, &join![[6, 4, kind, left, 1, 0, 0, 0], list(addresses), tcp(22, 1, b"")]);
         assert_eq!(accept(&mut Source::default(), 1, &ip).unwrap().dst, expected);
+    }
+}
+
+#[test]
+fn the_vlan_of_erspan_3_is_one_zone_whether_or_not_the_frame_keeps_its_tag() {
+    let zone = |frame_type: u8, frame: &[u8]| {
+        let head = join![[0, 0, 0x22, 0xeb], [0x20, 7], [0; 8], [frame_type << 2, 0]];
+        let tunnel = outer_ipv4(47, &join![head, frame]);
+        accept(&mut Source::new(Zones::Vlan), 1, &tunnel).unwrap().zone
+    };
+    let tagged = ethernet(0x8100, &join![[0, 7, 8, 0], inner()]);
+    assert_eq!([zone(0, &ethernet(0x0800, &inner())), zone(0, &tagged), zone(2, &inner())], [7; 3]);
+}
+
+/// How many of these packets, which come `gap` apart from `start` on, pass for tunnels that are not opened.
+fn unopened<'a>(
+    source: &mut Source,
+    [start, gap]: [Time; 2],
+    packets: impl Iterator<Item = &'a Vec<u8>>,
+) -> u64 {
+    let before = source.unopened_frames();
+    for (nth, ip) in (0..).zip(packets) {
+        source.sample(&[Frame {
+            time: start + nth * gap,
+            ..frame(link::ETHERNET, &ethernet(0x0800, ip))
+        }]);
+    }
+    source.unopened_frames() - before
+}
+
+fn on_unknown_port(payload: &[u8]) -> Vec<u8> {
+    outer_ipv4(17, &udp(50_000, 7000, payload))
+}
+
+#[test]
+fn a_tunnel_that_is_not_opened_shows_in_its_fragments() {
+    let body = udp(1, 2, &[0; 1400]);
+    for (payload, is_tunnel) in [(ipv4(17, &body), true), (ipv6(17, &body), true), (body, false)] {
+        let parts = fragments(&on_unknown_port(&payload), 1, 800);
+        let found = unopened(&mut Source::default(), [0, 1], parts.iter().cycle().take(1000));
+        assert_eq!(found > 500, is_tunnel, "{found}");
+    }
+}
+
+#[test]
+fn a_sample_stands_for_few_frames_once_the_tap_is_quiet() {
+    let (mut source, plain) = (Source::default(), on_unknown_port(b"plain"));
+    let tunnel = on_unknown_port(&inner());
+    unopened(&mut source, [0, 1], std::iter::repeat_n(&plain, 70_000));
+    for phase in 0..10 {
+        let mixed = (0..1500).map(|nth| if nth % 10 == phase { &tunnel } else { &plain });
+        let found = unopened(&mut source, [(1 + phase) * 30 * SECOND, SECOND / 50], mixed);
+        assert!(found < 375, "{phase}: {found}");
     }
 }

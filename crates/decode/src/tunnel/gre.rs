@@ -50,7 +50,7 @@ pub fn header(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
         // Type I has no sequence number and no header of its own.
         ERSPAN_1_OR_2 if !has(SEQUENCE) => Ok(ether::ETHERNET),
         ERSPAN_1_OR_2 => erspan_2(rest, zones),
-        ERSPAN_3 => erspan_3(rest),
+        ERSPAN_3 => erspan_3(rest, zones),
         WCCP => link_layer::ip_version(rest).or_else(|_| rest.skip(4).map(|()| ether::IPV4)),
         _ => Ok(kind),
     }
@@ -69,14 +69,16 @@ fn erspan_2(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
 }
 
 #[inline(always)]
-fn erspan_3(rest: &mut Rest) -> Result<u16, Undecoded> {
+fn erspan_3(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     let header = rest.take::<12>()?;
     let has_platform_header = header[11] & 1 != 0;
     if has_platform_header {
         rest.skip(8)?;
     }
-    match header[10] >> 2 & 0x1f {
-        0 => Ok(ether::ETHERNET),
-        _ => link_layer::ip_version(rest),
+    let is_frame = header[10] >> 2 & 0x1f == 0;
+    // This header does not say whether the frame has kept its tag.
+    if !(is_frame && rest.peek::<14>().is_ok_and(|frame| link_layer::is_vlan(be16(frame, 12)))) {
+        rest.zone = zones.within_vlan(rest.zone, be16(header, 0));
     }
+    if is_frame { Ok(ether::ETHERNET) } else { link_layer::ip_version(rest) }
 }

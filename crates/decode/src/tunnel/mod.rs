@@ -88,19 +88,29 @@ pub fn is_on_ports(src_port: u16, dst_port: u16, zones: Zones) -> bool {
 /// Whether a packet that [`innermost`] gave carries another, behind a header that is not known.
 pub fn is_unopened(packet: &Packet) -> bool {
     const MOST_HEADER_BYTES: usize = 96;
+    const JUMBO_BYTES: u32 = 9216;
     let is_usual = |number| matches!(number, proto::TCP | proto::ICMP | proto::ICMPV6);
     // Offload may leave the checksum unset.
     let fills_as_ipv4 = |rest: Rest| {
         rest.peek::<4>().is_ok_and(|it| it[0] == 0x45 && u32::from(crate::be16(it, 2)) == rest.len)
     };
+    let goes_on = packet.fragment.is_some_and(|it| it.more);
     let has_packet_at = |offset| {
         let mut rest = Rest::of(packet);
-        rest.skip(offset).is_ok()
-            && (guess::is_exactly_ip(rest) || fills_as_ipv4(rest))
+        if rest.skip(offset).is_err() {
+            return false;
+        }
+        if goes_on {
+            let whole = guess::claimed_len(Rest { len: JUMBO_BYTES, ..rest });
+            rest.len = rest.len.max(whole.unwrap_or(0));
+        }
+        (guess::is_exactly_ip(rest) || fills_as_ipv4(rest))
             && ip::parse(rest).is_ok_and(|inner| is_usual(inner.proto) || inner.proto == proto::UDP)
     };
     // ICMP's errors quote a packet, and TCP may carry a capture file.
-    !is_usual(packet.proto) && (0..=MOST_HEADER_BYTES).any(has_packet_at)
+    !is_usual(packet.proto)
+        && packet.fragment.is_none_or(|it| it.offset_bytes == 0)
+        && (0..=MOST_HEADER_BYTES).any(has_packet_at)
 }
 
 /// Opens tunnels, counting them in `depth`, down to a fragment or a packet that is no tunnel.

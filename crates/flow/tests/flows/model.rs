@@ -267,6 +267,9 @@ impl<'a> Model<'a> {
             match byte {
                 None => conversation.gap(up, 1),
                 Some(byte) => {
+                    // A pair's history keeps whole milliseconds.
+                    let is_within =
+                        |last: Time, span: Time| moment.time / MS - last / MS < span / MS;
                     conversation.data(self.readers, up, &[byte], context, &mut |mut found| {
                         if let EventData::LoginFailed { user, password, repeated, .. }
                         | EventData::LoginSucceeded { user, password, repeated, .. } =
@@ -276,9 +279,8 @@ impl<'a> Model<'a> {
                                 (ends.client, ends.server, ends.zone, user.to_vec(), *password);
                             let last = self.credentials.insert(key, moment.time);
                             *repeated = *password != Digest::UNKNOWN
-                                && last.is_some_and(|last| {
-                                    moment.time - last < self.limits.credentials
-                                });
+                                && last
+                                    .is_some_and(|last| is_within(last, self.limits.credentials));
                         }
                         if let EventData::LoginSucceeded { user, routine, .. } = &mut found.data {
                             let key = (
@@ -289,7 +291,7 @@ impl<'a> Model<'a> {
                                 Digest::UNKNOWN,
                             );
                             let last = self.credentials.get(&key);
-                            *routine = last.is_some_and(|last| moment.time - last < 300 * SECOND);
+                            *routine = last.is_some_and(|last| is_within(last, 300 * SECOND));
                             if !*routine {
                                 self.credentials.insert(key, moment.time);
                             }
