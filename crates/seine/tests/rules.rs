@@ -9,15 +9,14 @@ use serde_json::Value;
 fn explain_gives_scope_and_placement() {
     let run = Dir::new().seine("rules explain --json").exits(0);
     let states: Vec<Value> = serde_json::from_str(&run.stdout).unwrap();
-    for (rule, scope, placement) in [
-        ("flow_guessing", "flow", "worker"),
-        ("port_scan", "pair", "worker"),
-        ("address_scan", "host", "store"),
-        ("account_guessing", "cross-flow", "store"),
-        ("scan_outbreak", "global", "store"),
+    for (rule, state, scope, placement) in [
+        ("flow_guessing", "failures", "flow", "worker"),
+        ("port_scan", "scores", "pair", "worker"),
+        ("address_scan", "scores", "host", "store"),
+        ("account_guessing", "scores", "cross-flow", "store"),
+        ("scan_outbreak", "scanners", "global", "store"),
     ] {
-        let mut tables = states.iter().filter(|s| s["rule"] == rule && s["state"] != "fired");
-        let table = tables.next().unwrap();
+        let table = states.iter().find(|s| s["rule"] == rule && s["state"] == state).unwrap();
         assert_eq!([&table["scope"], &table["placement"]], [scope, placement], "{rule}");
     }
     let text = Dir::new().seine("rules explain port_scan").exits(0).stdout;

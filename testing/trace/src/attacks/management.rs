@@ -1,6 +1,7 @@
 //! Attacks on signalling and management.
 
 use super::Campaign;
+use super::scans::PATIENCE;
 use crate::flow::Side;
 
 const SIP_USERS: usize = 25;
@@ -35,7 +36,7 @@ pub fn snmp_communities(campaign: &mut Campaign, short: usize) {
         let community = format!("guess{nth:03}");
         let request = [b"\x30\x28\x02\x01\x01\x04\x08", community.as_bytes(), GET].concat();
         flow.datagram(campaign.out, Side::Client, &request);
-        flow.now
+        flow.now + PATIENCE
     };
     let times: Vec<_> = (0..count).map(ask).collect();
     campaign.expect("snmp_guessing", format!("{} {}", pair.0, pair.1), COMMUNITIES, &times);

@@ -3,6 +3,7 @@
 use fastrand::Rng;
 
 use super::Campaign;
+use super::scans::PATIENCE;
 use crate::chance::{BASE32, Chance, hash};
 use crate::talk::dns::{self, Answer, Lookup};
 use crate::talk::domain;
@@ -54,7 +55,7 @@ pub fn unanswered_flood(campaign: &mut Campaign, short: usize) {
     let ask = |nth| {
         let now = campaign.moment(nth, count);
         let mut flow = campaign.flow(now, |scene| scene.udp(pair, 53));
-        dns::ask_in_vain(&mut flow, campaign.out, &format!("xkcdqz{nth}.{domain}"))
+        dns::ask_in_vain(&mut flow, campaign.out, &format!("xkcdqz{nth}.{domain}")) + PATIENCE
     };
     let times: Vec<_> = (0..count).map(ask).collect();
     campaign.expect("domain_flood", domain, UNANSWERED_NAMES, &times);
