@@ -9,7 +9,7 @@ use seine_model::{
 };
 use seine_protocols::{Conversation, Readers};
 
-use crate::harness::{ACK, FIN, RST, SYN, Seen};
+use crate::harness::{ACK, FIN, MS, RST, SYN, Seen};
 
 #[derive(Default)]
 struct Stream {
@@ -291,7 +291,7 @@ impl<'a> Model<'a> {
                                 Digest::UNKNOWN,
                             );
                             let last = self.credentials.get(&key);
-                            *routine = last.is_some_and(|last| is_within(last, 300 * SECOND));
+                            *routine = last.is_some_and(|&last| is_within(last, 300 * SECOND));
                             if !*routine {
                                 self.credentials.insert(key, moment.time);
                             }
