@@ -31,3 +31,6 @@ it has heard control. The API answers 409 for a `from` past the end of the log, 
 `restores::after_a_restore_the_ingress_and_the_reader_say_so_and_the_workers_go_back`. Its seeds only ever damage a minority of the disks, so they could not find this.
 
 **The check of this fix** found a gap that 0.4.0 has too: a keeper that joined after the copy wrecked the restored cluster. It is now [kept apart](two-histories-mix.md).
+
+A later check of the tools found that `seine alerts --follow` dropped its mark when it became another build, and so skipped alerts after going back to 0.4.0. It now hands the mark on in a flag.
+A release that cannot check it refuses that flag, and exits with 2. The test is `operator/follow-skips-alerts-after-going-back.py`.

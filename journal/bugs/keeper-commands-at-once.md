@@ -8,3 +8,6 @@
 **Fix.** Naming, starting and removing a node each read the roster under the lock for starts. Nobody holds it while waiting for the cluster, so `keepers add` can still end the wait of a `keepers remove`.
 
 **Test.** `commands_that_change_the_keepers_can_run_at_once`.
+
+**Near it**, the next check of the tools found two more waits without end. After a restore, `keepers add` chose the name of a later keeper, and now passes over every name that has a data folder
+(`operator/keepers-add-hangs-after-a-restore.py`). `keepers remove` counted a dead keeper that held nothing as a spare, and now refuses (`operator/keepers-remove-counts-a-dead-keeper.py`).

@@ -2,7 +2,7 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::process::ExitCode;
 
-use seine_cluster::{Filter, SavedAlert, Search, Subject};
+use seine_cluster::{Filter, LogMark, SavedAlert, Search, Subject};
 use seine_console::{Results, SearchError, When, time_range};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
@@ -58,6 +58,10 @@ pub struct Args {
     /// Begin each line with the Unix time at which it is printed, for `seine check`
     #[arg(long, conflicts_with = "table")]
     stamp: bool,
+
+    /// What the log held under the build that hands over to this one
+    #[arg(long, hide = true)]
+    mark: Option<LogMark>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -65,30 +69,32 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (since, until) = time_range(since, until);
     let filter =
         Filter { rules, subject: subject.unwrap_or_default(), severity: None, since, until };
-    let search = Search { filter, ..Search::all_from(args.from) };
-    let failed = |error, next| match error {
+    let search = Search { filter, seen: args.mark, ..Search::all_from(args.from) };
+    let failed = |error, next, seen: Option<LogMark>| match error {
         SearchError::Cluster(error) => {
-            follow_upgrade_with(error, [format!("--from={next}")]).into()
+            // A release that could not notice a restore refuses this flag.
+            let mark = seen.map(|mark| format!("--mark={mark}"));
+            follow_upgrade_with(error, mark.into_iter().chain([format!("--from={next}")])).into()
         }
         wrong => usage(wrong),
     };
     let patience = patience((!args.follow).then_some(ANSWER_WITHIN));
     let mut results = Results::open(&args.cluster.access()?, search, args.follow, patience)
-        .map_err(|error| failed(error, args.from))?;
+        .map_err(|error| failed(error, args.from, args.mark))?;
     let (line, mut lines): (fn(&SavedAlert) -> String, _) = match args.table {
         true => {
             (table_row, columns(["offset", "time (UTC)", "rule", "subject", "flow", "summary"]))
         }
         false => (SavedAlert::eve_line, String::new()),
     };
-    let (mut searched, mut printed, mut next) = (0, 0, args.from);
-    while let Some(page) = results.next_page().map_err(|error| failed(error, next))? {
+    let (mut searched, mut printed, mut next, mut seen) = (0, 0, args.from, args.mark);
+    while let Some(page) = results.next_page().map_err(|error| failed(error, next, seen))? {
         if next < page.kept.start {
             eprintln!("Retention has dropped the alerts before offset {}.", page.kept.start);
         }
         searched += page.rest.start - next.max(page.kept.start);
         printed += page.alerts.len();
-        next = page.rest.start;
+        (next, seen) = (page.rest.start, seen.max(page.newest));
         let stamp = if args.stamp { format!("{:.6} ", unix_now()) } else { String::new() };
         for saved in &page.alerts {
             lines.extend([&stamp, &line(saved)].map(String::as_str));

@@ -1,4 +1,5 @@
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use seine_cluster::status::Status;
@@ -8,6 +9,9 @@ use seine_node::{Client, describe_keepers};
 
 use crate::args::{ClusterArgs, patience};
 use crate::exit::usage;
+
+/// By then a new leader of control has heard each keeper that is up.
+const HEARD_WITHIN: Duration = Duration::from_secs(3);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -89,6 +93,8 @@ fn add(cluster: &ClusterArgs) -> anyhow::Result<()> {
     let local = Local::open(&cluster.dir)?.ok_or_else(elsewhere)?;
     let mut client = cluster.patient_client()?;
     let names = (client.status()?.keepers.len() + 1..).map(|number| format!("keeper-{number}"));
+    // A restored cluster has forgotten the keepers that came later, whose data may still be there.
+    let names = names.filter(|name| !cluster.dir.join("data").join(name).exists());
     start(local, &mut client, names)?.inspect(|keeper| println!("{}", keeper.name));
     Ok(())
 }
@@ -120,14 +126,25 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     let emptied = |status: &Status| {
         status.keepers.iter().any(|keeper| keeper.name == name && keeper.replicas == 0)
     };
-    cluster
-        .patient_client()?
-        .change(Request::Retire { keeper: name.clone(), retired: true }, emptied)?;
+    let (mut client, began) = (cluster.patient_client()?, Instant::now());
+    let is_clear = |status: &Status| missing_spares(status, &name).is_empty();
+    let status = client.wait_until(|status| is_clear(status) || began.elapsed() > HEARD_WITHIN)?;
+    let down = missing_spares(&status, &name).join(", ");
+    ensure!(down.is_empty(), "no keeper is up to take its replicas; start {down} or another first");
+    client.change(Request::Retire { keeper: name.clone(), retired: true }, emptied)?;
     if let Some(local) = Local::open(&cluster.dir)? {
         local.remove(|node| node.name == name)?;
     }
     eprintln!("{name} holds nothing now.");
     Ok(())
+}
+
+/// The keepers that are down and hold nothing, if too few would be left without them.
+fn missing_spares<'a>(status: &'a Status, leaving: &str) -> Vec<&'a str> {
+    let others = status.keepers.iter().filter(|keeper| keeper.name != leaving && !keeper.retired);
+    let (left, gone): (Vec<_>, Vec<_>) = others.partition(|it| it.up || it.replicas > 0);
+    let replicas = status.groups.iter().map(|group| group.members.len()).min().unwrap_or(0);
+    gone.into_iter().filter(|_| left.len() < replicas).map(|keeper| &*keeper.name).collect()
 }
 
 fn presume_lost(cluster: &ClusterArgs, lost: &[String], confirmed: bool) -> anyhow::Result<()> {

@@ -15,10 +15,12 @@ pub fn follow_upgrade(error: Error) -> Error {
 }
 
 /// `flags` override those that the command was given.
-pub fn follow_upgrade_with<const N: usize>(error: Error, flags: [String; N]) -> Error {
+pub fn follow_upgrade_with(error: Error, flags: impl IntoIterator<Item = String>) -> Error {
     if !matches!(error, Error::Superseded(_)) {
         return error;
     }
     tracing::warn!("{error}; going on with it");
-    program::become_installed(std::env::args_os().skip(1).chain(flags.map(OsString::from)))
+    program::become_installed(
+        std::env::args_os().skip(1).chain(flags.into_iter().map(OsString::from)),
+    )
 }
