@@ -36,7 +36,12 @@ impl Account {
             return account.recount(&[], |_, _| false).map(|()| account);
         }
         let (name, promised_ns) = (source.name.clone(), ingested.promised);
-        let mut whole = SourceReceipt { name, promised_ns, ..SourceReceipt::default() };
+        let mut whole = SourceReceipt {
+            name,
+            promised_ns,
+            accepted_before: Some(0),
+            ..SourceReceipt::default()
+        };
         let (mut frames, mut file_starts) = (Vec::new(), Vec::new());
         // The receipt of a run that overlaps the one before covers that too.
         let joined = [source.files[..ingested.files.len()].concat().into()];
