@@ -41,5 +41,6 @@ and until that count comes out even no user is reported as let in.
 
 **Left.** A hole that holds two commands or two replies of a client that pipelines can look exactly like one of a client that takes turns. Only reporting no success after any gap would close that,
 and would lose each break-in behind one missing segment. `known_issue_one_hole_with_two_…` shows it.
+Redis, and IMAP where a client pipelines under one tag, keep queues of their own and lack this count. In Redis that needs a server that answers `+OK` before any login.
 
 **Test.** `missing_segments_let_in_nobody_who_was_refused` loses each choice of up to three segments.

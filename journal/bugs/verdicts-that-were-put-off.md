@@ -14,4 +14,4 @@ In SIP, a fault of the request withdraws its `challenge_met`. Putting the client
 A SIP guesser can still hide a try behind a request that gets no response at all, as a phone's does whose server is down.
 
 **Tests.** `each_query_has_its_answer_due_a_second_later`, `an_answer_amid_a_burst_only_puts_off_the_verdict`, `names_that_are_answered_late_or_nearly_all_are_no_flood`,
-`a_burst_of_communities_is_judged_when_its_answers_are_due` and `delays_count_once_they_are_due_and_a_bad_request_takes_back_none`.
+`a_few_lost_names_do_not_bring_the_answered_ones_with_them`, `a_burst_of_communities_is_judged_when_its_answers_are_due` and `delays_count_once_they_are_due_and_a_bad_request_takes_back_none`.

@@ -324,3 +324,18 @@ fn names_that_are_answered_late_or_nearly_all_are_no_flood() {
         assert_eq!(run.raised(), NOTHING, "{bursts} {ports}");
     }
 }
+
+#[test]
+fn a_few_lost_names_do_not_bring_the_answered_ones_with_them() {
+    let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
+    for (letters, queries, answers) in
+        [(LETTERS, 100, 100); 8].into_iter().chain([("bcdfg", 20, 0); 2])
+    {
+        for _ in 0..queries {
+            send(&mut run, DnsQuery, 0, A, &(random(rng, letters, 10) + ".shop.com"));
+        }
+        (0..answers).for_each(|_| send(&mut run, DnsAnswered, 0, A, ""));
+        run.wait(5 * SECOND);
+    }
+    assert_eq!(run.raised(), NOTHING);
+}

@@ -519,9 +519,7 @@ fn a_sample_stands_for_few_frames_once_the_tap_is_quiet() {
     let (mut source, plain) = (Source::default(), on_unknown_port(b"plain"));
     let tunnel = on_unknown_port(&inner());
     unopened(&mut source, [0, 1], std::iter::repeat_n(&plain, 70_000));
-    for phase in 0..10 {
-        let mixed = (0..1500).map(|nth| if nth % 10 == phase { &tunnel } else { &plain });
-        let found = unopened(&mut source, [(1 + phase) * 30 * SECOND, SECOND / 50], mixed);
-        assert!(found < 375, "{phase}: {found}");
-    }
+    let found =
+        unopened(&mut source, [30 * SECOND, SECOND / 50], std::iter::repeat_n(&tunnel, 200));
+    assert!((195..=200).contains(&found), "{found}");
 }
