@@ -3,6 +3,6 @@
 
 **Cause.** A reader's stretch is measured from the hole. A refusal beyond it started the stream anew, and the bytes that waited went with the old stream, unread and uncounted.
 
-**Fix.** Those bytes are read first, with their holes as gaps. The stream starts anew only if the segment is still out of reach. It costs nothing.
+**Fix.** Those bytes, and the segments that are held for their turn, are read first, with their holes as gaps. The stream starts anew only if the segment is still out of reach. It costs nothing.
 
 **Tests.** `what_waits_behind_a_hole_is_read_before_a_stream_starts_anew`, and `clients/missed-segment-drops-*`.

@@ -178,6 +178,12 @@ impl Duplex {
             && self.conversation.would_recognise(readers, from_client, packet.payload)
     }
 
+    /// Whether a segment would start its stream anew.
+    pub fn is_out_of_reach(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {
+        !self.follows(readers, from_client, packet)
+            && self.is_woken_by(readers, from_client, packet)
+    }
+
     /// Takes a segment with data, and without SYN, by its length alone, if its bytes cannot matter.
     #[inline]
     pub fn pass_over(&mut self, config: &Config, from_client: bool, packet: &Packet) -> bool {

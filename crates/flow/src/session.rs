@@ -97,6 +97,12 @@ impl Session {
         packet: &Packet,
         reading: &mut Reading,
     ) -> Option<Wait> {
+        // What is held could not be read once its stream had started anew.
+        if !self.held.is_empty()
+            && self.duplex.is_out_of_reach(reading.config.readers(), from_client, packet)
+        {
+            self.give_up(from_client, first_seq(packet), reading);
+        }
         if !self.duplex.admit(from_client, packet, reading) {
             return None;
         }

@@ -196,6 +196,8 @@ impl Local {
             )));
         }
         self.check_data()?;
+        // One that has outlived the nodes may be of another build.
+        self.stop_supervisor()?;
         self.unsupervised(client, |client| self.start_all(client))
     }
 

@@ -30,25 +30,26 @@ impl Local {
         client: &mut Client,
         change: impl FnOnce(&mut Client) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        // The next one starts now and waits for this lock, so that it outlives an interrupted command.
+        // The supervisor only waits for this lock, so it goes on however the command ends.
         let _changing = self.lock(CHANGES, File::lock_shared)?;
-        let was_supervised = self.stop_supervisor()?;
-        self.start_supervisor()?;
+        let was_supervised = self.keep_supervisor()?;
         let changed = change(client);
         let wanted =
             if changed.is_ok() { follows_traffic(&client.status()?) } else { was_supervised };
-        if !wanted {
-            self.stop_supervisor()?;
-        } else if self.roster.pid(NAME)?.is_none() {
-            self.start_supervisor()?;
-        }
+        if wanted { self.keep_supervisor() } else { self.stop_supervisor() }?;
         changed
     }
 
-    fn start_supervisor(&self) -> Result<(), Error> {
+    /// Starts one unless one is running, and says whether one was.
+    fn keep_supervisor(&self) -> Result<bool, Error> {
+        let _between_starts = self.lock_starts()?;
+        if self.roster.pid(NAME)?.is_some() {
+            return Ok(true);
+        }
         let arguments = ["supervise".into(), "--dir".into(), self.access.dir.display().to_string()];
         let child = self.spawn(NAME, &arguments)?;
-        self.await_start(NAME, child, Instant::now(), |_| Ok(self.roster.pid(NAME)?.is_some()))
+        self.await_start(NAME, child, Instant::now(), |_| Ok(self.roster.pid(NAME)?.is_some()))?;
+        Ok(false)
     }
 
     /// Says whether one was running.
@@ -72,24 +73,29 @@ impl Local {
 
     /// Runs until the pool's size is fixed, or the cluster is gone.
     pub fn supervise(&self) -> Result<(), Error> {
-        let _running = self.roster.hold(NAME)?;
-        drop(self.lock(CHANGES, File::lock)?);
+        let running = self.roster.hold(NAME)?;
         let mut client = Client::connect(&self.access, Patience::silent(ANSWER_WITHIN))?;
         let mut alive_at = Instant::now();
         while self.path(SETTINGS).exists() && alive_at.elapsed() < DESERTED_AFTER {
+            let (between_changes, mut rest) = (self.lock(CHANGES, File::lock)?, LOOK_EVERY);
             match client.status() {
-                Ok(status) if !follows_traffic(&status) => break,
+                Ok(status) if !follows_traffic(&status) => {
+                    // Before the lock, so that the next command does not count on this process.
+                    drop(running);
+                    break;
+                }
                 Ok(status) => {
                     alive_at = Instant::now();
                     if let Err(error) = self.follow(&mut client, &status) {
                         tracing::warn!(%error, "cannot follow the pool's size");
-                        thread::sleep(ANSWER_WITHIN);
+                        rest = ANSWER_WITHIN;
                     }
                 }
                 Err(_) if self.any_node_runs() => alive_at = Instant::now(),
                 Err(_) => {}
             }
-            thread::sleep(LOOK_EVERY);
+            drop(between_changes);
+            thread::sleep(rest);
         }
         Ok(())
     }

@@ -36,6 +36,7 @@ impl Local {
                 check_keeper(&Access::open(access.as_ref())?, &keeper.data_dir)?;
             }
         }
+        self.stop_supervisor()?;
         self.unsupervised(client, |client| {
             self.signal(&self.of_other_builds()?, Signal::KILL)?;
             self.start_all(client)
