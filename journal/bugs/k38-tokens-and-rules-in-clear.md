@@ -10,4 +10,4 @@ refuses the folder. At its start a keeper seals the records that are in clear or
 
 **Tests.** `tokens_change_beside_an_unusable_certificate`, `no_rule_stays_in_clear`, `operator/token-stays-*` and `operator/data-folder-shows-*`.
 
-**A changed check.** `a_build_that_would_misread_the_data_changes_nothing` edited the record's text. It now writes the same wrong record as a release would have, and asserts the same.
+**A changed check.** `a_build_that_would_misread_the_data_changes_nothing` edited the record's text. It now writes the same wrong record in clear and sealed, and asserts the same of each.

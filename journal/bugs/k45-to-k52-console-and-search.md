@@ -12,6 +12,8 @@
 | K51, part of a rule | The page had its own idea of a rule's text. | It shows the lines that `seine rules show` prints, from the same code, and marks a default that a setting has replaced. |
 | K52, links | The dialog asked once, compared offsets as text, and an unknown rule fell back to the first. | It asks again when the status returns, compares numbers, and names the unknown rule. |
 
-**Cost.** A name with an address after `=` or `:` in it is searched for as that address. Write such a sign as `\x3d` to find the name.
+**The check of this fix** found two regressions, both mended. A user such as `user:1.2.3.4` was searched for only as an address, and is now as either. `rules show` lost a rule that shares a line with another.
 
-**Tests.** `crates/console/web/test/search.test.mjs`, whose tests were expected to fail until then, `clients/search-*`, `a_pasted_address_is_found_or_refused` and `two_times_of_day_span_less_than_a_day`.
+**Cost.** A name with two addresses or a partial one in it is refused. Write one of its signs as `\x2c` to find it.
+
+**Tests.** `crates/console/web/test/search.test.mjs`, whose tests were expected to fail until then, `clients/search-*`, `clients/rules-show-*`, `a_pasted_address_is_found_or_refused` and `two_times_of_day_span_less_than_a_day`.

@@ -12,8 +12,9 @@ pub fn excerpt<'a>(
     let (mut chosen, mut declared, mut end) = (Vec::new(), Vec::new(), 0);
     for rule in rules {
         let start = rule.first_line as usize - 1;
-        let comment =
-            (end..start).rfind(|&at| !lines[at].starts_with('#')).map_or(end, |at| at + 1);
+        let comment = (end..start)
+            .rfind(|&at| !lines[at].starts_with('#'))
+            .map_or(end.min(start), |at| at + 1);
         declared.extend(end..comment);
         end = start + rule.source.lines().count();
         if is_chosen(rule) {
@@ -21,5 +22,7 @@ pub fn excerpt<'a>(
             chosen.extend(declared.drain(..).chain(comment..end));
         }
     }
+    // Two rules may share a line.
+    chosen.dedup();
     chosen
 }

@@ -185,15 +185,11 @@ impl Index {
 impl Kind {
     fn slots_with(&self, word: &Word, postings: &Postings) -> Slots {
         let or_with_key = |slots, key| slots | postings.slots(key, key);
-        match *word {
-            Word::Name(ref spellings) => {
-                spellings.iter().map(|it| name_key(it)).fold(0, or_with_key)
-            }
-            Word::Addresses { first, last } => {
-                let prefixes_around = self.prefix_sizes.iter().map(|open| first & !open);
-                prefixes_around.fold(postings.slots(first, last), or_with_key)
-            }
-        }
+        let by_address = word.addresses.map_or(0, |(first, last)| {
+            let prefixes_around = self.prefix_sizes.iter().map(|open| first & !open);
+            prefixes_around.fold(postings.slots(first, last), or_with_key)
+        });
+        word.spellings.iter().flatten().map(|it| name_key(it)).fold(by_address, or_with_key)
     }
 }
 

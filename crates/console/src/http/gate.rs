@@ -18,7 +18,6 @@ use subtle::ConstantTimeEq;
 use tokio_rustls::TlsAcceptor;
 
 use super::Refusal;
-use super::peer::Peer;
 use crate::error::{At, Error};
 
 /// Too long to guess online, so wrong tries need no limit.
@@ -41,6 +40,11 @@ pub struct KeyFiles {
 pub(super) struct Keys {
     pub tls: Option<TlsAcceptor>,
     tokens: Option<Vec<String>>,
+}
+
+pub(super) enum Admitted {
+    Anyone,
+    OwnUserAndRoot,
 }
 
 pub(super) struct Gate {
@@ -86,7 +90,7 @@ impl Keys {
         })
     }
 
-    pub fn admit(&self, head: &Parts, peer: &Peer) -> Result<(), Refusal> {
+    pub fn admit(&self, head: &Parts) -> Result<Admitted, Refusal> {
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         let refuse = |status, why: &str| Err(Refusal(status, why.into()));
         match &self.tokens {
@@ -98,17 +102,13 @@ impl Keys {
                 StatusCode::MISDIRECTED_REQUEST,
                 "without --http-tokens, the host must be localhost or a loopback address",
             ),
-            _ if OPEN_PATHS.contains(&head.uri.path()) => Ok(()),
-            None if head.uri.path() == METRICS_PATH || peer.is_trusted() => Ok(()),
-            None => refuse(
-                StatusCode::FORBIDDEN,
-                "without --http-tokens, only the user that runs this process and root may read \
-                 this. Set tokens, or run `seine console` with a reader's credential",
-            ),
+            _ if OPEN_PATHS.contains(&head.uri.path()) => Ok(Admitted::Anyone),
+            None if head.uri.path() == METRICS_PATH => Ok(Admitted::Anyone),
+            None => Ok(Admitted::OwnUserAndRoot),
             Some(tokens) => {
                 let shown = header(header::AUTHORIZATION).and_then(shown_token).unwrap_or_default();
                 match tokens.iter().any(|token| token.as_bytes().ct_eq(&shown).into()) {
-                    true => Ok(()),
+                    true => Ok(Admitted::Anyone),
                     false => refuse(
                         StatusCode::UNAUTHORIZED,
                         "give a token, as the password or as a bearer token",
@@ -170,8 +170,6 @@ fn read_tls(path: &Path) -> Result<TlsAcceptor, Error> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
-
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
@@ -180,14 +178,10 @@ mod tests {
     const TOKEN: &str = "0123456789abcdef0123:456";
 
     fn status(tokens: Option<&[&str]>, path: &str, name: &str, value: &str) -> u16 {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let server = listener.local_addr().unwrap();
-        let client = TcpStream::connect(server).unwrap();
-        let peer = Peer::new(client.local_addr().unwrap(), server);
         let tokens = tokens.map(|tokens| tokens.iter().map(ToString::to_string).collect());
         let request = hyper::Request::get(path).header(name, value).body(()).unwrap();
-        let admitted = Keys { tls: None, tokens }.admit(&request.into_parts().0, &peer);
-        admitted.map_or_else(|refusal| refusal.0.as_u16(), |()| 200)
+        let admitted = Keys { tls: None, tokens }.admit(&request.into_parts().0);
+        admitted.map_or_else(|refusal| refusal.0.as_u16(), |_| 200)
     }
 
     #[test]

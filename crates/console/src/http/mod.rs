@@ -18,8 +18,8 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use self::gate::Gate;
 pub use self::gate::KeyFiles;
+use self::gate::{Admitted, Gate};
 use self::peer::Peer;
 pub(crate) use self::reply::{Refusal, Reply, json, reply};
 use crate::{Error, Site};
@@ -120,14 +120,14 @@ async fn converse(
 ) {
     let service = service_fn(|request| async move {
         let (head, _) = request.into_parts();
-        let reply = match gate.keys().admit(&head, peer) {
-            Ok(()) => {
-                has_asked.get_or_init(|| ());
-                site.answer(head.uri).await
+        let reply = async {
+            if let Admitted::OwnUserAndRoot = gate.keys().admit(&head)? {
+                peer.vouch().await?;
             }
-            Err(refusal) => Err(refusal),
+            has_asked.get_or_init(|| ());
+            site.answer(head.uri).await
         };
-        Ok::<_, Infallible>(reply.unwrap_or_else(Refusal::into_reply))
+        Ok::<_, Infallible>(reply.await.unwrap_or_else(Refusal::into_reply))
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(SPEAK_WITHIN).max_buf_size(MAX_HEAD_BYTES);

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use seine_encryption::Keyring;
 use seine_node::program;
 use seine_rules::{Program, RuleSet};
 use serde_json::json;
@@ -107,13 +109,16 @@ fn a_build_that_would_misread_the_data_changes_nothing() {
     let rules = RuleSet::builtin();
     let layout = Program::shared(&rules).unwrap().stored_layout().to_owned();
     let layout = layout.replace("tier: client, server,", "tier: server, client,");
-    // In clear and with no checksum, as the releases wrote it.
     let swapped = json!({"format": 4, "build": earlier.build, "rules": rules, "layout": layout});
-    fs::write(&record, swapped.to_string()).unwrap();
-
+    let keys = Keyring::load(&lab.path("cluster/access/keeper-2")).unwrap().unwrap();
+    let sealed = keys.encrypt_file("layouts", swapped.to_string().as_bytes());
     let before = pids(&lab);
-    lab.seine("upgrade").exits(1).says("would misread").says(&earlier.build);
-    assert_eq!(pids(&lab), before);
+    // In clear, as the releases wrote it, and as this build does.
+    for stored in [swapped, json!({"format": 5, "sealed": BASE64_STANDARD.encode(sealed)})] {
+        fs::write(&record, stored.to_string()).unwrap();
+        lab.seine("upgrade").exits(1).says("would misread").says(&earlier.build);
+        assert_eq!(pids(&lab), before);
+    }
 
     let keeper = lab.nodes("keeper").remove(1);
     keeper.kill().unwrap();

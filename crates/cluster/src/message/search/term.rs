@@ -22,13 +22,12 @@ pub(crate) enum Term<'a> {
 
 /// One word of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Word {
-    Addresses {
-        first: u128,
-        last: u128,
-    },
+pub(crate) struct Word {
+    /// The first and the last.
+    pub addresses: Option<(u128, u128)>,
     /// As it was typed, as it reads if it was copied from a record, with `\xnn`, and undressed.
-    Name([String; 3]),
+    /// A word that is no more than an address has none.
+    pub spellings: Option<[String; 3]>,
 }
 
 /// Addresses, prefixes, users and domains that an alert must all name, in any role.
@@ -70,16 +69,23 @@ impl FromStr for Subject {
 impl Word {
     fn typed(word: &str) -> Result<Self, String> {
         let plain = undressed(word);
-        // An address is looked for amid whatever was pasted with it, such as `src_ip=`.
+        let range = |text: &str| {
+            let found = addresses(text).or_else(|| addresses(text.trim_end_matches(['.', ':'])));
+            found.map(|(first, open)| (first, first | open))
+        };
+        if let addresses @ Some(_) = range(&plain) {
+            return Ok(Self { addresses, spellings: None });
+        }
+        // It may be a name, or an address amid whatever was pasted with it, such as `src_ip=`.
         let is_inner = |c: char| c.is_alphanumeric() || ".:/-_@\\*".contains(c);
         let pieces = Vec::from_iter(plain.split(|c| !is_inner(c)).map(without_label));
-        let mut found = pieces.iter().filter_map(|piece| {
-            addresses(piece).or_else(|| addresses(piece.trim_end_matches(['.', ':'])))
-        });
-        let (first, second) = (found.next(), found.next());
-        if let Some((first, open)) = first.filter(|_| second.is_none()) {
-            return Ok(Self::Addresses { first, last: first | open });
-        } else if first.is_some() || pieces.into_iter().any(is_broken_address) {
+        let mut found = pieces.iter().filter_map(|piece| range(piece));
+        let (addresses, another) = (found.next(), found.next());
+        // Beside other text, two numbers are more likely a version.
+        let is_broken = |piece: &&str| {
+            (**piece == plain || piece.matches(['.', ':']).count() > 1) && is_broken_address(piece)
+        };
+        if another.is_some() || addresses.is_none() && pieces.iter().any(is_broken) {
             let advice = "give a whole address, or a prefix such as 192.0.2.0/24";
             return Err(format!("{word:?} is not an address; {advice}"));
         }
@@ -89,16 +95,16 @@ impl Word {
             name.filter(|name| !name.is_empty()).unwrap_or(word)
         });
         let spellings = [name.to_lowercase().into(), readable(name), readable(plain)];
-        Ok(Self::Name(spellings.map(|name: Cow<str>| without_root(&name).into())))
+        let spellings = Some(spellings.map(|name: Cow<str>| without_root(&name).into()));
+        Ok(Self { addresses, spellings })
     }
 
     fn finds(&self, term: Term) -> bool {
-        match (self, term) {
-            (&Self::Addresses { first: low, last: high }, Term::Addresses { first, open }) => {
-                first <= high && low <= first | open
+        match term {
+            Term::Addresses { first, open } => {
+                self.addresses.is_some_and(|(low, high)| first <= high && low <= first | open)
             }
-            (Self::Name(spellings), Term::Name(name)) => spellings.iter().any(|it| it == name),
-            _ => false,
+            Term::Name(name) => self.spellings.iter().flatten().any(|it| it == name),
         }
     }
 }
@@ -193,7 +199,8 @@ fn is_broken_address(word: &str) -> bool {
     };
     let before_port = word.split([':', '/']).next().unwrap_or_default();
     before_port.parse::<Ipv4Addr>().is_ok()
-        || is_made_of("./*:-x", 10) && word.contains('.')
+        || is_made_of("./*:-", 10) && word.contains('.')
+        || is_made_of("./x", 10) && word.matches('.').count() > 1
         || is_made_of(":/*x", 16) && (word.find(':') == Some(4) || word.contains("::"))
 }
 
@@ -244,6 +251,7 @@ fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
 #[test]
 fn a_pasted_address_is_found_or_refused() {
     let subject = |text: &str| text.parse::<Subject>();
+    let ranges = |text: &str| Vec::from_iter(subject(text).unwrap().words().map(|it| it.addresses));
     for address in ["192.0.2.7", "2001:db8::1", "fe80::", "192.0.2.0/24"] {
         for (before, after) in [
             ("(", ")."),
@@ -258,13 +266,21 @@ fn a_pasted_address_is_found_or_refused() {
             ("client=", "#53"),
         ] {
             let pasted = format!("{before}{address}{after}");
-            assert!(subject(&pasted) == subject(address) || pasted == "fe80:::", "{pasted}");
+            assert!(pasted == "fe80:::" || ranges(&pasted) == ranges(address), "{pasted}");
         }
     }
     for unclear in ["10.1.0.x", "10.1.X.X", "ip=10.1.0", "10.0.0.1,10.0.0.2", "10.0.0.1:22/tcp"] {
         assert!(subject(unclear).is_err(), "{unclear}");
     }
-    for name in ["192.0.2.7.example", "7.2.0.192.in-addr.arpa", "100@192.0.2.7", "cn=a,dc=b"] {
+    for name in [
+        "user:192.0.2.7",
+        "test#1.0",
+        "123.xxx",
+        "192.0.2.7.example",
+        "7.2.0.192.in-addr.arpa",
+        "100@192.0.2.7",
+        "cn=a,dc=b",
+    ] {
         for word in [name.into(), format!("({name})?")] {
             assert!(Word::typed(&word).unwrap().finds(Term::Name(name)), "{word}");
         }
