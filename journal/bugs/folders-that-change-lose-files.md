@@ -10,3 +10,6 @@
 **Cost.** A second `readdir` at the start, and a listing for each rotation during a run.
 
 **Tests.** `a_directorys_files_are_followed_…` and `a_directory_loses_no_file_…` in `crates/capture/tests/capture/files.rs`.
+
+The same check found two more. A half-unpacked `x.pcap` hid the whole `x.pcap.gz` (`clients/half-unpacked-*`), since names decided which was read. Now the longer is.
+A compressed empty file barred its folder (`clients/compressed-empty-*`), and is now passed over. `the_longest_form_of_a_file_is_read_…` tests both.

@@ -7,6 +7,9 @@
 
 **Fix.** A source that has ended is rehearsed, and is opened only when its known files have been passed over.
 
+A standby followed its source's total of frames, so after an earlier file it read too far, and started over when it took over (`clients/standby-rereads-*`).
+The status now says which file the writer is in, and how far. Its test is `a_standby_stays_behind_its_writer_…`.
+
 **Still open.** An ingress that restarts deep in a file reads up to its place again, and its open source holds time meanwhile. To go on without it would make its frames `late`.
 To seek there instead needs an offset in the mark, cannot work for compressed files, and gives up the check that the file is the same.
 

@@ -72,12 +72,10 @@ impl Directory {
 /// By the time at which they start, since a ring of files reuses its names. Files that start
 /// together are in the order of their names.
 fn in_order(mut files: Vec<Listed>) -> Vec<Listed> {
-    // While a file is being compressed, it is there twice. Its copy may not show a first frame yet.
-    let all: HashSet<_> = files
-        .iter()
-        .flat_map(|it| [it.first, None].map(|first| (it.path.clone(), first)))
-        .collect();
-    files.retain(|it| uncompressed_name(&it.path).is_none_or(|to| !all.contains(&(to, it.first))));
+    // While a file is being compressed or unpacked, its copy may not show a first frame yet.
+    let plain_name = |file: &Listed| uncompressed_name(&file.path).unwrap_or(file.path.clone());
+    let whole: HashSet<_> = files.iter().filter(|it| it.first.is_some()).map(plain_name).collect();
+    files.retain(|file| file.first.is_some() || !whole.contains(&plain_name(file)));
     files.sort_by_cached_key(|it| (it.start, natural_key(&it.path), it.path.clone()));
     without_copies(files)
 }

@@ -89,8 +89,8 @@ impl<F: Frames> Jumps<F> {
     fn return_from(&self, time: Time) -> Option<Time> {
         let later = self.ahead.iter().skip(1).map(|it| it.head.time);
         let fresh = later.filter(|&later| Some(later) > self.clock.latest());
-        let back = fresh.clone().filter(|&later| is_jump(later, time));
-        (2 * back.clone().count() >= fresh.count()).then(|| back.max())?
+        let mut back = fresh.clone().filter(|&later| is_jump(later, time));
+        (2 * back.clone().count() >= fresh.count()).then(|| back.next())?
     }
 }
 

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use seine_model::Time;
 
 use super::file::{CaptureFile, Step};
+use super::input::Input;
 use crate::clock::is_jump;
 use crate::{Fault, ReadError};
 
@@ -88,9 +89,18 @@ fn examine(entry: &DirEntry, real_directory: &Path) -> Result<Option<Listed>, Re
     }
     match CaptureFile::open(&path) {
         Ok(mut file) => Ok(Some(Listed { path, first: file.next_digest(), start: start(file) })),
-        Err(ReadError { fault: Fault::NotCapture, .. }) if !is_named_as_capture(&path) => Ok(None),
+        Err(ReadError { fault: Fault::NotCapture, .. })
+            if !is_named_as_capture(&path) || unpacks_to_nothing(&path).map_err(blame)? =>
+        {
+            Ok(None)
+        }
         Err(error) => Err(error),
     }
+}
+
+fn unpacks_to_nothing(path: &Path) -> io::Result<bool> {
+    let mut input = Input::new(fs::File::open(path)?);
+    Ok(input.refill()? && input.decompress()? && !input.refill()?)
 }
 
 /// Leaves out empty files: a capture program creates its next file before it writes to it. Also

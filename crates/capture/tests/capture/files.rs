@@ -192,6 +192,25 @@ fn a_directory_is_read_past_a_cut_file_but_not_past_a_false_one() {
 }
 
 #[test]
+fn the_longest_form_of_a_file_is_read_and_one_that_unpacks_to_nothing_is_not() {
+    let (whole, packed) = (pcap(&many()), gzip(&pcap(&many())));
+    for [plain, packed] in [
+        [&whole[..], &packed[..packed.len() / 2]],
+        [&whole[..], &packed[..8]],
+        [&whole[..whole.len() / 2], &packed],
+        [&whole[..30], &packed],
+    ] {
+        let (frames, error) = read_directory(&[
+            ("x.pcap", plain.into()),
+            ("x.pcap.gz", packed.into()),
+            ("y.pcap.gz", gzip(b"")),
+            ("z.pcap.zst", zstd(b"")),
+        ]);
+        assert!(frames == many() && error.is_none(), "{error:?}");
+    }
+}
+
+#[test]
 fn a_directorys_files_are_followed_through_a_rotation_and_one_that_is_gone_is_an_error() {
     let ring = tempfile::tempdir().unwrap();
     let fill = |seconds: &[&[u64]]| {

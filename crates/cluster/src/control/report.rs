@@ -120,6 +120,7 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             spooled_ms: health.spooled_for.as_millis() as u64,
             standbys: taps.map_or(0, |taps| taps.standbys(progress, now)),
             rules_version: progress.rules,
+            file: progress.file,
         }
     });
     sources.collect()

@@ -249,6 +249,9 @@ pub(crate) struct Progress {
     /// See [`Close::Cut`].
     #[serde(default)]
     pub is_cut: bool,
+    /// The first digest of its newest file, and how many of that file's frames are settled.
+    #[serde(default)]
+    pub file: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -379,6 +382,8 @@ impl Ledger {
         // A second run on a finished file must not reopen it, or its death would bar the next file.
         file.finished = batch.close.is_some() || file.finished && file.mark == batch.file;
         file.mark = batch.file;
+        self.progress.file =
+            batch.tap.is_none().then(|| (file.mark.first_digest, file.mark.own_frames()));
         for &spot in &spots {
             if !file.blind_spots.back_mut().is_some_and(|last| last.absorb(&spot)) {
                 file.blind_spots.push_back(spot);

@@ -146,7 +146,7 @@ pub struct Rules {
     pub waiting: Option<u32>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Source {
     pub name: String,
     pub live: bool,
@@ -182,6 +182,8 @@ pub struct Source {
     /// Other ingresses that could take over with no frame lost.
     pub standbys: u32,
     pub rules_version: u32,
+    /// The digest of its newest file's first frame, and how many frames of that file are settled.
+    pub file: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

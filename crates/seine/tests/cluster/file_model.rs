@@ -32,14 +32,15 @@ struct Model {
     /// The frames of each file that is still there, oldest first.
     files: Vec<Range<u64>>,
     shown: u64,
-    /// All frames before this have been through a run that ended by itself.
-    settled: u64,
+    /// Whether the last run ended by itself.
+    is_settled: bool,
     history: Vec<String>,
 }
 
 impl Model {
-    fn capture_more(&mut self) {
-        let until = self.shown + self.rng.u64(8..40);
+    /// A paced run promises the time of the frame that it waits for, so no earlier one may be to come.
+    fn capture_more(&mut self, is_paced: bool) {
+        let until = (self.shown + self.rng.u64(8..40)).next_multiple_of(1 + u64::from(is_paced));
         match (self.files.last_mut(), self.rng.u8(..3)) {
             (Some(last), 0) => last.end = until,
             (Some(last), 1) => {
@@ -51,8 +52,9 @@ impl Model {
         self.shown = until;
     }
 
+    /// None after a kill, since any of them may be the unfinished one.
     fn lose_old_files(&mut self) {
-        let spent = self.files.iter().take_while(|file| file.end < self.settled).count();
+        let spent = self.files.len().saturating_sub(1) * usize::from(self.is_settled);
         self.files.drain(..self.rng.usize(..=spent));
     }
 
@@ -77,12 +79,13 @@ impl Model {
     }
 
     fn step(&mut self, input: &str) {
-        self.capture_more();
+        let is_killed = self.rng.u8(..3) == 0;
         self.lose_old_files();
+        self.capture_more(is_killed);
         self.write_files();
         let line = format!("ingest -r tap={input} --more");
         self.history.push(format!("{line}, of {:?}", self.files));
-        if self.rng.u8(..3) == 0 {
+        if is_killed {
             let killed = self.lab.spawn(&format!("{line} --pace realtime"));
             std::thread::sleep(Duration::from_millis(self.rng.u64(..150)));
             drop(killed);
@@ -92,6 +95,7 @@ impl Model {
                 self.history.push("sealed".into());
             }
             if self.rng.bool() {
+                self.is_settled = false;
                 return;
             }
         }
@@ -102,7 +106,7 @@ impl Model {
         let counts = ["accepted_before", "accepted"].map(|count| receipt[count].as_u64().unwrap());
         let sound = (0..self.shown).filter(|&frame| !is_wild(frame)).count() as u64;
         assert_eq!(counts[0] + counts[1], sound, "{}", self.history.join("\n"));
-        self.settled = self.shown;
+        self.is_settled = true;
     }
 }
 
@@ -116,9 +120,13 @@ fn whatever_befalls_its_files_and_runs_a_source_accepts_each_sound_frame_once() 
         // It keeps time from passing, so that a seal makes no frame late.
         lab.seine("ingest -r hold --more").exits(0);
         let (rng, history) = (Rng::with_seed(seed), vec![format!("seed {seed}")]);
-        let mut model = Model { lab, rng, files: Vec::new(), shown: 0, settled: 0, history };
+        let mut model = Model { lab, rng, files: Vec::new(), shown: 0, is_settled: true, history };
+        let mut sorts = false;
         for _ in 0..STEPS {
-            let sorts = [false, true, model.rng.bool()][seed as usize % 3];
+            // Sorted, an unfinished file is another file.
+            if model.is_settled {
+                sorts = [false, true, model.rng.bool()][seed as usize % 3];
+            }
             let input = ["ring", "joined"][model.rng.usize(..2)];
             model.step(&format!("{input}{}", if sorts { " --sort" } else { "" }));
         }

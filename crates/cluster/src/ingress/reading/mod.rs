@@ -2,6 +2,7 @@
 
 mod known;
 mod resuming;
+mod standing_by;
 mod v1;
 
 use seine_capture::{

@@ -14,7 +14,6 @@ use crate::ingress::IngressError;
 use crate::ingress::intake::Intake;
 use crate::message::file_mark::FileMark;
 use crate::message::ledger::Ledger;
-use crate::message::status;
 
 const SPENT_PIPE: &str =
     "this pipe begins like an earlier file and then differs; name it otherwise with -r NAME=FILE";
@@ -93,8 +92,9 @@ impl Reading {
         let KnownFiles { newest, met, has_met_latest, .. } = &self.known;
         let has_frames = ledger.file.mark.frames > 0;
         // A run of which nothing was accepted has not taken the source on to another file.
+        // Nor does a later file bar new frames if it left time where it was, as sorted wild stamps do.
         let is_left_behind =
-            !met.is_empty() && (!has_met_latest || ledger.file.totals.accepted > 0);
+            !met.is_empty() && (!has_met_latest || self.ended && ledger.file.totals.accepted > 0);
         // If it goes on with a frame that has counted, it was only cut up or sorted otherwise.
         let next = self.held.as_ref().map(ReadAhead::frame);
         let is_recut = || next.is_some_and(|it| self.last_second.has(Digests::of(&it)));
@@ -226,8 +226,7 @@ impl Reading {
             return Ok(Place::New(self.taken));
         };
         let passed = self.known.passed;
-        let is_passed =
-            |frame: &Frame| frame.time.min(frame.next_time.unwrap_or(Time::MAX)) <= passed;
+        let is_passed = |frame: &Frame| is_passed(frame, passed);
         if !self.held.take().is_some_and(|held| is_passed(&held.frame())) {
             return Err(IngressError::OtherFile { frames });
         }
@@ -292,34 +291,6 @@ impl Reading {
         Ok(())
     }
 
-    /// Keeps a standby just behind the source's present writer. A file is then quick to take over.
-    pub fn stand_by(&mut self, source: &status::Source) {
-        if !self.is_pipe()
-            && let Place::Waiting(files, tail) = &mut self.place
-        {
-            let (mut files, mut tail) = (std::mem::take(files), std::mem::take(tail));
-            let mut stop = Stop::Yielded;
-            let mut read = files.pop().unwrap_or_default();
-            while stop == Stop::Yielded {
-                let mut left = (source.accepted + source.refused).saturating_sub(self.taken + 1);
-                stop = self.each(|frame, _| {
-                    let Some(fewer) = left.checked_sub(1) else { return Some((Stop::Gate, false)) };
-                    left = fewer;
-                    let digests = read.add(frame);
-                    if frame.time <= source.end_ns {
-                        tail.add(digests);
-                    }
-                    None
-                });
-                if self.file_began_at == self.taken && read.frames > 0 {
-                    files.push(std::mem::take(&mut read));
-                }
-            }
-            files.push(read);
-            self.place = Place::Waiting(files, tail);
-        }
-    }
-
     /// Makes use of what a standby or a rehearsal has read, if the journal has all of that.
     fn place_after(
         &mut self,
@@ -341,4 +312,9 @@ impl Reading {
         (self.known, self.strays) = (KnownFiles::of(ledger), 0);
         self.start_over().map(|()| Place::Border)
     }
+}
+
+/// Whether a source that has come this far has passed a frame, whose own stamp may be wild.
+pub(super) fn is_passed(frame: &Frame, passed: Time) -> bool {
+    frame.time.min(frame.next_time.unwrap_or(Time::MAX)) <= passed
 }

@@ -1,0 +1,10 @@
+# Under `--sort`, wild stamps barred a growing file
+**Found by** the model of a source's files, `crates/seine/tests/cluster/file_model.rs`.
+
+**How it showed.** A ring with two wild stamps was ingested with `--sort`. Once the file with those had gone, the growing file failed as "ingested before".
+
+**Cause.** Sorting makes the wild stamps a file of their own, and the newest. Any file before the newest may not grow.
+
+**Fix.** A known file that holds the source's latest time may grow. Its new frames are judged like any new file's.
+
+**Test.** `overlap::sorted_wild_stamps_do_not_bar_the_growing_file`.
