@@ -6,5 +6,6 @@
 **Cause.** Sorting makes the wild stamps a file of their own, and the newest. Any file before the newest may not grow.
 
 **Fix.** A known file that holds the source's latest time may grow. Its new frames are judged like any new file's.
+The model also found that a lone wild frame which began a known file failed the run as "shorter", since the missing frame before it had time 0.
 
 **Test.** `overlap::sorted_wild_stamps_do_not_bar_the_growing_file`.

@@ -59,7 +59,11 @@ impl KnownFiles {
 
     /// With the files that begin with this frame, if there are any.
     pub fn compare_from(&self, first: &Frame) -> Option<Comparison> {
-        self.comparison(FileMark::default(), &[Digests::of(first).exact, v1::fold(0, first)])
+        let digests = [Digests::of(first).exact, v1::fold(0, first)];
+        Some(Comparison {
+            times: [first.time; 2],
+            ..self.comparison(FileMark::default(), &digests)?
+        })
     }
 
     /// The same, for a file of which some frames have been read.
