@@ -121,14 +121,15 @@ fn whatever_befalls_its_files_and_runs_a_source_accepts_each_sound_frame_once() 
         lab.seine("ingest -r hold --more").exits(0);
         let (rng, history) = (Rng::with_seed(seed), vec![format!("seed {seed}")]);
         let mut model = Model { lab, rng, files: Vec::new(), shown: 0, is_settled: true, history };
-        let mut sorts = false;
+        let mut input = String::new();
         for _ in 0..STEPS {
-            // Sorted, an unfinished file is another file.
+            // In another form, an unfinished file may be another file.
             if model.is_settled {
-                sorts = [false, true, model.rng.bool()][seed as usize % 3];
+                let order =
+                    ["", " --sort", ["", " --sort"][model.rng.usize(..2)]][seed as usize % 3];
+                input = format!("{}{order}", ["ring", "joined"][model.rng.usize(..2)]);
             }
-            let input = ["ring", "joined"][model.rng.usize(..2)];
-            model.step(&format!("{input}{}", if sorts { " --sort" } else { "" }));
+            model.step(&input);
         }
     }
 }
