@@ -17,4 +17,8 @@ The frames that are looked at are copied.
 
 **Not covered.** Close wild stamps that lie in the past or less than 30 days ahead, if they end the input, are sorted or number over 2,048. No capture could be told from those.
 
-**Tests.** `wild_stamps_in_a_row_…`, `a_leap_is_not_…` and `stale_frames_do_not_…` in `crates/capture/tests/capture/stamps.rs`, and `ingest::a_leap_beyond_the_present_…`.
+**The check of this fix** found that the reader's clock was not the source's. It began anew in each run, so a known file's frames outvoted a shorter new one before it (`clients/stale-frames-of-an-*`).
+The reader is now told the source's time. And it stayed with a leap that the cluster had refused, so a pipe's next jump did not wait (`clients/refused-leap-*`). It now goes back with the input.
+To share one clock was rejected: while a cluster refuses all frames, each would be a jump to look beyond.
+
+**Tests.** `overlap::frames_of_an_earlier_run_…`, `pipes::a_jump_still_waits_…`, `wild_stamps_in_a_row_…`, `a_leap_is_not_…` and `stale_frames_do_not_…` in `crates/capture/tests/capture/stamps.rs`, and `ingest::a_leap_beyond_the_present_…`.

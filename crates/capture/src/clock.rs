@@ -47,7 +47,7 @@ pub(crate) fn is_jump(from: Time, to: Time) -> bool {
     to.saturating_sub(from) > MAX_JUMP
 }
 
-fn is_leap(from: Time, to: Time) -> bool {
+pub(crate) fn is_leap(from: Time, to: Time) -> bool {
     to.saturating_sub(from) > MAX_LEAP
 }
 

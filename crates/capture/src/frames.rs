@@ -1,5 +1,5 @@
 use arrayvec::ArrayVec;
-use seine_model::BURST;
+use seine_model::{BURST, Time};
 
 use crate::{Counters, Frame, ReadError};
 
@@ -48,6 +48,9 @@ pub trait Frames: Send {
     fn part(&self) -> Part {
         Part::default()
     }
+
+    /// Tells it the time that its source had reached before this input.
+    fn go_on_from(&mut self, _latest: Time) {}
 
     /// Whether one part may repeat frames of another.
     fn may_overlap_itself(&self) -> bool {

@@ -115,13 +115,15 @@ pub(crate) fn neighbours(path: &Path, record: &Record) -> io::Result<Vec<Neighbo
     folders.retain(|other| other.is_dir() && !state_folder(&other.join(name)).exists());
     folders.push(folder.into());
 
-    // So do those of one in the same folder, whose name may pass for that of a rotated file.
+    // So do those of one whose name may pass for that of a rotated file.
     let forwarded = |entry: fs::DirEntry| {
         Some(entry.file_name().to_str()?.strip_prefix('.')?.strip_suffix(".forwarder")?.to_owned())
     };
     let name = name.to_string_lossy();
-    let others =
-        Vec::from_iter(list(folder).filter_map(forwarded).filter(|it| it.len() > name.len()));
+    let others_in = |folder: &Path| {
+        Vec::from_iter(list(folder).filter_map(forwarded).filter(|it| it.len() > name.len()))
+    };
+    let others = Vec::from_iter(folders.iter().flat_map(|folder| others_in(folder)));
 
     let mut neighbours = Vec::new();
     for entry in folders.iter().flat_map(|folder| list(folder)) {

@@ -196,9 +196,10 @@ fn without_its_state_it_does_not_repeat_the_rotated_files() {
 
 #[test]
 fn a_rotated_file_may_keep_its_extension_and_is_told_from_another_forwarders() {
-    for rotated in ["eve.1.json", "eve-20270104.json"] {
+    for (rotated, folder) in [("eve.1.json", ""), ("eve-20270104.json", "site")] {
         let logs = Logs::new();
-        let other = logs.dir.path().join("eve-2.json");
+        fs::create_dir_all(logs.dir.path().join(folder)).unwrap();
+        let other = logs.dir.path().join(folder).join("eve-2.json");
         catch_up(&mut EveFile::open(&other, None).unwrap(), 9);
         fs::copy(&other, logs.dir.path().join("eve-2.1.json")).unwrap();
         fs::write(logs.dir.path().join(rotated), lines(0..5)).unwrap();

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use seine_model::{BURST, Time};
 
 use super::record::{MAX_RECORD_BYTES, witness};
-use crate::clock::{Clock, at_end, is_jump};
+use crate::clock::{Clock, at_end, is_jump, is_leap};
 use crate::{Borrower, Frame, Frames, Next, Part, ReadError};
 
 /// How far it looks. A run of wild stamps is found out if it is at most half as long.
@@ -18,6 +18,8 @@ pub struct Jumps<F> {
     input: F,
     /// Follows the source's clock, to know which frames are in doubt.
     clock: Clock,
+    /// The source's time before this input, and then before the last leap, which a cluster may refuse.
+    sure_time: Option<Time>,
     /// The stamp of the last frame that was given.
     last_time: Option<Time>,
     ahead: VecDeque<Copied>,
@@ -45,9 +47,20 @@ impl Copied {
 
 impl<F: Frames> Jumps<F> {
     pub fn new(input: F) -> Self {
-        let (clock, last_time, ahead, ahead_bytes, given, owes_idle, has_ended, error) =
+        let (clock, sure_time, last_time, ahead, ahead_bytes, given, owes_idle, has_ended, error) =
             Default::default();
-        Self { input, clock, last_time, ahead, ahead_bytes, given, owes_idle, has_ended, error }
+        Self {
+            input,
+            clock,
+            sure_time,
+            last_time,
+            ahead,
+            ahead_bytes,
+            given,
+            owes_idle,
+            has_ended,
+            error,
+        }
     }
 
     /// Copies one more frame, and says whether there was one at hand.
@@ -88,7 +101,9 @@ impl<F: Frames> Jumps<F> {
     /// Those that are stale either way have no say.
     fn return_from(&self, time: Time) -> Option<Time> {
         let later = self.ahead.iter().skip(1).map(|it| it.head.time);
-        let fresh = later.filter(|&later| Some(later) > self.clock.latest());
+        // Before a leap they do, since it may be one that an earlier run has refused.
+        let latest = self.clock.latest().or(self.sure_time.filter(|&sure| !is_leap(sure, time)));
+        let fresh = later.filter(|&later| Some(later) > latest);
         let mut back = fresh.clone().filter(|&later| is_jump(later, time));
         (2 * back.clone().count() >= fresh.count()).then(|| back.next())?
     }
@@ -98,6 +113,11 @@ impl<F: Frames> Frames for Jumps<F> {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
         if self.ahead.is_empty() && !self.owes_idle {
             self.read_on();
+        }
+        if let Some((sure, first)) = self.sure_time.zip(self.ahead.front())
+            && is_back(&self.clock, sure, first.head.time)
+        {
+            self.clock.stamp(sure);
         }
         if self.ahead.front().is_some_and(|first| self.clock.doubts(first.head.time)) {
             let Some(next_time) = self.judge_first() else { return Ok(Next::Idle) };
@@ -109,6 +129,9 @@ impl<F: Frames> Frames for Jumps<F> {
             return self.error.take().map_or(Ok(nothing), Err);
         };
         if let Ok(time) = self.clock.admit_from(0, &head) {
+            if self.clock.is_leap(time) {
+                self.sure_time = self.clock.latest();
+            }
             self.clock.stamp(time);
         }
         self.ahead_bytes -= data.len();
@@ -120,16 +143,19 @@ impl<F: Frames> Frames for Jumps<F> {
         if !self.ahead.is_empty() || self.owes_idle {
             return 0;
         }
-        let Self { input, clock, last_time, .. } = self;
+        let Self { input, clock, sure_time, last_time, .. } = self;
         input.lend(most, &mut |burst| {
             // The borrower may change the frames, and leave some unread.
-            let (mut times, mut sure, mut after) = ([0; BURST], 0, *clock);
-            while sure < burst.len() && !after.doubts(burst[sure].time) {
-                times[sure] = burst[sure].time;
-                after.pass(times[sure]);
-                sure += 1;
+            let (mut times, mut plain, mut after) = ([0; BURST], 0, *clock);
+            for &Frame { time, .. } in &*burst {
+                if after.doubts(time) || sure_time.is_some_and(|it| is_back(&after, it, time)) {
+                    break;
+                }
+                after.pass(time);
+                times[plain] = time;
+                plain += 1;
             }
-            let read = if sure == 0 { 0 } else { borrower(&mut burst[..sure]) };
+            let read = if plain == 0 { 0 } else { borrower(&mut burst[..plain]) };
             times[..read].iter().max().inspect(|&&latest| clock.pass(latest));
             *last_time = times[..read].last().copied().or(*last_time);
             read
@@ -144,7 +170,17 @@ impl<F: Frames> Frames for Jumps<F> {
         self.ahead.front().map_or_else(|| self.input.part(), |next| next.part)
     }
 
+    fn go_on_from(&mut self, latest: Time) {
+        self.sure_time.get_or_insert(latest);
+    }
+
     fn may_overlap_itself(&self) -> bool {
         self.input.may_overlap_itself()
     }
+}
+
+/// Whether a frame goes on from the time before a leap.
+#[inline]
+fn is_back(clock: &Clock, before_leap: Time, time: Time) -> bool {
+    clock.latest().is_some_and(|latest| is_leap(time, latest)) && time >= before_leap
 }

@@ -59,6 +59,18 @@ fn only_a_first_or_jumping_frame_waits_for_the_next() {
 }
 
 #[test]
+fn a_jump_still_waits_after_a_leap_that_a_cluster_may_have_refused() {
+    const LEAP: u64 = 1 << 30;
+    let (mut frames, mut writer) = pipe();
+    writer.write_all(&pcap(&[])).unwrap();
+    let given = [10, 11, LEAP, LEAP + 1, 12, 9000].map(|second| {
+        writer.write_all(&pcap(&[(second * SECOND, vec![0; 60])])[24..]).unwrap();
+        until_idle(&mut *frames).len()
+    });
+    assert_eq!(given, [0, 2, 0, 2, 1, 0]);
+}
+
+#[test]
 fn a_pipe_may_stall_anywhere_in_any_format() {
     let sent: Vec<_> = (1..=3).map(|second| (second * SECOND, vec![0; 10])).collect();
     for bytes in [pcap(&sent), pcapng(&sent), gzip(&pcap(&sent)), zstd(&pcapng(&sent))] {

@@ -182,14 +182,14 @@ fn bare(text: &str, ty: Option<&Type>) -> Vec<Constant> {
     }
 }
 
-/// Text may be spelt as in alerts, where each `\` begins a byte. With one `\` it may as well be a
-/// Windows name, such as `CORP\xfeng`.
+/// Text may be spelt as in alerts, where each `\` begins a byte. With one such byte it may as well be
+/// a Windows name, such as `CORP\xfeng`. The likelier reading is first.
 fn readings(text: &str) -> Vec<Vec<u8>> {
     let (literal, spelt) = (Vec::from(text), unescape(text));
     let escapes = (literal.len() - spelt.len()) / (r"\xnn".len() - 1);
-    match text.matches('\\').count() {
-        backslashes if backslashes > escapes => vec![literal],
-        1 => vec![literal, spelt],
-        _ => vec![spelt],
+    let is_all_escaped = text.matches('\\').count() == escapes;
+    match escapes == 0 || is_all_escaped && (escapes > 1 || spelt.contains(&b'\\')) {
+        true => vec![spelt],
+        false => vec![literal, spelt],
     }
 }

@@ -421,3 +421,13 @@ fn sorted_wild_stamps_do_not_bar_the_growing_file() {
     lab.seine("ingest -r ring --sort --more --wait").exits(0);
     assert_eq!(offered(&lab), [21, 1]);
 }
+
+#[test]
+fn frames_of_an_earlier_run_do_not_outvote_a_new_files() {
+    let new = Capture::new().syn(90 * SECOND_US, 1).syn(91 * SECOND_US, 2).0;
+    let dir = Dir::new().with("old", frames(0..20)).with("both", [new, frames(0..20)].concat());
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r tap=old --more").exits(0);
+    lab.seine("ingest -r tap=both --more --wait");
+    assert_eq!(offered(&lab)[0], 22);
+}

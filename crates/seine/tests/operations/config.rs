@@ -69,7 +69,8 @@ fn a_list_may_have_a_member_on_each_line_and_spell_it_as_alerts_do() {
         assert_eq!(show(list), show("bob,müller"));
     }
     assert!(show(r"CORP\xfeng").contains(r"CORP\x5cxfeng,CORP\xfeng"));
-    assert!(show(r"CORP\x5cxfeng").contains(r",CORP\x5cxfeng"));
+    assert!(show(r"CORP\x5cxfeng").contains(r"=CORP\x5cxfeng"));
+    assert_eq!(show(r"CORP\x5calice"), show(r"CORP\alice"));
 }
 
 #[test]

@@ -193,6 +193,9 @@ impl Reading {
 
     /// Takes a step. Returns where new frames begin once that is known; the first is then held.
     fn pass_known(&mut self) -> Result<Option<u64>, IngressError> {
+        if self.known.last_time > 0 {
+            self.frames.go_on_from(self.known.last_time);
+        }
         self.place = match std::mem::replace(&mut self.place, Place::Border) {
             Place::Border if self.peek() => self.look_up()?,
             Place::Comparing(comparison) => self.compare(comparison)?,

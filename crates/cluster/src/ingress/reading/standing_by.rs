@@ -14,6 +14,9 @@ impl Reading {
         {
             let (mut files, mut tail) = (std::mem::take(files), std::mem::take(tail));
             let (mut stop, newest) = (Stop::Yielded, source.file.map(|(first, _)| first));
+            if source.accepted > 0 {
+                self.frames.go_on_from(source.promised_ns);
+            }
             let mut read = files.pop().unwrap_or_default();
             while stop == Stop::Yielded {
                 let mut left = (source.accepted + source.refused).saturating_sub(self.taken + 1);
