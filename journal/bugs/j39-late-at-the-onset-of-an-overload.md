@@ -13,7 +13,8 @@ The script also wants every scanner named, which no refusal can give.
 about 10 + k seconds. But a spooled chunk is thinned, counted and encoded already, so it would have to be taken apart by group of pairs, and the short window would itself
 slow a cluster with a high latency.
 
-**Cost.** In 16 simulated overloads of 1.5 to 3 times, the slowest alert took 17 to 39 s, where the limit had been 14 s.
+**Cost.** In 60 simulated overloads the slowest alert took 15 to 29 s at 1.5 times the top rate, 19 to 31 s at twice, and 30 to 50 s at three times. The limit had been 14 s.
 
 **Tests.** `known_issue_alerts_are_late_at_the_onset_of_an_overload` in `testing/sim/src/shedding.rs` keeps that limit. The seeds now require that refusals begin after 10 s and before any
 alert is 14 s late, and `alerts_are_on_time_again_in_an_overload_that_lasts` that the delay comes back.
+A check of that change found that nothing then bounded the onset, so the seeds also cap it, at 14 s × (k + 1).

@@ -199,10 +199,11 @@ impl Scenario {
         let sources: Vec<_> = (0..trace.taps).map(source).collect();
         let frames: usize = sources.iter().map(|source| source.files[0].len()).sum();
         let for_each_node = frames as f64 / trace.seconds / 2.0;
-        let packet_cost = Duration::from_secs_f64(pick(rng, &[1.5, 2.0, 3.0]) / for_each_node);
+        let factor = pick(rng, &[1.5, 2.0, 3.0]);
+        let packet_cost = Duration::from_secs_f64(factor / for_each_node);
         let from = 2 * WARM_UP + up_to(Duration::from_secs(3), rng);
         let overload =
-            Some(Overload { span: from..from + Duration::from_secs(seconds), packet_cost });
+            Some(Overload { span: from..from + Duration::from_secs(seconds), packet_cost, factor });
         let (fault_level, worker_nodes) = (FaultLevel::OneFault, vec![1; 2]);
         Self {
             fault_level,

@@ -19,7 +19,7 @@ pub(super) fn nothing_else_is_shed(
     record: &Record,
     accounts: &[Account],
 ) -> Result<(), Violation> {
-    let Some(Overload { span, packet_cost }) = &scenario.overload else { return Ok(()) };
+    let Some(Overload { span, packet_cost, .. }) = &scenario.overload else { return Ok(()) };
     let stray = accounts.iter().find(|account| !tap::is_shed_in_overload(&account.counted, record));
     Promise::Whole
         .holds(stray.is_none(), || format!("{:?}", stray.map(|it| &it.counted.blind_spots)))?;
@@ -48,6 +48,12 @@ pub(super) fn is_shed_on_time(
         |&(due, read_at): &_| began.is_some_and(|at| read_at < at && at < due + PATIENCE);
     let recent = alerts().find(is_recent);
     Promise::Whole.holds(recent.is_none(), || format!("shed at {began:?}, after {recent:?}"))?;
+
+    // Each second that is queued by then takes `factor` to work off, and nodes are not evenly loaded.
+    let factor = scenario.overload.as_ref().map_or(0.0, |overload| overload.factor);
+    let cap = LONGEST_DELAY.mul_f64(factor + 1.0);
+    let latest = alerts().find(|&(due, read_at)| read_at > due + cap);
+    Promise::OnTime.holds(latest.is_none(), || format!("{latest:?} took over {cap:?}"))?;
 
     let began = began.unwrap_or(Duration::MAX);
     let queued =
