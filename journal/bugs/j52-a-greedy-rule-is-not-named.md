@@ -1,7 +1,11 @@
-# J52: a rule that fills the memory is not named (open)
-**Found by** the journal's list of open faults. `rules/greedy-rule-is-not-named.py` shows it: `memory_full` says only to add memory.
+# J52: a rule that filled the memory was not named
+**Found by** the journal's list of open faults. `memory_full` said only to add memory.
 
-**Cause.** Shards and stores report one sum for all tables.
+**Cause.** Shards and stores reported one sum for all tables.
 
-**A fix that is untried.** Each also reports, in its tally, the rule whose tables take the most. Two reports of one rule add up, and otherwise
-the larger stays. `memory_full` then names that rule.
+**Fix.** Each also reports the rule whose tables take the most. Two reports of one rule add up, and otherwise the larger stays. `memory_full` names that rule
+if it holds over a quarter of the workers' state or of the store's.
+
+**Cost.** A few bytes in each tally. The size is a lower bound, and of two greedy rules only one is named.
+
+**Test.** `rules/greedy-rule-is-not-named.py`.

@@ -41,6 +41,7 @@ pub struct Tally {
     /// Open flows.
     pub flows: u64,
     pub memory_bytes: u64,
+    pub hoard: seine_rules::Hoard,
     /// Events that rules ignored, over all rules.
     pub ignored: u64,
     /// Events that no rule got, because of a blind spot.
@@ -142,6 +143,7 @@ impl Shard {
             checksum: self.applied.checksum,
             flows: self.flows.open_flows(),
             memory_bytes: (self.flows.memory_bytes() + self.rules.recent_memory_bytes()) as u64,
+            hoard: self.rules.recent_hoard(),
             ignored: self.ignored().values().sum(),
             withheld: self.blind.withheld(),
         }

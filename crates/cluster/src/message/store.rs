@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seine_model::{Moment, Order, SECOND, Stamp, Time, put_varint, take_varint};
-use seine_rules::RuleSet;
+use seine_rules::{Hoard, RuleSet};
 use serde::{Deserialize, Serialize};
 
 /// How many parts a keyed partition's state has. The top bits of an update's route choose one.
@@ -115,6 +115,10 @@ pub(crate) struct Tally {
     pub skipped: Skipped,
     #[serde(default)]
     pub withheld: u64,
+    #[serde(default)]
+    pub worker_hoard: Hoard,
+    #[serde(default)]
+    pub store_hoard: Hoard,
 }
 
 /// The latest packet times at which something malformed was left out, which no sound cluster does.
@@ -146,6 +150,8 @@ impl std::iter::Sum for Tally {
             ignored: a.ignored.saturating_add(b.ignored),
             skipped: a.skipped.latest(b.skipped),
             withheld: a.withheld.saturating_add(b.withheld),
+            worker_hoard: [a.worker_hoard, b.worker_hoard].into_iter().sum(),
+            store_hoard: [a.store_hoard, b.store_hoard].into_iter().sum(),
         })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seine_model::{Order, Time};
-use seine_rules::{Program, RuleSet, StateError};
+use seine_rules::{Hoard, Program, RuleSet, StateError};
 
 use super::catalog::Schedule;
 use super::pending::Pending;
@@ -39,6 +39,7 @@ pub(crate) trait Tier: Send + Sized + 'static {
     ) -> Result<(), StateError>;
     fn expire(&mut self, now: Time);
     fn memory_bytes(&self) -> usize;
+    fn hoard(&self) -> Hoard;
     /// Gives each cell its keys.
     fn divide(self, secret: u64) -> Vec<Self>;
 }
@@ -95,6 +96,10 @@ impl<T: Tier> Cell<T> {
 
     pub fn memory_bytes(&self) -> usize {
         self.tier.as_ref().map_or(0, T::memory_bytes)
+    }
+
+    pub fn hoard(&self) -> Hoard {
+        self.tier.as_ref().map(T::hoard).unwrap_or_default()
     }
 
     pub fn save(&self) -> Bytes {
@@ -182,6 +187,10 @@ macro_rules! upkeep {
 
         fn memory_bytes(&self) -> usize {
             self.memory_bytes()
+        }
+
+        fn hoard(&self) -> seine_rules::Hoard {
+            self.hoard()
         }
     };
 }

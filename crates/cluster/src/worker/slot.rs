@@ -150,13 +150,14 @@ impl Slot {
 }
 
 fn tally(shard: &Shard) -> Tally {
-    let seine_detect::Tally { packets, checksum, flows, memory_bytes, ignored, withheld } =
+    let seine_detect::Tally { packets, checksum, flows, memory_bytes, hoard, ignored, withheld } =
         shard.tally();
     Tally {
         packets,
         checksum,
         flows,
         worker_bytes: memory_bytes,
+        worker_hoard: hoard,
         ignored,
         withheld,
         ..Tally::default()

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use seine_capture::Refusal;
 use seine_model::SECOND;
+use seine_rules::{Hoard, Program};
 
 use super::{BEHIND_AFTER, misses_pace};
 use crate::control::pressure::SATURATED;
 use crate::control::{Control, Leader};
+use crate::message::control::Saved;
+use crate::message::map::in_force;
 use crate::message::problem::{Problem, ProblemKind as Kind, Severity};
 use crate::message::status::{Memory, Skipped, Status};
 
@@ -22,7 +25,7 @@ pub(super) fn find(
     problems: &mut Vec<Problem>,
 ) {
     problems.extend(skips(status.skipped, control.acknowledged));
-    problems.extend(refusals(status));
+    problems.extend(refusals(status, control, leader));
     problems.extend(lateness(status));
     let waited = leader.delay.longest();
     let explains = |kind: Kind| {
@@ -98,13 +101,26 @@ fn lateness(status: &Status) -> Option<Problem> {
     Some(Kind::AlertsLate.of_cluster(text))
 }
 
-fn refusals(status: &Status) -> Option<Problem> {
+/// The rule that holds a quarter of the workers' state or of the store's, and how much that is at least.
+fn greedy_rule(control: &Control, leader: &Leader) -> Option<(String, u64)> {
+    let Saved { until, tally, .. } = leader.sources.latest_saved(control);
+    let tiers = [(tally.worker_hoard, tally.worker_bytes), (tally.store_hoard, tally.store_bytes)];
+    let large = tiers.into_iter().filter(|(hoard, all)| hoard.bytes > all / 4).map(|it| it.0);
+    let Hoard { rule, bytes } = Some(large.sum()).filter(|it: &Hoard| it.bytes >= 1 << 20)?;
+    let program = Program::shared(&in_force(&control.map.rules, *until)?.1.rules).ok()?;
+    Some((program.rule_names().nth(rule as usize)?.into(), bytes))
+}
+
+fn refusals(status: &Status, control: &Control, leader: &Leader) -> Option<Problem> {
     if status.refusing? == Refusal::NoMemory {
         let Memory { node, state_bytes, state_limit_bytes } = status.memory.as_ref()?;
         let (used, limit) = (state_bytes >> 20, state_limit_bytes >> 20);
+        let greedy = greedy_rule(control, leader).map_or(String::new(), |(rule, bytes)| {
+            format!(", or look at the rule {rule}, which holds at least {} MiB", bytes >> 20)
+        });
         let text = format!(
             "memory for state is full on {node} ({used} of {limit} MiB): frames are refused, so \
-             attacks are missed until state expires; add nodes or raise --memory"
+             attacks are missed until state expires; add nodes or raise --memory{greedy}"
         );
         return Some(Kind::MemoryFull.of(node, text));
     }
