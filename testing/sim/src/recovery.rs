@@ -249,3 +249,22 @@ fn a_node_that_stops_just_after_it_has_joined_hands_over_every_shard() {
         run.wait_until(run.site.world.now + Duration::from_millis(runs_for_ms), |_| None).unwrap();
     }
 }
+
+#[test]
+fn a_node_with_slow_turns_is_not_taken_for_dead_by_a_new_leader() {
+    for nth in 0..12 {
+        let mut run = start(|scenario| {
+            (scenario.worker_nodes, scenario.fault_level) = (vec![1], FaultLevel::Storm);
+        });
+        hold_until(&mut run, 2, |_| true);
+        let id = run.site.the(Job::Worker(0));
+        run.site.world.processes[id].starved = (Duration::from_millis(700), Duration::MAX);
+        run.wait_until(WARM_UP + Duration::from_millis(5_000 + 97 * nth), |_| None).unwrap();
+        let (leader, world) = (run.leader_of("control"), &mut run.site.world);
+        match nth % 2 {
+            0 => world.kill(leader),
+            _ => world.processes[leader].paused_until = world.now + Duration::from_millis(1_500),
+        }
+        hold_until(&mut run, 12, |run| owners(run).len() == 32);
+    }
+}

@@ -38,6 +38,8 @@ struct Call<T> {
     /// Where the present attempt went; `None` until it is sent.
     sent_to: Option<Address>,
     due: Duration,
+    /// The last sign that its leader may have changed.
+    turned_away_at: Option<Duration>,
 }
 
 impl<T> Call<T> {
@@ -158,6 +160,7 @@ impl<T> Calls<T> {
             probes: 0,
             sent_to: None,
             due: Duration::ZERO,
+            turned_away_at: None,
         };
         self.open.insert(self.next_number, call);
     }
@@ -174,6 +177,12 @@ impl<T> Calls<T> {
     pub fn cancel(&mut self, is_it: impl Fn(&T) -> bool) {
         self.open.retain(|_, call| !is_it(&call.tag));
         self.answers.retain(|(tag, _)| !is_it(tag));
+    }
+
+    /// Whether an open call has found the group's leader gone within this span.
+    pub fn seeks_leader(&self, group: GroupId, within: Duration, now: Now) -> bool {
+        let open = self.open.values().filter(|call| call.group == group);
+        open.filter_map(|call| call.turned_away_at).any(|at| now.uptime - at < within)
     }
 
     pub fn poll_answer(&mut self) -> Option<(T, Answer)> {
@@ -195,6 +204,7 @@ impl<T> Calls<T> {
                 for call in self.open.values_mut() {
                     if call.sent_to.as_ref() == Some(&address) {
                         call.due = call.due.min(now.uptime + PROBE_AGAIN_AFTER / 4);
+                        call.turned_away_at = Some(now.uptime);
                     }
                 }
             }
@@ -231,6 +241,7 @@ impl<T> Calls<T> {
                 return;
             }
             Response::NotLeader { hint } => {
+                call.turned_away_at = Some(now.uptime);
                 let soon = if hint.is_some() { PROBE_AGAIN_AFTER / 10 } else { PROBE_AGAIN_AFTER };
                 if hint.is_none() || hint.as_ref() != self.leaders.get(&call.group) {
                     call.due = call.due.min(now.uptime + soon);

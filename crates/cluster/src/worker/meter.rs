@@ -56,6 +56,8 @@ pub(super) struct Meter {
     /// What a round takes however short it is, where that is more than a round should take.
     overhead: Duration,
     ticked_at: Duration,
+    /// Whether this turn has come later than a round or the pulse would explain.
+    pub is_turn_late: bool,
     /// The uptime, processor time and `total_busy` at the last measurement.
     measured: (Duration, Duration, Duration),
 }
@@ -80,6 +82,7 @@ impl Meter {
             last_round: Default::default(),
             overhead: Duration::ZERO,
             ticked_at: Duration::ZERO,
+            is_turn_late: false,
             measured: Default::default(),
         }
     }
@@ -105,6 +108,7 @@ impl Meter {
 
     pub fn tick(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        self.is_turn_late = elapsed >= 2 * ROUND_FOR;
         let kept = (-elapsed.div_duration_f32(BUSY_OVER)).exp();
         self.busy *= kept;
         if let Some(round @ (covered, packets)) = self.round.take() {

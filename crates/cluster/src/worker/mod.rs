@@ -39,7 +39,7 @@ use crate::actor::{Actor, Executor, Input, Now, Outbox};
 use crate::group::state_machine::Rejection;
 use crate::message::checkpoint::{Pieces, Refused};
 use crate::message::journal::Pulled;
-use crate::message::map::{Address, RulesVersion, ShardId, View, in_force};
+use crate::message::map::{Address, GroupId, RulesVersion, ShardId, View, in_force};
 use crate::message::memory::MemoryLimit;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, Watcher};
@@ -372,6 +372,17 @@ impl WorkerNode {
         self.control.watch(Watcher::Worker(beat), &mut self.calls, WorkerTag::Watch);
     }
 
+    /// Finding control's new leader takes three turns, for which it does not wait if they are slow.
+    fn speak_through_election(&self, now: Now, out: &mut dyn Outbox) {
+        let Some(view) = self.control.view.as_ref().filter(|_| self.meter.is_turn_late) else {
+            return;
+        };
+        let patience = ms(view.map.shape.tuning.suspect_worker_after_ms);
+        if self.calls.seeks_leader(GroupId::Control, patience, now) {
+            self.meter.watchdog.repeat_beat(out);
+        }
+    }
+
     /// Starts again from the checkpoints, which is always safe.
     fn start_over(&mut self, now: Now, Rejection(error): Rejection) {
         self.fault.record(error, self.time().filter(|_| self.is_loaded()));
@@ -415,6 +426,7 @@ impl Actor for WorkerNode {
             return self.resting_until.min(self.meter.pulse.due);
         }
         self.report_to_control(now);
+        self.speak_through_election(now, out);
         let ran = self.work(now, out).unwrap_or_else(|rejection| {
             self.start_over(now, rejection);
             false

@@ -63,16 +63,31 @@ impl Watchdog {
         self.state().last_beat = Some((beat, map));
     }
 
-    /// Repeats the node's last heartbeat if a shard holds it up. Nobody waits for the answer.
+    /// Repeats the node's last heartbeat if a shard holds it up.
     pub fn look(&self, now: Duration, cpu: Duration, out: &mut dyn Outbox) {
-        let State { running, last_beat, looked, beats, .. } = &mut *self.state();
-        let (then, cpu_then) = std::mem::replace(looked, (now, cpu));
+        let state = &mut *self.state();
+        let (then, cpu_then) = std::mem::replace(&mut state.looked, (now, cpu));
         let is_working = cpu - cpu_then >= (now - then).mul_f32(LEAST_CORES);
-        let stalled =
-            running.first().filter(|(_, since)| is_working && *since + STALLED_AFTER <= now);
-        let (Some(&(shard, _)), Some((beat, map))) = (stalled, last_beat) else { return };
+        if let Some(&(shard, since)) = state.running.first()
+            && is_working
+            && since + STALLED_AFTER <= now
+        {
+            state.repeat_beat(Some(shard), out);
+        }
+    }
+
+    pub(super) fn repeat_beat(&self, out: &mut dyn Outbox) {
+        self.state().repeat_beat(None, out);
+    }
+}
+
+impl State {
+    /// It goes to all of control's members, and nobody waits for the answer.
+    fn repeat_beat(&mut self, stalled: Option<ShardId>, out: &mut dyn Outbox) {
+        let Self { last_beat: Some((beat, map)), beats, .. } = self else { return };
         *beats += 1;
-        let beat = Heartbeat { slow_shard: Some(shard), released: Vec::new(), ..beat.clone() };
+        let slow_shard = stalled.or(beat.slow_shard);
+        let beat = Heartbeat { slow_shard, released: Vec::new(), ..beat.clone() };
         let number = beat.id.wrapping_add(*beats);
         let call = CallId::single(Port::Node, number);
         let watch = Watch { who: Watcher::Worker(beat), map_version: Some(map.moment()), seen: 0 };
