@@ -66,8 +66,16 @@ pub fn describe_keepers(survey: &Survey) -> String {
 }
 
 fn describe(keeper: &SurveyedKeeper) -> String {
-    let SurveyedKeeper { name, address, up, foreign, in_doubt, waiting_for, groups_not_ready } =
-        keeper;
+    let SurveyedKeeper {
+        name,
+        address,
+        up,
+        foreign,
+        in_doubt,
+        waiting_for,
+        groups_not_ready,
+        unheard,
+    } = keeper;
     let up_as = if *in_doubt { "up but in doubt" } else { "up" };
     let state = if *foreign {
         "is kept apart, since its data is of another founding or restore; make sure which of the \
@@ -80,6 +88,8 @@ fn describe(keeper: &SurveyedKeeper) -> String {
         format!("is {up_as}, and waits for {}", awaited.join(", "))
     } else if *in_doubt || !groups_not_ready.is_empty() {
         format!("is {up_as}; replicas without a leader or catching up: {}", groups_not_ready.len())
+    } else if !unheard.is_empty() {
+        format!("is up, but does not hear {}", unheard.join(", "))
     } else {
         "is ready".into()
     };

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use seine_cluster::status::ProblemKind;
+
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP, keeper};
 use crate::site::{Job, Site};
@@ -74,5 +76,21 @@ fn all_worker_nodes_and_ingresses_that_are_cut_from_one_group_hold_no_alerts() {
             let callers = run.site.all(|job| matches!(job, Job::Worker(_) | Job::Feeder(_)));
             assert_is_bridged(run, &callers, group);
         }
+    }
+}
+
+#[test]
+fn a_cut_between_two_followers_is_named_while_it_lasts() {
+    let mut run = start(3, 3, Feed::Live);
+    let is_named =
+        |run: &Run| run.status().named_problems.iter().any(|it| it.kind == ProblemKind::KeeperDown);
+    let leaders =
+        Vec::from_iter(run.status().groups.iter().map(|group| run.leader_of(&group.name)));
+    let mut followers = members(&run, "control");
+    followers.retain(|keeper| !leaders.contains(keeper));
+    cut(&mut run, &followers[..1], &[followers[1]], WARM_UP + Duration::from_secs(10));
+    for (second, is_cut) in [(3, false), (9, true), (12, false)] {
+        run.wait_until(WARM_UP + Duration::from_secs(second), |_| None).unwrap();
+        assert_eq!(is_named(&run), is_cut, "at {second} s");
     }
 }

@@ -42,12 +42,16 @@ pub struct SurveyedKeeper {
     pub waiting_for: BTreeSet<String>,
     /// Its replicas that are silent, have no leader, or have yet to catch up.
     pub groups_not_ready: Vec<String>,
+    /// The keepers that share a group with it, and do not reach it.
+    pub unheard: Vec<String>,
 }
 
 impl Survey {
     /// Whether any one keeper could stop now, and every group would go on.
     pub fn is_whole(&self) -> bool {
-        !self.keepers.is_empty() && self.keepers.iter().all(|k| k.groups_not_ready.is_empty())
+        let is_ready =
+            |it: &SurveyedKeeper| it.groups_not_ready.is_empty() && it.unheard.is_empty();
+        !self.keepers.is_empty() && self.keepers.iter().all(is_ready)
     }
 
     pub fn awaited(&self) -> BTreeSet<&str> {
@@ -68,6 +72,7 @@ pub(crate) struct Surveyor {
     keepers: BTreeMap<KeeperId, (Duration, Moment)>,
     /// Whose word each keeper in doubt waits for.
     doubts: BTreeMap<KeeperId, Vec<KeeperInfo>>,
+    unheard: BTreeMap<KeeperId, Vec<KeeperId>>,
     replicas: BTreeMap<(KeeperId, GroupId), (Duration, seine_replica::Status)>,
     /// What each group had committed when its leader was first heard.
     committed: BTreeMap<GroupId, u64>,
@@ -86,6 +91,7 @@ impl Surveyor {
             running: BTreeSet::new(),
             keepers: BTreeMap::new(),
             doubts: BTreeMap::new(),
+            unheard: BTreeMap::new(),
             replicas: BTreeMap::new(),
             committed: BTreeMap::new(),
             refusal: None,
@@ -106,7 +112,8 @@ impl Surveyor {
 
     fn hear(&mut self, now: Now, body: &Bytes) {
         match wire::unpack(body) {
-            Ok((Inspection::Keeper { id, map, hears_control, awaited }, _)) => {
+            Ok((Inspection::Keeper { id, map, hears_control, awaited, unheard }, _)) => {
+                self.unheard.insert(id, unheard);
                 self.doubts.insert(id, awaited);
                 self.keepers.insert(id, (now.uptime, map.moment()));
                 let leads_to = |old: &Map, new: &Map| {
@@ -183,6 +190,7 @@ impl Surveyor {
         let mut known = awaited.clone();
         known.extend(map.keepers.iter().map(|(&id, keeper)| (id, keeper)));
         let keepers = known.into_iter().filter_map(|(id, keeper)| {
+            let unheard = self.unheard.get(&id).into_iter().flatten().filter(|id| is_up(id));
             let mut surveyed = SurveyedKeeper {
                 name: keeper.name.clone(),
                 address: keeper.address.clone(),
@@ -194,6 +202,7 @@ impl Surveyor {
                     .map(|k| k.name.clone())
                     .collect(),
                 groups_not_ready: Vec::new(),
+                unheard: unheard.filter_map(|id| Some(map.keepers.get(id)?.name.clone())).collect(),
             };
             let held = map.groups.iter().filter(|(_, placed)| placed.holders().any(|k| k == id));
             for (&group, _) in held {
@@ -275,7 +284,7 @@ mod tests {
             map.keepers.extend(["a", "b"].map(|name| (keeper_id(name), info(name))));
             map.groups.values_mut().for_each(|placed| placed.wanted = vec![keeper_id("b")]);
             let (id, awaited) = (keeper_id(name), Vec::new());
-            wire::pack(&Inspection::Keeper { id, map, hears_control, awaited })
+            wire::pack(&Inspection::Keeper { id, map, hears_control, awaited, unheard: Vec::new() })
         };
         let (restored, lost) = (answer("a", 5, true), answer("b", 9, false));
         for answers in [[&restored, &lost], [&lost, &restored]] {

@@ -192,6 +192,7 @@ impl StateMachine for Control {
                     Watcher::Keeper {
                         me: keeper,
                         strangers,
+                        unheard,
                         memory,
                         disk_free_bytes,
                         builds,
@@ -200,6 +201,7 @@ impl StateMachine for Control {
                         for stranger in strangers {
                             leader.placer.strangers.hear(stranger, now);
                         }
+                        leader.placer.hear_cuts(keeper.id(), unheard, now);
                         leader.clock.hear(keeper.id(), time, now);
                         leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
                         leader.gauge.hear_keeper(keeper.id(), memory);

@@ -58,6 +58,8 @@ pub(super) struct Placer {
     namesakes: BTreeMap<KeeperId, Namesake>,
     /// The keepers that a group has lately failed to reach when it was placed on them, and when.
     pub unreached: BTreeMap<KeeperId, (GroupId, Duration)>,
+    /// For each keeper, since when it has not heard others that are up and share a group with it.
+    cuts: BTreeMap<KeeperId, BTreeMap<KeeperId, Duration>>,
     /// When a second keeper of each name was last turned away, and its address.
     doubled: BTreeMap<KeeperId, (Duration, Address)>,
     pub strangers: Strangers,
@@ -100,6 +102,20 @@ impl Placer {
 
     pub fn is_up(&self, keeper: KeeperId, now: Duration) -> bool {
         self.heard.get(&keeper).is_some_and(|(_, at)| now - *at < DOWN_AFTER)
+    }
+
+    pub fn hear_cuts(&mut self, keeper: KeeperId, unheard: Vec<KeeperId>, now: Duration) {
+        let known = self.cuts.remove(&keeper).unwrap_or_default();
+        let running = unheard.into_iter().filter(|id| self.is_up(*id, now));
+        let cuts = running.map(|id| (id, known.get(&id).copied().unwrap_or(now))).collect();
+        self.cuts.insert(keeper, cuts);
+    }
+
+    /// One that has not reached this keeper for longer than a start or a move would explain.
+    pub fn cut_from(&self, keeper: KeeperId, now: Duration) -> Option<KeeperId> {
+        let mut cuts = self.cuts.get(&keeper)?.iter();
+        cuts.find(|(id, since)| now - **since >= DOWN_AFTER && self.is_up(**id, now))
+            .map(|(id, _)| *id)
     }
 
     /// Only while the keeper's disk seems still to fail.

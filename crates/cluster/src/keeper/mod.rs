@@ -3,6 +3,7 @@
 mod addresses;
 mod clock;
 mod doubt;
+mod fellows;
 mod gossip;
 mod relay;
 
@@ -16,6 +17,7 @@ use seine_rules::RuleSet;
 
 use self::addresses::Addresses;
 use self::clock::SteadyClock;
+use self::fellows::Fellows;
 use self::gossip::{FOUND_AFTER, Gossip};
 use crate::actor::calls::Calls;
 use crate::actor::pulse::Pulse;
@@ -86,6 +88,7 @@ pub struct Keeper {
     refusal: Option<String>,
     hosted: BTreeSet<GroupId>,
     gossip: Gossip,
+    fellows: Fellows,
     clock: SteadyClock,
     /// Taken here, since a replica's turns are also late when it is merely busy.
     pulse: Pulse,
@@ -137,6 +140,7 @@ impl Keeper {
             refusal: None,
             hosted: BTreeSet::new(),
             gossip,
+            fellows: Fellows::default(),
             clock: SteadyClock::default(),
             pulse: Pulse::default(),
             found_at: None,
@@ -225,6 +229,7 @@ impl Keeper {
             id: self.me.id(),
             map,
             hears_control: self.gossip.hears_control(),
+            unheard: self.fellows.unheard(now.uptime),
             awaited: awaited.unwrap_or_default(),
         };
         caller.respond(Response::Done, vec![wire::pack(&seen)], out);
@@ -347,6 +352,11 @@ impl Actor for Keeper {
                 self.check_cluster(&sender);
                 self.gossip.note_stranger(now, sender.keeper);
             }
+            Input::Message {
+                role: Role::Keeper,
+                message: Message { kind: Kind::Greeting(keeper), .. },
+                ..
+            } => self.fellows.hear(keeper, now.uptime),
             Input::Lost(peer) => {
                 for &group in &self.hosted {
                     self.host.tell(group, Input::Lost(peer.clone()));
@@ -394,7 +404,9 @@ impl Actor for Keeper {
             self.save(&heard);
             self.check_name(&heard, word);
             self.arrange(&view, word);
+            self.fellows.list(self.me.id(), &view.map);
         }
+        self.fellows.greet(self.me.id(), &view.map, now.uptime, out);
         let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
         for &group in &self.hosted {
             let has_news = matches!(group, GroupId::Journal(_)) && view.clock.time != time_before;
@@ -414,6 +426,7 @@ impl Actor for Keeper {
             let who = Watcher::Keeper {
                 me,
                 strangers: self.gossip.strangers.recent(now.uptime).cloned().collect(),
+                unheard: self.fellows.unheard(now.uptime),
                 memory,
                 disk_free_bytes: self.host.free_bytes(),
                 builds: self.host.builds(),

@@ -13,6 +13,8 @@ pub(crate) enum Inspection {
         hears_control: bool,
         /// Without their word it takes no later map, or founds no cluster.
         awaited: Vec<KeeperInfo>,
+        /// Of the keepers that share a group with it.
+        unheard: Vec<KeeperId>,
     },
     Replica(KeeperId, GroupId, Box<seine_replica::Status>),
 }

@@ -8,7 +8,7 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::history::Moment;
-use crate::message::map::{Clock, KeeperInfo, Map, Session, ShardId};
+use crate::message::map::{Clock, KeeperId, KeeperInfo, Map, Session, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
 use crate::message::tap::{TapNews, TapReport};
@@ -34,6 +34,8 @@ pub(crate) enum Watcher {
         me: KeeperInfo,
         /// The keepers of another history that it hears.
         strangers: Vec<KeeperInfo>,
+        /// Of the keepers that share a group with it.
+        unheard: Vec<KeeperId>,
         memory: Option<MemoryLimit>,
         disk_free_bytes: Option<u64>,
         builds: Builds,

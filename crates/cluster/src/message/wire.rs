@@ -121,6 +121,8 @@ pub(crate) enum Kind {
     Request(Verb, CallId),
     Relay(Relay),
     Response(CallId, Response),
+    /// From a keeper that shares a group with the receiver.
+    Greeting(KeeperId),
     /// The addresses of keepers that have moved, which may not know of each other.
     Moved(Vec<Address>),
     /// The map follows if the receiver's is known to be older.

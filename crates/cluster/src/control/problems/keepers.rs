@@ -7,7 +7,7 @@ use crate::control::disks::Room;
 use crate::control::placement::FULL_BELOW_BYTES;
 use crate::message::map::{KeeperInfo, keeper_id};
 use crate::message::problem::{Problem, ProblemKind as Kind};
-use crate::message::status::Status;
+use crate::message::status::{Keeper, Status};
 
 pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &mut Vec<Problem>) {
     for namesakes in status.builds.refused.chunk_by(|a, b| a.name == b.name) {
@@ -49,10 +49,16 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
         }
     }
     for keeper in status.keepers.iter().filter(|keeper| keeper.up) {
-        if let Some((group, _)) = leader.placer.unreached.get(&keeper_id(&keeper.name)) {
+        let id = keeper_id(&keeper.name);
+        let group = leader.placer.unreached.get(&id).map(|(group, _)| group.to_string());
+        let is_cut =
+            |other: &&Keeper| leader.placer.cut_from(id, now) == Some(keeper_id(&other.name));
+        if let Some(caller) =
+            group.or_else(|| Some(status.keepers.iter().find(is_cut)?.name.clone()))
+        {
             let (name, address) = (&keeper.name, &keeper.address);
             let text = format!(
-                "the keeper {name} is up, but does not answer {group}: check that the other \
+                "the keeper {name} is up, but does not answer {caller}: check that the other \
                  keepers can reach it at {address}"
             );
             problems.push(Kind::KeeperDown.of(name, text));

@@ -1,0 +1,50 @@
+//! Keepers that share a group greet each other. Followers have nothing else to say to one another,
+//! so a cut between two would otherwise show only once their leader has gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::actor::{Outbox, Peer};
+use crate::message::map::{KeeperId, Map};
+use crate::message::tuning::ms;
+use crate::message::wire::{self, Kind, Port};
+
+const GREET_EVERY: Duration = ms(500);
+const UNHEARD_AFTER: Duration = ms(2_000);
+
+#[derive(Default)]
+pub(super) struct Fellows {
+    /// When each was last heard.
+    heard: BTreeMap<KeeperId, Option<Duration>>,
+    greet_at: Duration,
+}
+
+impl Fellows {
+    pub fn list(&mut self, me: KeeperId, map: &Map) {
+        let shared = map.groups.values().filter(|group| group.holders().any(|id| id == me));
+        let all = BTreeSet::from_iter(shared.flat_map(|group| group.holders()));
+        let with_time = |id| (id, self.heard.get(&id).copied().flatten());
+        self.heard = all.into_iter().filter(|id| *id != me).map(with_time).collect();
+    }
+
+    pub fn hear(&mut self, keeper: KeeperId, now: Duration) {
+        self.heard.entry(keeper).and_modify(|at| *at = Some(now));
+    }
+
+    pub fn unheard(&self, now: Duration) -> Vec<KeeperId> {
+        let unheard =
+            self.heard.iter().filter(|(_, at)| at.is_none_or(|at| now - at >= UNHEARD_AFTER));
+        unheard.map(|(id, _)| *id).collect()
+    }
+
+    /// The keeper's pulse gives turns often enough.
+    pub fn greet(&mut self, me: KeeperId, map: &Map, now: Duration, out: &mut dyn Outbox) {
+        if self.greet_at <= now {
+            self.greet_at = now + GREET_EVERY;
+            for address in self.heard.keys().filter_map(|id| map.address(*id)) {
+                let frame = wire::frame(Port::Node, Kind::Greeting(me), []);
+                out.send(Peer::Keeper(address.clone()), frame);
+            }
+        }
+    }
+}
