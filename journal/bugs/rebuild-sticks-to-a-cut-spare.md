@@ -7,4 +7,7 @@
 
 **Fix.** Any learner that has been silent for 4.8 s does. The copy that was begun is the only cost.
 
+A later redraw of its test showed that control then tried that keeper again by the clock, so some group was rebuilding half of the time. It now waits until the keeper
+[hears the others' greetings](k36-keepers-wait-too-early.md).
+
 **Test.** The simulator's `a_rebuild_onto_a_keeper_that_is_cut_off_in_mid_copy_goes_to_another`.

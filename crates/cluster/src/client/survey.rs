@@ -190,7 +190,12 @@ impl Surveyor {
         let mut known = awaited.clone();
         known.extend(map.keepers.iter().map(|(&id, keeper)| (id, keeper)));
         let keepers = known.into_iter().filter_map(|(id, keeper)| {
-            let unheard = self.unheard.get(&id).into_iter().flatten().filter(|id| is_up(id));
+            let unheard = self.unheard.get(&id).into_iter().flatten().filter(|other| {
+                is_up(other)
+                    && map.groups.values().any(|group| {
+                        [id, **other].iter().all(|it| group.holders().any(|k| k == *it))
+                    })
+            });
             let mut surveyed = SurveyedKeeper {
                 name: keeper.name.clone(),
                 address: keeper.address.clone(),

@@ -277,7 +277,10 @@ impl StateMachine for Control {
         gauge.read(self, sources, scheduler, now);
         let all_led = placer.are_all_groups_led(self, now);
         let review_at = unheard.review(self, sources, &gauge.pressure, all_led, context);
-        let bulletin = Bulletin { pressure: &gauge.pressure, time, unheard: &unheard.due };
+        let unreached =
+            &Vec::from_iter(placer.unreached.keys().copied().filter(|id| placer.is_up(*id, now)));
+        let bulletin =
+            Bulletin { pressure: &gauge.pressure, time, unheard: &unheard.due, unreached };
         let told_at = watchers.answer(self, sources, scheduler, &bulletin, context);
         if !context.settled {
             return told_at.min(status_at);

@@ -167,7 +167,7 @@ impl Placer {
         self.plan_at + POLL_FOR
     }
 
-    /// Such a keeper is tried again after as long as a silent one is waited for.
+    /// Such a keeper is tried again after as long as a silent one is waited for, once it hears the others.
     fn note_unreached(&mut self, control: &Control, now: Duration) {
         for (&group, Health { at, replica, .. }) in &self.health {
             // A learner that is only being tried again has not proved anything yet.
@@ -183,7 +183,8 @@ impl Placer {
             }
         }
         let kept_for = ms(control.map.shape.tuning.replace_keeper_after_ms).max(DOWN_AFTER);
-        self.unreached.retain(|_, (_, at)| now - *at < kept_for);
+        let is_cut = |id: &KeeperId| self.cuts.get(id).is_some_and(|cuts| !cuts.is_empty());
+        self.unreached.retain(|id, (_, at)| now - *at < kept_for || is_cut(id));
     }
 
     fn next_move(&self, control: &Control, disks: &Disks, context: &Context) -> Option<Command> {

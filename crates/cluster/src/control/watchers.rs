@@ -10,7 +10,7 @@ use super::sources::SourceTracker;
 use crate::actor::EARLY;
 use crate::group::state_machine::{Caller, Context};
 use crate::message::history::Moment;
-use crate::message::map::{Clock, Pressure, Unheard};
+use crate::message::map::{Clock, KeeperId, Pressure, Unheard};
 use crate::message::tap::{CaptureId, TapNews, TapReport, TimeReading};
 use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Watch, Watcher};
 
@@ -19,6 +19,7 @@ pub(super) struct Bulletin<'a> {
     pub pressure: &'a Pressure,
     pub time: Option<ClusterTime>,
     pub unheard: &'a [Unheard],
+    pub unreached: &'a [KeeperId],
 }
 
 enum Interest {
@@ -84,7 +85,7 @@ impl Watchers {
         control: &Control,
         sources: &SourceTracker,
         scheduler: &mut Scheduler,
-        &Bulletin { pressure, time, unheard }: &Bulletin,
+        &Bulletin { pressure, time, unheard, unreached }: &Bulletin,
         context: &mut Context,
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.moment());
@@ -124,6 +125,7 @@ impl Watchers {
             let mut clock = Clock {
                 time: sent.map(|sent| TimeReading { sent, held: now - poll.since }),
                 unheard: unheard.to_vec(),
+                unreached: unreached.to_vec(),
                 ..sources.clock(control, pressure.clone())
             };
             let assignment = match poll.interest {

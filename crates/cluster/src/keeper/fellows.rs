@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::actor::{Outbox, Peer};
-use crate::message::map::{KeeperId, Map};
+use crate::message::map::{KeeperId, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port};
 
@@ -20,9 +20,12 @@ pub(super) struct Fellows {
 }
 
 impl Fellows {
-    pub fn list(&mut self, me: KeeperId, map: &Map) {
-        let shared = map.groups.values().filter(|group| group.holders().any(|id| id == me));
-        let all = BTreeSet::from_iter(shared.flat_map(|group| group.holders()));
+    /// One that a group has failed to reach is a fellow of all that hold any.
+    fn list(&mut self, me: KeeperId, View { map, clock }: &View) {
+        let is_tried = clock.unreached.contains(&me);
+        let shared = map.groups.values().filter(|it| is_tried || it.holders().any(|id| id == me));
+        let mut all = BTreeSet::from_iter(shared.flat_map(|group| group.holders()));
+        all.extend(&clock.unreached);
         let with_time = |id| (id, self.heard.get(&id).copied().flatten());
         self.heard = all.into_iter().filter(|id| *id != me).map(with_time).collect();
     }
@@ -38,10 +41,11 @@ impl Fellows {
     }
 
     /// The keeper's pulse gives turns often enough.
-    pub fn greet(&mut self, me: KeeperId, map: &Map, now: Duration, out: &mut dyn Outbox) {
+    pub fn greet(&mut self, me: KeeperId, view: &View, now: Duration, out: &mut dyn Outbox) {
         if self.greet_at <= now {
             self.greet_at = now + GREET_EVERY;
-            for address in self.heard.keys().filter_map(|id| map.address(*id)) {
+            self.list(me, view);
+            for address in self.heard.keys().filter_map(|id| view.map.address(*id)) {
                 let frame = wire::frame(Port::Node, Kind::Greeting(me), []);
                 out.send(Peer::Keeper(address.clone()), frame);
             }

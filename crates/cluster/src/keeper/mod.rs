@@ -404,9 +404,8 @@ impl Actor for Keeper {
             self.save(&heard);
             self.check_name(&heard, word);
             self.arrange(&view, word);
-            self.fellows.list(self.me.id(), &view.map);
         }
-        self.fellows.greet(self.me.id(), &view.map, now.uptime, out);
+        self.fellows.greet(self.me.id(), &view, now.uptime, out);
         let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
         for &group in &self.hosted {
             let has_news = matches!(group, GroupId::Journal(_)) && view.clock.time != time_before;
