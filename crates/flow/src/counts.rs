@@ -1,4 +1,7 @@
+use seine_model::{Addr, GOLDEN_RATIO, folded_multiply};
 use serde::{Deserialize, Serialize};
+
+const CLIENT_GROUPS: usize = 32;
 
 /// Totals since the first packet. The shards' totals add up to those of one big table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,24 +52,46 @@ impl Counts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handshakes {
     pub whole: u64,
-    /// The other side went on as if its own half had passed.
-    pub halved: u64,
+    /// The other side went on as if its own half had passed. By groups of clients.
+    halved: [u64; CLIENT_GROUPS],
 }
 
 impl Handshakes {
+    pub(crate) fn count_halved(&mut self, Addr(client): Addr) {
+        let hash = folded_multiply(client as u64 ^ (client >> 64) as u64, GOLDEN_RATIO);
+        self.halved[(hash >> 32) as usize % CLIENT_GROUPS] += 1;
+    }
+
+    pub fn halved(&self) -> u64 {
+        self.halved.into_iter().fold(0, u64::saturating_add)
+    }
+
     /// The percentage that lack a half, if that is most. A mirror that samples shows so, and one that carries
-    /// a single direction does not.
+    /// a single direction does not. Any one host can forge such flows, so the largest group has no say.
     pub fn mostly_halved(self) -> Option<u64> {
         const LEAST: u64 = 10;
-        let all = self.whole.saturating_add(self.halved);
-        (self.halved >= LEAST && self.halved > self.whole)
-            .then(|| self.halved.saturating_mul(100) / all)
+        let halved = self.halved();
+        let of_others = halved - self.halved.into_iter().max()?;
+        (of_others >= LEAST && of_others > self.whole)
+            .then(|| halved.saturating_mul(100) / self.whole.saturating_add(halved))
     }
 }
 
 impl std::ops::AddAssign for Handshakes {
     fn add_assign(&mut self, other: Self) {
         self.whole = self.whole.saturating_add(other.whole);
-        self.halved = self.halved.saturating_add(other.halved);
+        for (halved, more) in self.halved.iter_mut().zip(other.halved) {
+            *halved = halved.saturating_add(more);
+        }
     }
+}
+
+#[test]
+fn one_client_does_not_make_a_mirror_look_sampled() {
+    let with_clients = |clients: u128| {
+        let mut handshakes = Handshakes { whole: 20, ..Handshakes::default() };
+        (0..180u128).for_each(|nth| handshakes.count_halved(Addr(nth % clients)));
+        handshakes.mostly_halved()
+    };
+    assert_eq!([1, 30].map(with_clients), [None, Some(90)]);
 }

@@ -120,8 +120,10 @@ impl<'a> Turns<'a> {
             self.counts.flows_started += 1;
             self.counts.one_way_flows += 1;
         }
-        self.handshakes.halved += u64::from(step.has(effect::SKIPS_HALF));
         (flow.state, flow.deadline) = (step.state, step.deadline);
+        if step.has(effect::SKIPS_HALF) {
+            self.handshakes.count_halved(Ends(ends).endpoints(flow.client()).client);
+        }
         if step.has(effect::SPEAKS) {
             self.speak(ends, arrival, step.case, [old.serial, flow.serial]);
         }

@@ -86,7 +86,7 @@ pub(crate) struct Heartbeat {
     /// The one shard that has lately taken most of its time.
     pub slow_shard: Option<ShardId>,
     /// Sent about twice a second.
-    pub load: Option<Load>,
+    pub load: Option<Box<Load>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -352,7 +352,7 @@ impl WorkerNode {
         }
         self.told =
             Heartbeat { released, settled_at, time, draining: self.draining, ..told.clone() };
-        let load = self.meter.measure(now.uptime, &mut self.slots);
+        let load = self.meter.measure(now.uptime, &mut self.slots).map(Box::new);
         let beat = Heartbeat {
             committed: time.min(Some(self.reports.committed_until())),
             busy: self.meter.busy,

@@ -7,6 +7,13 @@ use serde::{Serialize, Serializer};
 
 use super::Mismatch;
 
+fn handshake_totals<S: serde::Serializer>(
+    all: &seine_flow::Handshakes,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    to.collect_map([("whole", all.whole), ("halved", all.halved())])
+}
+
 /// What a run of the reference read, refused and could not read.
 #[derive(Debug, Default, Serialize)]
 pub struct Summary {
@@ -20,6 +27,7 @@ pub struct Summary {
     pub alerts: u64,
     /// Flows of which only one direction was seen.
     pub one_way_flows: u64,
+    #[serde(serialize_with = "handshake_totals")]
     pub handshakes: seine_flow::Handshakes,
     pub kernel_drops: u64,
     /// What gave no packet, by reason.
