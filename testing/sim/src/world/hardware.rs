@@ -50,7 +50,7 @@ impl Storage {
 
 pub enum HostRequest {
     Start(GroupId, Box<dyn Actor>),
-    Tell(GroupId, Input),
+    Tell(GroupId, Box<Input>),
     Remove(GroupId),
 }
 
@@ -128,7 +128,7 @@ impl KeeperHost for Hardware {
     }
 
     fn tell(&mut self, group: GroupId, input: Input) {
-        self.state().requests.push(HostRequest::Tell(group, input));
+        self.state().requests.push(HostRequest::Tell(group, input.into()));
     }
 
     fn remove(&mut self, group: GroupId) {

@@ -142,7 +142,7 @@ impl World {
                 HostRequest::Start(group, replica) => {
                     self.spawn(id, Port::Group(group), Body::Replica(replica));
                 }
-                HostRequest::Tell(group, input) => self.put(id, Port::Group(group), input),
+                HostRequest::Tell(group, input) => self.put(id, Port::Group(group), *input),
                 HostRequest::Remove(group) => {
                     _ = self.processes[id].tasks.remove(&Port::Group(group))
                 }
