@@ -52,6 +52,7 @@ Each has a test in `crates/flow/tests/flows/thinning.rs` whose name begins with 
   knows. Only a source that never trusts a start would ship the rest, which is all TCP payload: 511 to 562 bytes a frame, or over 1 GB/s to each replica at 2 Mpps.
 - **A hello from client port 443 to a port that is not one of TLS** (the other 6), at a source that missed its start. Its key share looks like any download. The name
   can be lost or come out wrong. Shipping the first 16 KiB of each download is the 247 bytes above.
+- **A hello to port 80 in segments of 3 bytes, amid two changes of rules** (1 of 60,000 such cases). The worker reads its name two packets later than the reference. It was not traced.
 - **A hello of over 16 KiB** whose start passed another tap. Covering 64 KiB would ship four times as much of every open direction after a restart.
 
 **Tests.** `workers_find_what_the_reference_finds` and `any_one_segment_may_pass_another_tap`.
