@@ -376,6 +376,21 @@ fn a_spool_is_dated_rightly_whatever_the_clocks_of_its_ingresses_said() {
 }
 
 #[test]
+fn keepers_that_return_with_slow_clocks_go_on_from_the_taps_time() {
+    for error_s in [-4, -1_800] {
+        let mut run = runs().next().unwrap();
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.kill(id);
+            run.site.world.processes[id].wall_error_ns = error_s * SECOND as i64;
+            run.site.down_until[id] = FAULT_AT + Duration::from_secs(5);
+        }
+        run.wait_until(FAULT_AT + Duration::from_secs(14), |_| None).unwrap();
+        let behind = run.site.world.wall().saturating_sub(run.status().saved_ns);
+        assert!(behind < 2 * SECOND, "{error_s}: {behind} ns");
+    }
+}
+
+#[test]
 fn no_batch_passes_the_keepers_clocks_even_from_an_ingress_that_trusts_its_own() {
     let mut run = runs().next().unwrap();
     Bug::TrustOwnClock.during(|| {

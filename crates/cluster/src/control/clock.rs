@@ -11,7 +11,7 @@ use crate::actor::Now;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::KeeperId;
-use crate::message::tap::{Lead, MOST_AHEAD};
+use crate::message::tap::{LONGEST_ABSENCE, Lead, MOST_AHEAD};
 use crate::message::tuning::ms;
 use crate::message::watch::POLL_FOR;
 
@@ -47,6 +47,8 @@ pub(super) struct ClusterClock {
     led_from: Option<(Duration, Time)>,
     /// The lead that was stored when this leader began.
     inherited: Option<Lead>,
+    /// The packet time that had been reached then.
+    found: Option<Time>,
 }
 
 impl ClusterClock {
@@ -75,7 +77,13 @@ impl ClusterClock {
         // still behind, the stored lead is the best guess.
         let stored = control.lead.time_at(clock);
         let taps_time = taps.furthest_time(if clock < reached { stored } else { 0 });
-        let time = self.carry(clock, control.lead, reached, taps_time, context.now.uptime);
+        // Clocks that were set back in an outage hide its length, but the taps' frames are dated
+        // across it. The bound keeps one tap from throwing time far ahead.
+        let found = *self.found.get_or_insert(reached);
+        let dated =
+            taps.counted_since(found).filter(|it| *it <= found.saturating_add(LONGEST_ABSENCE));
+        let least = reached.max(dated.unwrap_or(0));
+        let time = self.carry(clock, control.lead, least, taps_time, context.now.uptime);
         let is_stored = stored.abs_diff(time) < LEAST_LEAD;
         if !is_stored && context.settled && taps_time.is_some() {
             context.propose(&Command::Lead(Lead { time, clock }));

@@ -107,6 +107,12 @@ impl Taps {
         candidates.map(|it| if it.report.knows_time { it.report.time } else { untold }).max()
     }
 
+    /// The latest time to which an ingress has counted since it knew an earlier one.
+    pub fn counted_since(&self, time: Time) -> Option<Time> {
+        let candidates = self.0.values().flat_map(|source| source.by_capture.values());
+        candidates.filter(|it| it.is_capturing_at(time)).map(|it| it.report.time).max()
+    }
+
     pub fn of(&self, source: &str) -> Option<&Candidates> {
         self.0.get(source)
     }
