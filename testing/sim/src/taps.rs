@@ -145,6 +145,21 @@ fn a_frame_that_the_spool_lets_go_is_caught() {
 }
 
 #[test]
+fn a_crash_just_after_the_keepers_costs_only_the_frames_of_the_open_chunk() {
+    let mut run = steady_tap(|_| {});
+    run.site.all(|job| matches!(job, Job::Keeper(_))).into_iter().for_each(|id| {
+        run.site.world.kill(id);
+        run.site.down_until[id] = FAULT_AT + Duration::from_secs(2);
+    });
+    let outage = run.site.world.wall();
+    run.wait_until(FAULT_AT + Duration::from_millis(550), |_| None).unwrap();
+    run.site.world.kill(run.site.the(Job::Feeder(0)));
+    let (receipt, _) = receipt(run);
+    let gap = receipt.blind_spans.first().expect("the restart leaves one");
+    assert!(gap.from_ns > outage + SECOND / 5, "{gap:?} after {outage}");
+}
+
+#[test]
 fn a_spool_whose_key_is_gone_costs_only_its_own_frames_and_they_are_counted() {
     let mut run = runs().next().unwrap();
     cut_off(&mut run, |job| matches!(job, Job::Keeper(_)), 5);

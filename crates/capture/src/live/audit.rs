@@ -1,12 +1,16 @@
 //! Finds the frames that an interface has received and shown to no capture, as when another
 //! program drops them first. It never finds more than there were.
 
+use std::collections::VecDeque;
+
 use super::netlink::Statistics;
 
 /// No frame takes this many looks to get from the interface's count to the capture's.
 const LOOKS_ON_THE_WAY: usize = 3;
 /// A card's count may be this many looks old.
 const LOOKS_OF_A_LATE_COUNT: u32 = 25;
+/// No queue on that way holds frames at this many looks in a row, unless it also moves at each.
+const GLANCES: usize = 25;
 
 /// What a capture has been offered.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -25,6 +29,8 @@ pub struct Audit {
     settling: u32,
     /// Newest last.
     looks: [Option<(Statistics, Shown)>; LOOKS_ON_THE_WAY],
+    /// The same count's excess with no wait, and whether the capture stood still meanwhile.
+    glances: VecDeque<(i64, bool)>,
     last_received: u64,
 }
 
@@ -40,6 +46,19 @@ impl Audit {
         }
     }
 
+    /// Takes what was shown just before and just after a count. The wait of a look lets new frames
+    /// cover up as many hidden ones, and this does not.
+    pub fn glance(&mut self, counted: Statistics, [before, after]: [Shown; 2]) {
+        self.glances.truncate(GLANCES - 1);
+        let is_still = before.frames == after.frames;
+        self.glances.push_front((excess(counted.received, after.received[1]), is_still));
+    }
+
+    fn least_glanced(&self) -> Option<i64> {
+        let is_enough = self.glances.len() == GLANCES && self.glances.iter().any(|it| it.1);
+        self.glances.iter().map(|(excess, _)| *excess).min().filter(|_| is_enough)
+    }
+
     /// How many more it has found. `shown` must be read a while after `counted`.
     pub fn unshown(&mut self, counted: Statistics, shown: Shown) -> u64 {
         let received_before = std::mem::replace(&mut self.last_received, shown.received[0]);
@@ -51,7 +70,8 @@ impl Audit {
         self.looks[LOOKS_ON_THE_WAY - 1] = Some((counted, shown));
         let excesses =
             self.looks.map(|it| it.map(|(its, own)| excess(its.received, own.received[1])));
-        let lasting = excesses.into_iter().min().flatten().unwrap_or(i64::MIN).max(self.allowed);
+        let lasting = excesses.into_iter().min().flatten().max(self.least_glanced());
+        let lasting = lasting.unwrap_or(i64::MIN).max(self.allowed);
         lasting.abs_diff(std::mem::replace(&mut self.allowed, lasting))
     }
 
@@ -85,6 +105,26 @@ mod tests {
     fn hidden_frames_are_found_exactly() {
         assert_eq!(found(false, |look| 1_000 + 100 * look.min(50) + look.min(7)), 7);
         assert_eq!(found(true, |look| 1_000 + 100 * look.min(50) + 900 * (look / 60)), 800);
+    }
+
+    /// Each look's wait brings 400 frames. `extra` is what the interface has counted beyond those shown.
+    fn found_on_a_busy_link(arrivals: u64, extra: impl Fn(u64) -> u64) -> u64 {
+        let mut audit = Audit::new(0, 0, false);
+        let shown = |frames| Shown { frames, received: [frames; 2] };
+        let mut look = |look: u64| {
+            let (frames, received) = (2_000 * look, 2_000 * look + extra(look));
+            let counted = Statistics { frames: received, received, ..Statistics::default() };
+            audit.glance(counted, [frames, frames + arrivals].map(shown));
+            audit.unshown(counted, shown(frames + 400))
+        };
+        (1..100).map(&mut look).sum()
+    }
+
+    #[test]
+    fn a_few_hidden_frames_are_found_on_a_busy_link_and_a_queue_is_not_taken_for_them() {
+        assert_eq!(found_on_a_busy_link(0, |look| 30 + look % 5), 30);
+        assert_eq!(found_on_a_busy_link(0, |look| look % 20), 0);
+        assert_eq!(found_on_a_busy_link(10, |_| 300), 0);
     }
 
     #[test]

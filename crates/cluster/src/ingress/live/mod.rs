@@ -120,6 +120,8 @@ pub struct TapIngress {
     spool: Spool,
     adopt_at: Duration,
     probe_at: Duration,
+    /// Until then chunks go to the disk at once, since a lost connection may be an outage's start.
+    wary_until: Duration,
     known_rules: BTreeMap<u32, Arc<RuleSet>>,
     /// The rules that chunks say they cover, and since when there have been newer ones.
     reported_rules: Option<(u32, Option<Time>)>,
@@ -191,6 +193,7 @@ impl TapIngress {
             heard_at: None,
             input_at: now.uptime,
             probe_at: now.uptime,
+            wary_until: Duration::ZERO,
             returned_at: None,
             news: TapNews::default(),
             journal_probe: Probe::default(),
@@ -277,8 +280,8 @@ impl TapIngress {
                 || chunk.is_calibrated && chunk.until <= kept_from
         });
         let unsettled_from = if self.clock.is_calibrated() { settled } else { 0 };
-        if self.spool.oldest_after(unsettled_from).is_some_and(|end| end + WRITE_AFTER <= time_now)
-        {
+        let patience = if now.uptime < self.wary_until { 0 } else { WRITE_AFTER };
+        if self.spool.oldest_after(unsettled_from).is_some_and(|end| end + patience <= time_now) {
             self.spool.write_after(unsettled_from.saturating_sub(NEAR));
         } else if now.uptime >= self.probe_at {
             self.probe_at = now.uptime + PROBE_DISK_EVERY;
@@ -338,9 +341,13 @@ impl Actor for TapIngress {
 
     fn handle_queued(&mut self, now: Now, since: Duration, input: Input, _: &mut dyn Outbox) {
         self.input_at = self.input_at.max(since);
-        if matches!(input, Input::Stop) {
-            self.is_retiring = false;
-            self.stop(now);
+        match input {
+            Input::Stop => {
+                self.is_retiring = false;
+                self.stop(now);
+            }
+            Input::Lost(_) => self.wary_until = now.uptime + Duration::from_nanos(WRITE_AFTER),
+            _ => {}
         }
         self.calls.handle(now, input);
     }
