@@ -11,6 +11,20 @@
 **Cost.** After a crash, a standby that died in the minute before makes the recovery take 14 s. A wait of 9 s was tried, and lost the frames of a cut of 10 s. At first a relieved predecessor passed for such a standby, and the sitting writer waited after its own link had flapped
 (`live/link-flap-after-*`); the check of this fix found that. Seed 391 then showed an ingress that was told to stop, and gave up before that wait ended.
 
-**What remains.** A standby that is cut off for longer is given up. Nothing proves a standby's death, so a wait without end would follow every crash.
+The check of the core found more of the kind.
 
-**Tests.** `live/restart-beside-newer-standby-*`, `record/standby-stopped-*`, `live/reloaded-standby-*` and `record/restart-passes-*`.
+| How it showed | Cause | Fix |
+|---|---|---|
+| A standby that was cut off for over 11 s was given up. | Nothing told it from a dead one. | A process that ends closes its connection at once, and a successor that inherits a spool proves a death. With neither, the wait lasts a minute. |
+| After an election it was given up in 1.2 s (`record/election-forgets-*`). | Only the leader knew of it. | The writer notes in its spool that it has others. A leader that knows none of them then waits 11 s. |
+| A standby with a full spool, or one that had guessed the rules, displaced a writer that held all (`record/standby-with-a-full-*`, `record/stale-rules-*`). | It offered frames that it had refused or thinned. | It says since when it is whole. Until then it relieves no sound writer, and gives a silent one 11 s. |
+| On a quiet link, a young capture listed a needless gap (`record/young-capture-*`). | A successor's mark forgot the silence before its start, and a young standby took over after 2 s. | A mark with no frame of its own carries on the last one's. Such a standby also gives the writer 11 s. |
+
+**Their cost.** If a standby's machine dies and the writer crashes within that minute, alerts wait until the minute is over. A crash within 4.5 s of the start of a
+standby on another mirror takes 9 s longer.
+
+**What remains.** A standby that is cut off for over a minute is given up (`known_issue_a_standby_that_is_cut_off_…`), and under a new leader after 11 s. A dead machine looks the same,
+so a wait without end would stop all alerts for the few seconds of a restart's gap.
+
+**Tests.** `live/restart-beside-newer-standby-*`, `record/standby-stopped-*`, `live/reloaded-standby-*` and `record/restart-passes-*`;
+`a_restart_waits_for_a_standby_…` and `a_new_leader_waits_for_a_standby_…` in the simulator.

@@ -14,6 +14,9 @@ tap's end take up to 1.5 s longer.
 **What remains.** Control cannot wait for a tap of which it has never heard. One that returns over 2 s after the others still loses the frames that time has passed.
 The hold does not draw an outage of under 15 s out beyond 13 s, so after one of 11 to 15 s a tap that started in its first seconds can lose those.
 
+A hold of 10 s was tried, and undone. `live/tap-that-joins-late-*` held with it, but every recovery then took that long and showed `alerts_late`, and a tap that came later still lost as much.
+No hold is enough: to control, a tap that is still cut off is the same as no tap, and saved alerts cannot be decided again.
+
 **Tests.** `a_tap_that_starts_in_an_outage_loses_no_frame_though_it_returns_last` and `the_only_tap_has_no_frame_refused_after_a_restart`. The simulator's checker
 excused `late` frames for a second after any end, and now does so only where another source moves time on.
 

@@ -14,6 +14,9 @@ and one of those with no lock is dead. A lock is synced. A writer that last said
 
 A file that was given the name of a running tap ended that tap. Control now refuses it.
 
+The check of the tools then found a restore that still waited, since 0.4.0 kept no such list and a new key makes it unreadable (`operator/tap-waits-after-*`). The folder now also notes the last
+session that had a writer. Only a restored cluster names an earlier one, and that writer is not waited for.
+
 **Cost.** One small write at each claim.
 
 **Tests.** `live/tap-after-a-file-*`, `live/file-of-a-taps-*`, `live/standby-never-*`, `record/tap-waits-for-ever-*`, `record/power-loss-after-*` and `operator/upgrade-from-0.1.0-waits-*`. The simulator missed them

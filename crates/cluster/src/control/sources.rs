@@ -227,6 +227,7 @@ impl SourceTracker {
             self.steps.push_back((control.horizon, now));
         }
         self.disk_room = disk_room;
+        self.taps.date_closes(now);
         self.call_for_checkpoints(control);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);

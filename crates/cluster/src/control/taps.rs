@@ -10,7 +10,8 @@ use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::{Progress, Standing};
 use crate::message::tap::{
-    CaptureId, FAR, JournalReach, NEAR, OVERLAP, Successor, TapHealth, TapNews, TapReport,
+    CaptureId, FAR, JournalReach, NEAR, OVERLAP, REMEMBERED_FOR, Successor, TapHealth, TapNews,
+    TapReport,
 };
 use crate::message::tuning::ms;
 
@@ -22,7 +23,6 @@ const GAP_AFTER: Duration = ms(1_200);
 const GAP_PAST_SILENT_WRITER_AFTER: Duration = ms(11_000);
 /// The part of that which must pass under one leader, since the silence may have been control's.
 const GAP_UNDER_NEW_LEADER_AFTER: Duration = ms(4_000);
-const FORGOTTEN_AFTER: Duration = ms(60_000);
 /// How long the status remembers a clock's error.
 const OFFSET_SHOWS_FOR: Duration = ms(60_000);
 const MAX_INGRESSES_OF_A_SOURCE: usize = 16;
@@ -42,6 +42,10 @@ pub(super) struct Candidate {
     /// `None` once it has closed.
     connection: Option<ConnectionId>,
     heard_at: Duration,
+    /// Its connection closed while it was heard, as at the end of a process.
+    has_hung_up: bool,
+    /// Another has inherited its spool.
+    is_dead: bool,
     /// Since when it has been heard without a break.
     heard_since: Duration,
     /// The largest recent error of its clock, and when that was reported.
@@ -84,43 +88,60 @@ pub(super) struct Candidates {
 }
 
 #[derive(Default)]
-pub(super) struct Taps(BTreeMap<String, Candidates>);
+pub(super) struct Taps {
+    by_source: BTreeMap<String, Candidates>,
+    has_new_closes: bool,
+}
 
 impl Taps {
     pub fn hear(&mut self, report: TapReport, connection: ConnectionId, now: Duration) {
-        if !self.0.contains_key(&report.source) {
-            self.0.retain(|_, candidates| candidates.forget_old(now));
+        if !self.by_source.contains_key(&report.source) {
+            self.by_source.retain(|_, candidates| candidates.forget_old(now));
         }
-        self.0.entry(report.source.clone()).or_default().hear(report, connection, now);
+        self.by_source.entry(report.source.clone()).or_default().hear(report, connection, now);
     }
 
     pub fn lose(&mut self, connection: ConnectionId) {
-        for candidate in self.0.values_mut().flat_map(|source| source.by_capture.values_mut()) {
-            candidate.connection.take_if(|its| *its == connection);
+        for candidate in
+            self.by_source.values_mut().flat_map(|source| source.by_capture.values_mut())
+        {
+            self.has_new_closes |= candidate.connection.take_if(|its| *its == connection).is_some();
+        }
+    }
+
+    pub fn date_closes(&mut self, now: Duration) {
+        if std::mem::take(&mut self.has_new_closes) {
+            for it in self.by_source.values_mut().flat_map(|source| source.by_capture.values_mut())
+            {
+                it.has_hung_up |= it.connection.is_none() && now - it.heard_at < HEARD_WITHIN;
+            }
         }
     }
 
     /// The latest time that any ingress has counted to, or `untold` for one that has yet to learn
     /// it. `None` if none has been heard.
     pub fn furthest_time(&self, untold: Time) -> Option<Time> {
-        let candidates = self.0.values().flat_map(|source| source.by_capture.values());
+        let candidates = self.by_source.values().flat_map(|source| source.by_capture.values());
         candidates.map(|it| if it.report.knows_time { it.report.time } else { untold }).max()
     }
 
     /// The latest time to which an ingress has counted since it knew an earlier one.
     pub fn counted_since(&self, time: Time) -> Option<Time> {
-        let candidates = self.0.values().flat_map(|source| source.by_capture.values());
+        let candidates = self.by_source.values().flat_map(|source| source.by_capture.values());
         candidates.filter(|it| it.is_capturing_at(time)).map(|it| it.report.time).max()
     }
 
     pub fn of(&self, source: &str) -> Option<&Candidates> {
-        self.0.get(source)
+        self.by_source.get(source)
     }
 }
 
 impl Candidates {
     fn hear(&mut self, mut report: TapReport, connection: ConnectionId, now: Duration) {
         self.dead_session = self.dead_session.max(report.dead_session);
+        for capture in &report.dead_captures {
+            self.by_capture.entry(*capture).and_modify(|it| it.is_dead = true);
+        }
         let known = self.by_capture.remove(&report.capture);
         // A capture that has ended no longer names its interface.
         report.port = report.port.or(known.as_ref().and_then(|known| known.report.port));
@@ -139,6 +160,8 @@ impl Candidates {
             report,
             connection: Some(connection),
             heard_at: now,
+            has_hung_up: false,
+            is_dead: false,
             heard_since,
             worst_offset,
         };
@@ -147,7 +170,7 @@ impl Candidates {
 
     /// Says whether any is left.
     fn forget_old(&mut self, now: Duration) -> bool {
-        self.by_capture.retain(|_, candidate| now - candidate.heard_at < FORGOTTEN_AFTER);
+        self.by_capture.retain(|_, candidate| now - candidate.heard_at < REMEMBERED_FOR);
         !self.by_capture.is_empty()
     }
 
@@ -179,6 +202,7 @@ impl Candidates {
         self.writer(source, now).is_none()
             && !self.last_writer(source).is_some_and(has_left)
             && self.dead_session != Some(source.session)
+            && self.present(now).all(|it| it.report.noted.session <= source.session)
     }
 
     /// Whether none is heard, or only ones that lack frames which a silent writer may hold.
@@ -234,6 +258,26 @@ impl Candidates {
         }
     }
 
+    /// Whether an ingress that is cut off may have the frames that `best` lacks. It may as well be
+    /// dead, so the wait ends, and sooner where that is likely or nothing is known of it.
+    fn may_another_fill_gap(&self, best: &Candidate, source: &Progress, now: Duration) -> bool {
+        let is_soon = best.unsettled_for(source.observed()) < GAP_PAST_SILENT_WRITER_AFTER;
+        let is_cut_off = |it: &Candidate| {
+            (HEARD_WITHIN..REMEMBERED_FOR).contains(&(now - it.heard_at))
+                && (!it.has_hung_up || it.report.standby && is_soon)
+                && !(it.is_dead || it.report.leaving)
+                && it.has_seen_since(source.observed())
+        };
+        let is_other = |it: &&Candidate| {
+            it.report.session.is_none() && it.report.capture != best.report.capture
+        };
+        let mut others = self.by_capture.values().filter(is_other).peekable();
+        // An earlier leader may have known it.
+        let is_forgotten = best.report.noted.has_others && others.peek().is_none();
+        others.any(is_cut_off)
+            || is_forgotten && (is_soon || now - best.heard_since < GAP_UNDER_NEW_LEADER_AFTER)
+    }
+
     fn choose(
         &self,
         source: Option<&Progress>,
@@ -262,6 +306,8 @@ impl Candidates {
                 it.report.port == candidate.report.port || it.report.link_up_since > settled
             }) || candidate.has_seen_since(settled.saturating_sub(OVERLAP))
         };
+        let is_sure =
+            |it: &Candidate| overlaps(it) && (is_writer(it) || it.report.whole_since <= settled);
         let is_journal_there = self.present(now).any(|it| it.report.reach == JournalReach::Steady);
         let rank = |candidate: &Candidate| {
             let TapReport { standby, leaving, link_up_since, reach, port, .. } = candidate.report;
@@ -272,7 +318,7 @@ impl Candidates {
             let goes_on = is_writer(candidate) && candidate.is_capturing_at(settled + NEAR);
             let resumes_at = if goes_on { settled } else { candidate.resumes_at(settled)? };
             let is_cut = is_journal_there && reach == JournalReach::Cut;
-            let is_fit = !leaving && !is_cut && link_up_since <= settled && overlaps(candidate);
+            let is_fit = !leaving && !is_cut && link_up_since <= settled && is_sure(candidate);
             let is_ready = is_fit && candidate.is_capturing_at(settled);
             let newest = candidate.report.capturing_since.filter(|_| is_ready && !standby);
             Some((std::cmp::Reverse(resumes_at), newest, is_fit, is_writer(candidate), !standby))
@@ -295,21 +341,11 @@ impl Candidates {
         // After a cut of both, the writer may only be a little slower to return.
         let is_long_gone =
             last_writer.is_none() && best.unsettled_for(settled) >= GAP_PAST_SILENT_WRITER_AFTER;
-        // A standby that is cut off may have the missing frames. Nothing proves its death, so the
-        // wait for it ends.
-        let is_cut_off = |it: &Candidate| {
-            (HEARD_WITHIN..FORGOTTEN_AFTER).contains(&(now - it.heard_at))
-                && it.report.standby
-                && it.report.session.is_none()
-                && !it.report.leaving
-                && it.has_seen_since(settled)
-        };
         if has_gap
             && writer.is_none_or(|writer| !writer.is_capturing_at(settled))
             && patience == Patience::Endless
             && !(best.report.health.is_pressed || best.report.leaving)
-            && best.unsettled_for(settled) < GAP_PAST_SILENT_WRITER_AFTER
-            && self.by_capture.values().any(is_cut_off)
+            && self.may_another_fill_gap(best, source, now)
         {
             return None;
         }
@@ -324,6 +360,8 @@ impl Candidates {
             (true, true) if is_long_gone => (HEARD_WITHIN, GAP_UNDER_NEW_LEADER_AFTER),
             (true, true) => (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER),
             (true, false) => (GAP_AFTER, Duration::ZERO),
+            // It may lose frames that the writer still holds.
+            (false, true) if !is_sure(best) => (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER),
             (false, true) => (HEARD_WITHIN, HEARD_WITHIN),
             (false, false) => (Duration::ZERO, Duration::ZERO),
         };

@@ -16,6 +16,9 @@ pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(13);
 /// The taps that an outage has kept away return within this time of each other.
 pub(crate) const TAPS_RETURN_WITHIN: Duration = Duration::from_secs(2);
 
+/// An ingress that is unheard may still hold frames, and is remembered for this long.
+pub(crate) const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+
 /// A journal takes no batch of a live source that ends further after the keepers' time.
 pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
 
@@ -112,6 +115,18 @@ impl TapMark {
             .then_some(frames)
     }
 
+    /// A capture that has seen no frame knows only its own start. After a whole seam on one
+    /// interface, all that the mark before it says of the last frames still holds.
+    pub fn recall(&mut self, earlier: &Self) {
+        if self.tail.is_empty() && earlier.next_chunk > 0 && self.shares_interface_with(earlier) {
+            let mut earlier = earlier.clone();
+            earlier.shift(Boot::step_from(self.boot, earlier.boot));
+            (self.since, self.last_drop) = (earlier.since, self.last_drop.max(earlier.last_drop));
+            (self.tail, self.tail_time) = (earlier.tail, earlier.tail_time);
+            self.landmarks = earlier.landmarks;
+        }
+    }
+
     pub fn shares_interface_with(&self, other: &Self) -> bool {
         self.count.series == other.count.series || self.port.is_some() && self.port == other.port
     }
@@ -164,10 +179,15 @@ pub(crate) struct TapReport {
     pub session: Option<u64>,
     /// A session whose process it knows to be dead, because it has inherited that one's spool.
     pub dead_session: Option<u64>,
+    /// Some of the captures whose spools it has inherited.
+    pub dead_captures: Vec<CaptureId>,
     /// Since when it has captured. `None` until it knows the cluster's time, and once it has stopped.
     pub capturing_since: Option<Time>,
     /// Since when its link has been up without a break. The end of time while it is down.
     pub link_up_since: Time,
+    /// Before this time it may have refused frames, or left out what the rules read.
+    pub whole_since: Time,
+    pub noted: SourceNote,
     /// Names its interface.
     pub port: Option<u64>,
     /// The other spans of time whose frames it holds.
@@ -179,6 +199,15 @@ pub(crate) struct TapReport {
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,
+}
+
+/// What a spool keeps of the last time that its source had a writer, since control may forget.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SourceNote {
+    /// A restored cluster may name an earlier one, whose writer is then gone.
+    pub session: u64,
+    /// Another ingress had been heard within [`REMEMBERED_FOR`].
+    pub has_others: bool,
 }
 
 /// How an ingress's questions to its source's journal have fared of late.

@@ -14,6 +14,7 @@ use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario};
 use crate::site::{Job, Site};
 use crate::traffic::capture;
+use crate::world::ProcessId;
 
 /// Taps that carry halves of the same conversations for so many seconds, at the fault's start.
 fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
@@ -161,6 +162,48 @@ fn a_second_ingress_loses_none_of_its_own_frames_when_the_writer_is_given_up() {
     seal_the_first_tap(&mut run);
     after(&mut run, 35.0);
     assert_eq!((stall(&run), run.status().packets.refused), (0, 0));
+}
+
+/// A fault strikes the standby. A second later the writer crashes, and is down for 3 s.
+fn crash_after(fault: impl FnOnce(&mut Run, ProcessId)) -> Run {
+    let mut run = taps(1, 40, |it| it.sources[0].has_standby = true);
+    let standby = run.site.the(Job::Feeder(0)) + 1;
+    after(&mut run, 5.0);
+    fault(&mut run, standby);
+    after(&mut run, 6.0);
+    kill(&mut run, Job::Feeder(0), FAULT_AT + Duration::from_secs(9));
+    run
+}
+
+fn cut_until(seconds: u64) -> impl FnOnce(&mut Run, ProcessId) {
+    move |run, standby| super::cut(run, [standby], FAULT_AT + Duration::from_secs(seconds))
+}
+
+#[test]
+fn a_restart_waits_for_a_standby_that_is_cut_off_and_not_as_long_for_one_that_was_killed() {
+    assert_is_whole(&receipts(crash_after(cut_until(35)))[0]);
+    let mut run = crash_after(|run, standby| {
+        run.site.world.kill(standby);
+        run.site.down_until[standby] = Duration::MAX;
+    });
+    after(&mut run, 21.0);
+    assert_eq!(stall(&run), 0);
+}
+
+#[test]
+fn a_new_leader_waits_for_a_standby_that_it_has_never_heard() {
+    let mut run = crash_after(cut_until(15));
+    for keeper in 0..3 {
+        kill(&mut run, Job::Keeper(keeper), FAULT_AT + Duration::from_secs(7));
+    }
+    assert_is_whole(&receipts(run)[0]);
+}
+
+#[test]
+#[should_panic(expected = "the standby's frames are given up")]
+fn known_issue_a_standby_that_is_cut_off_for_over_a_minute_after_a_crash_is_given_up() {
+    let gaps = receipts(crash_after(cut_until(75))).remove(0).blind_spans;
+    assert!(gaps.is_empty(), "the standby's frames are given up");
 }
 
 #[test]

@@ -111,6 +111,8 @@ pub struct TapIngress {
     /// When control last answered after a silence.
     returned_at: Option<Duration>,
     news: TapNews,
+    /// When the news last told of another ingress.
+    others_at: Option<Duration>,
     journal_probe: Probe,
     clock: TapClock,
     /// `None` once the capture has ended.
@@ -127,6 +129,8 @@ pub struct TapIngress {
     reported_rules: Option<(u32, Option<Time>)>,
     /// The version of the map that the recorder and the spool follow.
     followed: Option<u64>,
+    /// When it last had no room for frames, or for the originals of a guess.
+    short_at: Option<Duration>,
     admission: Admission,
     /// The frames that it has refused, and those in the spool that it has yet to send.
     refused_frames: u64,
@@ -196,12 +200,14 @@ impl TapIngress {
             wary_until: Duration::ZERO,
             returned_at: None,
             news: TapNews::default(),
+            others_at: None,
             journal_probe: Probe::default(),
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,
             known_rules,
             reported_rules: None,
             followed: None,
+            short_at: None,
             admission: Admission::default(),
             refused_frames: 0,
             unsent_frames: 0,

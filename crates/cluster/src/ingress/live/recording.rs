@@ -29,8 +29,14 @@ impl TapIngress {
                 return;
             }
         }
-        if self.followed.is_some() || !self.spool.has_room_to_spare() {
+        let is_guess = self.followed.is_none();
+        let is_guess_alone =
+            is_guess && (self.short_at.is_some() || !self.spool.has_room_to_spare());
+        if is_guess_alone || !is_guess {
             recorder.forgo_originals();
+        }
+        if is_guess_alone || self.spool.is_full() {
+            self.short_at = Some(now.uptime);
         }
         let everything = Permit::all(recorder.batch_bytes());
         let permit = match (&self.writer, &self.control.view) {

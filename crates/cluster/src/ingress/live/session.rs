@@ -15,7 +15,9 @@ use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
-use crate::message::tap::{CaptureId, FAR, NEAR, TAPS_RETURN_WITHIN, TapHealth, TapReport};
+use crate::message::tap::{
+    CaptureId, FAR, NEAR, REMEMBERED_FOR, SourceNote, TAPS_RETURN_WITHIN, TapHealth, TapReport,
+};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
@@ -26,6 +28,7 @@ const CLAIM_BITS: u32 = u16::BITS;
 const FENCED_IN_SILENCE_WITHIN: Duration = ms(1_000);
 /// A batch that was ahead of the keepers' time is sent again after this.
 const AHEAD_WAITS: Duration = ms(100);
+const MOST_DEAD_TOLD: usize = 16;
 
 fn has_claimed(capture: CaptureId, nonce: u64) -> bool {
     capture >> CLAIM_BITS == nonce >> CLAIM_BITS
@@ -61,8 +64,11 @@ impl TapIngress {
             dead_session: source
                 .filter(|(_, info)| offers && is_dead(info.writer))
                 .map(|(_, info)| info.session),
+            dead_captures: self.spool.dead().filter(|_| offers).take(MOST_DEAD_TOLD).collect(),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
             link_up_since,
+            whole_since: self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND),
+            noted: self.spool.noted,
             port: losses.map(|losses| losses.counters.port),
             spans: runs.filter(|_| offers).map(|run| run.span()).collect(),
             reach: self.journal_probe.reach(now.uptime),
@@ -114,6 +120,8 @@ impl TapIngress {
                     writer.outgoing.send_again(&mut self.calls);
                     self.hold_until = now.uptime + AHEAD_WAITS;
                     let present = self.control.view.as_ref().and_then(|view| view.clock.time);
+                    // A journal's time is as old as control's last word, and so is this.
+                    let present = present.filter(|_| self.is_in_touch(now));
                     let next = self.spool.oldest_after(self.settled.0);
                     if present.is_some_and(|it| next > Some(it.sent.saturating_add(LONGEST_LEAD))) {
                         return Err(IngressError::Ahead);
@@ -135,6 +143,7 @@ impl TapIngress {
         }
         self.heard_at = Some(now.uptime);
         self.news = std::mem::take(&mut self.control.tap);
+        self.others_at = (self.news.others > 0).then_some(now.uptime).or(self.others_at);
         let shift =
             view.clock.time.and_then(|time| self.clock.hear(time, self.asked_at, self.input_at));
         let is_new = self.followed.replace(view.map.version) != Some(view.map.version);
@@ -156,6 +165,12 @@ impl TapIngress {
         // Until another has the session, a dead writer's lock is the only proof of its death.
         let writer = self.source_in(&view).map(|(_, info)| info.writer);
         self.spool.unlock_dead(|id| writer.is_some_and(|writer| has_claimed(id, writer)));
+        if let Some((_, info)) = self.source_in(&view)
+            && (self.session.is_some() || self.news.relieved_by.is_some())
+        {
+            let has_others = self.others_at.is_some_and(|at| now.uptime - at < REMEMBERED_FOR);
+            self.spool.note(SourceNote { session: info.session, has_others });
+        }
         match self.news.settled_until {
             Some(until) => self.settle(now, until),
             // A standby of a source that has had no writer yet has nothing to go on from.

@@ -15,13 +15,15 @@ use super::dating::{Calibration, Dating};
 use super::segment::{self, Extent, Segment, SpoolDisk};
 use crate::message::map::Map;
 use crate::message::stored;
-use crate::message::tap::CaptureId;
-use crate::message::wire::pack;
+use crate::message::tap::{CaptureId, SourceNote};
+use crate::message::wire::{pack, unpack};
 
 /// The last map that an ingress of this source heard, which says how to encode.
 const MAP_FILE: &str = "map";
 /// The last captures that have claimed the source from this folder.
 const WRITERS_FILE: &str = "writers";
+/// A [`SourceNote`]. One of another format counts as none.
+const NOTE_FILE: &str = "note";
 const LISTED_WRITERS: usize = 1_024;
 const PROBE_FILE: &str = "probe";
 const PROBE_BYTES: usize = 64 << 10;
@@ -106,6 +108,7 @@ pub(super) struct Spool {
     unlisted: Vec<String>,
     /// Earlier writers whose locks had gone when this process began. A restored cluster may name one.
     ended_writers: Vec<CaptureId>,
+    pub noted: SourceNote,
     /// The segment that takes this process's chunks, and its length.
     open: Option<(Arc<Segment>, u64)>,
     dating: Option<Dating>,
@@ -136,6 +139,7 @@ impl Spool {
             adopted: BTreeSet::new(),
             dead_locks: BTreeSet::new(),
             ended_writers: Vec::new(),
+            noted: SourceNote::default(),
             unlisted: Vec::new(),
             open: None,
             dating: None,
@@ -149,6 +153,8 @@ impl Spool {
         spool.ended_writers = spool.writers();
         let names = spool.disk.list()?;
         spool.ended_writers.retain(|&capture| !names.contains(&segment::lock_name(capture)));
+        let note = segment::read_small(&mut *spool.disk, &spool.keys, NOTE_FILE);
+        spool.noted = note.and_then(|it| Some(unpack(&it).ok()?.0)).unwrap_or_default();
         spool.adopt()?;
         spool.disk.set_urgent(true);
         Ok(spool)
@@ -180,6 +186,12 @@ impl Spool {
         let newest = &writers[writers.len().saturating_sub(LISTED_WRITERS)..];
         let bytes = Vec::from_iter(newest.iter().flat_map(|capture| capture.to_le_bytes()));
         self.save_small(WRITERS_FILE, &bytes);
+    }
+
+    pub fn note(&mut self, note: SourceNote) {
+        if std::mem::replace(&mut self.noted, note) != note {
+            self.save_small(NOTE_FILE, &pack(&note));
+        }
     }
 
     fn save_small(&mut self, name: &str, bytes: &[u8]) {

@@ -266,6 +266,9 @@ impl Writer {
         chunk.tap.mark.delay = Some(delay);
         chunk.tap.blind_spans.splice(..0, gap);
         chunk.balance(self.mark.count);
+        if !chunk.has_lost_frames() {
+            chunk.tap.mark.recall(&self.mark);
+        }
         if Boot::step_from(chunk.tap.mark.boot, self.mark.boot) > LONGEST_STEP {
             chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
         }

@@ -1,0 +1,17 @@
+# J19, J20: clocks that change in an outage
+**Found by** the check of recorded faults. Keepers returned with clocks that were half an hour slow, and alerts stayed late by the outage's length for many minutes.
+
+**Cause.** The new leader went on from the last packet time, since its clocks hid the outage. The taps had dated their frames across it, and could close that lead by only 1%.
+
+**Fix.** A new leader goes on from the time of any tap that was capturing before the outage. An ingress that began later is no witness.
+
+**Cost.** One such tap can move time by up to 10 minutes at an election. After a longer outage its word is not taken, and the old delay remains.
+
+**Tests.** `keepers_that_return_with_slow_clocks_go_on_from_the_taps_time`, and `known/keepers-clocks-upset-a-tap.py`.
+
+## What has no fix
+**Clocks that leap forward** (`known/keepers-clocks-* forward`). Packet time must stretch some interval by the leap, or stay wrong. A stretch parts tries from their answers, so the tries of its last second
+are withheld. Catching up at 4% instead would misdate all alerts for 25 times the leap, and the usual leap is that of a wrong clock being put right.
+
+**A boot that begins and ends within one outage** (J20, `known/boot-within-*`). Its clock is the only witness of its time. A boot that was 5 s slow leaves the same spool as a right one that ran 5 s
+earlier. Refusing both would lose a sound spool at every power loss in an outage.
