@@ -8,4 +8,6 @@
 **Fix.** A known file that holds the source's latest time may grow. Its new frames are judged like any new file's.
 The model also found that a lone wild frame which began a known file failed the run as "shorter", since the missing frame before it had time 0.
 
+**Not covered.** A run is killed in joined captures that hold a file and then a longer copy of it, and is resumed from the folder. The shorter one is met first, so the run fails as "a different file" until the joined input or a seal comes.
+
 **Test.** `overlap::sorted_wild_stamps_do_not_bar_the_growing_file`.

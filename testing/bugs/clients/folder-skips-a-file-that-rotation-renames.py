@@ -7,6 +7,7 @@ instead, and the intact files are lost. In `control` the rotation comes after th
 """
 
 import os
+import socket
 import sys
 
 from lib.bed import CONTROL, D, S, T, ingest, log, main, pcap, saved, scans, sh, spawn, status, until, up
@@ -36,12 +37,16 @@ def body():
     if CONTROL:
         run.wait()
     scanners = rotate()
+    overwritten = set()
     if "ring" in sys.argv and not CONTROL:
-        scanners -= 60  # The overwritten x.pcap.1 is nobody's fault.
+        # The overwritten x.pcap.1 is nobody's fault, and may have been read in time.
+        scanners, overwritten = scanners - 60, {socket.inet_ntoa(data[26:30]) for _, data in scans(60, 60)}
     print("first run: exit", run.wait(), log("run").strip())
     ingest("-r", T + "/caps", "--wait")
-    named = len(saved("--rule", "address_scan"))
-    return named < scanners and f"{named} of {scanners} scanners named; {accepted()} of {scanners * 30} frames accepted"
+    named = sum(alert["src_ip"] not in overwritten for alert in saved("--rule", "address_scan"))
+    return (
+        named != scanners and f"{named} of {scanners} scanners named; {accepted()} of {scanners * 30} frames accepted"
+    )
 
 
 main(body)

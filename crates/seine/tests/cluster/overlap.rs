@@ -414,12 +414,13 @@ fn a_source_that_has_ended_is_not_opened_while_its_known_files_are_read() {
 #[test]
 fn sorted_wild_stamps_do_not_bar_the_growing_file() {
     let lab = Lab::up(Dir::new(), POOL);
-    let wild = Capture::new().syn(0, 201).syn(9_000 * SECOND_US, 202).syn(1, 203);
+    let wild = [0, 9_000, 5_000, 0].into_iter().zip(200..);
+    let wild = wild.fold(Capture::new(), |file, (second, host)| file.syn(second * SECOND_US, host));
     fill_ring(&lab, &[("1", wild.0), ("2", frames(1..10))]);
     lab.seine("ingest -r ring --sort --more").exits(3);
     fill_ring(&lab, &[("2", frames(1..20))]);
     lab.seine("ingest -r ring --sort --more --wait").exits(0);
-    assert_eq!(offered(&lab), [21, 1]);
+    assert_eq!(offered(&lab), [21, 2]);
 }
 
 #[test]
