@@ -26,7 +26,7 @@ two is ever being written. Opening no longer cuts a file within a block, which r
 The rates are noisy, but a group that commits without a pause can take two to three times as long. The published figures were not measured again.
 
 **Test.** `a_torn_sector_loses_no_entry_that_was_synced`, which tears the log and the copy in turn. No real disk was made to tear. A torn sector that
-also cannot be read is not written over, since the error may pass: its replica waits for peers that have the entries. The simulator's disk
+also cannot be read is not written over, since the error may pass: its replica waits for a peer that has the entries, so a group whose disks all tear that way stops. The two copies now show which is the newer, and that one could be written over it, but no test here can make a sector fail until it is written. The simulator's disk
 lies above this code, and does not tear synced bytes.
 
 ## Empty founders

@@ -60,7 +60,7 @@ pub struct Args {
     stamp: bool,
 
     /// What the log held under the build that hands over to this one
-    #[arg(long, hide = true)]
+    #[arg(long, hide = true, overrides_with = "mark")]
     mark: Option<LogMark>,
 }
 
@@ -124,4 +124,13 @@ fn table_row(SavedAlert { offset, alert, .. }: &SavedAlert) -> String {
     let summary = alert.evidence.iter().find(|(name, _)| name == "summary");
     let summary = summary.map(|(_, values)| values.join(" ")).unwrap_or_default();
     columns([&offset.to_string(), &time, &alert.rule, &alert.subject, &flow, &summary])
+}
+
+#[test]
+fn a_second_upgrade_replaces_the_place_that_the_first_handed_on() {
+    let command = <Args as clap::Args>::augment_args(clap::Command::new("alerts"));
+    let words = "alerts --dir D --mark=1-2 --from=2 --mark=3-4 --from=4".split(' ');
+    let matches = command.try_get_matches_from(words).unwrap();
+    let args = <Args as clap::FromArgMatches>::from_arg_matches(&matches).unwrap();
+    assert_eq!((args.from, args.mark.unwrap().to_string()), (4, "3-4".into()));
 }
