@@ -10,6 +10,8 @@ reaches that far. Going by the recorded commit index instead would lose the last
 
 The first fix ended each write in a record of the log's end. That could not be read if the bad sector was the file's first or last, and it is gone.
 
+At first the note also made a copy where none was needed, so a replica on a full disk did not open (`operator/full-disk-*`).
+
 **Cost.** A few bytes in that copy. The group still waits if a copy is unreadable as well on both disks, or if the
 whole log is the shortest: confirmed entries may then be on the damaged disks alone.
 

@@ -29,12 +29,16 @@ keepers have, and advise no side (`operator/outage-calls-*`, `operator/keepers-w
 (`operator/returned-*`, `operator/later-keepers-*`, `operator/local-restore-is-*`). A copy cannot be told from an old disk by itself, but a restore takes back every keeper that held data in it.
 So until it has heard control, a keeper with data now takes maps and frames only from those, and calls only those. `seine up` starts a removed keeper that such a one waits for.
 
-- If all of them are gone, an old disk must still catch up unaided. So after 10 s in which no other member of its control has spoken, it takes a map that needs it, and in which
-  those members are a minority of every group. That history is whole even if they were all restored.
+- If all of them are gone, an old disk must still catch up unaided. So after 10 s in which none of them has spoken, it takes a map that needs it, and in which
+  they are a minority of every group. That history is whole even if they were all restored.
 - Otherwise it keeps its data, is named, and waits for them or for `presume-lost`.
 - Telling a copy by its inode was rejected: a snapshot of a disk keeps it, and a single old disk is a copy too.
 
 A keeper whose `map` was damaged took its logs into any history. The map now has a second copy, which costs no sync.
+
+The check of that fix found three faults in it. Only control's members counted as restored, so a copy of five keepers was still mixed (`operator/later-keepers-mix-a-restore-of-five.py`,
+`later_keepers_that_have_only_controls_quorum_leave_a_larger_copy_alone`). A keeper in doubt was reported as of another founding, and now names whom it waits for (`operator/old-disk-*`,
+`operator/doubt-leaves-*`). And `presume-lost` did not return if it left out one of those, and now refuses.
 
 **What is left.** Where later keepers have a majority of every group, a restored keeper that is alone with them for 10 s is an old disk to them, and then vouches for them. The restore is undone,
 and nothing is mixed. So it is if a keeper whose copy is missing starts empty beside them. `seine up` runs the later history if no restored keeper is on its roster.

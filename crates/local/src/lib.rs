@@ -202,15 +202,16 @@ impl Local {
     }
 
     fn start_all(&self, client: &mut Client) -> Result<Status, Error> {
-        let nodes = self.roster.nodes()?;
-        let is_ready = |status: &Status| {
-            let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
-            nodes.iter().all(joined)
-                && status.settled
-                && status.groups.iter().all(|group| group.leader.is_some())
-        };
         let mut started = Vec::new();
         loop {
+            // Another command may have removed one since the last round.
+            let (starts, nodes) = (self.lock_starts()?, self.roster.nodes()?);
+            let is_ready = |status: &Status| {
+                let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
+                nodes.iter().all(joined)
+                    && status.settled
+                    && status.groups.iter().all(|group| group.leader.is_some())
+            };
             let stopped = nodes.iter().filter(|node| self.has_stopped(node));
             let stopped: Vec<_> = stopped.cloned().collect();
             if let Some(node) = stopped.iter().find(|node| started.contains(&node.name)) {
@@ -218,6 +219,7 @@ impl Local {
             }
             started.extend(stopped.iter().map(|node| node.name.clone()));
             self.start(&stopped)?;
+            drop(starts);
             self.start_needed_keepers(client, &nodes)?;
             match self.wait_for(client, &nodes, is_ready) {
                 // One that was killed just before `up` can take a moment to go.

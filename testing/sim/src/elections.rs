@@ -10,8 +10,9 @@ use crate::site::Site;
 fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
     let (replay, journal_bytes) = replay_after_elections(6_000, u64::MAX);
     assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
-    // No time bounds this replay, since a period in bytes grows with the checkpoints.
-    replay_after_elections(u64::MAX / 1_000_000, journal_bytes / 3);
+    // A period in bytes grows with the checkpoints, and the second takes this long.
+    let (replay, _) = replay_after_elections(u64::MAX / 1_000_000, journal_bytes / 3);
+    assert!(replay < Duration::from_secs(12), "a lost worker would replay {replay:?}");
 }
 
 /// A live tap may be silent, and then no bytes call for a checkpoint.

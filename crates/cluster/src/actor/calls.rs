@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::actor::{Input, Now, Outbox, Peer};
 use crate::message::history::Moment;
-use crate::message::map::{Address, GroupId, Map};
+use crate::message::map::{Address, GroupId, KeeperId, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Relay, Response, Verb};
 
@@ -79,7 +79,7 @@ pub(crate) struct Calls<T> {
     /// Goes with each call.
     pub heard: Option<Moment>,
     /// Other keepers may lead to a history that a restore has replaced.
-    pub asks_only_holders: bool,
+    asks_only_holders: bool,
     seeds: Vec<Address>,
     map: Option<Arc<Map>>,
     leaders: BTreeMap<GroupId, Address>,
@@ -113,9 +113,10 @@ impl<T> Calls<T> {
     }
 
     /// The same for a keeper, whose calls only that map's history may answer.
-    pub fn speak_for(&mut self, map: Arc<Map>) {
+    pub fn speak_for(&mut self, keeper: KeeperId, View { map, clock }: &View) {
         self.heard = Some(map.moment());
-        self.set_map(map);
+        self.asks_only_holders = clock.index == 0 && map.has_data_on(keeper);
+        self.set_map(map.clone());
     }
 
     pub fn seeds(&self) -> &[Address] {

@@ -68,7 +68,7 @@ impl<M: StateMachine> Open<M> {
         }
         self.machine.observe(&env.view);
         if let Some(term) = &mut self.term {
-            term.calls.speak_for(env.view.map.clone());
+            term.calls.speak_for(env.keeper, &env.view);
         }
     }
 

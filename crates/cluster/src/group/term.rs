@@ -33,7 +33,7 @@ impl<M: StateMachine> Term<M> {
         // Not from the term's number, which comes again after a handover that fails.
         let nonce = env.seed.wrapping_add(now.uptime.as_nanos() as u64).wrapping_mul(GOLDEN_RATIO);
         let mut calls = Calls::new(Port::Group(env.group), Vec::new(), nonce);
-        calls.speak_for(env.view.map.clone());
+        calls.speak_for(env.keeper, &env.view);
         Self {
             number,
             since: now.uptime,

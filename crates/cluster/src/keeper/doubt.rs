@@ -25,16 +25,16 @@ pub(super) struct Doubt {
     later: BTreeMap<KeeperId, KeeperInfo>,
     /// When it was first offered a map that it has not taken.
     since: Option<Duration>,
-    /// When another member of its control last spoke with no later map.
-    fellow_heard_at: Duration,
+    /// When another keeper that holds data in its map last spoke with no later one.
+    peer_heard_at: Duration,
     lost: BTreeSet<KeeperId>,
 }
 
 impl Doubt {
     pub fn new(me: KeeperId, later: Vec<KeeperInfo>) -> Self {
         let later = later.into_iter().map(|keeper| (keeper.id(), keeper)).collect();
-        let (since, fellow_heard_at, lost) = Default::default();
-        Self { me, later, since, fellow_heard_at, lost }
+        let (since, peer_heard_at, lost) = Default::default();
+        Self { me, later, since, peer_heard_at, lost }
     }
 
     /// Notes what the sender's introduction shows, with or without a map.
@@ -42,8 +42,8 @@ impl Doubt {
         let (id, version) = (sender.keeper.id(), sender.version.index);
         if version == 0 {
             self.later.remove(&id);
-        } else if version <= mine.version && self.fellows(mine).any(|fellow| fellow == id) {
-            self.fellow_heard_at = now;
+        } else if version <= mine.version && id != self.me && mine.is_holder(id) {
+            self.peer_heard_at = now;
         }
     }
 
@@ -56,7 +56,7 @@ impl Doubt {
         theirs: &Map,
     ) -> bool {
         let (mine, since) = (&*view.map, *self.since.get_or_insert(now));
-        let has_waited = now >= since.max(self.fellow_heard_at) + BELIEVE_NEWCOMER_AFTER;
+        let has_waited = now >= since.max(self.peer_heard_at) + BELIEVE_NEWCOMER_AFTER;
         let is_believed = if view.clock.index > 0 || mine.is_holder(sender.keeper.id()) {
             true
         } else if mine.has_data_on(self.me) {
@@ -73,18 +73,18 @@ impl Doubt {
         is_believed
     }
 
-    /// Whether `theirs` needs this keeper, and no group of it would step back if all members of
-    /// this keeper's control were restored after all.
+    /// Whether `theirs` needs this keeper, and no group of it would step back if all that hold
+    /// data in `mine` were restored after all.
     fn may_be_only_old(&self, mine: &Map, theirs: &Map) -> bool {
-        let control = &mine.groups[&GroupId::Control];
         let outlives_restore = |Placement { wanted, .. }: &Placement| {
-            let restored = wanted.iter().filter(|id| control.wanted.contains(id));
+            let restored = wanted.iter().filter(|id| mine.is_holder(**id));
             restored.count() <= wanted.len() / 2
         };
         theirs.is_holder(self.me)
             && theirs.groups.values().all(|it| it.wanted == [self.me] || outlives_restore(it))
     }
 
+    /// The other members of its control, without whom no restore could run.
     fn fellows(&self, mine: &Map) -> impl Iterator<Item = KeeperId> {
         mine.groups[&GroupId::Control].holders().filter(|id| *id != self.me)
     }

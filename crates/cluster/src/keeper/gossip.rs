@@ -18,7 +18,7 @@ use bytes::Bytes;
 
 use super::doubt::Doubt;
 use crate::actor::{Now, Outbox, Peer};
-use crate::message::history::{Moment, Strangers};
+use crate::message::history::{Moment, Stranger, Strangers};
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Introduction, Kind, Port};
@@ -133,7 +133,7 @@ impl Gossip {
             return (theirs.is_sound() && theirs.shape == mine.shape).then_some(theirs);
         } else if version.index <= mine.version && !mine.history.holds(version) {
             out.send(from, self.frame(Kind::Stranger, mine, None));
-            self.note_stranger(now, sender.keeper);
+            self.note_stranger(now, sender);
             return None;
         } else if version.index < mine.version {
             out.send(from.clone(), self.frame(Kind::Gossip, mine, Some(wire::pack(mine))));
@@ -145,15 +145,20 @@ impl Gossip {
         (is_newer && theirs.may_replace(mine)).then_some(())?;
         if self.doubt.believes(now.uptime, view, &sender, &theirs) {
             return Some(theirs);
-        } else if self.doubt.is_lasting(now.uptime) {
-            out.send(from, self.frame(Kind::Stranger, mine, None));
-            self.note_stranger(now, sender.keeper);
+        } else if self.doubt.is_lasting(now.uptime) && sender.hears_control {
+            // For the status. Without control, the survey names the doubt.
+            let awaited = self.doubt.awaited(now.uptime, view).into_iter().map(|it| it.name);
+            let me = Introduction { awaited: awaited.collect(), ..self.introduction(mine) };
+            out.send(from, wire::frame(Port::Node, Kind::Stranger(me), None));
         }
         None
     }
 
-    pub fn note_stranger(&mut self, now: Now, keeper: KeeperInfo) {
-        if self.strangers.hear(keeper.clone(), now.uptime) {
+    pub fn note_stranger(&mut self, now: Now, Introduction { keeper, awaited, .. }: Introduction) {
+        let is_foreign = awaited.is_empty();
+        if self.strangers.hear(Stranger { keeper: keeper.clone(), awaited }, now.uptime)
+            && is_foreign
+        {
             let (name, address) = (&*keeper.name, &*keeper.address);
             tracing::warn!(name, address, "that keeper's data is of another founding or restore");
         }
@@ -170,6 +175,7 @@ impl Gossip {
             version: map.moment(),
             hears_control: self.hears_control(),
             has_sources: !map.sources.is_empty(),
+            awaited: Vec::new(),
         }
     }
 }

@@ -350,7 +350,7 @@ impl Actor for Keeper {
                 ..
             } => {
                 self.check_cluster(&sender);
-                self.gossip.note_stranger(now, sender.keeper);
+                self.gossip.note_stranger(now, sender);
             }
             Input::Message {
                 role: Role::Keeper,
@@ -388,8 +388,7 @@ impl Actor for Keeper {
         let view = View { map: self.addresses.correct(heard.clone(), &self.me, now.uptime), clock };
         let before = std::mem::replace(&mut self.map, view.map.clone());
         let has_moves = !Arc::ptr_eq(&before, &view.map) && before.keepers != view.map.keepers;
-        self.calls.speak_for(view.map.clone());
-        self.calls.asks_only_holders = view.clock.index == 0 && view.map.has_data_on(self.me.id());
+        self.calls.speak_for(self.me.id(), &view);
         let found_at = *self.found_at.get_or_insert(now.uptime + FOUND_AFTER);
         let word = match () {
             _ if view.clock.index > 0 => Word::Control,

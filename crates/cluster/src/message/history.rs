@@ -71,19 +71,29 @@ impl History {
     }
 }
 
-/// The keepers of other logs that have lately been heard.
+/// A keeper that does not take this log's map.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stranger {
+    pub keeper: KeeperInfo,
+    /// Whose word it waits for, if it is only in doubt. Otherwise it is of another log.
+    pub awaited: Vec<String>,
+}
+
+/// Those that have lately been heard.
 #[derive(Default)]
-pub(crate) struct Strangers(BTreeMap<Address, (KeeperInfo, Duration)>);
+pub(crate) struct Strangers(BTreeMap<Address, (Stranger, Duration)>);
 
 impl Strangers {
     /// Returns whether it is new.
-    pub fn hear(&mut self, keeper: KeeperInfo, now: Duration) -> bool {
+    pub fn hear(&mut self, stranger: Stranger, now: Duration) -> bool {
         self.0.retain(|_, (_, until)| now < *until);
-        self.0.insert(keeper.address.clone(), (keeper, now + STRANGER_SHOWS_FOR)).is_none()
+        self.0
+            .insert(stranger.keeper.address.clone(), (stranger, now + STRANGER_SHOWS_FOR))
+            .is_none()
     }
 
-    pub fn recent(&self, now: Duration) -> impl Iterator<Item = &KeeperInfo> {
-        self.0.values().filter(move |(_, until)| now < *until).map(|(keeper, _)| keeper)
+    pub fn recent(&self, now: Duration) -> impl Iterator<Item = &Stranger> {
+        self.0.values().filter(move |(_, until)| now < *until).map(|(stranger, _)| stranger)
     }
 }
 

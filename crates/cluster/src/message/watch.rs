@@ -7,7 +7,7 @@ use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::message::history::Moment;
+use crate::message::history::{Moment, Stranger};
 use crate::message::map::{Clock, KeeperId, KeeperInfo, Map, Session, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
@@ -33,7 +33,7 @@ pub(crate) enum Watcher {
     Keeper {
         me: KeeperInfo,
         /// The keepers of another history that it hears.
-        strangers: Vec<KeeperInfo>,
+        strangers: Vec<Stranger>,
         /// Of the keepers that share a group with it.
         unheard: Vec<KeeperId>,
         memory: Option<MemoryLimit>,

@@ -139,6 +139,8 @@ pub(crate) struct Introduction {
     pub version: Moment,
     pub hears_control: bool,
     pub has_sources: bool,
+    /// Whose word it waits for, if it refuses a map only because it is in doubt.
+    pub awaited: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -146,8 +146,9 @@ impl Disk for FileDisk {
         let start = Instant::now();
         self.drop_old_spare()?;
         let slot = self.find(name).map_or_else(|| self.create(name), Ok)?;
-        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) {
-            self.last_block.save(name, self.appenders[slot].1.tail())?;
+        let tail = self.appenders[slot].1.tail();
+        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) && !tail.1.is_empty() {
+            self.last_block.save(name, tail)?;
         }
         self.appenders[slot].1.append(&mut self.buffer, parts)?;
         self.append_time += start.elapsed();
@@ -215,7 +216,7 @@ impl Disk for FileDisk {
             // The last run may have ended between an append and its note.
             Some(appender) => {
                 appender.file().sync_data()?;
-                self.last_block.catch_up(name, appender.tail())?;
+                self.last_block.catch_up(name)?;
             }
             None => File::open(self.path.join(name))?.sync_data()?,
         }

@@ -78,10 +78,11 @@ impl LastBlock {
         Some(self.copies[0].end?.max(self.copies[1].end?))
     }
 
-    /// Saves if the stored end falls short. One that is unknown misleads nobody.
-    pub fn catch_up(&mut self, file: &str, tail: (u64, &[u8])) -> io::Result<()> {
+    /// Saves if the stored end falls short. One that is unknown misleads nobody. With no bytes, it
+    /// needs no room on the disk.
+    pub fn catch_up(&mut self, file: &str) -> io::Result<()> {
         let is_short = self.stored_end().is_some_and(|stored| Some(stored) < self.end);
-        if is_short { self.save(file, tail) } else { Ok(()) }
+        if is_short { self.save(file, (0, &[])) } else { Ok(()) }
     }
 
     /// Does nothing if those bytes and that end are the last that were saved.
@@ -101,8 +102,10 @@ impl LastBlock {
     /// Must come before anything but an append changes that file.
     pub fn forget(&mut self, file: &str) -> io::Result<()> {
         for copy in self.copies.iter_mut().filter(|copy| copy.is_of(file)) {
-            let erased = Block { end: copy.end, ..Block::default() };
-            copy.write(&erased, fs::metadata(&copy.path)?.len() as usize)?;
+            // On a full disk it may have stayed empty.
+            if let len @ 1.. = fs::metadata(&copy.path)?.len() as usize {
+                copy.write(&Block { end: copy.end, ..Block::default() }, len)?;
+            }
             copy.of = None;
         }
         Ok(())

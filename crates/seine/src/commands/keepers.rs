@@ -1,7 +1,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use seine_cluster::status::Status;
 use seine_cluster::{KeeperInfo, Request, Survey};
 use seine_local::Local;
@@ -161,6 +161,12 @@ fn presume_lost(cluster: &ClusterArgs, lost: &[String], confirmed: bool) -> anyh
     ensure!(short.is_empty(), "{short} would still have no majority of their keepers\n{keepers}");
     let waits = |survey: &Survey| lost.iter().any(|name| survey.awaited().contains(&**name));
     let names = lost.join(", ");
+    for keeper in survey.keepers.iter().filter(|keeper| keeper.in_doubt) {
+        let (name, other) = (&keeper.name, keeper.waiting_for.iter().find(|it| !lost.contains(it)));
+        if let Some(other) = other.filter(|_| waits(&survey)) {
+            bail!("{name} would still wait for {other}; start that, or name it too\n{keepers}");
+        }
+    }
     if !waits(&survey) {
         eprintln!("No keeper waits for {names}. Nothing changed.");
         return Ok(());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::control::Leader;
 use crate::control::disks::Room;
 use crate::control::placement::FULL_BELOW_BYTES;
+use crate::message::history::Stranger;
 use crate::message::map::{KeeperInfo, keeper_id};
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Keeper, Status};
@@ -16,12 +17,21 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
         let text = format!("{peers}, which is refused: start it with the cluster's build, {ours}");
         problems.push(Kind::BuildMismatch.of(&namesakes[0].name, text));
     }
-    for KeeperInfo { name, address } in leader.placer.strangers.recent(now) {
-        let text = format!(
-            "the keeper {name} at {address} is kept apart, since its data is of another founding \
-             or restore: stop the keepers whose data you give up, move their data folders away, \
-             and start them again"
-        );
+    for Stranger { keeper, awaited } in leader.placer.strangers.recent(now) {
+        let (KeeperInfo { name, address }, names) = (keeper, awaited.join(" "));
+        let why = if awaited.is_empty() {
+            "its data is of another founding or restore: stop the keepers whose data you give up, \
+             move their data folders away, and start them again"
+                .into()
+        } else if !leader.placer.is_up(keeper.id(), now) {
+            format!(
+                "it is in doubt whether its disk is old or restored: start its former peers, or if \
+                 there was no restore, run `seine keepers presume-lost {names}`"
+            )
+        } else {
+            continue;
+        };
+        let text = format!("the keeper {name} at {address} is kept apart, since {why}");
         problems.push(Kind::KeeperForeign.of(name, text));
     }
     for group in status.groups.iter().filter(|group| group.leader.is_none()) {

@@ -343,6 +343,27 @@ fn later_keepers_that_have_a_quorum_and_start_first_leave_the_copies_alone() {
 }
 
 #[test]
+fn later_keepers_that_have_only_controls_quorum_leave_a_larger_copy_alone() {
+    let mut run = founded(3, 4);
+    let [early, later] = [[3, 4], [5, 6]].map(|some| some.map(|n| run.site.the(Job::Keeper(n))));
+    let restored = [&run.members("control")[..], &early].concat();
+    resume(&mut run, &early, 0);
+    run.wait_for_moves().unwrap();
+    let (control, copied) = (run.members("control"), copy_disks(&run, &restored));
+    run.grow().unwrap();
+    run.retire(&control[1..]);
+    run.wait_for_moves().unwrap();
+    let all = run.site.all(|_| true);
+    stop(&mut run, &all);
+    put_back(&run, &restored, copied);
+    let map = |run: &Run| run.site.hardware(control[0]).state().storage.map.clone();
+    let before = map(&run);
+    resume(&mut run, &[&later[..], &control[..1]].concat(), 0);
+    wait(&mut run, 30);
+    assert!(map(&run) == before, "it took the lost cluster's map");
+}
+
+#[test]
 fn an_old_disk_whose_peers_have_all_been_replaced_catches_up_by_itself() {
     let (mut run, founders, later) = restored_beside_replacements(2);
     resume(&mut run, &[&founders[..1], &later].concat(), 0);
