@@ -242,7 +242,9 @@ impl<T> Calls<T> {
                 return;
             }
             Response::NotLeader { hint } => {
-                call.turned_away_at = Some(now.uptime);
+                if hint != call.sent_to {
+                    call.turned_away_at = Some(now.uptime);
+                }
                 let soon = if hint.is_some() { PROBE_AGAIN_AFTER / 10 } else { PROBE_AGAIN_AFTER };
                 if hint.is_none() || hint.as_ref() != self.leaders.get(&call.group) {
                     call.due = call.due.min(now.uptime + soon);
