@@ -10,8 +10,9 @@ another keeper restarted and could not reach it. A file that was cut short ended
 **Fix.** A renewal must have the same role, and pass its own authorities' check. Otherwise it is logged and ignored. A process remembers the last usable credential
 of each file for its later endpoints. It costs nothing.
 
-**Another cluster's whole file** passed those checks. To require a shared authority was tried and undone, since it breaks the change of authority: a node reads the file only
-when it connects, so it may never see the steps in which both are trusted. So `seine grant` names the cluster on the file's second line, and a renewal must name the same.
-A credential of an earlier release has no such line, and is guarded from its first renewal on.
+**What is left.** Another cluster's whole file, of the same role, is taken. To require a shared authority would break the change of authority: a node reads the file only
+when it connects, so it may never see the steps in which both are trusted.
+Naming the cluster in the file was tried and undone. In 0.4.0's steps for a change of authority, the last file comes from a new `seine init`, and is just like another cluster's.
+`operator/keeper-granted-*` takes those steps, and lost its keepers.
 
-**Tests** in `seine-net`'s `credentials`: `a_replacement_of_another_role_…`, `another_clusters_credential_…`, `a_replacement_that_its_authority_has_not_signed_…` and `a_process_starts_further_endpoints_…`.
+**Tests** in `seine-net`'s `credentials`: `a_replacement_of_another_role_…`, `a_replacement_that_its_authority_has_not_signed_…` and `a_process_starts_further_endpoints_…`.

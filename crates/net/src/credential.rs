@@ -9,7 +9,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::{Error, Role};
 
-const CLUSTER: &str = "cluster ";
 const HEADER: &str = "seine credential 1";
 
 type Invalid = Box<dyn std::error::Error + Send + Sync>;
@@ -67,17 +66,6 @@ impl Credential {
     /// When peers with a correct clock begin to refuse it.
     pub fn expires(&self) -> SystemTime {
         self.identity.expires
-    }
-
-    /// Adds a line that names its cluster, which outlasts a change of authority. PEM readers skip it.
-    pub fn of_cluster(mut self, id: u64) -> Self {
-        self.text.insert_str(HEADER.len(), &format!("\n{CLUSTER}{id}"));
-        self
-    }
-
-    /// `None` if it was issued before 0.5.0.
-    pub(crate) fn cluster(&self) -> Option<u64> {
-        self.text.lines().nth(1)?.strip_prefix(CLUSTER)?.parse().ok()
     }
 
     /// From the PEM blocks of a key, its certificate and the authority's certificate.

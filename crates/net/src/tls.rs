@@ -31,7 +31,6 @@ pub struct Configs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub role: Role,
-    cluster: Option<u64>,
     /// Why its own authorities did not vouch for it when it was loaded.
     flaw: Option<rustls::Error>,
 }
@@ -82,7 +81,6 @@ impl Configs {
             client: Arc::new(client),
             server: Arc::new(server),
             role: credential.role(),
-            cluster: credential.cluster(),
             flaw,
         })
     }
@@ -127,10 +125,8 @@ impl CredentialFile {
     /// Open connections would hide a credential that peers refuse, until the next fault.
     fn renewal(&self) -> Result<Configs, Error> {
         let (new, role) = (Configs::load(&self.path)?, self.configs.role);
-        let is_foreign = new.cluster.zip(self.configs.cluster).is_some_and(|(new, own)| new != own);
         match &new.flaw {
             Some(flaw) => Err(Error::credential(&self.path, flaw)),
-            None if is_foreign => Err(Error::credential(&self.path, "it is another cluster's")),
             None if new.role == role => Ok(new),
             None => Err(Error::credential(&self.path, format!("its role is not {role}"))),
         }

@@ -155,7 +155,7 @@ impl Access {
             )));
         }
         let authority = Authority::load(&self.dir)?;
-        let credential = authority.issue(role, name)?.of_cluster(self.charter()?.id);
+        let credential = authority.issue(role, name)?;
         make_private(dir)?;
         // Keepers store payload, and so does whoever runs an ingress. The key is derived, so that a
         // renewal gives the same one and a lost one can be granted again.

@@ -124,20 +124,6 @@ fn a_replacement_that_its_authority_has_not_signed_leaves_the_old_credential_in_
 }
 
 #[test]
-fn another_clusters_credential_leaves_the_old_one_in_use() {
-    let (cluster, other) = (Cluster::new(), Cluster::new());
-    let install = |from: &Cluster, id| {
-        let issued = from.authority.issue(Role::Keeper, "test").unwrap();
-        issued.of_cluster(id).save(&cluster.credential(Role::Keeper)).unwrap();
-    };
-    install(&cluster, 1);
-    let (keeper, worker) = (cluster.keeper(), cluster.client(Role::Worker));
-    install(&other, 2);
-    worker.send_to(&keeper, "hello");
-    assert_eq!(keeper.frame().2, "hello");
-}
-
-#[test]
 fn a_process_starts_further_endpoints_though_its_credential_has_been_damaged() {
     let cluster = Cluster::new();
     let keeper = cluster.keeper();
