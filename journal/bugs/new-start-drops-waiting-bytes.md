@@ -5,4 +5,6 @@
 
 **Fix.** Those bytes, and the segments that are held for their turn, are read first, with their holes as gaps. The stream starts anew only if the segment is still out of reach. It costs nothing.
 
-**Tests.** `what_waits_behind_a_hole_is_read_before_a_stream_starts_anew`, and `clients/missed-segment-drops-*`.
+**The check of this fix** found that held segments were also read where no hole lay before them. With two taps 20 ms apart, LDAP's replies then came before their binds, and honest users were named. That now takes a hole.
+
+**Tests.** `field/ldap-reply-before-*`, `what_waits_behind_a_hole_is_read_before_a_stream_starts_anew`, and `clients/missed-segment-drops-*`.

@@ -97,8 +97,9 @@ impl Session {
         packet: &Packet,
         reading: &mut Reading,
     ) -> Option<Wait> {
-        // What is held could not be read once its stream had started anew.
+        // What is held behind a hole could not be read once its stream had started anew.
         if !self.held.is_empty()
+            && self.has_hole(from_client)
             && self.duplex.is_out_of_reach(reading.config.readers(), from_client, packet)
         {
             self.give_up(from_client, first_seq(packet), reading);
@@ -291,6 +292,12 @@ impl Session {
         Some(next_seq.wrapping_add(ahead as u32))
     }
 
+    fn has_hole(&self, from_client: bool) -> bool {
+        let whole_to =
+            self.duplex.next_seq(from_client).map(|seq| self.held.whole_from(from_client, seq));
+        whole_to != self.shown_to(from_client)
+    }
+
     /// Whether a direction's next segment is worth waiting for.
     #[inline]
     fn is_awaited(&self, readers: &Readers, from_client: bool) -> bool {
@@ -466,12 +473,8 @@ impl Session {
     /// Takes a FIN or a RST, after which its sender is not waited for. A hole still is, since a slower
     /// tap may fill it, unless half a handshake may have forged it.
     pub fn end(&mut self, from_client: bool, reading: &mut Reading) {
-        let has_hole = |side| {
-            let whole_to = self.duplex.next_seq(side).map(|seq| self.held.whole_from(side, seq));
-            whole_to != self.shown_to(side)
-        };
         let [server, client] = self.duplex.synchronised;
-        if server != client || !(has_hole(false) || has_hole(true)) {
+        if server != client || !(self.has_hole(false) || self.has_hole(true)) {
             self.stop_waiting(!from_client, |_| true, reading);
             self.is_silent[usize::from(from_client)] = true;
         }

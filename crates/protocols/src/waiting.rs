@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// A notable command beyond this many waits as a plain one.
 const MAX_NOTABLE: usize = 4096;
+/// What a gap held is a guess. So many single turns outweigh it, if the client has always taken turns.
+const CONVINCING_TURNS: u8 = 8;
 
 /// Plain commands are only counted, so a flow without logins holds no memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,29 +25,43 @@ struct Tail {
     plain: u32,
     /// Replies that are due to commands which were missed or dropped. Below zero, it counts replies that found no command.
     owed: i8,
-    /// From a gap until a reply leaves nothing waiting and nothing owed.
-    is_in_doubt: bool,
+    /// The single turns that would end the doubt after a gap. A reply that leaves nothing waiting and
+    /// nothing owed ends it too.
+    doubt: u8,
     /// Up to 2, which also stands for more replies owed than are counted.
     gaps: u8,
-    /// Whether the client has ever sent a command while a reply was due.
-    is_pipelined: bool,
+    pipelining: Pipelining,
+}
+
+/// Whether the client has ever sent a command while a reply was due.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+enum Pipelining {
+    #[default]
+    No,
+    /// If the replies that are owed were counted rightly.
+    Guessed,
+    Seen,
 }
 
 impl From<u64> for Tail {
     fn from(bits: u64) -> Self {
         let (plain, owed, gaps) = (bits as u32, (bits >> 32) as i8, (bits >> 40) as u8);
-        let [is_in_doubt, is_pipelined] = [48, 49].map(|at| bits >> at & 1 != 0);
-        Self { plain, owed, is_in_doubt, gaps, is_pipelined }
+        let pipelining = match bits >> 56 {
+            0 => Pipelining::No,
+            1 => Pipelining::Guessed,
+            _ => Pipelining::Seen,
+        };
+        Self { plain, owed, doubt: (bits >> 48) as u8, gaps, pipelining }
     }
 }
 
 impl From<Tail> for u64 {
-    fn from(Tail { plain, owed, is_in_doubt, gaps, is_pipelined }: Tail) -> Self {
+    fn from(Tail { plain, owed, doubt, gaps, pipelining }: Tail) -> Self {
         Self::from(plain)
             | Self::from(owed as u8) << 32
             | Self::from(gaps) << 40
-            | Self::from(is_in_doubt) << 48
-            | Self::from(is_pipelined) << 49
+            | Self::from(doubt) << 48
+            | (pipelining as Self) << 56
     }
 }
 
@@ -58,7 +74,11 @@ impl<T> Default for Waiting<T> {
 impl<T> Waiting<T> {
     pub fn push(&mut self, command: Option<T>) {
         self.tail.owed = self.tail.owed.max(0);
-        self.tail.is_pipelined |= self.tail.owed > 0 || !self.is_empty();
+        if !self.is_empty() {
+            self.tail.pipelining = Pipelining::Seen;
+        } else if self.tail.owed > 0 && self.tail.pipelining == Pipelining::No {
+            self.tail.pipelining = Pipelining::Guessed;
+        }
         match command {
             Some(command) if self.notable.len() < MAX_NOTABLE => {
                 self.notable.push_back((std::mem::take(&mut self.tail.plain), command));
@@ -74,7 +94,18 @@ impl<T> Waiting<T> {
             return None;
         }
         let command = self.take_oldest();
-        self.tail.is_in_doubt &= self.tail.owed > 0 || !self.is_empty();
+        let Tail { owed, doubt, pipelining, .. } = self.tail;
+        if doubt > 0 && self.is_empty() {
+            if owed <= 0 && !self.may_miscount() {
+                self.tail.doubt = 0;
+            } else if pipelining < Pipelining::Seen {
+                self.tail = if doubt > 1 {
+                    Tail { doubt: doubt - 1, ..self.tail }
+                } else {
+                    Tail::default()
+                };
+            }
+        }
         command
     }
 
@@ -86,9 +117,12 @@ impl<T> Waiting<T> {
     /// Whether the latest reply is known to be its command's. If not, it may be an earlier or a later
     /// one's, and lets in no known user.
     pub fn is_in_step(&self) -> bool {
-        // Where turns overlap, the errors of two gaps can cancel out.
-        let Tail { is_in_doubt, gaps, is_pipelined, .. } = self.tail;
-        !(is_in_doubt || is_pipelined && gaps > 1)
+        self.tail.doubt == 0 && !self.may_miscount()
+    }
+
+    /// Where turns overlap, the errors of two gaps can cancel out.
+    fn may_miscount(&self) -> bool {
+        self.tail.pipelining > Pipelining::No && self.tail.gaps > 1
     }
 
     /// Drops the commands at a gap, and gives them. A gap is taken to hold one command or one reply,
@@ -105,7 +139,7 @@ impl<T> Waiting<T> {
                 Ok(owed) => (owed, dropped.tail.gaps.min(1) + 1),
                 Err(_) => (i8::MAX, 2),
             };
-            self.tail = Tail { plain: 0, owed, is_in_doubt: true, gaps, ..dropped.tail };
+            self.tail = Tail { plain: 0, owed, doubt: CONVINCING_TURNS, gaps, ..dropped.tail };
         }
         dropped
     }
@@ -196,5 +230,20 @@ impl<T> Waiting<T> {
     pub fn heap_bytes(&self, bytes_of: impl Fn(&T) -> usize) -> usize {
         let held: usize = self.notable.iter().map(|(_, command)| bytes_of(command)).sum();
         held + self.notable.len() * size_of::<(u32, T)>()
+    }
+}
+
+#[test]
+fn a_doubt_ends_only_for_a_client_that_takes_turns() {
+    for (ahead, gaps) in [(0, 1), (0, 3), (2, 1)] {
+        let mut waiting = Waiting::default();
+        (0..ahead).for_each(|_| waiting.push(Some(())));
+        (0..gaps).for_each(|_| drop(waiting.gap(true, 1)));
+        let in_step = [(); 20].map(|()| {
+            waiting.push(Some(()));
+            waiting.pop();
+            waiting.is_in_step()
+        });
+        assert_eq!(in_step, std::array::from_fn(|turn| ahead == 0 && turn >= 7));
     }
 }
