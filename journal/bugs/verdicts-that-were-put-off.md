@@ -15,3 +15,19 @@ A SIP guesser can still hide a try behind a request that gets no response at all
 
 **Tests.** `each_query_has_its_answer_due_a_second_later`, `an_answer_amid_a_burst_only_puts_off_the_verdict`, `names_that_are_answered_late_or_nearly_all_are_no_flood`,
 `a_few_lost_names_do_not_bring_the_answered_ones_with_them`, `a_burst_of_communities_is_judged_when_its_answers_are_due` and `delays_count_once_they_are_due_and_a_bad_request_takes_back_none`.
+
+## That fix paired answers with the wrong queries
+**Found by** the check of the fixes: `field/domain-flood-answers-are-saved-up.py` and `clients/dns-flood-fills-memory-sooner.py`. Earlier answers excused a later flood, an answer that was stamped
+before its query was lost, one socket had the wrong domain named, and a flood from many ports filled a node.
+
+**Cause.** An answer showed no name, so `domain_flood` paired answers by counts for each flow, which it kept for a minute.
+
+**Fix.** `dns_answered` has its question's name. When a query is due, the rule looks for an answer with that name, from a second before it on. A loss raises the domain's score by 4,
+and an answered name takes 1 back of what that client has put there, so it excuses nothing later. The flows' counts and the ratio are gone.
+
+**Cost.** Ingress ships each good answer's question, and a worker keeps its name for 2 s. An answer that takes over 6 s takes nothing back. A flood of a million names takes 156 MB in `detect`, against 298 MB.
+
+**Left.** Over 200 names that are overdue at once are still named, such as 150 a second whose answers all take 2.5 s.
+
+**Tests.** `answers_cannot_be_saved_up_for_a_flood`, `an_answer_that_is_stamped_before_its_query_counts`, `one_socket_blames_only_the_domain_that_loses_names` and `an_answer_has_the_name_of_its_question`.
+The earlier tests' answers had no names, or wrong ones, and now repeat their questions.

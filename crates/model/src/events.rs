@@ -71,7 +71,7 @@ declare_events! {
         name: &'a [u8],
         registered_domain: &'a [u8],
     }
-    DnsAnswered "dns_answered" "a DNS response reports no error" {}
+    DnsAnswered "dns_answered" "a DNS response reports no error" { name: &'a [u8] = "or `\"\"`" }
     TlsHello "tls_hello" "a ClientHello" { name: &'a [u8] = "of the server, or `\"\"`" }
 
     StreamMatch "stream" "a pattern's first match in one direction of a TCP flow" {

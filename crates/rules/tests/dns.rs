@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::collections::{HashMap, VecDeque};
+
 use common::price::Price;
 use common::{NOTHING, Run, START, event, host, with_fields, with_texts};
 use fastrand::Rng;
@@ -252,8 +254,13 @@ fn is_flood(port: u16, (count, gap): (u64, Time), delay: Option<Time>) -> bool {
         (0..count).flat_map(|nth| [(nth * gap, DnsQuery), (nth * gap + outcome.0, outcome.1)]);
     let mut steps = Vec::from_iter(steps);
     steps.sort_by_key(|step| step.0);
+    let mut waiting = VecDeque::new();
     for (time, kind) in steps {
-        let name = random(rng, LETTERS, 10) + ".victim.com";
+        let mut name = random(rng, LETTERS, 10) + ".victim.com";
+        match kind {
+            DnsQuery => waiting.push_back(name.clone()),
+            _ => name = waiting.pop_front().unwrap(),
+        }
         let mut step = event(kind, host(1), host(100), port);
         (step.endpoints.proto, run.now) = (proto::UDP, START + time);
         run.send(with_texts(
@@ -285,11 +292,12 @@ fn a_floods_names_count_though_some_pass_for_words() {
 fn an_answer_amid_a_burst_only_puts_off_the_verdict() {
     let named = |answers| {
         let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
-        for _ in 0..300 {
-            send(&mut run, DnsQuery, 0, A, &(random(rng, "bcdfg", 10) + ".victim.com"));
+        let names = Vec::from_iter((0..300).map(|_| random(rng, "bcdfg", 10) + ".victim.com"));
+        for name in &names {
+            send(&mut run, DnsQuery, 0, A, name);
             run.now += SECOND / 1000;
         }
-        (0..answers).for_each(|_| send(&mut run, DnsAnswered, 0, A, ""));
+        names[..answers].iter().for_each(|name| send(&mut run, DnsAnswered, 0, A, name));
         // Neither this name nor the silence after it hides the flood.
         send(&mut run, DnsQuery, 0, A, "bcdfgbcdfg.decoy.com");
         run.wait(SECOND);
@@ -311,8 +319,9 @@ fn names_that_are_answered_late_or_nearly_all_are_no_flood() {
         let mut steps = Vec::from_iter(times.map(|(time, nth)| (time, DnsQuery, nth)));
         steps.extend(answers.map(|(time, nth)| (time + delay, DnsAnswered, nth)));
         steps.sort_by_key(|step| step.0);
+        let mut names = HashMap::new();
         for (time, kind, nth) in steps {
-            let name = random(rng, "bcdfg", 10) + ".shop.com";
+            let name = names.entry(nth).or_insert(random(rng, "bcdfg", 10) + ".shop.com");
             let mut step = event(kind, host(1), host(100), 53);
             (step.endpoints.client_port, run.now) = ((nth % ports) as u16, START + time);
             run.send(with_texts(
@@ -331,11 +340,53 @@ fn a_few_lost_names_do_not_bring_the_answered_ones_with_them() {
     for (letters, queries, answers) in
         [(LETTERS, 100, 100); 8].into_iter().chain([("bcdfg", 20, 0); 2])
     {
-        for _ in 0..queries {
-            send(&mut run, DnsQuery, 0, A, &(random(rng, letters, 10) + ".shop.com"));
-        }
-        (0..answers).for_each(|_| send(&mut run, DnsAnswered, 0, A, ""));
+        let names = Vec::from_iter((0..queries).map(|_| random(rng, letters, 10) + ".shop.com"));
+        names.iter().for_each(|name| send(&mut run, DnsQuery, 0, A, name));
+        names[..answers].iter().for_each(|name| send(&mut run, DnsAnswered, 0, A, name));
         run.wait(5 * SECOND);
     }
     assert_eq!(run.raised(), NOTHING);
+}
+
+/// The alerts for random names from one socket: each query's millisecond, its domain, and its answer's millisecond.
+fn raised_by(queries: impl Iterator<Item = (u64, &'static str, Option<u64>)>) -> Vec<String> {
+    let (mut run, rng, mut steps) = (Run::new("", &[]), &mut Rng::with_seed(1), Vec::new());
+    for (asked, domain, answered) in queries {
+        let name = format!("{}.{domain}", random(rng, "bcdfghjklm", 10));
+        steps.push((asked, DnsQuery, name.clone()));
+        steps.extend(answered.map(|time| (time, DnsAnswered, name)));
+    }
+    steps.sort_by_key(|step| step.0);
+    for (time, kind, name) in steps {
+        run.now = START + time * SECOND / 1000;
+        send(&mut run, kind, 0, A, &name);
+    }
+    run.wait(SECOND);
+    run.raised()
+}
+
+#[test]
+fn answers_cannot_be_saved_up_for_a_flood() {
+    for domain in ["own.com", "victim.com"] {
+        let answered = (0..2000).map(|nth| (nth / 10, domain, Some(nth / 10 + 50)));
+        let lost = (0..300).map(|nth| (300 + nth, "victim.com", None));
+        assert_eq!(raised_by(answered.chain(lost)), ["domain_flood victim.com"], "{domain}");
+    }
+}
+
+#[test]
+fn an_answer_that_is_stamped_before_its_query_counts() {
+    let lost = (0..12).map(|nth| (nth, "dead.com", None));
+    let early = (0..500).map(|nth| (2000 + nth / 10, "shop.com", Some(1900 + nth / 10)));
+    assert_eq!(raised_by(lost.chain(early)), NOTHING);
+}
+
+#[test]
+fn one_socket_blames_only_the_domain_that_loses_names() {
+    for apart in [0, 1] {
+        let by_turns = (0..500).map(|nth| nth * 10).flat_map(|time| {
+            [(time, "shop.com", Some(time + 5)), (time + apart, "victim.com", None)]
+        });
+        assert_eq!(raised_by(by_turns), ["domain_flood victim.com"], "{apart}");
+    }
 }

@@ -89,16 +89,16 @@ fn probe_stream(Segment { bytes, from_client, is_start }: Segment) -> Probe {
     }
 }
 
-/// Reads a message that has a [`kind`]. An NXDOMAIN counts even if its question cannot be read.
+/// Reads a message that has a [`kind`]. A response counts even if its question cannot be read.
 fn read(message: &[u8], emit: Emit) {
     let kind = kind_by_header(message);
-    if kind == Some(EventKind::DnsAnswered) {
-        return emit(Finding { data: EventData::DnsAnswered {}, from_client: false });
-    }
     let is_query = kind == Some(EventKind::DnsQuery);
     let mut name = Name::new();
     let (question, name) = name.read(message).unzip();
     let name = name.unwrap_or_default();
+    if kind == Some(EventKind::DnsAnswered) {
+        return emit(Finding { data: EventData::DnsAnswered { name }, from_client: false });
+    }
     let domain = last_two_labels(name);
     let registered_domain = registered_domain(name, domain);
     let data = match question {
@@ -112,13 +112,9 @@ fn read(message: &[u8], emit: Emit) {
     emit(Finding { data, from_client: is_query });
 }
 
-/// Keeps what [`probe`] and [`read`] read: the flags and, where a name is given, the number of
-/// questions and the first of them.
+/// Keeps what [`probe`] and [`read`] read: the flags, the number of questions and the first of them.
 fn keep(message: &[u8], kept: &mut Kept) {
     let kind = kind_by_header(message);
-    if kind == Some(EventKind::DnsAnswered) {
-        return kept.add(2..4);
-    }
     match walk_question(message, |_, _| {}) {
         Some(Question { name_end, compressed: false, .. }) => {
             let type_and_class_bytes = if kind == Some(EventKind::DnsQuery) { 4 } else { 0 };

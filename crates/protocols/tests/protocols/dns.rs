@@ -127,7 +127,18 @@ fn only_the_flags_and_first_question_are_shipped() {
         Tap::new().kept(Packet { proto: proto::UDP, ..segment(53, false, &payload) })
     };
     assert_eq!(kept(NXDOMAIN), [2..6, 12..20]);
-    assert_eq!(kept(ANSWER).as_slice(), std::slice::from_ref(&(2..4)));
+    assert_eq!(kept(ANSWER), [2..6, 12..20]);
+}
+
+#[test]
+fn an_answer_has_the_name_of_its_question() {
+    let payload = message(ANSWER, &["A", "Ex", "com"]);
+    let (packet, mut found) =
+        (Packet { proto: proto::UDP, ..segment(53, false, &payload) }, vec![]);
+    readers(&[]).datagram(&packet, Default::default(), &mut |finding| {
+        found.push(finding.data.field("name").unwrap().text().to_vec());
+    });
+    assert_eq!(found, [b"a.ex.com"]);
 }
 
 #[test]
