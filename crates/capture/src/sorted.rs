@@ -73,13 +73,15 @@ fn drop_repeats(places: &mut Vec<(Time, usize)>, copy: &[u8], part_of: impl Fn(u
     for tied in places.chunk_by_mut(|a, b| micros(a.0) == micros(b.0)) {
         if tied[1..].iter().any(|&(_, at)| part_of(at) != part_of(tied[0].1)) {
             let mut first_parts = HashMap::new();
-            for (_, at) in tied {
+            for (time, at) in tied {
                 let Some(Frame { link, data, wire_len, .. }) = copied_frame(copy, (0, *at)) else {
                     continue;
                 };
-                if *first_parts.entry((link, wire_len, data)).or_insert(part_of(*at))
-                    != part_of(*at)
-                {
+                // A copy whose stamp was cut to microseconds sorts first.
+                let [cut, exact] =
+                    [*time - *time % 1_000, *time].map(|it| (it, link, wire_len, data));
+                let key = if first_parts.contains_key(&cut) { cut } else { exact };
+                if *first_parts.entry(key).or_insert(part_of(*at)) != part_of(*at) {
                     *at = DROPPED;
                 }
             }

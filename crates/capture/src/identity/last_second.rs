@@ -150,15 +150,18 @@ impl LastSecond {
 
     #[inline(never)]
     fn had_earlier(&self, frame: Digests) -> bool {
-        self.earlier.spans.iter().any(|span| {
-            (span.earliest..=span.latest).contains(&frame.micros)
-                && span.digests.binary_search(&frame.coarse).is_ok()
+        self.earlier.spans.iter().any(|Span { earliest, latest, digests }| {
+            (*earliest..=*latest).contains(&frame.micros)
+                && frame.copies().iter().any(|copies| {
+                    let first = digests.partition_point(|digest| digest < copies.start());
+                    digests.get(first).is_some_and(|digest| copies.contains(digest))
+                })
         })
     }
 
     pub fn has(&self, frame: Digests) -> bool {
-        let mut own = self.own.spans.iter();
-        self.had_earlier(frame) || own.any(|span| span.digests.contains(&frame.coarse))
+        let (mut own, copies) = (self.own.spans.iter().flat_map(|it| &it.digests), frame.copies());
+        self.had_earlier(frame) || own.any(|digest| copies.iter().any(|it| it.contains(digest)))
     }
 
     /// Whether it lacks frames of earlier files that a source with this time would take again.
@@ -231,7 +234,27 @@ mod tests {
     use super::*;
 
     fn frame(micros: u64, coarse: u64) -> Digests {
-        Digests { exact: 0, coarse, micros }
+        Digests { exact: 0, coarse: coarse * (crate::identity::NANOS_MASK + 1), micros }
+    }
+
+    #[test]
+    fn equal_frames_of_one_microsecond_differ_unless_one_stamp_is_the_other_cut() {
+        let at = |time| {
+            Digests::of(&crate::Frame { time, link: 1, data: &[7], wire_len: 1, next_time: None })
+        };
+        for (first, second, is_repeat) in [
+            (5_100, 5_500, false),
+            (5_500, 5_100, false),
+            (5_100, 5_100, true),
+            (5_100, 5_000, true),
+            (5_000, 5_100, true),
+        ] {
+            let mut last = LastSecond::default();
+            last.own.add(at(first));
+            assert_eq!(last.has(at(second)), is_repeat, "{first} {second}");
+            last.begin_file(Some(first));
+            assert_eq!(last.may_repeat(at(second)), is_repeat, "{first} {second}");
+        }
     }
 
     #[test]

@@ -3,17 +3,22 @@
 mod last_second;
 mod nh;
 
+use std::ops::RangeInclusive;
+
 use seine_model::{GOLDEN_RATIO, Time};
 
 pub use self::last_second::{LastSecond, Tail};
 use self::nh::{BLOCK_BYTES, nh};
 use crate::Frame;
 
+const NANOS_MASK: u64 = 1_023;
+
 /// Neither depends on the file's format or compression. They are stored, so they must never change.
 #[derive(Clone, Copy, Debug)]
 pub struct Digests {
     pub exact: u64,
-    /// The same in a copy whose stamps were cut to microseconds.
+    /// Its lowest bits are the stamp's nanoseconds. The others are the same in a copy whose stamps
+    /// were cut to microseconds.
     coarse: u64,
     micros: u64,
 }
@@ -29,7 +34,14 @@ impl Digests {
             digests = digests.map(|digest| fold_digest(digest, block));
         }
         let [exact, coarse] = digests;
-        Self { exact, coarse, micros }
+        Self { exact, coarse: coarse & !NANOS_MASK | (frame.time % 1_000), micros }
+    }
+
+    /// The coarse digests that a copy of this frame can have. Two stamps that differ are of one
+    /// frame only if one is the other cut to microseconds.
+    fn copies(self) -> [RangeInclusive<u64>; 2] {
+        let cut = self.coarse & !NANOS_MASK;
+        [cut..=cut, self.coarse..=if self.coarse == cut { cut | NANOS_MASK } else { self.coarse }]
     }
 }
 

@@ -312,6 +312,21 @@ fn a_copy_in_microseconds_is_a_repeat() {
     }
 }
 
+#[test]
+fn equal_frames_within_a_microsecond_all_count_across_a_rotation() {
+    let in_nanoseconds = |stamps: [_; 2]| {
+        let mut file = stamps.into_iter().fold(Capture::new(), |file, n| file.syn(n, 1)).0;
+        file[..4].copy_from_slice(&0xa1b2_3c4d_u32.to_le_bytes());
+        file
+    };
+    let lab = Lab::up(Dir::new(), POOL);
+    fill_ring(&lab, &[("1", in_nanoseconds([1, 2])), ("2", in_nanoseconds([3, 4]))]);
+    lab.seine("ingest -r tap=ring --wait").exits(0);
+    assert_eq!(offered(&lab), [4, 0]);
+    lab.dir.seine("detect -r ring --sort --summary summary.json").exits(0);
+    assert_eq!(lab.dir.json("summary.json")["frames"], 4);
+}
+
 /// Starts a run on a pipe that stays open, and returns once the source has this many frames.
 fn feed(lab: &Lab, line: &str, bytes: &[u8], accepted: u64) -> Process {
     let writer = Process::start(lab.command(line).stdin(Stdio::piped())).unwrap();

@@ -130,7 +130,12 @@ impl Account {
             if file_starts.binary_search(&number).is_ok() {
                 earlier.extend(own.drain(..));
             }
-            let is_repeat = earlier.contains(&(frame.time, frame.data));
+            // A stamp of whole microseconds may be a finer one that was cut.
+            let cut = frame.time - frame.time % 1_000;
+            let is_repeat =
+                earlier.range((cut, &[][..])..(cut + 1_000, &[][..])).any(|&(time, data)| {
+                    data == frame.data && (time == frame.time || time.min(frame.time) == cut)
+                });
             let due = source.admit(&frame, 0);
             match (
                 due.and_then(|time| if is_repeat { Err(Refusal::OutOfOrder) } else { Ok(time) }),
