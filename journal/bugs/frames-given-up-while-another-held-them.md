@@ -19,6 +19,7 @@ The check of the core found more of the kind.
 | After an election it was given up in 1.2 s (`record/election-forgets-*`). | Only the leader knew of it. | The writer notes in its spool that it has others. A leader that knows none of them then waits 11 s. |
 | A standby with a full spool, or one that had guessed the rules, displaced a writer that held all (`record/standby-with-a-full-*`, `record/stale-rules-*`). | It offered frames that it had refused or thinned. | It says since when it is whole. Until then it relieves no sound writer, and gives a silent one 11 s. |
 | On a quiet link, a young capture listed a needless gap (`record/young-capture-*`). | A successor's mark forgot the silence before its start, and a young standby took over after 2 s. | A mark with no frame of its own carries on the last one's. Such a standby also gives the writer 11 s. |
+| A young standby that was told to stop left with the only copy of 6 s of frames (the simulator's seed 902594). | It gives up after 4 s, and so never saw the end of those 11 s. | One that is leaving takes over after 2 s. If the writer was only cut off, that may cost the seam's frames. |
 
 **Their cost.** If a standby's machine dies and the writer crashes within that minute, alerts wait until the minute is over. A crash within 4.5 s of the start of a
 standby on another mirror takes 9 s longer.
@@ -27,4 +28,4 @@ standby on another mirror takes 9 s longer.
 so a wait without end would stop all alerts for the few seconds of a restart's gap.
 
 **Tests.** `live/restart-beside-newer-standby-*`, `record/standby-stopped-*`, `live/reloaded-standby-*` and `record/restart-passes-*`;
-`a_restart_waits_for_a_standby_…` and `a_new_leader_waits_for_a_standby_…` in the simulator.
+`a_restart_waits_for_a_standby_…`, `a_young_standby_that_is_told_to_stop_…` and `a_new_leader_waits_for_a_standby_…` in the simulator.

@@ -360,8 +360,10 @@ impl Candidates {
             (true, true) if is_long_gone => (HEARD_WITHIN, GAP_UNDER_NEW_LEADER_AFTER),
             (true, true) => (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER),
             (true, false) => (GAP_AFTER, Duration::ZERO),
-            // It may lose frames that the writer still holds.
-            (false, true) if !is_sure(best) => (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER),
+            // It may lose frames that the writer still holds. One that leaves cannot wait so long.
+            (false, true) if !(is_sure(best) || best.report.leaving) => {
+                (HEARD_WITHIN, GAP_PAST_SILENT_WRITER_AFTER)
+            }
             (false, true) => (HEARD_WITHIN, HEARD_WITHIN),
             (false, false) => (Duration::ZERO, Duration::ZERO),
         };

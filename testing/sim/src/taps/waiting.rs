@@ -191,6 +191,20 @@ fn a_restart_waits_for_a_standby_that_is_cut_off_and_not_as_long_for_one_that_wa
 }
 
 #[test]
+fn a_young_standby_that_is_told_to_stop_first_takes_over_from_a_silent_writer() {
+    let mut run = taps(1, 20, |it| it.sources[0].has_standby = true);
+    let writer = run.site.the(Job::Feeder(0));
+    run.site.world.cut_power(writer);
+    run.site.down_until[writer] = FAULT_AT + Duration::from_secs(12);
+    let stopped_at = run.site.world.wall() + 2 * SECOND;
+    after(&mut run, 2.0);
+    run.site.world.stop(writer + 1);
+    run.site.down_until[writer + 1] = Duration::MAX;
+    let receipt = &receipts(run)[0];
+    assert!(receipt.blind_spans.iter().all(|gap| gap.from_ns >= stopped_at), "{receipt:?}");
+}
+
+#[test]
 fn a_new_leader_waits_for_a_standby_that_it_has_never_heard() {
     let mut run = crash_after(cut_until(15));
     for keeper in 0..3 {
