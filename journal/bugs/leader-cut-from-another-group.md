@@ -14,3 +14,6 @@ nobody fit. A leader that held a replica of the other group heard that one, and 
 **Cost.** While a cut lasts, its traffic passes a third machine. A call passes only one other keeper, so some keeper must reach both the caller and the leader.
 
 **Tests.** `testing/sim/src/cuts.rs`, `record/keeper-cut-from-another-group-*`, `record/leader-that-holds-*`, `record/idle-node-*` and `record/standby-of-a-file-*`.
+
+**The check of this fix** found that it lost one case: where two groups' leaders are each cut from the other group, no keeper reaches both, and alerts wait while the cut lasts. The rule that was removed took 4.1 s there,
+and 0.4.0 waits too. The fix stays, since the single cuts that it mends are likelier. A second hop, from a follower to its leader, is left to try. `record/cuts-at-two-*` is expected to fail.

@@ -30,9 +30,11 @@ impl Pulse {
         true
     }
 
-    /// The actor has worked until now, so the machine is not to blame for a late beat.
+    /// The actor has worked until now, so a late beat says nothing of the machine either way.
     pub fn excuse(&mut self, now: Duration) {
-        self.due = self.due.max(now);
+        if now >= self.due + LATE_BY {
+            self.due = now + BEAT_EVERY;
+        }
     }
 }
 
@@ -51,6 +53,18 @@ mod tests {
             pulse.take(now);
         }
         pulse.is_starved
+    }
+
+    #[test]
+    fn a_stop_amid_work_does_not_pass_for_a_prompt_beat() {
+        let mut pulse = Pulse::default();
+        for turn in 1..=8 {
+            if turn % 2 == 0 {
+                pulse.excuse(ms(600 * turn));
+            }
+            pulse.take(ms(600 * turn));
+        }
+        assert!(pulse.is_starved);
     }
 
     #[test]

@@ -277,14 +277,14 @@ impl Scheduler {
         let is_steady = !self.is_recovering(control, now);
         // Balance goes by packets, so it would move a shard that is slow with few of them.
         let is_weighed = |shard| pressure.hot_shards.contains(&shard);
-        let efforts =
-            beats.filter(|beat| is_steady && beat.slow_shard.is_none_or(is_weighed)).map(|beat| {
-                Effort {
-                    node: beat.id,
-                    busy: beat.busy,
-                    has_hot_shard: hot().any(|owner| owner == beat.id)
-                        && has_more_than_its_share(beat.id),
-                }
+        let efforts = beats
+            .filter(|beat| is_steady && (beat.is_starved || beat.slow_shard.is_none_or(is_weighed)))
+            .map(|beat| Effort {
+                node: beat.id,
+                busy: beat.busy,
+                has_hot_shard: !beat.is_starved
+                    && hot().any(|owner| owner == beat.id)
+                    && has_more_than_its_share(beat.id),
             });
         self.stragglers.review(now, &efforts.collect::<Vec<_>>())
     }

@@ -79,6 +79,8 @@ pub(crate) struct Heartbeat {
     pub released: Vec<ShardId>,
     /// The share of the last moments that it spent on packets.
     pub busy: f32,
+    /// Its machine gives it too few turns, so no shard is to blame.
+    pub is_starved: bool,
     pub state_bytes: u64,
     pub memory: Option<MemoryLimit>,
     /// The error that makes it start again from the checkpoints, time after time.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 
+use super::watchdog::LEAST_CORES;
 use super::{Slots, Watchdog};
 use crate::actor::pulse::Pulse;
 use crate::message::map::ShardId;
@@ -112,7 +113,9 @@ impl Meter {
         let kept = (-elapsed.div_duration_f32(BUSY_OVER)).exp();
         self.busy *= kept;
         if let Some(round @ (covered, packets)) = self.round.take() {
-            self.pulse.excuse(now);
+            if !(self.is_turn_late && self.has_stalled(now)) {
+                self.pulse.excuse(now);
+            }
             self.busy += 1.0 - kept;
             self.total_busy += elapsed;
             let ((last, last_packets), last_took) =
@@ -142,6 +145,12 @@ impl Meter {
         if self.pulse.is_starved {
             self.busy = 1.0;
         }
+    }
+
+    /// Whether it has hardly run since the last measurement, as far as it has a clock for that.
+    fn has_stalled(&self, now: Duration) -> bool {
+        let ((since, cpu_then, _), cpu) = (self.measured, (self.clocks.cpu)());
+        !cpu.is_zero() && cpu - cpu_then < (now - since).mul_f32(LEAST_CORES)
     }
 
     pub fn measure(&mut self, now: Duration, slots: &mut Slots) -> Option<Load> {

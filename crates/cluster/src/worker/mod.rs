@@ -356,6 +356,7 @@ impl WorkerNode {
         let beat = Heartbeat {
             committed: time.min(Some(self.reports.committed_until())),
             busy: self.meter.busy,
+            is_starved: self.meter.pulse.is_starved,
             fault: self
                 .fault
                 .lasting()

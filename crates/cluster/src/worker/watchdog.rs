@@ -15,7 +15,7 @@ use crate::message::wire::{self, CallId, Kind, Port, Verb};
 /// A heartbeat is late once one shard has been worked on for this long.
 const STALLED_AFTER: Duration = ms(300);
 /// With less of a core than this, it is the machine that stalls.
-const LEAST_CORES: f32 = 0.1;
+pub(super) const LEAST_CORES: f32 = 0.1;
 /// A shard that takes this share of the time is what its node waits for.
 const SLOW_SHARE: f32 = 0.75;
 
