@@ -29,3 +29,5 @@ so a wait without end would stop all alerts for the few seconds of a restart's g
 
 **Tests.** `live/restart-beside-newer-standby-*`, `record/standby-stopped-*`, `live/reloaded-standby-*` and `record/restart-passes-*`;
 `a_restart_waits_for_a_standby_…`, `a_young_standby_that_is_told_to_stop_…` and `a_new_leader_waits_for_a_standby_…` in the simulator.
+
+**The check of this fix** found that a former writer, cut off with the missing frames, was not waited for as a standby is. It now is. `record/restart-passes-a-displaced-*` shows it.

@@ -9,3 +9,6 @@
 64 MiB wait for the disk. Beyond that a wrong guess still costs frames, which are counted. Keeping only whole frames would fill the spool that much sooner for everyone.
 
 **Tests.** `frames_that_were_thinned_for_older_rules_never_give_a_wrong_answer`, and `live/ingress-in-outage-*`.
+
+**The check of this fix** found that the whole frames take room from a right guess: a spool of 4 MiB held 364,000 frames of an outage, not 590,000. That is open (`live/whole-frames-*`). The fix stays, since a wrong guess lost frames
+in any outage, and this takes one that nearly fills the spool. Keeping them in files of their own, which go first, is left to try.

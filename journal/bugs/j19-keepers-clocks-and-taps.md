@@ -15,3 +15,5 @@ are withheld. Catching up at 4% instead would misdate all alerts for 25 times th
 
 **A boot that begins and ends within one outage** (J20, `known/boot-within-*`). Its clock is the only witness of its time. A boot that was 5 s slow leaves the same spool as a right one that ran 5 s
 earlier. Refusing both would lose a sound spool at every power loss in an outage.
+
+**The check of this fix** found that a standby which returned from a pause, minutes later, threw time 1.7 s ahead. The taps' count is now heeded only until packet time moves on. `known/returning-standby-*` shows it.

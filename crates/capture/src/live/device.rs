@@ -19,9 +19,6 @@ const LOOKS_FOR_A_SURVEY: usize = 4;
 /// These count all that their parts receive, also what they discard.
 const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 
-/// A link that receives this many frames for each that it sends only listens.
-const LISTENS_FROM: u64 = 10;
-
 /// Whether captures of these two interfaces would see some of the same frames.
 pub fn share_frames(one: &str, other: &str) -> bool {
     one == other || one == ANY || other == ANY
@@ -51,8 +48,6 @@ pub struct Device {
     all: Vec<Link>,
     passed: Vec<Link>,
     cards: Vec<Card>,
-    /// Those of several that only listen. Each may carry one direction of what the others carry.
-    listening: Vec<Link>,
     /// Since then.
     looks: usize,
     has_flapped: bool,
@@ -83,7 +78,6 @@ impl Device {
             all,
             passed,
             cards,
-            listening: Vec::new(),
             looks,
             has_flapped,
             series,
@@ -136,7 +130,7 @@ impl Device {
     }
 
     pub fn is_up(&self) -> bool {
-        self.links.iter().any(Link::has_carrier) && self.listening.iter().all(Link::has_carrier)
+        self.links.iter().any(Link::has_carrier)
     }
 
     /// Whether the carrier has been away since the last call.
@@ -261,25 +255,7 @@ impl Device {
             }
         }
         self.passed = passed;
-        self.follow_listening();
         Ok(())
-    }
-
-    /// The host's own links come and go with both directions, and so hide no answer.
-    fn follow_listening(&mut self) {
-        let before = mem::take(&mut self.listening);
-        let listens = |Statistics { frames, received, .. }| {
-            frames.wrapping_sub(received).saturating_mul(LISTENS_FROM) < received
-        };
-        for link in self.passed.iter().filter(|link| self.passed.len() > 1 && !link.is_loopback()) {
-            let is_known = before.iter().any(|it| it.index == link.index);
-            if is_known || link.is_enabled() && self.netlink.statistics(link).is_ok_and(listens) {
-                self.listening.push(link.clone());
-            }
-        }
-        let state = |link: &Link| (link.index, link.carrier_changes);
-        let has_changed = |link: &Link| self.listening.iter().all(|it| state(it) != state(link));
-        self.has_flapped |= before.iter().any(|link| link.has_carrier() && has_changed(link));
     }
 
     /// Offloads and drops are the matter of the cards under a bond, a bridge or a VLAN.

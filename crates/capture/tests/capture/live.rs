@@ -272,7 +272,7 @@ fn captures_that_start_under_traffic_know_their_places_and_agree_on_stamps() {
 
 #[test]
 #[ignore = "needs root"]
-fn any_keeps_its_name_and_its_count_as_interfaces_come_and_is_down_with_a_link_that_only_listens() {
+fn any_keeps_its_name_and_its_count_as_interfaces_come() {
     in_own_namespace(|| {
         add_veth();
         let mut frames = open("any");
@@ -283,13 +283,6 @@ fn any_keeps_its_name_and_its_count_as_interfaces_come_and_is_down_with_a_link_t
         assert!(ip("link delete new"));
         let shrunk = counters(&mut *open("any"));
         assert!(shrunk.port == first.port && !shrunk.extends.contains(&grown.series));
-
-        send(c"far", b"last");
-        assert!(ip("link set far down"));
-        await_counters(&mut *frames, |it| !it.is_up);
-        assert!(!counters(&mut *open("any")).is_up);
-        assert!(ip("link set far up"));
-        await_counters(&mut *frames, |it| it.is_up);
     });
 }
 

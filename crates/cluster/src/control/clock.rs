@@ -80,8 +80,9 @@ impl ClusterClock {
         // Clocks that were set back in an outage hide its length, but the taps' frames are dated
         // across it. The bound keeps one tap from throwing time far ahead.
         let found = *self.found.get_or_insert(reached);
-        let dated =
-            taps.counted_since(found).filter(|it| *it <= found.saturating_add(LONGEST_ABSENCE));
+        // Once time has moved on, a tap that returns has only counted faster than the others.
+        let dated = taps.counted_since(found).filter(|_| reached == found);
+        let dated = dated.filter(|it| *it <= found.saturating_add(LONGEST_ABSENCE));
         let least = reached.max(dated.unwrap_or(0));
         let time = self.carry(clock, control.lead, least, taps_time, context.now.uptime);
         let is_stored = stored.abs_diff(time) < LEAST_LEAD;

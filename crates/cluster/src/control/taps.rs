@@ -269,11 +269,12 @@ impl Candidates {
                 && it.has_seen_since(source.observed())
         };
         let is_other = |it: &&Candidate| {
-            it.report.session.is_none() && it.report.capture != best.report.capture
+            it.report.session != Some(source.session) && it.report.capture != best.report.capture
         };
-        let mut others = self.by_capture.values().filter(is_other).peekable();
+        let mut others = self.by_capture.values().filter(is_other);
         // An earlier leader may have known it.
-        let is_forgotten = best.report.noted.has_others && others.peek().is_none();
+        let is_forgotten =
+            best.report.noted.has_others && others.clone().all(|it| it.report.session.is_some());
         others.any(is_cut_off)
             || is_forgotten && (is_soon || now - best.heard_since < GAP_UNDER_NEW_LEADER_AFTER)
     }
