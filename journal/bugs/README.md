@@ -4,48 +4,58 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 
 | Rows | State |
 |---|---|
-| [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K15](k15-shedding-on-a-forecast.md), [K16](k16-writer-cut-from-its-journal.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K20](k20-ring-change-doubles-frames.md), [K21](k21-silent-tap-hides-scanners.md), [K22](k22-receipt-after-a-handover.md), [K23](k23-pipe-beside-a-tap.md), [K24](k24-frames-count-twice.md) ([2](k24-last-second-on-busy-links.md)), [K25](k25-input-that-breaks-off.md) ([2](k25-older-file-bars-the-growing-one.md), [3](k25-refused-runs-change-the-source.md), [4](k25-strays-bar-the-unfinished-file.md)), [K26](k26-more-never-returns.md), [K27](k27-receipts.md), [K28](k28-settings.md), [K29](k29-a-copy-passes-for-a-missing-segment.md), [K30](k30-upgrade-from-0.1.0-loses-logins.md), [K31](k31-ftp-demand-for-tls.md) ([2](k31-ldap-steps-were-logins.md), [3](k31-redirect-before-refusal.md)), [K32](k32-answered-names.md) ([2](k32-early-dial.md), [3](k32-forms-of-a-name.md), [4](k32-outage-of-lasting-sessions.md), [5](k32-shared-connection.md), [6](k32-snmp-poller.md), [7](k32-trunk-outage.md), [8](k32-vnc-port-check.md)), [K33](k33-arista-r3.md) ([2](k33-guessing-under-tls.md), [3](k33-repeated-sctp-cookie.md)), [K34](k34-a-wider-window-raises-a-key-again.md) ([2](k34-datagram-patterns.md)), [K35](k35-stuck-nodes-keep-their-shards.md), [K36](k36-keepers-wait-too-early.md), [K37](k37-writing-plans-stalls-workers.md), [K38](k38-tokens-and-rules-in-clear.md), [K41](k41-pool-shrinks-while-taps-wait.md) ([2](k41-pool-stops-growing.md)), [K42](k42-ways-back.md), [K44](k44-exit-code-for-an-old-refusal.md) ([2](k44-short-pages-and-abandoned-waits.md)), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J12](j12-rule-change-loses-a-hello.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J24](j24-flood-past-its-threshold.md), [J25](j25-mapped-addresses.md), [J31](j31-pipes-and-forgotten-files.md), J34, [J36](j36-mapped-files.md), [J37](j37-blank-lines.md) ([2](j37-search-depends-on-cores.md)), [J55](j55-second-node-dies-of-its-port.md), [J56](j56-any-user-reads-alerts.md), [N22](n22-a-new-window-empties-tables.md) | Fixed. Each file says what its fix does not reach, and what the check of it found. K7, K13, K24, K27, K32, K34, K35 and K36 have open siblings. J34 is in K27's file. |
+| [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K15](k15-shedding-on-a-forecast.md), [K16](k16-writer-cut-from-its-journal.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K20](k20-ring-change-doubles-frames.md), [K21](k21-silent-tap-hides-scanners.md), [K22](k22-receipt-after-a-handover.md), [K23](k23-pipe-beside-a-tap.md), [K24](k24-frames-count-twice.md) ([2](k24-last-second-on-busy-links.md), [3](k24-overlap-after-a-seal.md)), [K25](k25-input-that-breaks-off.md) ([2](k25-older-file-bars-the-growing-one.md), [3](k25-refused-runs-change-the-source.md), [4](k25-strays-bar-the-unfinished-file.md)), [K26](k26-more-never-returns.md), [K27](k27-receipts.md), [K28](k28-settings.md), [K29](k29-a-copy-passes-for-a-missing-segment.md), [K30](k30-upgrade-from-0.1.0-loses-logins.md), [K31](k31-ftp-demand-for-tls.md) ([2](k31-ldap-steps-were-logins.md), [3](k31-redirect-before-refusal.md)), [K32](k32-answered-names.md) ([2](k32-early-dial.md), [3](k32-forms-of-a-name.md), [4](k32-outage-of-lasting-sessions.md), [5](k32-shared-connection.md), [6](k32-snmp-poller.md), [7](k32-trunk-outage.md), [8](k32-vnc-port-check.md)), [K33](k33-arista-r3.md) ([2](k33-guessing-under-tls.md), [3](k33-repeated-sctp-cookie.md)), [K34](k34-a-wider-window-raises-a-key-again.md) ([2](k34-datagram-patterns.md)), [K35](k35-stuck-nodes-keep-their-shards.md), [K36](k36-keepers-wait-too-early.md), [K37](k37-writing-plans-stalls-workers.md), [K38](k38-tokens-and-rules-in-clear.md), [K41](k41-pool-shrinks-while-taps-wait.md) ([2](k41-pool-stops-growing.md)), [K42](k42-ways-back.md), [K44](k44-exit-code-for-an-old-refusal.md) ([2](k44-short-pages-and-abandoned-waits.md)), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J12](j12-rule-change-loses-a-hello.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J24](j24-flood-past-its-threshold.md), [J25](j25-mapped-addresses.md), [J31](j31-pipes-and-forgotten-files.md), J34, [J36](j36-mapped-files.md), [J37](j37-blank-lines.md) ([2](j37-search-depends-on-cores.md)), [J55](j55-second-node-dies-of-its-port.md), [J56](j56-any-user-reads-alerts.md), [N22](n22-a-new-window-empties-tables.md) | Fixed. Each file says what its fix does not reach, and what the check of it found. K7, K13, K27, K32, K34 and K35 have open siblings. J34 is in K27's file. |
 | J32, J54, N18, N21, N29 | Went with K23, K28, J31, J12 and K13. |
-| [K4](k4-lone-frames.md) ([2](k4-wild-stamps.md)) | Fixed, but for two wild stamps in a row that rise. |
-| [K11](k11-bad-sectors-and-flipped-bits.md) ([2](k11-full-disk-stops-an-upgrade.md)) | Fixed, but for the first or last sectors on most keepers. |
+| [K4](k4-lone-frames.md) ([2](k4-wild-stamps.md), [3](k4-wild-runs.md)) | Fixed, but for close stamps in the past that end an input or are sorted. |
+| [K11](k11-bad-sectors-and-flipped-bits.md) ([2](k11-full-disk-stops-an-upgrade.md)) | Fixed. |
 | [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that joins over 2 s after the others. Control cannot wait for a tap of which it has never heard. |
-| [K39](k39-rereading-holds-taps.md) ([2](k39-waits-start-again.md)) | The waits are fixed, and rereading a source that has ended. Rereading at a restart or takeover is open. |
-| [K40](k40-replica-that-is-cut-off.md) | The replica is named. The false delay after an election is open. |
+| [K39](k39-rereading-holds-taps.md) ([2](k39-waits-start-again.md)) | Fixed, but for rereading at a restart. |
+| [K40](k40-replica-that-is-cut-off.md), [J21, N36](status-forgets-at-an-election.md), [J52](j52-a-greedy-rule-is-not-named.md) | Fixed. |
 | [K43](k43-keeper-passes-memory-in-recovery.md) ([2](k43-tuning-that-stops-the-cluster.md)) | Fixed. |
 | [J5](j5-rotated-files-out-of-sight.md), [N27](n27-what-no-forwarder-can-know.md) | Fixed where the rotated file can be seen. The rest has no fix. |
-| [J7](j7-torn-sectors-and-empty-founders.md) | Torn sectors are fixed. Empty founders that no later keeper reaches still found a second cluster, which is kept apart. |
+| [J7](j7-torn-sectors-and-empty-founders.md) | Fixed, but for founders that lose their access folders too. Their second cluster is kept apart. |
 | [J11](j11-sources-ship-what-they-doubt.md), [J13](j13-forged-reset-and-syn.md), [J14](j14-sound-junk.md), [J15](j15-pipelined-logins.md) ([2](j15-sip-nonce-from-another-port.md), [3](j15-ssh-guess-without-a-close.md), [4](j15-telnet-after-a-login.md)), [J23](j23-unopened-tunnel-in-silence.md), [J26](j26-srv6-vpn.md), [J29](j29-refused-sweep-of-a-busy-port.md), [J30](j30-flood-pushes-out-tunnel-fragments.md), N19, N20, [N35](n35-logins-that-wait.md), [N37](n37-amounts-fade-off-time.md), N38 | Fixed in part. The README has the rest. N19 is in the files of J23 and J30, N20 in J11's, and N38 in N35's. |
 | [J40](j40-shards-for-a-starved-node.md) | A starved node gets no more shards. The recorded seed was not run. |
 | [N3](n3-dead-tap-holds-alerts.md) | The loss is fixed. The delay has no fix. |
 | [N24](n24-skipped-updates.md), [N25](n25-what-no-replica-can-know.md) | Fixed in part. The files argue why the rest has no fix. |
 | J18, [J27](j27-ssh-miscounts.md), [J35](j35-what-0.1.0-never-stored.md), N11, N12, N13, [N16](n16-second-taps-file.md), N23, [N26](n26-restart-beside-a-dead-keeper.md) | Open, with an argument that there is no fix, and no attempt. That for J18 and N11 to N13 is in K21's file. |
 | [J39](j39-late-at-the-onset-of-an-overload.md), N32 | Open, and later than in 0.4.0, as the price of K15. |
-| [J9](j9-floods-blind-the-cluster.md), [J10](j10-forged-handshakes-pass-for-sampling.md), J50, [J52](j52-a-greedy-rule-is-not-named.md), N15 | Open, with a script. The status and `--memory` are mended for J9. |
+| [J9](j9-floods-blind-the-cluster.md), J50, N15 | Open, with a script. The status and `--memory` are mended. |
+| [J1](j1-takeovers-amid-equal-frames.md), [J10](j10-forged-handshakes-pass-for-sampling.md), [J19, J20](j19-keepers-clocks-and-taps.md), [J22](j22-few-hidden-frames.md), [J33](j33-crash-at-the-start-of-an-outage.md), [J41](j41-slow-node-through-an-election.md) | Fixed in part, but for J20. Each file says what is left, and why. |
 | [K45 to K52](k45-to-k52-console-and-search.md) | Fixed. K50's "all three are down" was not reproduced. |
-| J1, J19, J20, J21, J22, J33, N2, N4, N5, N6, N7, N9, N10, N14, N17, N30, N36 | Open, with a script that shows the row or its main case. No fix was tried. |
+| N2, N4, N5, N6, N7, N9, N10, N14, N17, N30 | Each has a script that shows the row or its main case. Some went with the rows above, and `open.txt` has the rest. |
 | N8, N31, N34, N39 | Open, and shown in part. What is not shown of N39 has the same frames as honest traffic. |
 | J28 | All six cases were built and named. An attack sends the same frames up to the alert, so there is no test. |
 | J8 | Not reproduced in eight takeovers amid drops. |
 | J2, J38, J43, J44, J46, J47, J48, J51, J53, N33, N40 | Open, with no test: they need more scale or other hardware. |
-| J41, J42, J45, J49, N1, N28 | Not tried yet. Of J49, the units' start and reload have now run under real systemd. |
+| J42, J45, J49, N1, N28 | Not tried yet. Of J49, the units' start and reload have now run under real systemd. |
 
 Later checks found more. [Those that are open](open-finds.md) share a file. These have their own, and are fixed unless it says otherwise:
 
+- [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
 - [`-i any` died at its start, and never counted hidden frames](any-start-and-hidden-frames.md)
 - [One deleted interface stopped a process's other taps at its next start](deleted-interface-stops-the-other-taps.md)
+- [Each ended file stayed in the keepers' memory](ended-files-fill-the-keepers.md)
 - [The VLAN in an ERSPAN header was no zone](erspan-vlan.md)
 - [A damaged byte in a small file kept a keeper from starting](flipped-byte-stops-a-keeper.md)
 - [One flipped bit in a spool cost many sound chunks](flipped-length-in-a-spool.md)
+- [A folder that was being rotated or compressed lost whole files](folders-that-change-lose-files.md)
 - [A takeover gave up frames that an ingress still held](frames-given-up-while-another-held-them.md)
 - [One word in an FTP refusal hid all guessing](ftp-wording-hid-guessing.md)
 - [An overload of all worker nodes got a straggler's grace](grace-for-a-passing-straggler.md)
+- [A rules folder's hidden files were read](hidden-rule-files.md)
 - [A seed pointed for ever at a dead keeper](hints-at-a-dead-keeper.md)
 - [Ingress ignored `flow.fragments`](ingress-ignored-the-limit-on-fragments.md)
+- [An ingress that started in an outage lost the frames that other rules read](ingress-in-an-outage-guessed-the-rules.md)
+- [Commands that changed a local cluster's keepers at once got in each other's way](keeper-commands-at-once.md)
 - [A keeper that moved twice hung `keepers wait`](keeper-moved-twice.md)
 - [A leader that could not reach the next group kept its lead](leader-cut-from-another-group.md)
 - [A local cluster could not be restored once a keeper had been replaced](local-restore-lacks-a-keeper.md)
 - [With one replica, control was not found at a new address](lone-control-moves.md)
 - [One missing segment cost the logins of the next 5 s](missing-segment-hides-later-logins.md)
+- [The model of flows disagreed on seed 7267](model-kept-nanoseconds.md)
+- [One missed segment dropped the logins that waited behind it](new-start-drops-waiting-bytes.md)
+- [A grant from the old authority made the old storage key the newest](old-key-takes-over.md)
 - [One answer hid a burst of a domain flood](one-answer-hid-a-domain-flood.md)
 - [Hundreds of patterns made each change of rules cost frames](patterns-built-everywhere.md)
 - [A leader that kept pausing set the taps' clocks back](paused-leader-sets-time-back.md)
@@ -58,6 +68,8 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A reload could strand a tap, or count its frames twice](reloads-that-strand-a-tap.md)
 - [A running node took a renewal that could not work](renewal-with-another-role.md)
 - [A copy that was put over the present folders stopped all alerts](restore-over-later-files.md)
+- [The forwarder did not know files that keep their extension](rotation-that-keeps-the-extension.md)
+- [A route that moved to another tap and back hid logins](route-that-moves-back.md)
 - [`seine seal` reported a failure though it had worked](seal-beside-a-successor.md)
 - [Settings that were accepted and not followed](settings-that-were-not-followed.md)
 - [Any error took back a search for SIP extensions](sip-error-took-back-a-search.md)
@@ -66,14 +78,15 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A slow clock threw the cluster's time ahead](slow-clock-throws-time-ahead.md)
 - [`slow_scan` forgets a miss that stays alone for a minute (left)](slow-scan-forgets-a-lone-miss.md)
 - [A slow disk's syncs counted twice](slow-syncs-count-twice.md)
+- [With a `batch_ms` of under 4, a live tap never kept up](small-batches-outran-a-tap.md)
 - [A burst of communities behind a good poll was missed](snmp-burst-behind-a-poll.md)
 - [One stale community named a poller](snmp-stale-community-named.md)
-- [A route that moved to another tap and back hid logins](route-that-moves-back.md)
-- [One missed segment dropped the logins that waited behind it](new-start-drops-waiting-bytes.md)
-- [A rules folder's hidden files were read](hidden-rule-files.md)
+- [Under `--sort`, wild stamps barred a growing file](sorted-wild-stamps-bar-a-growing-file.md)
 - [A standby took a tap that had only just started](standby-takes-a-starting-tap.md)
 - [A starved keeper went on leading](starved-keeper.md)
+- [A worker node that stopped just after it had joined kept a shard](stopping-worker-keeps-a-shard.md)
 - [A worker node that stutters kept its shards](stuttering-worker.md)
+- [A live ingress took an outage of control for wrong clocks](tap-took-an-outage-for-wrong-clocks.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)
 - [Bad sectors on two disks stopped a group for good](two-bad-sectors.md)
 - [Two histories of one cluster mixed their logs](two-histories-mix.md)
@@ -81,6 +94,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Typos in other connections excused guesses in this one](typos-of-other-connections.md)
 - [An upgrade waited for a spare that held nothing](upgrade-waits-for-a-spare.md)
 - [An upgrade killed all nodes before it found a key missing](upgrade-without-a-key.md)
+- [Verdicts that were put off never came, or came too soon](verdicts-that-were-put-off.md)
 - [All alerts waited for a writer that could never return](waits-for-writers-that-are-gone.md)
 
 ## What the fixes cost

@@ -48,3 +48,5 @@ and would lose each break-in behind one missing segment. `known_issue_one_hole_w
 Redis, and IMAP where a client pipelines under one tag, keep queues of their own and lack this count. In Redis that needs a server that answers `+OK` before any login.
 
 **Test.** `missing_segments_let_in_nobody_who_was_refused` loses each choice of up to three segments.
+
+`field/one-missed-request-*` shows the false login that the eight turns let through, as 720b750 did, and is expected to fail.

@@ -99,10 +99,13 @@ impl Session {
     ) -> Option<Wait> {
         // What is held behind a hole could not be read once its stream had started anew.
         if !self.held.is_empty()
-            && self.has_hole(from_client)
+            && (self.has_hole(false) || self.has_hole(true))
             && self.duplex.is_out_of_reach(reading.config.readers(), from_client, packet)
         {
+            // Nobody has been waited for in vain.
+            let is_silent = self.is_silent;
             self.give_up(from_client, first_seq(packet), reading);
+            self.is_silent = is_silent;
         }
         if !self.duplex.admit(from_client, packet, reading) {
             return None;

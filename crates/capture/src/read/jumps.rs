@@ -94,15 +94,16 @@ impl<F: Frames> Jumps<F> {
             (None, None) => self.has_ended.then(|| at_end(self.last_time, first.time))?,
         };
         let is_borne_out = next_time != Frame::NO_NEXT && !is_jump(next_time, first.time);
-        Some(self.return_from(first.time).filter(|_| is_borne_out).unwrap_or(next_time))
+        // Before a leap stale frames have a say, since it may be one that an earlier run has refused.
+        let sure_time = self.sure_time.filter(|&sure| !is_leap(sure, first.time));
+        let back = self.return_from(first.time, self.clock.latest().or(sure_time));
+        Some(back.filter(|_| is_borne_out).unwrap_or(next_time))
     }
 
     /// Where the input goes on, if at least as many frames come back from this time as stay there.
-    /// Those that are stale either way have no say.
-    fn return_from(&self, time: Time) -> Option<Time> {
+    /// Those up to `latest` are stale either way, and have no say.
+    fn return_from(&self, time: Time, latest: Option<Time>) -> Option<Time> {
         let later = self.ahead.iter().skip(1).map(|it| it.head.time);
-        // Before a leap they do, since it may be one that an earlier run has refused.
-        let latest = self.clock.latest().or(self.sure_time.filter(|&sure| !is_leap(sure, time)));
         let fresh = later.filter(|&later| Some(later) > latest);
         let mut back = fresh.clone().filter(|&later| is_jump(later, time));
         (2 * back.clone().count() >= fresh.count()).then(|| back.next())?
@@ -123,12 +124,17 @@ impl<F: Frames> Frames for Jumps<F> {
             let Some(next_time) = self.judge_first() else { return Ok(Next::Idle) };
             self.ahead[0].head.next_time = Some(next_time);
         }
+        // The wild start of a file that the source knows must not blind this clock.
+        let first = self.ahead.front().filter(|_| self.clock.latest().is_none());
+        let is_contested = first.is_some_and(|it| self.return_from(it.head.time, None).is_some());
         let Some(Copied { head, data, .. }) = self.ahead.pop_front() else {
             self.owes_idle = false;
             let nothing = if self.has_ended { Next::End } else { Next::Idle };
             return self.error.take().map_or(Ok(nothing), Err);
         };
-        if let Ok(time) = self.clock.admit_from(0, &head) {
+        if let Ok(time) = self.clock.admit_from(0, &head)
+            && !is_contested
+        {
             if self.clock.is_leap(time) {
                 self.sure_time = self.clock.latest();
             }

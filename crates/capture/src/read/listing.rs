@@ -122,7 +122,7 @@ fn is_visible(entry: &DirEntry, real_directory: &Path) -> io::Result<bool> {
     }
 }
 
-/// The median of the first three stamps, which one bad stamp cannot move far, after any wild ones.
+/// The median of the first three stamps, which one bad stamp cannot move far, without any wild ones.
 /// A file with none goes last. What is wrong with a file is reported when its turn comes.
 fn start(mut file: CaptureFile) -> Time {
     const SAMPLED_FRAMES: usize = 64;
@@ -132,7 +132,7 @@ fn start(mut file: CaptureFile) -> Time {
     };
     let times = Vec::from_iter(std::iter::from_fn(next_time).take(SAMPLED_FRAMES));
     let usual = median(times.clone());
-    median(times.into_iter().skip_while(|&time| is_jump(usual, time)).take(3).collect())
+    median(times.into_iter().filter(|&time| !is_jump(usual, time)).take(3).collect())
 }
 
 fn median(mut times: Vec<Time>) -> Time {

@@ -25,7 +25,9 @@ impl Fellows {
         let is_tried = clock.unreached.contains(&me);
         let shared = map.groups.values().filter(|it| is_tried || it.holders().any(|id| id == me));
         let mut all = BTreeSet::from_iter(shared.flat_map(|group| group.holders()));
-        all.extend(&clock.unreached);
+        if all.contains(&me) {
+            all.extend(&clock.unreached);
+        }
         let with_time = |id| (id, self.heard.get(&id).copied().flatten());
         self.heard = all.into_iter().filter(|id| *id != me).map(with_time).collect();
     }

@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -129,9 +130,25 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     let (mut client, began) = (cluster.patient_client()?, Instant::now());
     let is_clear = |status: &Status| missing_spares(status, &name).is_empty();
     let status = client.wait_until(|status| is_clear(status) || began.elapsed() > HEARD_WITHIN)?;
-    let down = missing_spares(&status, &name).join(", ");
-    ensure!(down.is_empty(), "no keeper is up to take its replicas; start {down} or another first");
-    client.change(Request::Retire { keeper: name.clone(), retired: true }, emptied)?;
+    let ensure_spares = |status: &Status| {
+        let down = missing_spares(status, &name).join(", ");
+        ensure!(
+            down.is_empty(),
+            "no keeper is up to take its replicas; start {down} or another first"
+        );
+        Ok(())
+    };
+    ensure_spares(&status)?;
+    // One that has just died still holds replicas, and shows only once they are rebuilt.
+    let clear_at = Cell::new(Instant::now());
+    let is_over = |status: &Status| {
+        clear_at.set(if is_clear(status) { Instant::now() } else { clear_at.get() });
+        emptied(status) || clear_at.get().elapsed() > HEARD_WITHIN
+    };
+    let status = client.change(Request::Retire { keeper: name.clone(), retired: true }, is_over)?;
+    if !emptied(&status) {
+        return ensure_spares(&status);
+    }
     if let Some(local) = Local::open(&cluster.dir)? {
         local.remove(|node| node.name == name)?;
     }

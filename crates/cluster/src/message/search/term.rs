@@ -73,14 +73,16 @@ impl Word {
             let found = addresses(text).or_else(|| addresses(text.trim_end_matches(['.', ':'])));
             found.map(|(first, open)| (first, first | open))
         };
-        if let addresses @ Some(_) = range(&plain) {
+        if let addresses @ Some(_) = range(word) {
             return Ok(Self { addresses, spellings: None });
         }
         // It may be a name, or an address amid whatever was pasted with it, such as `src_ip=`.
         let is_inner = |c: char| c.is_alphanumeric() || ".:/-_@\\*".contains(c);
         let pieces = Vec::from_iter(plain.split(|c| !is_inner(c)).map(without_label));
         let mut found = pieces.iter().filter_map(|piece| range(piece));
-        let (addresses, another) = (found.next(), found.next());
+        let whole = range(&plain);
+        let (addresses, another) =
+            (whole.or(found.next()), found.next().filter(|_| whole.is_none()));
         // Beside other text, two numbers are more likely a version.
         let is_broken = |piece: &&str| {
             (**piece == plain || piece.matches(['.', ':']).count() > 1) && is_broken_address(piece)
@@ -224,6 +226,7 @@ fn readable(word: &str) -> Cow<'_, str> {
 
 #[test]
 fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
+    let range = |word| Word::typed(word).unwrap().addresses.unwrap();
     let v4 = [
         "\"192.0.2.7\"",
         "'192.0.2.7',",
@@ -234,12 +237,12 @@ fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
     ];
     let more = ["192(dot)0{.}2\\.7", "hxxp://192.0.2[.]7:80/a", "[\"192.0.2.7\"]", "“192.0.2.7”"];
     for word in v4.into_iter().chain(more) {
-        assert_eq!(Word::typed(word), Word::typed("192.0.2.7"), "{word}");
+        assert_eq!(range(word), range("192.0.2.7"), "{word}");
     }
     for word in ["[2001:db8::1]", "[2001:db8::1]:22", "2001[:]db8[::]1", "<2001:DB8::1>"] {
-        assert_eq!(Word::typed(word), Word::typed("2001:db8::1"), "{word}");
+        assert_eq!(range(word), range("2001:db8::1"), "{word}");
     }
-    assert_eq!(Word::typed("[2001:db8::]/32"), Word::typed("2001:db8::/32"));
+    assert_eq!(range("[2001:db8::]/32"), range("2001:db8::/32"));
     assert!(Word::typed("\"192.0.2[.]\"").is_err());
     for (word, name) in
         [("\"*.Evil[.]example\"", "evil.example"), ("'admin'", "'admin'"), ("'", "'")]
