@@ -85,6 +85,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A standby took a tap that had only just started](standby-takes-a-starting-tap.md)
 - [A starved keeper went on leading](starved-keeper.md)
 - [A worker node that stopped just after it had joined kept a shard](stopping-worker-keeps-a-shard.md)
+- [A standby that was stopped while the writer was cut off ended the source](stopped-standby-ends-the-source.md)
 - [A worker node that stutters kept its shards](stuttering-worker.md)
 - [A live ingress took an outage of control for wrong clocks](tap-took-an-outage-for-wrong-clocks.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)

@@ -17,3 +17,5 @@ are withheld. Catching up at 4% instead would misdate all alerts for 25 times th
 earlier. Refusing both would lose a sound spool at every power loss in an outage.
 
 **The check of this fix** found that a standby which returned from a pause, minutes later, threw time 1.7 s ahead. The taps' count is now heeded only until packet time moves on. `known/returning-standby-*` shows it.
+
+That first went by the latest source, so a restarted ingress ended the hearing before the witness was heard. It now goes by the horizon (`known/late-witness-*`).

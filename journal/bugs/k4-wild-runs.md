@@ -24,3 +24,5 @@ To share one clock was rejected: while a cluster refuses all frames, each would 
 **Tests.** `overlap::frames_of_an_earlier_run_…`, `pipes::a_jump_still_waits_…`, `wild_stamps_in_a_row_…`, `a_leap_is_not_…` and `stale_frames_do_not_…` in `crates/capture/tests/capture/stamps.rs`, and `ingest::a_leap_beyond_the_present_…`.
 
 **The next check** found two more, both mended. The wild start of a known file moved the reader's own clock, which then doubted no later jump (`clients/known-wild-start-*`). And wild stamps at a file's second and third frames put it last in its folder (`clients/wild-second-*`).
+
+Stamps of 1970 at a file's start put it first, and the earlier files were refused. A folder's order now also leaves out stamps that lie a leap before the file's median (`clients/past-stamps-*`).

@@ -14,3 +14,5 @@
 `seine up` also revived a keeper that was removed while it waited, and now reads the roster in each round (`operator/up-revives-a-removed-keeper.py`).
 
 `keepers remove` also waited without end beside a keeper that had just died. It now looks for spares while it waits (`operator/keepers-remove-counts-a-keeper-*`).
+
+When it then fails, it takes the retirement back (`operator/refused-keepers-remove-*`).

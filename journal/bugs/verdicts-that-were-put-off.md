@@ -31,3 +31,6 @@ and an answered name takes 1 back of what that client has put there, so it excus
 
 **Tests.** `answers_cannot_be_saved_up_for_a_flood`, `an_answer_that_is_stamped_before_its_query_counts`, `one_socket_blames_only_the_domain_that_loses_names` and `an_answer_has_the_name_of_its_question`.
 The earlier tests' answers had no names, or wrong ones, and now repeat their questions.
+
+**The check of that fix** found that an answer is never used up, so repeats of one answered name excuse a flood. That is a regression against 0.4.0, and open (`field/one-answer-excuses-*`). Letting a name take back once a window is left to try.
+With `lossy`, the remainders of 250 honest clients that lose 12% of their names add up to an alert.

@@ -12,7 +12,7 @@ use seine_model::Time;
 
 use super::file::{CaptureFile, Step};
 use super::input::Input;
-use crate::clock::is_jump;
+use crate::clock::{is_jump, is_leap};
 use crate::{Fault, ReadError};
 
 /// What compression after rotation adds to a name.
@@ -132,7 +132,8 @@ fn start(mut file: CaptureFile) -> Time {
     };
     let times = Vec::from_iter(std::iter::from_fn(next_time).take(SAMPLED_FRAMES));
     let usual = median(times.clone());
-    median(times.into_iter().filter(|&time| !is_jump(usual, time)).take(3).collect())
+    let is_sound = |&time: &Time| !(is_jump(usual, time) || is_leap(time, usual));
+    median(times.into_iter().filter(is_sound).take(3).collect())
 }
 
 fn median(mut times: Vec<Time>) -> Time {

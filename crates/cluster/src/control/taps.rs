@@ -255,6 +255,10 @@ impl Candidates {
                 false => Successor::Older,
             }),
             others: others.filter(|other| !other.report.leaving).count() as u32,
+            is_primary_cut_off: self.by_capture.values().any(|it| {
+                (HEARD_WITHIN..REMEMBERED_FOR).contains(&(now - it.heard_at))
+                    && !(it.report.standby || it.report.leaving || it.is_dead)
+            }),
         }
     }
 

@@ -248,6 +248,8 @@ pub(crate) struct TapNews {
     pub relieved_by: Option<Successor>,
     /// The source's other ingresses that mean to stay.
     pub others: u32,
+    /// Another, which is no standby, has lately gone silent, and may still be capturing.
+    pub is_primary_cut_off: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

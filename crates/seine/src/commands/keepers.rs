@@ -139,6 +139,7 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
         Ok(())
     };
     ensure_spares(&status)?;
+    let was_retired = status.keepers.iter().any(|keeper| keeper.name == name && keeper.retired);
     // One that has just died still holds replicas, and shows only once they are rebuilt.
     let clear_at = Cell::new(Instant::now());
     let is_over = |status: &Status| {
@@ -147,6 +148,7 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     };
     let status = client.change(Request::Retire { keeper: name.clone(), retired: true }, is_over)?;
     if !emptied(&status) {
+        client.request(Request::Retire { keeper: name.clone(), retired: was_retired })?;
         return ensure_spares(&status);
     }
     if let Some(local) = Local::open(&cluster.dir)? {

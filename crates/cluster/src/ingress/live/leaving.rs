@@ -97,8 +97,11 @@ impl TapIngress {
             return;
         }
         let is_sent = |writer: &&mut Writer| self.spool.oldest_after(writer.until()).is_none();
+        // It took over only to hand in its last frames. The writer's would be late after an end.
+        let is_stand_in = self.options.standby && self.leaves_from.is_some();
+        let stays_open = has_successor || is_stand_in && self.news.is_primary_cut_off;
         let is_settled = self.writer.as_mut().filter(is_sent).is_some_and(|writer| {
-            if !has_successor && !writer.outgoing.is_closed() {
+            if !stays_open && !writer.outgoing.is_closed() {
                 writer.close(now);
             }
             writer.outgoing.is_settled()
