@@ -18,4 +18,5 @@ earlier. Refusing both would lose a sound spool at every power loss in an outage
 
 **The check of this fix** found that a standby which returned from a pause, minutes later, threw time 1.7 s ahead. The taps' count is now heeded only until packet time moves on. `known/returning-standby-*` shows it.
 
-That first went by the latest source, so a restarted ingress ended the hearing before the witness was heard. It now goes by the horizon (`known/late-witness-*`).
+That goes by the latest source, so a restarted ingress can end the hearing before the witness is heard, and alerts stay late (`known/late-witness-*`, open).
+Going by the horizon was tried and undone: that stands while a tap is away, so a returning standby lost scans again (`known/returning-standby-while-*`). Going by the candidate's own source is left to try.

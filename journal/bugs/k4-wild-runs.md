@@ -26,3 +26,4 @@ To share one clock was rejected: while a cluster refuses all frames, each would 
 **The next check** found two more, both mended. The wild start of a known file moved the reader's own clock, which then doubted no later jump (`clients/known-wild-start-*`). And wild stamps at a file's second and third frames put it last in its folder (`clients/wild-second-*`).
 
 Stamps of 1970 at a file's start put it first, and the earlier files were refused. A folder's order now also leaves out stamps that lie a leap before the file's median (`clients/past-stamps-*`).
+In return, a file in which over half of the first 64 stamps are far ahead goes last, and is refused (`clients/future-run-*`, open). Leaving out stamps after the present first is left to try.

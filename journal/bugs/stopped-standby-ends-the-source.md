@@ -9,5 +9,7 @@ Leaving out a writer whose connection had closed was tried first, and failed in 
 **Cost.** If that writer's machine is dead, alerts wait until `seine seal`.
 
 **Left.** A standby that is stopped after it has taken over, or just after an election, still ends the source. That has no test.
+The check of this fix found that it also does if the writer was itself started with `--standby` (`record/stopped-standby-variants.py heir`). And a writer that returns after about 2.2 s yields
+to the standby that is leaving, so that both exit (`record/writer-yields-*`). Both are open, and `record/stopped-standby-after-*` shows the cost.
 
 **Test.** `record/leaving-standby-ousts-*`.

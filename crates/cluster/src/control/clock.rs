@@ -81,7 +81,7 @@ impl ClusterClock {
         // across it. The bound keeps one tap from throwing time far ahead.
         let found = *self.found.get_or_insert(reached);
         // Once time has moved on, a tap that returns has only counted faster than the others.
-        let dated = taps.counted_since(found).filter(|_| control.horizon <= found);
+        let dated = taps.counted_since(found).filter(|_| reached == found);
         let dated = dated.filter(|it| *it <= found.saturating_add(LONGEST_ABSENCE));
         let least = reached.max(dated.unwrap_or(0));
         let time = self.carry(clock, control.lead, least, taps_time, context.now.uptime);
