@@ -8,3 +8,6 @@
 **Fix.** A number before the extension counts too. Names that belong to another forwarder in the folder, such as `eve-2.json`, do not.
 
 **Test.** `a_rotated_file_may_keep_its_extension_…` in `crates/forward/tests/forward.rs`.
+
+**Left.** An export that is named `eve-20270107.json` has the name and the bytes that logrotate's `dateext` and `extension` give a rotated file. A forwarder with no state cannot tell which it is,
+and either guess repeats or skips alerts, so it stops and asks for `--from` (`clients/forward-takes-*`).

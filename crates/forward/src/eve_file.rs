@@ -12,7 +12,7 @@ use seine_node::{At, Error, files};
 use crate::edges::Mark;
 use crate::invalid;
 use crate::record::Record;
-use crate::recovery::{Present, recover};
+use crate::recovery::{Present, TAKEN, recover};
 use crate::rotated::{self, state_folder};
 
 #[derive(Debug, PartialEq)]
@@ -37,8 +37,7 @@ impl EveFile {
         let folder = state_folder(&path);
         fs::create_dir_all(&folder).at(&folder)?;
         let [state_path, lock_path] = ["state.json", "lock"].map(|name| folder.join(name));
-        let lock = files::try_lock(&lock_path)?
-            .ok_or_else(|| invalid(&path, "another forwarder writes it"))?;
+        let lock = files::try_lock(&lock_path)?.ok_or_else(|| invalid(&path, TAKEN))?;
         seine_files::remove_unfinished(&folder).at(&folder)?;
         let record = match state_path.exists() {
             true => files::read_versioned(&state_path)?,
@@ -71,6 +70,7 @@ impl EveFile {
         if let Some(folder) = self.moved_to() {
             self.present.record.rotated_to = Some(folder);
         }
+        self.present.file.unlock().at(&self.path)?;
         self.present = recover(&self.path, &self.present.record).at(&self.path)?;
         self.save()?;
         Ok(Written::Rotated)

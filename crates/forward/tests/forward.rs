@@ -378,8 +378,12 @@ fn lines_that_were_not_confirmed_are_read_from_the_disk() {
 fn a_second_forwarder_is_turned_away() {
     let logs = Logs::new();
     let _first = logs.open();
-    let error = EveFile::open(&logs.path(""), None).err().unwrap();
-    assert!(error.to_string().contains("another forwarder"), "{error}");
+    let link = logs.path("").with_file_name("link.json");
+    std::os::unix::fs::symlink(logs.path(""), &link).unwrap();
+    for path in [logs.path(""), link] {
+        let error = EveFile::open(&path, None).err().unwrap();
+        assert!(error.to_string().contains("another forwarder"), "{error}");
+    }
 }
 
 #[derive(Clone, Debug)]
