@@ -90,6 +90,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A live ingress took an outage of control for wrong clocks](tap-took-an-outage-for-wrong-clocks.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)
 - [Bad sectors on two disks stopped a group for good](two-bad-sectors.md)
+- [Two forwarders could write one file through a link](two-forwarders-through-a-link.md)
 - [Two histories of one cluster mixed their logs](two-histories-mix.md)
 - [Two keepers of one name committed two histories](two-keepers-of-one-name.md)
 - [Typos in other connections excused guesses in this one](typos-of-other-connections.md)

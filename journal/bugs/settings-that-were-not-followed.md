@@ -12,3 +12,5 @@ following it would change the layout of stored tables. The next `seine rules app
 
 **Tests.** `a_param_follows_the_one_that_it_names_unless_it_is_set`, `stored_rules_keep_the_layout_in_which_no_param_followed`,
 `a_wildcard_in_an_ignored_domain_works_or_is_refused`.
+
+A later lead: `ignore_domains` with a space or a Unicode name matched no name on the wire. Those are refused too, and the same test of wildcards shows it. Stored rules still load.

@@ -32,5 +32,12 @@ and an answered name takes 1 back of what that client has put there, so it excus
 **Tests.** `answers_cannot_be_saved_up_for_a_flood`, `an_answer_that_is_stamped_before_its_query_counts`, `one_socket_blames_only_the_domain_that_loses_names` and `an_answer_has_the_name_of_its_question`.
 The earlier tests' answers had no names, or wrong ones, and now repeat their questions.
 
-**The check of that fix** found that an answer is never used up, so repeats of one answered name excuse a flood. That is a regression against 0.4.0, and open (`field/one-answer-excuses-*`). Letting a name take back once a window is left to try.
-With `lossy`, the remainders of 250 honest clients that lose 12% of their names add up to an alert.
+**The check of that fix** found that an answer is never used up, so repeats of one answered name excuse a flood. That was a regression against 0.4.0 (`field/one-answer-excuses-*`).
+With `lossy`, the remainders of 250 honest clients that lose 12% of their names added up to an alert.
+
+**Fix.** An answer takes back once. Once a window for each name would name honest clients that repeat their names, since each loss counts anew.
+A client's debt now also breaks even at a fifth of its random names lost, as the domain's score does, and is asked again when a name is due, so that a burst on its way is no debt.
+
+**Cost.** None in speed. An answered query for a random name now pays off a quarter of a lost one. One for a word already paid off more.
+
+**Tests.** `an_answer_takes_back_once` and `the_few_losses_of_many_clients_do_not_add_up`. `known_issue_many_slow_answers_pass_for_a_flood` shows what is left: up to its alert, that client sends what a flood sends.

@@ -390,3 +390,45 @@ fn one_socket_blames_only_the_domain_that_loses_names() {
         assert_eq!(raised_by(by_turns), ["domain_flood victim.com"], "{apart}");
     }
 }
+
+#[test]
+fn an_answer_takes_back_once() {
+    let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
+    let cover = "bcdfgbcdfg.victim.com";
+    for nth in 0..600 {
+        send(&mut run, DnsQuery, 0, A, &(random(rng, "bcdfghjklm", 10) + ".victim.com"));
+        (0..4).for_each(|_| send(&mut run, DnsQuery, 0, A, cover));
+        if nth % 50 == 0 {
+            send(&mut run, DnsAnswered, 0, A, cover);
+        }
+        run.wait(SECOND / 100);
+    }
+    assert_eq!(run.raised(), ["domain_flood victim.com"]);
+}
+
+#[test]
+fn the_few_losses_of_many_clients_do_not_add_up() {
+    for burst in [1, 30] {
+        let (mut run, rng) = (Run::new("", &[]), &mut Rng::with_seed(1));
+        for turn in 0..60_000 / burst {
+            let names = (0..burst).map(|_| random(rng, "bcdfghjklm", 10) + ".shop.com");
+            let names = Vec::from_iter(names);
+            let queries = names.iter().map(|name| (DnsQuery, name));
+            let answers = names.iter().filter(|_| rng.u8(..100) >= 12).map(|it| (DnsAnswered, it));
+            for (kind, name) in queries.chain(answers) {
+                let step = event(kind, host(1000 + turn % 400), host(100), 53);
+                let fields = [("name", name.as_bytes()), ("registered_domain", b"shop.com")];
+                run.send(with_texts(step, &fields));
+            }
+            run.wait(u64::from(burst) * SECOND / 1000);
+        }
+        assert_eq!(run.raised(), NOTHING, "{burst}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a slow domain is named")]
+fn known_issue_many_slow_answers_pass_for_a_flood() {
+    let slow = (0..600).map(|nth| (nth * 6, "shop.com", Some(nth * 6 + 2500)));
+    assert_eq!(raised_by(slow), NOTHING, "a slow domain is named");
+}

@@ -73,7 +73,7 @@ impl Change {
     }
 
     /// An ignored domain includes the names under it, so `*.` before one adds nothing. Any other
-    /// wildcard, or a URL, would match no name.
+    /// wildcard, a URL, or names that spaces part or DNS would encode, would match no name.
     pub fn without_wildcards(mut self) -> Checked<Self> {
         if self.name.text != IGNORE_DOMAINS {
             return Ok(self);
@@ -82,9 +82,9 @@ impl Change {
         for domain in &mut domains {
             let Constant::Text(text) = &*domain else { continue };
             let name = text.strip_prefix(b"*.").unwrap_or(text);
-            if name.iter().any(|byte| b"*:".contains(byte)) {
+            if name.iter().any(|byte| b"*:".contains(byte) || !byte.is_ascii_graphic()) {
                 return Err(Error::new(self.value.span, format!("`{domain}` is not a domain"))
-                    .help("write one such as `example.org`, which includes the names under it"));
+                    .help("write one such as `example.org`, which includes the names under it, or `xn--bcher-kva.example`"));
             }
             *domain = Constant::Text(name.to_vec());
         }
