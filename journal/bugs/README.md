@@ -6,7 +6,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 |---|---|
 | [K1](k1-groups-founded-twice.md), [K2](k2-units-kill-nodes.md), [K3](k3-oversized-messages.md), [K5](k5-forwarder-misled-by-neighbours.md), [K6](k6-another-charter.md), [K7](k7-logs-that-step-back.md), [K8](k8-source-ahead-pins-the-journal.md), [K9](k9-keepers-and-addresses.md), [K10](k10-copied-folders.md), [K12](k12-readers-keep-stale-seeds.md), [K13](k13-tap-left-behind.md), [K14](k14-one-tap-ends-the-others.md), [K15](k15-shedding-on-a-forecast.md), [K16](k16-writer-cut-from-its-journal.md), [K18](k18-harmed-or-hung-spool.md), [K19](k19-upgrades-and-reloads-lose-frames.md), [K20](k20-ring-change-doubles-frames.md), [K21](k21-silent-tap-hides-scanners.md), [K22](k22-receipt-after-a-handover.md), [K23](k23-pipe-beside-a-tap.md), [K24](k24-frames-count-twice.md) ([2](k24-last-second-on-busy-links.md), [3](k24-overlap-after-a-seal.md)), [K25](k25-input-that-breaks-off.md) ([2](k25-older-file-bars-the-growing-one.md), [3](k25-refused-runs-change-the-source.md), [4](k25-strays-bar-the-unfinished-file.md)), [K26](k26-more-never-returns.md), [K27](k27-receipts.md), [K28](k28-settings.md), [K29](k29-a-copy-passes-for-a-missing-segment.md), [K30](k30-upgrade-from-0.1.0-loses-logins.md), [K31](k31-ftp-demand-for-tls.md) ([2](k31-ldap-steps-were-logins.md), [3](k31-redirect-before-refusal.md)), [K32](k32-answered-names.md) ([2](k32-early-dial.md), [3](k32-forms-of-a-name.md), [4](k32-outage-of-lasting-sessions.md), [5](k32-shared-connection.md), [6](k32-snmp-poller.md), [7](k32-trunk-outage.md), [8](k32-vnc-port-check.md)), [K33](k33-arista-r3.md) ([2](k33-guessing-under-tls.md), [3](k33-repeated-sctp-cookie.md)), [K34](k34-a-wider-window-raises-a-key-again.md) ([2](k34-datagram-patterns.md)), [K35](k35-stuck-nodes-keep-their-shards.md), [K36](k36-keepers-wait-too-early.md), [K37](k37-writing-plans-stalls-workers.md), [K38](k38-tokens-and-rules-in-clear.md), [K41](k41-pool-shrinks-while-taps-wait.md) ([2](k41-pool-stops-growing.md)), [K42](k42-ways-back.md), [K44](k44-exit-code-for-an-old-refusal.md) ([2](k44-short-pages-and-abandoned-waits.md)), [K53](k53-http-port-moves.md), [J3](j3-checkpoints-that-do-not-load.md), [J4](j4-node-that-spins.md), [J6](j6-forwarder-trusted-the-cache.md), [J12](j12-rule-change-loses-a-hello.md), [J16](j16-malformed-batches.md), [J17](j17-overflows-from-frames.md), [J24](j24-flood-past-its-threshold.md), [J25](j25-mapped-addresses.md), [J31](j31-pipes-and-forgotten-files.md), J34, [J36](j36-mapped-files.md), [J37](j37-blank-lines.md) ([2](j37-search-depends-on-cores.md)), [J55](j55-second-node-dies-of-its-port.md), [J56](j56-any-user-reads-alerts.md), [N22](n22-a-new-window-empties-tables.md) | Fixed. Each file says what its fix does not reach, and what the check of it found. K7, K13, K27, K32, K34 and K35 have open siblings. J34 is in K27's file. |
 | J32, J54, N18, N21, N29 | Went with K23, K28, J31, J12 and K13. |
-| [K4](k4-lone-frames.md) ([2](k4-wild-stamps.md), [3](k4-wild-runs.md)) | Fixed, but for close stamps in the past that end an input or are sorted. |
+| [K4](k4-lone-frames.md) ([2](k4-wild-stamps.md), [3](k4-wild-runs.md)) | Fixed, but for close stamps in the past that end an input or begin a sorted one. |
 | [K11](k11-bad-sectors-and-flipped-bits.md) ([2](k11-full-disk-stops-an-upgrade.md)) | Fixed. |
 | [K17](k17-horizon-passes-frames-on-their-way.md) | Fixed, but for a tap that joins over 2 s after the others. Control cannot wait for a tap of which it has never heard. |
 | [K39](k39-rereading-holds-taps.md) ([2](k39-waits-start-again.md)) | Fixed, but for rereading at a restart. |
@@ -32,6 +32,8 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 
 Later checks found more. [Those that are open](open-finds.md) share a file. These have their own, and are fixed unless it says otherwise:
 
+- [A file lost its place in its folder](a-files-place-in-its-folder.md)
+- [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
 - [`-i any` died at its start, and never counted hidden frames](any-start-and-hidden-frames.md)
 - [One deleted interface stopped a process's other taps at its next start](deleted-interface-stops-the-other-taps.md)

@@ -18,5 +18,6 @@ A sample of the second, with a look ahead for the sampled frames, would be small
 
 **Not covered.** Early frames before the last 2^20, and those of the first pipe after an upgrade, are refused and counted though they may be new.
 So is a frame whose twin in the file before is in the same microsecond, if either is stamped at its very start.
+Those files are byte for byte what an overlap of one frame gives, or its copy in microseconds, and to count that twice raises false alerts in silence (`known_issue_a_twin_…`).
 
 **Tests.** In `crates/seine/tests/cluster/overlap.rs`: `a_busy_links_late_frames_…`, `a_copy_in_microseconds_is_a_repeat` and `equal_frames_within_a_microsecond_…`.

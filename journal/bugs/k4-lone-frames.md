@@ -7,7 +7,7 @@
 
 **Fix.** The reader knows no clock. Only a cluster has a time to lose, so ingress refuses a source's only frame that is over 60 s after the present, as it does any file's frame beside taps.
 
-**Cost.** A made-up capture of one frame that is dated in the future is refused by a cluster, with exit 3, and `detect` takes it. Such tests got a second frame.
+**Cost.** A made-up capture of one frame that is dated in the future is refused by a cluster, with exit 3, and `detect` takes it. Such tests date their one frame in the past. To accept that frame would move time to its stamp, which is the bug.
 
 Several wild stamps in a row are [another case](k4-wild-runs.md).
 

@@ -16,6 +16,7 @@ and a cluster refuses one that ends after the present, whatever follows.
 The frames that are looked at are copied.
 
 **Not covered.** Close wild stamps that lie in the past or less than 30 days ahead, if they end the input, are sorted or number over 2,048. No capture could be told from those.
+A sorted capture that leaps and comes back could, and [now is](sorted-leap-moves-time.md).
 
 **The check of this fix** found that the reader's clock was not the source's. It began anew in each run, so a known file's frames outvoted a shorter new one before it (`clients/stale-frames-of-an-*`).
 The reader is now told the source's time. And it stayed with a leap that the cluster had refused, so a pipe's next jump did not wait (`clients/refused-leap-*`). It now goes back with the input.
@@ -26,4 +27,4 @@ To share one clock was rejected: while a cluster refuses all frames, each would 
 **The next check** found two more, both mended. The wild start of a known file moved the reader's own clock, which then doubted no later jump (`clients/known-wild-start-*`). And wild stamps at a file's second and third frames put it last in its folder (`clients/wild-second-*`).
 
 Stamps of 1970 at a file's start put it first, and the earlier files were refused. A folder's order now also leaves out stamps that lie a leap before the file's median (`clients/past-stamps-*`).
-In return, a file in which over half of the first 64 stamps are far ahead goes last, and is refused (`clients/future-run-*`, open). Leaving out stamps after the present first is left to try.
+That put a file last if most of its first stamps were far ahead, which was [fixed later](a-files-place-in-its-folder.md).

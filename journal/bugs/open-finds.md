@@ -19,7 +19,6 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - The cluster alone raised `overlap_conflict` in 2 of 18,000 connections, after a route moved, where only one copy's checksum was offloaded.
 - An SMTP route that moved to a tap 20 ms behind let in a refused user.
 - No `answer_due` follows an event that a hole's timer or a FIN releases. SIP's timer does not run at the end of a file.
-- A file of one frame, just after the next file's first frames, is read after that whole file and refused.
 - The drill no longer checks the problem `events_withheld` anywhere.
 
 ## Seeds

@@ -10,4 +10,7 @@ The model also found that a lone wild frame which began a known file failed the 
 
 **Not covered.** A run is killed in joined captures that hold a file and then a longer copy of it, and is resumed from the folder. The shorter one is met first, so the run fails as "a different file" until the joined input or a seal comes.
 
-**Test.** `overlap::sorted_wild_stamps_do_not_bar_the_growing_file`.
+**Found later** by seed 59, once the model again lost old files after a kill. A file was ingested plain, then sorted, and then plain again, and had first grown by a wild stamp.
+That frame was on no record, so the file passed for an older one. A wild stamp there now leaves the verdict to the source's last second.
+
+**Tests.** `overlap::sorted_wild_stamps_do_not_bar_the_growing_file` and `overlap::a_wild_stamp_where_a_file_has_grown_…`.

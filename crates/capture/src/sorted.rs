@@ -7,7 +7,7 @@ use std::io::{self, BufWriter, Write};
 use memmap2::Mmap;
 use seine_model::Time;
 
-use crate::clock::{at_end, is_jump};
+use crate::clock::{at_end, is_jump, is_leap};
 use crate::identity::micros;
 use crate::{Borrower, Frame, Frames, Next, Part, ReadError, lend};
 
@@ -22,13 +22,20 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
     let (mut borne_out, mut previous) = (0, None);
     // Where each part but the first begins in the copy.
     let (mut part, mut starts) = (frames.part(), Vec::new());
+    let mut part_earliest = Time::MAX;
     let error = loop {
         if std::mem::replace(&mut part, frames.part()) != part {
             starts.push(end);
+            part_earliest = Time::MAX;
         }
         match frames.next() {
             Ok(Next::Frame(Frame { time, link, data, wire_len, next_time })) => {
-                if let Some((before, witness)) = previous.replace((time, next_time))
+                // Its capture leaps there and comes back, as no two that were put together do.
+                let is_stray = is_leap(part_earliest, time)
+                    && next_time.is_some_and(|next| is_leap(next, time));
+                part_earliest = part_earliest.min(time);
+                let witness = if is_stray { Some(Frame::NO_NEXT) } else { next_time };
+                if let Some((before, witness)) = previous.replace((time, witness))
                     && witness != Some(Frame::NO_NEXT)
                     && !is_jump(time, before)
                 {

@@ -8,11 +8,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
-use seine_model::Time;
-
-use super::file::{CaptureFile, Step};
+use super::file::CaptureFile;
 use super::input::Input;
-use crate::clock::{is_jump, is_leap};
+use super::stamps::Stamps;
 use crate::{Fault, ReadError};
 
 /// What compression after rotation adds to a name.
@@ -24,7 +22,7 @@ pub struct Listed {
     pub path: PathBuf,
     /// The digest of its first frame.
     pub first: Option<u64>,
-    pub start: Time,
+    pub stamps: Stamps,
 }
 
 impl Listed {
@@ -88,7 +86,9 @@ fn examine(entry: &DirEntry, real_directory: &Path) -> Result<Option<Listed>, Re
         return Ok(None);
     }
     match CaptureFile::open(&path) {
-        Ok(mut file) => Ok(Some(Listed { path, first: file.next_digest(), start: start(file) })),
+        Ok(mut file) => {
+            Ok(Some(Listed { path, first: file.next_digest(), stamps: Stamps::of(file) }))
+        }
         Err(ReadError { fault: Fault::NotCapture, .. })
             if !is_named_as_capture(&path) || unpacks_to_nothing(&path).map_err(blame)? =>
         {
@@ -120,25 +120,6 @@ fn is_visible(entry: &DirEntry, real_directory: &Path) -> io::Result<bool> {
         Err(error) if is_link && error.kind() == ErrorKind::NotFound => Ok(false),
         metadata => metadata.map(|it| it.is_file() && it.len() > 0),
     }
-}
-
-/// The median of the first three stamps, which one bad stamp cannot move far, without any wild ones.
-/// A file with none goes last. What is wrong with a file is reported when its turn comes.
-fn start(mut file: CaptureFile) -> Time {
-    const SAMPLED_FRAMES: usize = 64;
-    let next_time = || match file.step() {
-        Ok(Step::Record(record)) => Some(record.time),
-        _ => None,
-    };
-    let times = Vec::from_iter(std::iter::from_fn(next_time).take(SAMPLED_FRAMES));
-    let usual = median(times.clone());
-    let is_sound = |&time: &Time| !(is_jump(usual, time) || is_leap(time, usual));
-    median(times.into_iter().filter(is_sound).take(3).collect())
-}
-
-fn median(mut times: Vec<Time>) -> Time {
-    times.sort_unstable();
-    times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or(Time::MAX)
 }
 
 /// Notes and checksums may lie beside the captures, but a damaged capture is never passed over.

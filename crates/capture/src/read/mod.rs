@@ -9,6 +9,7 @@ mod pcap;
 mod pcapng;
 mod raw;
 mod record;
+mod stamps;
 
 use std::path::Path;
 

@@ -109,6 +109,60 @@ fn wild_stamps_at_a_files_start_or_end_do_not_upset_its_directory() {
     assert_eq!(Vec::from_iter(verdicts.into_iter().flatten()), [1, 2, 3, 4, 5, 6]);
 }
 
+/// The seconds that are accepted from a directory of these files, whose names are in reverse.
+fn accepted_from(files: &[Vec<u64>]) -> Vec<u64> {
+    let ring = tempfile::tempdir().unwrap();
+    for (name, seconds) in files.iter().rev().enumerate() {
+        std::fs::write(ring.path().join(name.to_string()), pcap(&at_seconds(seconds))).unwrap();
+    }
+    verdicts(vec![seine_capture::open(ring.path()).unwrap()], 0).into_iter().flatten().collect()
+}
+
+#[test]
+fn a_file_keeps_its_place_though_most_of_its_first_stamps_are_wild() {
+    let sound = |from, frames| vec![9 * YEAR + from; frames];
+    for (before, wild, after) in [(30, 35, 99), (0, 35, 99), (0, 999, 1_000), (30, 35, 0)] {
+        let file = |from, at| [sound(from, before), vec![at; wild], sound(from, after)].concat();
+        let (first, last) = (sound(0, 99), sound(20, 99));
+        let expected = [&first[..], &sound(10, before + after), &last].concat();
+        for at in [12, 10 * YEAR] {
+            let accepted = accepted_from(&[first.clone(), file(10, at), last.clone()]);
+            assert!(accepted == expected, "{before}, {wild} at {at}, {after}");
+        }
+    }
+}
+
+#[test]
+fn a_short_file_is_read_before_a_longer_one_that_begins_just_before_it() {
+    for short in [vec![11], vec![11; 9]] {
+        let accepted = accepted_from(&[vec![1, 2], short.clone(), vec![10, 10, 10, 12, 13]]);
+        assert_eq!(accepted, [&[1, 2], &short[..], &[11, 11, 11, 12, 13]].concat());
+    }
+    assert_eq!(accepted_from(&[vec![10, 10, 10], vec![11]]), [10, 10, 10, 11]);
+}
+
+#[test]
+fn sorting_does_not_believe_a_leap_that_its_capture_comes_back_from() {
+    let wild = verdicts(vec![sorted(file(&[1, 2, YEAR, YEAR + 1, 3])).unwrap()], 0);
+    assert_eq!(wild, [Ok(1), Ok(2), Ok(3), Err(Future), Err(Future)]);
+    let captures = [&[1, 2][..], &[YEAR, YEAR + 1], &[3, 4, 5]].map(|it| pcap(&at_seconds(it)));
+    let joined = sorted(open_bytes(&captures.concat()).unwrap()).unwrap();
+    assert_eq!(verdicts(vec![joined], 0), [1, 2, 3, 4, 5, YEAR, YEAR + 1].map(Ok));
+    let places = (0..500).map(|nth| nth * 377 % 500);
+    let shuffled = Vec::from_iter(places.map(|it| it / 10 + YEAR * u64::from(it >= 300)));
+    assert!(verdicts(vec![sorted(file(&shuffled)).unwrap()], 0).iter().all(Result::is_ok));
+}
+
+/// The first file is also what a link gives that was quiet for a year, and the second what two captures
+/// give that were merged in the wrong order.
+#[test]
+#[should_panic(expected = "time has moved")]
+fn known_issue_close_wild_stamps_that_end_an_input_or_begin_a_sorted_one_move_time() {
+    let inputs = [file(&[1, 2, YEAR, YEAR + 1]), sorted(file(&[YEAR, YEAR + 1, 1, 2, 3])).unwrap()];
+    let next = inputs.map(|wild| verdicts(vec![wild, file(&[4, 5])], 0).pop());
+    assert!(next.contains(&Some(Ok(5))), "time has moved");
+}
+
 #[test]
 fn a_leap_is_not_borne_out_by_another() {
     let at_end = verdicts(vec![file(&[1, 2, YEAR, 2 * YEAR]), file(&[3])], 0);

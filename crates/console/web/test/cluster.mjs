@@ -22,7 +22,7 @@ rule odd_name {
     }
 }`;
 
-/** A pcap of raw IP that holds one DNS query, and a frame with no IP that bears its stamp out. */
+/** A pcap of raw IP that holds one DNS query. */
 function query(label, unixSeconds) {
   const name = [label.length, ...Buffer.from(label), 4, ...Buffer.from("test"), 0];
   const dns = [0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0, ...name, 0, 1, 0, 1];
@@ -33,7 +33,6 @@ function query(label, unixSeconds) {
   return Buffer.concat([
     Buffer.from(new Uint32Array(headers).buffer),
     Buffer.from([...ip, ...udp]),
-    Buffer.from(new Uint32Array([unixSeconds, 0, 4, 4, 0]).buffer),
   ]);
 }
 
@@ -54,9 +53,9 @@ export class Cluster {
 
   start() {
     writeFileSync(join(this.folder, "odd.seine"), RULES);
-    writeFileSync(join(this.folder, "odd.pcap"), query(MARKUP, 1_800_000_010));
+    writeFileSync(join(this.folder, "odd.pcap"), query(MARKUP, 1_768_464_010));
     this.seine("up --workers 2 --worker-nodes 2 --shards 1024 --rules odd.seine");
-    this.seine("ingest -r gen:rate=2k,seconds=5,start=1800000000,alerts=20 -r odd.pcap --wait");
+    this.seine("ingest -r gen:rate=2k,seconds=5,start=1768464000,alerts=20 -r odd.pcap --wait");
   }
 
   /** The saved records that pass these flags, newest first. */

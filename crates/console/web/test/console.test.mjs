@@ -45,18 +45,18 @@ inPage(
 
 inPage("the time filter takes a date alone and seconds, in UTC", async (page, shows) => {
   const all = cluster.alerts();
-  await page.getByLabel("From (UTC)").fill("2027-01-16");
+  await page.getByLabel("From (UTC)").fill("2026-01-16");
   await shows("#alerts-note", /^0 of/);
-  await page.getByLabel("From (UTC)").fill("2027-01-15 08:00:02");
-  await page.getByLabel("Before (UTC)").fill("2027-01-15 08:00:03");
-  const within = all.filter(({ timestamp }) => timestamp.startsWith("2027-01-15T08:00:02"));
+  await page.getByLabel("From (UTC)").fill("2026-01-15 08:00:02");
+  await page.getByLabel("Before (UTC)").fill("2026-01-15 08:00:03");
+  const within = all.filter(({ timestamp }) => timestamp.startsWith("2026-01-15T08:00:02"));
   await shows("#alerts-note", new RegExp(`^${within.length} of`));
   assert.deepEqual(await offsets(page), within.slice(0, 15).map(offsetOf));
 });
 
 inPage("a view can be reloaded and shared, and Back closes the dialog", async (page, shows) => {
-  const scans = cluster.alerts("--rule port_scan --since 2027-01-15").map(offsetOf);
-  await page.fill("[name=since]", "2027-01-15");
+  const scans = cluster.alerts("--rule port_scan --since 2026-01-15").map(offsetOf);
+  await page.fill("[name=since]", "2026-01-15");
   await page.waitForURL(/since=/);
   await page.locator("#rule-list button", { hasText: "odd_name" }).click();
   await page.getByRole("button", { name: /^port_scan\s*\d/ }).click();
@@ -70,7 +70,7 @@ inPage("a view can be reloaded and shared, and Back closes the dialog", async (p
   await page.locator("#evidence").waitFor({ state: "hidden" });
   await shows(`[data-offset="${scans[15]}"]`);
   assert.deepEqual(await offsets(page), scans.slice(15, 30));
-  assert.equal(await page.inputValue("[name=since]"), "2027-01-15");
+  assert.equal(await page.inputValue("[name=since]"), "2026-01-15");
   await shows("#rule-source", "rule odd_name");
   await page.goBack();
   await shows(`[data-offset="${scans[0]}"]`);

@@ -32,8 +32,8 @@ struct Model {
     /// The frames of each file that is still there, oldest first.
     files: Vec<Range<u64>>,
     shown: u64,
-    /// Whether the last run ended by itself.
-    is_settled: bool,
+    /// All frames before this have been through a run that ended by itself.
+    settled: u64,
     history: Vec<String>,
 }
 
@@ -52,9 +52,11 @@ impl Model {
         self.shown = until;
     }
 
-    /// None after a kill, since any of them may be the unfinished one.
     fn lose_old_files(&mut self) {
-        let spent = self.files.len().saturating_sub(1) * usize::from(self.is_settled);
+        let spent = match self.settled == self.shown {
+            true => self.files.len().saturating_sub(1),
+            false => self.files.iter().take_while(|file| file.end < self.settled).count(),
+        };
         self.files.drain(..self.rng.usize(..=spent));
     }
 
@@ -95,7 +97,6 @@ impl Model {
                 self.history.push("sealed".into());
             }
             if self.rng.bool() {
-                self.is_settled = false;
                 return;
             }
         }
@@ -106,7 +107,7 @@ impl Model {
         let counts = ["accepted_before", "accepted"].map(|count| receipt[count].as_u64().unwrap());
         let sound = (0..self.shown).filter(|&frame| !is_wild(frame)).count() as u64;
         assert_eq!(counts[0] + counts[1], sound, "{}", self.history.join("\n"));
-        self.is_settled = true;
+        self.settled = self.shown;
     }
 }
 
@@ -120,11 +121,11 @@ fn whatever_befalls_its_files_and_runs_a_source_accepts_each_sound_frame_once() 
         // It keeps time from passing, so that a seal makes no frame late.
         lab.seine("ingest -r hold --more").exits(0);
         let (rng, history) = (Rng::with_seed(seed), vec![format!("seed {seed}")]);
-        let mut model = Model { lab, rng, files: Vec::new(), shown: 0, is_settled: true, history };
+        let mut model = Model { lab, rng, files: Vec::new(), shown: 0, settled: 0, history };
         let mut input = String::new();
         for _ in 0..STEPS {
             // In another form, an unfinished file may be another file.
-            if model.is_settled {
+            if model.settled == model.shown {
                 let order =
                     ["", " --sort", ["", " --sort"][model.rng.usize(..2)]][seed as usize % 3];
                 input = format!("{}{order}", ["ring", "joined"][model.rng.usize(..2)]);

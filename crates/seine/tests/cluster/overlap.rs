@@ -263,15 +263,15 @@ fn a_refused_run_leaves_the_present_writer_alone() {
 
 #[test]
 fn a_quiet_files_last_frame_counts_once_the_next_bears_it_out() {
-    let (lab, mut file) = (Lab::up(Dir::new(), POOL), Capture::new().frame(0, b"no IP"));
+    let (lab, mut file) = (Lab::up(Dir::new(), POOL), Capture::new());
     for nth in 0..5 {
         file = file.syn(u64::from(nth) * 90 * SECOND_US, nth);
-        fs::write(lab.path("tap"), &file.0).unwrap();
+        fs::write(lab.path("tap"), file.clone().years_earlier().0).unwrap();
         let doubted = u8::from(nth > 0);
         lab.seine("ingest -r tap --more --wait --receipt receipt.json").exits((3 * doubted).into());
         let receipt = &lab.dir.json("receipt.json")["sources"][0];
         let counts = ["offered", "accepted", "refused"].map(|count| &receipt[count]);
-        assert_eq!(counts, [nth + 2, nth + 2 - doubted, doubted]);
+        assert_eq!(counts, [nth + 1, nth + 1 - doubted, doubted]);
     }
 }
 
@@ -339,12 +339,34 @@ fn feed(lab: &Lab, line: &str, bytes: &[u8], accepted: u64) -> Process {
 }
 
 #[test]
+fn a_wild_stamp_where_a_file_has_grown_does_not_make_it_an_older_file() {
+    const DECADES_US: u64 = 50 * 365 * 86_400 * SECOND_US;
+    let start = Capture::new().syn(1_000, 1).syn(0, 0);
+    let middle = start.clone().syn(DECADES_US, 9).syn(2_000, 2).syn(3_000, 3);
+    let lab = Lab::up(Dir::new(), POOL);
+    for (file, order) in [(start, ""), (middle.clone(), "--sort "), (middle.syn(4_000, 4), "")] {
+        fs::write(lab.path("tap"), file.0).unwrap();
+        let run = lab.seine(&format!("ingest -r tap {order}--more --wait"));
+        assert!(matches!(run.code, 0 | 3), "{}", run.stderr);
+    }
+    lab.status_when("each sound frame", |status| status["packets"]["accepted"] == 5);
+}
+
+/// The second file is also what a copy gives that overlaps the first by one frame.
+#[test]
+#[should_panic(expected = "taken for a copy")]
+fn known_issue_a_twin_in_the_same_microsecond_after_a_rotation_is_refused() {
+    let dir = Dir::new().with("ring/1", frames(0..5)).with("ring/2", frames(4..9));
+    assert!(dir.seine("detect -r ring").code == 0, "the twin is taken for a copy");
+}
+
+#[test]
 fn a_file_that_was_sealed_unfinished_keeps_its_last_second() {
     let early = Capture::new().syn(8_500, 99).syn(10_000, 10).0;
     let filtered = Capture::new().syn(3_000, 3).syn(7_000, 7).syn(10_000, 10).0;
-    for (next, counts) in [(early, [14, 0]), (frames(5..11), [13, 5]), (filtered, [13, 2])] {
+    for (next, counts) in [(early, [13, 0]), (frames(5..11), [12, 5]), (filtered, [12, 2])] {
         let lab = Lab::up(
-            Dir::new().with("next", next).with("hold", Capture::new().syn(0, 1).syn(0, 2).0),
+            Dir::new().with("next", next).with("hold", Capture::new().syn(0, 1).years_earlier().0),
             POOL,
         );
         lab.seine("ingest -r hold --more").exits(0);
@@ -352,7 +374,7 @@ fn a_file_that_was_sealed_unfinished_keeps_its_last_second() {
         let (start, whole) = (frames(0..5), frames(0..10));
         let writer = feed(&lab, "ingest -r tap=-", &start, 5);
         writer.child.stdin.as_ref().unwrap().write_all(&whole[start.len()..]).unwrap();
-        lab.status_when("the rest", |status| status["packets"]["accepted"] == 12);
+        lab.status_when("the rest", |status| status["packets"]["accepted"] == 11);
         drop(writer);
         lab.seine("seal tap").exits(0);
         lab.status_when("the seal", |status| status["sources"][1]["standing"] == "ended");

@@ -111,6 +111,18 @@ impl Capture {
         self.0.extend(data);
         self
     }
+
+    /// [`START_US`] may lie after the present, where a cluster refuses a source's only frame.
+    pub fn years_earlier(mut self) -> Self {
+        let mut rest = &mut self.0[24..];
+        while let Some(header) = rest.split_off_mut(..16) {
+            let word = |at: usize| u32::from_le_bytes(header[at..][..4].try_into().unwrap());
+            let (second, len) = (word(0) - 3 * 365 * 86_400, word(8) as usize);
+            header[..4].copy_from_slice(&second.to_le_bytes());
+            rest = &mut rest[len..];
+        }
+        self
+    }
 }
 
 /// The contents of all files in a folder and below it. A running node may remove one meanwhile.

@@ -89,15 +89,18 @@ impl Reading {
 
     /// What the input is, if its new frames begin at `from`.
     fn verdict(&self, from: u64, ledger: &Ledger) -> Recognition {
-        let KnownFiles { newest, met, has_met_latest, .. } = &self.known;
+        let KnownFiles { newest, met, has_met_latest, passed, .. } = &self.known;
         let has_frames = ledger.file.mark.frames > 0;
         // A run of which nothing was accepted has not taken the source on to another file.
         // Nor does a later file bar new frames if it left time where it was, as sorted wild stamps do.
         let is_left_behind =
             !met.is_empty() && (!has_met_latest || self.ended && ledger.file.totals.accepted > 0);
         // If it goes on with a frame that has counted, it was only cut up or sorted otherwise.
+        // A wild stamp hides that, and the source's last second then judges what follows.
         let next = self.held.as_ref().map(ReadAhead::frame);
-        let is_recut = || next.is_some_and(|it| self.last_second.has(Digests::of(&it)));
+        let is_wild = |it: &Frame| it.time > *passed && is_passed(it, *passed);
+        let is_recut =
+            || next.is_some_and(|it| is_wild(&it) || self.last_second.has(Digests::of(&it)));
         if has_frames && newest.is_none() {
             Recognition::Same
         } else if is_left_behind

@@ -8,13 +8,13 @@ use super::{all_is_well, shows};
 use crate::fixture::{Lab, finish};
 use crate::offline::{Capture, Dir, SECOND_US};
 
-fn two_syns(after_us: u64) -> Capture {
-    Capture::ethernet().syn(after_us, 1).syn(after_us, 2)
+fn one_syn(after_us: u64) -> Capture {
+    Capture::ethernet().syn(after_us, 1).years_earlier()
 }
 
 #[test]
 fn a_source_whose_frames_are_refused_as_late_is_named() {
-    let (old, new) = (two_syns(0), two_syns(60 * SECOND_US));
+    let (old, new) = (one_syn(0), one_syn(60 * SECOND_US));
     let lab = Lab::up(Dir::new().with("old", old.0).with("new", new.0), "--workers 1");
     lab.seine("ingest -r new --wait").exits(0);
     all_is_well(&lab);
@@ -24,7 +24,7 @@ fn a_source_whose_frames_are_refused_as_late_is_named() {
 
 #[test]
 fn the_delay_includes_the_wait_for_a_slow_source() {
-    let (slow, fast) = (two_syns(0), two_syns(60 * SECOND_US));
+    let (slow, fast) = (one_syn(0), one_syn(60 * SECOND_US));
     let lab = Lab::up(Dir::new().with("slow", slow.0).with("fast", fast.0), "--workers 1");
     lab.seine("ingest -r slow -r fast --more --wait").exits(0);
     shows(&lab, "source_behind", "slow");
