@@ -62,6 +62,12 @@ impl EveFile {
         self.present.record.last.as_ref()
     }
 
+    /// Records the alert before [`Self::next`], which is in no file.
+    pub(crate) fn follows(&mut self, alert: &SavedAlert) -> Result<(), Error> {
+        self.present.record.last = Mark::of(alert.eve_line().as_bytes());
+        self.save()
+    }
+
     /// `page` follows on from [`Self::next`]. An empty one only looks for a rotation.
     pub fn append(&mut self, page: &[SavedAlert]) -> Result<Written, Error> {
         if self.is_untouched() && self.write(page)? && self.is_untouched() {

@@ -21,6 +21,13 @@ pub fn forward(
     follow: bool,
     patience: impl Fn() -> Patience,
 ) -> Result<(), Error> {
+    // Without a line to compare, a later start could not tell that the log has changed.
+    if let (None, Some(before)) = (file.last(), file.next().checked_sub(1))
+        && let Some(page) = first_page(&mut Alerts::open(access, before, false, patience())?)?
+        && page.alerts[0].offset == before
+    {
+        file.follows(&page.alerts[0])?;
+    }
     let mut seen = None;
     if let Some(last) = file.last() {
         let why = "it holds another cluster's alerts, or some that a restore has undone; move it \
@@ -46,10 +53,17 @@ pub fn forward(
 
 /// Or the page after it if retention has dropped it, since nothing can then be compared.
 fn page_with(mark: &Mark, log: &mut Alerts) -> Result<Option<Page>, Error> {
+    Ok(first_page(log)?.filter(|page| {
+        let saved = &page.alerts[0];
+        saved.offset > mark.offset || Mark::of(saved.eve_line().as_bytes()).as_ref() == Some(mark)
+    }))
+}
+
+/// It has at least one alert.
+fn first_page(log: &mut Alerts) -> Result<Option<Page>, Error> {
     while let Some(page) = log.next_step()? {
-        if let Some(saved) = page.alerts.first() {
-            let same = Mark::of(saved.eve_line().as_bytes()).as_ref() == Some(mark);
-            return Ok((same || saved.offset > mark.offset).then_some(page));
+        if !page.alerts.is_empty() {
+            return Ok(Some(page));
         }
     }
     Ok(None)
