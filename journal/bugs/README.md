@@ -42,6 +42,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A damaged byte in a small file kept a keeper from starting](flipped-byte-stops-a-keeper.md)
 - [One flipped bit in a spool cost many sound chunks](flipped-length-in-a-spool.md)
 - [A folder that was being rotated or compressed lost whole files](folders-that-change-lose-files.md)
+- [A forwarder that had yet to write a line skipped alerts after a restore](forwarder-with-from-after-a-restore.md)
 - [A takeover gave up frames that an ingress still held](frames-given-up-while-another-held-them.md)
 - [One word in an FTP refusal hid all guessing](ftp-wording-hid-guessing.md)
 - [An overload of all worker nodes got a straggler's grace](grace-for-a-passing-straggler.md)
@@ -69,6 +70,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A reloaded ingress left at any stall of 4 s](reloaded-ingress-leaves-at-a-stall.md)
 - [A reload could strand a tap, or count its frames twice](reloads-that-strand-a-tap.md)
 - [A running node took a renewal that could not work](renewal-with-another-role.md)
+- [`seine restart` started no keeper when two of three were down](restart-without-a-quorum.md)
 - [A copy that was put over the present folders stopped all alerts](restore-over-later-files.md)
 - [The forwarder did not know files that keep their extension](rotation-that-keeps-the-extension.md)
 - [A route that moved to another tap and back hid logins](route-that-moves-back.md)

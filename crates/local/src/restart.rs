@@ -15,6 +15,13 @@ impl Local {
         if self.roster.lists(&node.name)? { restarted } else { Ok(()) }
     }
 
+    /// Starts keepers that are down all at once, since each may need the others for a quorum.
+    pub fn start_keepers(&self, client: &mut Client, keepers: &[Node]) -> Result<(), Error> {
+        self.check_addresses()?;
+        self.check_data()?;
+        self.unsupervised(client, |client| self.start_and_wait(client, keepers))
+    }
+
     fn stop_and_start(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
         let only = std::slice::from_ref(node);
         if self.roster.is_running(&node.name)? {
@@ -32,16 +39,20 @@ impl Local {
             // Until then, its earlier run would be taken for the new one.
             client.wait_until(|status| !has_joined(status, node))?;
         }
-        let starts = self.lock_starts()?;
-        if !self.roster.lists(&node.name)? {
-            return Ok(());
-        }
-        self.start(only)?;
+        self.start_and_wait(client, only)
+    }
+
+    fn start_and_wait(&self, client: &mut Client, nodes: &[Node]) -> Result<(), Error> {
+        let (starts, listed) = (self.lock_starts()?, self.roster.nodes()?);
+        let mut nodes = nodes.to_vec();
+        nodes.retain(|node| listed.iter().any(|it| it.name == node.name));
+        self.start(&nodes)?;
         drop(starts);
-        self.wait_for(client, only, |status| {
-            node.role != Role::Worker || status.settled && has_joined(status, node)
+        self.wait_for(client, &nodes, |status| {
+            let mut workers = nodes.iter().filter(|node| node.role == Role::Worker);
+            workers.all(|node| status.settled && has_joined(status, node))
         })?;
-        if node.role == Role::Keeper {
+        for node in nodes.iter().filter(|node| node.role == Role::Keeper) {
             let is_ready = |survey: &Survey| {
                 let mut keepers = survey.keepers.iter().filter(|keeper| keeper.name == node.name);
                 keepers.any(|keeper| keeper.groups_not_ready.is_empty())

@@ -1,9 +1,11 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use seine_local::Local;
+use seine_local::{Local, Node};
+use seine_net::Role;
+use seine_node::Client;
 
-use crate::args::ClusterArgs;
+use crate::args::{ClusterArgs, patience};
 use crate::exit::usage;
 
 const EXAMPLES: &str = "\
@@ -43,12 +45,24 @@ pub fn run(Args { cluster, names }: Args) -> anyhow::Result<ExitCode> {
         return super::upgrade::switch(&local);
     }
     nodes.retain(|node| names.is_empty() || names.contains(&node.name));
-    nodes.sort_by_cached_key(|node| local.roster.is_running(&node.name).unwrap_or(true));
+    let is_running = |node: &Node| local.roster.is_running(&node.name).unwrap_or(true);
+    let is_down = |node: &mut Node| node.role == Role::Keeper && !is_running(node);
+    let down = Vec::from_iter(nodes.extract_if(.., is_down));
+    if !down.is_empty() {
+        let began = Instant::now();
+        local.start_keepers(&mut Client::connect(&local.access, patience(None))?, &down)?;
+        down.iter().for_each(|node| report(node, began));
+    }
+    nodes.sort_by_cached_key(is_running);
     let mut client = cluster.patient_client()?;
     for node in &nodes {
         let began = Instant::now();
         local.restart(&mut client, node)?;
-        eprintln!("Restarted {} in {:.1} s.", node.name, began.elapsed().as_secs_f64());
+        report(node, began);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn report(node: &Node, began: Instant) {
+    eprintln!("Restarted {} in {:.1} s.", node.name, began.elapsed().as_secs_f64());
 }
