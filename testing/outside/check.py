@@ -14,7 +14,7 @@ from pathlib import Path
 
 import cases  # noqa: F401 (registers them)
 import judge
-from registry import CASES, PLAIN, SOCKET
+from registry import CASES, LEAVING, PLAIN, SOCKET
 from rig import Rig, Setup
 
 PROGRAMS = "curl dig dnsmasq ethtool gcc hydra ip mount nft nmap setpriv tcpdump timeout unshare".split()
@@ -30,7 +30,7 @@ def inside(label: str, setup: Setup) -> None:
 def run(args: argparse.Namespace, series: Path, number: int, label: str) -> bool:
     name, _, variant = label.partition(":")
     release = dict(args.release).get(variant, "")
-    if variant not in (PLAIN, SOCKET) and not release:
+    if variant not in (PLAIN, SOCKET, LEAVING) and not release:
         print(f"skipped {label}: it needs --release {variant} BINARY", flush=True)
         return True
     folder = series / f"{number}-{label.replace(':', '-')}"

@@ -77,17 +77,19 @@ def judge(r: Record) -> tuple[list[str], str]:
         bad.append("offsets: not 0, 1, 2, ...")
     if [a for _, a in r["seen"]] != saved:
         bad.append(f"reader: the follower's {len(r['seen'])} alerts are not the log's {len(saved)}")
-    if not any(losses.values()) and not any(t in r["sent"] for t in r.get("unmirrored", {})):
+    has_no_sign = r.get("mirror_gave_no_sign", False)
+    if has_no_sign or not any(losses.values()) and not any(t in r["sent"] for t in r.get("unmirrored", {})):
         same: Callable[[Any], Any] = (lambda a: key(a)[:2]) if r["shifted"] else whole
         got, want = set(map(same, saved)), set(map(same, r["reference"]))
         report("missing", [(key(a), during(when(a["timestamp"]))) for a in r["reference"] if same(a) not in got])
         report("extra", [(key(a), during(when(a["timestamp"]))) for a in saved if same(a) not in want])
+    as_captured = set(map(whole, r["reference"] if has_no_sign else []))
     report(
         "honest",
         [
             (key(a), during(when(a["timestamp"])))
             for a in saved
-            if (o := int(a["src_ip"].split(".")[1])) == 60 or 130 <= o < 180
+            if ((o := int(a["src_ip"].split(".")[1])) == 60 or 130 <= o < 180) and whole(a) not in as_captured
         ],
     )
     named = {a["src_ip"] for a in saved if meta(a, "rule") == "address_scan"}

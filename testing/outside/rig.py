@@ -31,6 +31,10 @@ class Setup(NamedTuple):
     def on_socket(self) -> bool:
         return self.variant == "socket"
 
+    @property
+    def waits_for_taps(self) -> bool:
+        return self.variant != "leaving"
+
 
 class Rig:
     def __init__(self, setup: Setup) -> None:
@@ -44,6 +48,7 @@ class Rig:
         self.must_lose: dict[str, int] = {}  # The frames that each tap must lack, by the sender's count.
         self.mirror_lags: list[tuple[float, float]] = []  # From when, and how late, frames reach the only ingress.
         self.has_spools = setup.variant != "0.1.0"  # 0.1.0 has neither a spool nor --ring.
+        self.mirror_gave_no_sign = False  # Its capture is then all that anybody can go by.
         self.poll_every, self.stamps_fall_behind = 1.0, False
         self.shifted, self.reference, self.polling, self.skews = False, setup.binary, True, set[str]()
 
@@ -141,6 +146,7 @@ class Rig:
             keepers,
             "--rules",
             HERE / "tally.seine",
+            *([] if self.setup.waits_for_taps else ["--tune", "leave_source_after_ms=13000"]),
             *[w for k in self.keepers for w in ("--keeper", f"{k}=127.0.0.1:740{k[1]}")],
         )
         for k in self.keepers:
@@ -312,6 +318,7 @@ class Rig:
             status=status,
             notes=self.notes,
             must_lose=self.must_lose,
+            mirror_gave_no_sign=self.mirror_gave_no_sign,
             mirror_lags=self.mirror_lags,
             stamps_fall_behind=self.stamps_fall_behind,
             saved=lines(self.cli("alerts").stdout),

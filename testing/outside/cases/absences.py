@@ -7,12 +7,12 @@ import threading
 import time
 from time import sleep
 
-from registry import PLAIN, SOCKET, case
+from registry import LEAVING, PLAIN, SOCKET, case
 from rig import ONE_WAY, Rig
 from wire import tcp
 
 
-@case()
+@case(PLAIN, LEAVING)
 def crash_alone(r: Rig) -> None:
     r.up(ONE_WAY)
     with r.fault("kill the replies' tap", loses="ret", shows=True):
@@ -23,7 +23,8 @@ def crash_alone(r: Rig) -> None:
         r.crash(2, "east")
         sleep(4)
         r.signal("CONT", "k1", "k2")
-    with r.fault("cut the replies' tap for 20 s", loses="ret", shows=True, rest=10):
+    waits = r.setup.waits_for_taps
+    with r.fault("cut the replies' tap for 20 s", outage=waits, loses="" if waits else "ret", shows=True, rest=10):
         r.cut(20, "ret")
 
 
@@ -45,12 +46,12 @@ def stopped_tap(r: Rig) -> None:
         sleep(2)
 
 
-@case()
+@case(PLAIN, LEAVING)
 def long_absence(r: Rig) -> None:
     """The replies' tap is away for 45 s, while tries on the requests' tap go on."""
     r.up(ONE_WAY, pings=False, real=False)
     sleep(3)
-    with r.fault("kill the replies' tap", loses="ret", shows=True, rest=8):
+    with r.fault("kill the replies' tap", outage=r.setup.waits_for_taps, loses="ret", shows=True, rest=8):
         r.crash(45, "ret")
 
 
@@ -58,6 +59,7 @@ def long_absence(r: Rig) -> None:
 def silent_tap(r: Rig) -> None:
     r.up(ONE_WAY, pings=False, real=False)
     sleep(5)
+    r.mirror_gave_no_sign = True
     with r.fault("the replies' mirror stops with its link up", loses="ret", rest=8):
         r.wires.muted.add("ret")
         sleep(25)
