@@ -70,25 +70,41 @@ impl Verdict {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    if !args.detect.is_empty() {
-        run_reference(&args.record, &args.detect)?;
+    match args.detect.is_empty() {
+        true => judge(&args.record, &args.verdict),
+        false => judge_anew(&args.record, &args.detect, &args.verdict),
     }
-    judge(&args.record, &args.verdict)
 }
 
 pub fn judge(dir: &Path, verdict: &Verdict) -> anyhow::Result<ExitCode> {
-    if !dir.join(record::REFERENCE).exists() {
-        let advice = "the record has no reference.jsonl; add the run's sources, as in -- -r FILE";
-        let lines = fs::read_to_string(dir.join(record::DETECT_ARGUMENTS));
-        let lines = lines.map_err(|_| usage(advice))?;
-        run_reference(dir, &lines.lines().map(str::to_owned).collect::<Vec<_>>())?;
+    if dir.join(record::REFERENCE).exists() {
+        return compare(dir, verdict);
     }
+    let advice = "the record has no reference.jsonl; add the run's sources, as in -- -r FILE";
+    let lines = fs::read_to_string(dir.join(record::DETECT_ARGUMENTS));
+    let lines = lines.map_err(|_| usage(advice))?;
+    judge_anew(dir, &lines.lines().map(str::to_owned).collect::<Vec<_>>(), verdict)
+}
+
+/// Input that does not fit the receipt still gets its report, but never passes.
+fn judge_anew(dir: &Path, arguments: &[String], verdict: &Verdict) -> anyhow::Result<ExitCode> {
+    let is_sound = run_reference(dir, arguments)?;
+    let code = compare(dir, verdict);
+    if !is_sound {
+        fs::remove_file(dir.join(record::REFERENCE))?;
+        anyhow::bail!("the reference failed");
+    }
+    code
+}
+
+fn compare(dir: &Path, verdict: &Verdict) -> anyhow::Result<ExitCode> {
     let report = seine_drill::check(&Record::load(dir)?, verdict.limits());
     verdict.print(&report)?;
     Ok(if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_reference(dir: &Path, arguments: &[String]) -> anyhow::Result<()> {
+/// Returns whether `detect` stands by its alerts.
+fn run_reference(dir: &Path, arguments: &[String]) -> anyhow::Result<bool> {
     let (receipt, partial) = (dir.join("merged-receipt.json"), dir.join("partial-reference"));
     let merged = serde_json::to_string(&record::merge(&record::receipts(dir)?))?;
     fs::write(&receipt, merged).with_context(|| format!("cannot write in {}", dir.display()))?;
@@ -96,10 +112,10 @@ fn run_reference(dir: &Path, arguments: &[String]) -> anyhow::Result<()> {
     detect.arg("detect").args(arguments).arg("--receipt").arg(receipt);
     let summary = dir.join(record::SUMMARY);
     File::create(&summary)?;
-    detect.arg("--summary").arg(&summary).stdout(File::create(&partial)?).status()?;
-    // Its exit code also tells of input that does not fit the receipt, which is for the verdict.
+    let status = detect.arg("--summary").arg(&summary).stdout(File::create(&partial)?).status()?;
     let summary: Value = serde_json::from_slice(&fs::read(summary)?).unwrap_or_default();
     let is_read = |sources: &Vec<Value>| sources.iter().all(|source| source["error"].is_null());
     anyhow::ensure!(summary["sources"].as_array().is_some_and(is_read), "the reference failed");
-    Ok(fs::rename(partial, dir.join(record::REFERENCE))?)
+    fs::rename(partial, dir.join(record::REFERENCE))?;
+    Ok(matches!(status.code(), Some(0 | 3)))
 }

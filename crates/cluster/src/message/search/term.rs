@@ -226,7 +226,13 @@ fn readable(word: &str) -> Cow<'_, str> {
 
 #[test]
 fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
-    let range = |word| Word::typed(word).unwrap().addresses.unwrap();
+    // A name may look like a dressed address, so the word also finds itself, and no other name.
+    let assert_stands_for = |word: &str, plain| {
+        let (found, plain) = (Word::typed(word).unwrap(), Word::typed(plain).unwrap());
+        assert_eq!((found.addresses, plain.spellings), (plain.addresses, None), "{word}");
+        let own = [word, &undressed(word)].map(|it| without_root(&it.to_lowercase()).to_owned());
+        assert!(found.spellings.iter().flatten().all(|it| own.contains(it)), "{word}");
+    };
     let v4 = [
         "\"192.0.2.7\"",
         "'192.0.2.7',",
@@ -237,12 +243,12 @@ fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
     ];
     let more = ["192(dot)0{.}2\\.7", "hxxp://192.0.2[.]7:80/a", "[\"192.0.2.7\"]", "“192.0.2.7”"];
     for word in v4.into_iter().chain(more) {
-        assert_eq!(range(word), range("192.0.2.7"), "{word}");
+        assert_stands_for(word, "192.0.2.7");
     }
     for word in ["[2001:db8::1]", "[2001:db8::1]:22", "2001[:]db8[::]1", "<2001:DB8::1>"] {
-        assert_eq!(range(word), range("2001:db8::1"), "{word}");
+        assert_stands_for(word, "2001:db8::1");
     }
-    assert_eq!(range("[2001:db8::]/32"), range("2001:db8::/32"));
+    assert_stands_for("[2001:db8::]/32", "2001:db8::/32");
     assert!(Word::typed("\"192.0.2[.]\"").is_err());
     for (word, name) in
         [("\"*.Evil[.]example\"", "evil.example"), ("'admin'", "'admin'"), ("'", "'")]
