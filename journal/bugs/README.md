@@ -33,6 +33,10 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 Later checks found more. [Those that are open](open-finds.md) share a file. These have their own, and are fixed unless it says otherwise:
 
 - [A file lost its place in its folder](a-files-place-in-its-folder.md)
+- [A receipt's closed pipe made a failed ingest exit with 0](any-closed-pipe-was-success.md)
+- [With a `mark`, the API took a `from` past the log's end](api-checked-one-of-two.md)
+- [The console kept undone alerts after a restore](console-outlives-a-restore.md)
+- [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
 - [`-i any` died at its start, and never counted hidden frames](any-start-and-hidden-frames.md)

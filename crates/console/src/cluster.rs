@@ -18,7 +18,7 @@ const FRESH_FOR: Duration = Duration::from_millis(400);
 #[derive(Serialize)]
 pub(crate) struct Sample {
     pub sampled_unix_ms: u64,
-    /// Changes with the process, which may then serve another cluster or another page.
+    /// Changes with the process, which may then serve another cluster or another page, and at a restore.
     server_id: String,
     #[serde(flatten)]
     pub status: Status,
@@ -44,22 +44,34 @@ type Sampled = Result<Arc<Sample>, String>;
 
 pub(crate) struct Cluster {
     access: Access,
-    server_id: String,
-    client: Mutex<Option<Client>>,
+    /// A client, and the `server_id` of what it has seen.
+    client: Mutex<Option<(Client, String)>>,
     last: Mutex<Option<(Instant, Sampled)>>,
 }
 
 impl Cluster {
     pub fn new(access: Access) -> Self {
-        let server_id = format!("{:x}", seine_node::random());
-        Self { access, server_id, client: Mutex::default(), last: Mutex::default() }
+        Self { access, client: Mutex::default(), last: Mutex::default() }
     }
 
-    fn ask<T>(&self, ask: impl FnOnce(&mut Client) -> Result<T, Error>) -> Result<T, String> {
+    fn connect(&self) -> Result<(Client, String), Error> {
+        let mut client = Client::connect(&self.access, Patience::silent(ANSWER_WITHIN))?;
+        client.watch_for_restore();
+        Ok((client, new_server_id()))
+    }
+
+    /// Returns the `server_id` too.
+    fn ask<T>(&self, ask: impl Fn(&mut Client) -> Result<T, Error>) -> Result<(T, String), String> {
         let mut kept = self.client.lock();
-        let connect = || Client::connect(&self.access, Patience::silent(ANSWER_WITHIN));
-        let client = kept.take().map_or_else(connect, Ok);
-        client.and_then(|client| ask(kept.insert(client))).map_err(|error| error.to_string())
+        let answer = kept.take().map_or_else(|| self.connect(), Ok).and_then(|connected| {
+            let (client, server_id) = kept.insert(connected);
+            let mut answer = ask(client);
+            if let Err(Error::Denied(_)) = answer {
+                (*server_id, answer) = (new_server_id(), ask(client));
+            }
+            Ok((answer?, server_id.clone()))
+        });
+        answer.map_err(|error| error.to_string())
     }
 
     pub fn sample(&self) -> Sampled {
@@ -67,16 +79,16 @@ impl Cluster {
         if let Some((_, sampled)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
             return sampled.clone();
         }
-        let sampled = self.ask(Client::status).map(|status| {
+        let sampled = self.ask(Client::status).map(|(status, server_id)| {
             let sampled_unix_ms = seine_detect::wall_clock() / 1_000_000;
-            Arc::new(Sample { sampled_unix_ms, server_id: self.server_id.clone(), status })
+            Arc::new(Sample { sampled_unix_ms, server_id, status })
         });
         last.insert((Instant::now(), sampled)).1.clone()
     }
 
     /// The newest rules, as the compiler sees them.
     pub fn rules(&self) -> Result<Rules, String> {
-        let newest = self.ask(Client::rules)?.pop().ok_or("the cluster has no rules")?;
+        let newest = self.ask(Client::rules)?.0.pop().ok_or("the cluster has no rules")?;
         let program = Program::shared(&newest.rules).map_err(|errors| errors.to_string())?;
         let (infos, mut files, mut rules) = (program.rules(), BTreeMap::new(), Vec::new());
         for (file, text) in &newest.rules.files {
@@ -91,4 +103,8 @@ impl Cluster {
         }
         Ok(Rules { files, rules, state: program.explain() })
     }
+}
+
+fn new_server_id() -> String {
+    format!("{:x}", seine_node::random())
 }

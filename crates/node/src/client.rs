@@ -73,6 +73,11 @@ impl Client {
         &self.driver.wire.access
     }
 
+    /// From now on, the first question after a restore or a new founding is denied.
+    pub fn watch_for_restore(&mut self) {
+        self.operator().watch_for_restore(random());
+    }
+
     pub(crate) fn operator(&mut self) -> &mut Operator {
         &mut self.driver.actor
     }

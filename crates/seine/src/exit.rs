@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 const WRONG_USAGE: u8 = 2;
@@ -24,10 +25,11 @@ pub fn incomplete() -> ExitCode {
     ExitCode::from(3)
 }
 
-/// Prints the error and picks the exit code. A reader that has gone, as `head` does, is no error.
+/// Prints the error and picks the exit code. A reader of the output that has gone, as `head`
+/// does, is no error.
 pub fn report(error: &anyhow::Error) -> ExitCode {
     let mut io_errors = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
-    if io_errors.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe) {
+    if io_errors.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe) && is_output_closed() {
         return ExitCode::SUCCESS;
     }
     let message = format!("{error:#}");
@@ -36,6 +38,13 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         if message.starts_with("error") || message.starts_with('\x1b') { "" } else { "error: " };
     let _ = writeln!(io::stderr(), "{heading}{}", message.trim_end());
     if error.is::<Usage>() { ExitCode::from(WRONG_USAGE) } else { ExitCode::FAILURE }
+}
+
+fn is_output_closed() -> bool {
+    let stdout = io::stdout();
+    let mut polled = [PollFd::new(&stdout, PollFlags::OUT)];
+    poll(&mut polled, Some(&Timespec::default())).is_ok()
+        && polled[0].revents().intersects(PollFlags::ERR | PollFlags::HUP)
 }
 
 /// A flag that the first SIGINT or SIGTERM sets, to finish in good order. A second exits at once.

@@ -56,7 +56,7 @@ impl Read {
         let mark = Some(&self.mark).filter(|mark| !mark.is_empty());
         let seen = mark.map(|mark| mark.parse()).transpose().map_err(SearchError::WrongMark)?;
         let search = Search {
-            filter,
+            filter: filter.clone(),
             seen: seen.or(LogMark::before(self.from)),
             ..Search::all_from(self.from)
         };
@@ -64,6 +64,10 @@ impl Read {
         let (began, mut lines, mut found) = (Instant::now(), Lines::default(), 0);
         while let Some(page) = results.next_page()? {
             asked()?;
+            // A search checks one mark, and this one has passed.
+            if seen.is_some() && page.kept.end < self.from {
+                return Self { mark: String::new(), ..*self }.run(access, filter, asked);
+            }
             (lines.next, lines.oldest, lines.mark) =
                 (page.rest.start, page.kept.start, page.newest);
             for saved in &page.alerts {

@@ -28,7 +28,6 @@ pub use self::succession::Roster;
 pub use self::tap::Interface;
 use self::tap::LiveTap;
 use self::threads::{Ended, Threads};
-use crate::driver::random;
 use crate::{Access, Client, Error};
 
 const STANDING_BY: &str = "standing by until the sources' present ingress goes quiet";
@@ -170,7 +169,7 @@ pub fn ingest(
         Ok(())
     };
     if options.wait && ingested.failures.is_empty() && !is_interrupted && !has_handed_over {
-        client.operator().watch_for_restore(random());
+        client.watch_for_restore();
         complete(&mut ingested.receipt, client)?;
         on_event(IngestEvent::Settled(&ingested.receipt));
         client.wait_until(|status| all_saved(status, &sessions))?;

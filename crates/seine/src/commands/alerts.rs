@@ -2,6 +2,7 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::process::ExitCode;
 
+use jiff::Timestamp;
 use seine_cluster::{Filter, LogMark, SavedAlert, Search, Subject};
 use seine_console::{Results, SearchError, When, time_range};
 use seine_detect::eve_timestamp;
@@ -44,11 +45,11 @@ pub struct Args {
     subject: Option<Subject>,
 
     /// Only those at or after this time
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", overrides_with = "since")]
     since: Option<When>,
 
     /// Only those before this time
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", overrides_with = "until")]
     until: Option<When>,
 
     /// Print a table for people, not JSON
@@ -74,7 +75,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         SearchError::Cluster(error) => {
             // A release that could not notice a restore refuses this flag.
             let mark = seen.map(|mark| format!("--mark={mark}"));
-            follow_upgrade_with(error, mark.into_iter().chain([format!("--from={next}")])).into()
+            // A relative time would be read anew.
+            let times = [("since", since), ("until", until)].map(|(flag, time)| {
+                Some(format!("--{flag}={}", Timestamp::from_nanosecond(time?.into()).ok()?))
+            });
+            let flags = times.into_iter().chain([mark, Some(format!("--from={next}"))]);
+            follow_upgrade_with(error, flags.flatten()).into()
         }
         wrong => usage(wrong),
     };

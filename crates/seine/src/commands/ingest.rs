@@ -189,9 +189,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let counts = ingested.receipt.sources.iter().map(|source| source.offered);
     let is_blank = (interrupted || !ingested.failures.is_empty())
         && if has_taps { counts.max() } else { counts.min() }.unwrap_or(0) == 0;
-    if let Some(destination) = destination.filter(|it| !(is_blank && it.has_receipt())) {
-        destination.write(&ingested.receipt)?;
-    }
+    let destination = destination.filter(|it| !(is_blank && it.has_receipt()));
+    let written = destination.map_or(Ok(()), |it| it.write(&ingested.receipt));
     report(&ingested, began.elapsed().as_secs_f64(), has_taps);
     if !ingested.cuts.is_empty() && !args.wait && !args.more {
         eprintln!(
@@ -199,7 +198,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
              alerts of its last second wait for that, for other input or for `seine seal`"
         );
     }
-    Ok(code)
+    // As plain text, since a lost receipt is a failure even where its pipe is the output.
+    written.map(|()| code).map_err(|error| anyhow::anyhow!("{error:#}"))
 }
 
 fn report(
