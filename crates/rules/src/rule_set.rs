@@ -81,6 +81,20 @@ impl RuleSet {
         rules
     }
 
+    /// The text of each template, definition and constant outside the rules, by its heading and file.
+    pub fn shared_parts(&self) -> Vec<(String, String)> {
+        let mut parts = Vec::new();
+        for (name, text) in &self.files {
+            let mut sources = Sources::default();
+            let whole = sources.add(name, text);
+            let shared = syntax::parse(&sources, whole).into_iter().flat_map(|file| file.shared);
+            parts.extend(shared.map(|(heading, part)| {
+                (format!("{} in {name}", sources.text(heading)), sources.text(part).to_owned())
+            }));
+        }
+        parts
+    }
+
     /// The files that a user gave. They follow the built-in ones, of whichever release.
     fn own_files(&self) -> &[(String, String)] {
         let (present, names) = (BUILTIN.map(|(name, _)| name), self.files.iter());

@@ -16,6 +16,8 @@ pub struct File {
     pub uses_builtin: bool,
     pub constants: Vec<(Name, Expr)>,
     pub definitions: Vec<Definition>,
+    /// The keyword and name of each template, definition and constant, and its whole text.
+    pub shared: Vec<(Span, Span)>,
     pub sets: Vec<Set>,
     pub rules: Vec<Rule>,
 }

@@ -18,15 +18,19 @@ impl Parser<'_> {
         let mut file = File::default();
         while self.peek().kind != Kind::End {
             let start = self.peek().span;
+            let mut shared = None;
             if self.eat("rule") {
                 let name = self.name("a rule's name")?;
                 let items = self.items(&name, &mut Vec::new())?;
                 file.rules.push(Rule { name, span: self.since(start), items });
             } else if self.eat("template") {
+                shared = Some(self.peek().span);
                 self.template()?;
             } else if self.eat("define") {
+                shared = Some(self.peek().span);
                 file.definitions.push(self.definition()?);
             } else if self.eat("const") {
+                shared = Some(self.peek().span);
                 file.constants.push(self.binding()?);
             } else if self.eat("set") {
                 file.sets.push(self.set()?);
@@ -43,6 +47,7 @@ impl Parser<'_> {
                 let words = ["rule", "template", "define", "const", "set", "disable", "use"];
                 return Err(self.none_of("keyword", &words));
             }
+            file.shared.extend(shared.map(|name| (start.to(name), self.since(start))));
         }
         Ok(file)
     }

@@ -8,7 +8,7 @@ use seine_cluster::{Reply, Request};
 use seine_node::Client;
 use seine_rules::RuleSet;
 
-use super::changes::changes;
+use super::changes::{changes, edited_parts};
 use crate::args::{self, RuleArgs};
 use crate::commands::status::time;
 use crate::exit::usage;
@@ -70,6 +70,7 @@ pub fn apply(
     })?;
 
     let mut lines = changes(args::compile(&old)?.program(), after.program());
+    lines.extend(edited_parts(&old, &new));
     let same_settings = new.settings.len() == old.settings.len()
         && new.settings.iter().all(|setting| old.settings.contains(setting));
     let meaning = |rules: &RuleSet| (rules.zoneless_keys, rules.literal_settings);

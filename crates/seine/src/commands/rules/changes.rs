@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seine_rules::{Program, RuleInfo};
+use seine_rules::{Program, RuleInfo, RuleSet};
 
 /// One line for each rule or setting that is added, removed or changed.
 pub fn changes(old: &Program, new: &Program) -> Vec<String> {
@@ -40,6 +40,21 @@ pub fn changes(old: &Program, new: &Program) -> Vec<String> {
         lines.extend(rules.iter().map(|rule| format!("set      {rule}.{change}")));
     }
     lines
+}
+
+/// One line for each part that rules share whose text is new. One that is only added changes no
+/// rule, unless another has gone.
+pub fn edited_parts(old: &RuleSet, new: &RuleSet) -> Vec<String> {
+    if old.files == new.files {
+        return Vec::new();
+    }
+    let (old, new) = (old.shared_parts(), new.shared_parts());
+    let lacks = |parts: &[(String, String)], text: &str| {
+        parts.iter().all(|(_, other)| !other.lines().eq(text.lines()))
+    };
+    let has_lost_one = old.iter().any(|(_, text)| lacks(&new, text));
+    let edited = new.iter().filter(|(_, text)| has_lost_one && lacks(&old, text));
+    edited.map(|(heading, _)| format!("edited   {heading}")).collect()
 }
 
 type Settings = BTreeMap<String, String>;

@@ -1,0 +1,8 @@
+# `rules apply --dry-run` showed no change in a template
+**Found by** the check of the clients. The same held for a file's definitions and constants, and for a real `apply`.
+
+**Cause.** Only the text between a rule's braces was compared.
+
+**Fix.** The parts that rules share are compared too, and named with their file.
+
+**Test.** `clients/dry-run-hides-*`.
