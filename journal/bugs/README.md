@@ -35,7 +35,9 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A file lost its place in its folder](a-files-place-in-its-folder.md)
 - [A receipt's closed pipe made a failed ingest exit with 0](any-closed-pipe-was-success.md)
 - [With a `mark`, the API took a `from` past the log's end](api-checked-one-of-two.md)
+- [A pipe that had run out of credit passed for idle](blocked-pipe-passed-for-idle.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
+- [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
@@ -92,6 +94,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Under `--sort`, wild stamps barred a growing file](sorted-wild-stamps-bar-a-growing-file.md)
 - [A standby took a tap that had only just started](standby-takes-a-starting-tap.md)
 - [A starved keeper went on leading](starved-keeper.md)
+- [An ingress that was stopped in an outage emptied the receipt](stop-in-an-outage-emptied-the-receipt.md)
 - [A worker node that stopped just after it had joined kept a shard](stopping-worker-keeps-a-shard.md)
 - [A standby that was stopped while the writer was cut off ended the source](stopped-standby-ends-the-source.md)
 - [A worker node that stutters kept its shards](stuttering-worker.md)

@@ -285,6 +285,9 @@ impl Ingress {
             }
             None => reading::Stop::Blocked,
         };
+        if stop == reading::Stop::Blocked {
+            self.reading.check_dryness();
+        }
         self.blocked_at =
             self.blocked_at.or(Some(now.uptime)).filter(|_| stop == reading::Stop::Blocked);
         if stop == reading::Stop::Gate {

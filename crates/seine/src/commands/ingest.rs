@@ -187,7 +187,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let code = if interrupted { ExitCode::FAILURE } else { exit_code(&ingested) };
     // A run that failed before it knew where its sources stand must not take the last receipt back.
     let counts = ingested.receipt.sources.iter().map(|source| source.offered);
-    let is_blank = (interrupted || !ingested.failures.is_empty())
+    let never_wrote = has_taps && ingested.receipt.sources.iter().all(|it| it.promised_ns == 0);
+    let is_blank = (interrupted || never_wrote || !ingested.failures.is_empty())
         && if has_taps { counts.max() } else { counts.min() }.unwrap_or(0) == 0;
     let destination = destination.filter(|it| !(is_blank && it.has_receipt()));
     let written = destination.map_or(Ok(()), |it| it.write(&ingested.receipt));

@@ -279,6 +279,13 @@ impl Reading {
         self.before_doubted = before_doubted;
     }
 
+    /// Finds out whether a pipe that may not be read is still dry.
+    pub(super) fn check_dryness(&mut self) {
+        if self.is_dry {
+            self.peek();
+        }
+    }
+
     pub(super) fn has_looked_ahead(&self, intake: &Intake) -> bool {
         self.next_time(intake).is_some() || self.ended
     }

@@ -213,7 +213,7 @@ impl Reading {
     }
 
     /// Holds the next frame. Says whether that, or the end, has come.
-    fn peek(&mut self) -> bool {
+    pub(super) fn peek(&mut self) -> bool {
         matches!(self.each(|_, _| Some((Stop::Gate, false))), Stop::Gate | Stop::Ended)
     }
 

@@ -1,0 +1,8 @@
+# An ingress that was stopped in an outage emptied the receipt
+**Found by** the check of the record: 1,196 accepted frames became 0. So it was in 0.4.0.
+
+**Cause.** Only a failure or an interrupted file kept a blank receipt from replacing the last.
+
+**Fix.** So does a run none of whose taps has heard where its source stands.
+
+**Test.** `record/stop-in-an-outage-*`.
