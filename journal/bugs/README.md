@@ -39,6 +39,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
 - [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
+- [Emptied founders overlooked the founders that had the data](founders-that-hold-no-control.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
 - [`-i any` died at its start, and never counted hidden frames](any-start-and-hidden-frames.md)

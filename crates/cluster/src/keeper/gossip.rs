@@ -10,7 +10,7 @@
 //! of another are strangers, and are only named. But a cluster that has never had a source has
 //! nothing to lose, and gives way to one that runs and has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use bytes::Bytes;
 use super::doubt::Doubt;
 use crate::actor::{Now, Outbox, Peer};
 use crate::message::history::{Moment, Stranger, Strangers};
-use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
+use crate::message::map::{Address, Charter, GroupId, KeeperId, KeeperInfo, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Introduction, Kind, Port};
 
@@ -40,8 +40,8 @@ pub(crate) struct Gossip {
     /// Whether it has asked since control's last answer.
     is_asking: bool,
     has_heard_control: bool,
-    /// Empty on a founder.
-    founders: Vec<Address>,
+    /// Those that found control. Every other keeper counts as a later one.
+    founders: BTreeMap<KeeperId, Address>,
     call_at: Duration,
 }
 
@@ -54,9 +54,9 @@ impl Gossip {
     ) -> Self {
         let seeds = seeds.into_iter().chain(later.iter().map(|it| it.address.clone())).collect();
         let doubt = Doubt::new(me.id(), later);
-        let came_later = charter.founders.iter().all(|founder| founder.id() != me.id());
-        let founders = charter.founders.iter().filter(|_| came_later);
-        let founders = founders.map(|founder| founder.address.clone()).collect();
+        let ids = Map::founding(charter).groups[&GroupId::Control].founders.clone();
+        let founders = charter.founders.iter().filter(|founder| ids.contains(&founder.id()));
+        let founders = founders.map(|founder| (founder.id(), founder.address.clone())).collect();
         let (rumours, strangers, ask_at, is_asking, has_heard_control, call_at) =
             Default::default();
         Self {
@@ -71,6 +71,10 @@ impl Gossip {
             founders,
             call_at,
         }
+    }
+
+    pub fn is_founder(&self, id: KeeperId) -> bool {
+        self.founders.contains_key(&id)
     }
 
     pub fn control_answered(&mut self) {
@@ -94,7 +98,8 @@ impl Gossip {
         }
         // While control answers, its members call for all.
         let holds_control = map.groups[&GroupId::Control].holders().any(|id| id == self.me.id());
-        let founders = self.founders.iter().filter(|_| holds_control || self.is_asking);
+        let calls_founders = !self.is_founder(self.me.id()) && (holds_control || self.is_asking);
+        let founders = self.founders.values().filter(|_| calls_founders);
         // Control's only member has no peer that could say where it has moved.
         let is_control = map.groups[&GroupId::Control].wanted == [self.me.id()];
         let others = map.keepers.values().filter(|it| is_control && it.id() != self.me.id());

@@ -192,7 +192,7 @@ impl Keeper {
         saved.extend(wire::pack_to_vec(&self.placed_before_upgrade));
         saved.extend(crc32fast::hash(&saved).to_le_bytes());
         self.host.save_map(&saved);
-        let is_founder = |id| self.charter.founders.iter().any(|founder| founder.id() == id);
+        let is_founder = |id| self.gossip.is_founder(id);
         if map.version > 0 && is_founder(self.me.id()) {
             let later =
                 map.keepers.iter().filter(|(id, _)| map.is_holder(**id) && !is_founder(**id));
