@@ -170,7 +170,8 @@ fn only_a_keeper_can_speak_for_another_role() {
     let mut control = LoneReplica::new(GroupId::Control, |_| Control::new(&charter()));
     let scale = pack(&control::Command::Request(Request::Scale(PoolSize { min: 2, max: 2 })));
     for (role, claimed) in Role::ALL.into_iter().flat_map(|a| Role::ALL.map(|b| (a, b))) {
-        let done = control.call(role, Path::For(5, claimed), Verb::Command, scale.clone()).is_ok();
+        let path = Path::For(Default::default(), claimed);
+        let done = control.call(role, path, Verb::Command, scale.clone()).is_ok();
         let acting = if role == Role::Keeper { claimed } else { role };
         assert_eq!(done, acting == Role::Operator, "{role} as {claimed}");
     }

@@ -52,7 +52,8 @@ impl<T> Call<T> {
 /// The way to a leader that did not answer directly.
 struct Detour {
     via: Address,
-    to: Address,
+    /// Any further keepers, and last the leader.
+    onward: Vec<Address>,
 }
 
 /// What a leader answered, or why it would not.
@@ -224,10 +225,13 @@ impl<T> Calls<T> {
             _ if id.attempt != call.attempt => return,
             Response::Resend { to, via } => {
                 let group = call.group;
-                let former = call.sent_to.clone().filter(|at| at != via.as_ref().unwrap_or(&to));
+                let former = call.sent_to.clone().filter(|at| at != via.first().unwrap_or(&to));
                 self.leaders.insert(group, to.clone());
                 self.detours.remove(&group);
-                self.detours.extend(via.map(|via| (group, Detour { via, to })));
+                if let [via, further @ ..] = &via[..] {
+                    let onward = [further, &[to]].concat();
+                    self.detours.insert(group, Detour { via: via.clone(), onward });
+                }
                 call.start_again();
                 // A group's calls then arrive in order. Other groups may have left that keeper too.
                 for other in
@@ -276,23 +280,28 @@ impl<T> Calls<T> {
                 let id = CallId { port, number, attempt: call.attempt, path: Path::Direct, heard };
                 let direct =
                     |verb, body| wire::frame(Port::Group(group), Kind::Request(verb, id), body);
-                let relayed = |verb, to, body| {
-                    wire::frame(Port::Node, Kind::Relay(Relay { group, to, verb, call: id }), body)
+                let relayed = |verb, way, body| {
+                    let relay = Relay { group, way, passed: Vec::new(), verb, call: id };
+                    wire::frame(Port::Node, Kind::Relay(relay), body)
                 };
                 if call.sent_to.is_some() {
                     for keeper in candidates.collect::<BTreeSet<_>>() {
                         out.send(Peer::Keeper(keeper.clone()), direct(Verb::Probe, Vec::new()));
                     }
+                    if let Some(Detour { via, onward }) = detour {
+                        let probe = relayed(Verb::Probe, onward.clone(), Vec::new());
+                        out.send(Peer::Keeper(via.clone()), probe);
+                    }
                     if detour.is_some() || call.probes >= RELAY_AFTER_PROBES {
-                        // Control's leader is the likeliest to be in reach, and to reach the group.
-                        let known =
-                            detour.map(|it| &it.via).or(self.leaders.get(&GroupId::Control));
+                        // The way to control is the likeliest to be open.
+                        let known = detour.or(self.detours.get(&GroupId::Control));
+                        let known = known.map(|it| &it.via).or(self.leaders.get(&GroupId::Control));
                         let turn = (number.wrapping_mul(GOLDEN_RATIO) >> 48) as u32 + call.probes;
                         let others = keepers_in_turn(self.map.as_deref(), &self.seeds, turn);
                         for keeper in others.filter(may_ask).chain(known).collect::<BTreeSet<_>>() {
                             out.send(
                                 Peer::Keeper(keeper.clone()),
-                                relayed(Verb::Probe, None, Vec::new()),
+                                relayed(Verb::Probe, Vec::new(), Vec::new()),
                             );
                         }
                     }
@@ -300,13 +309,13 @@ impl<T> Calls<T> {
                     call.due = now.uptime + 2 * PROBE_AGAIN_AFTER;
                 } else {
                     // Once the cut is over, this comes first, and its answer ends the detour.
-                    if let Some(Detour { to, .. }) = detour {
+                    if let Some(to) = detour.and_then(|it| it.onward.last()) {
                         out.send(Peer::Keeper(to.clone()), direct(Verb::Probe, Vec::new()));
                     }
                     call.sent_to = detour.map(|it| &it.via).or(candidates.next()).cloned();
                     if let Some(keeper) = call.sent_to.clone() {
                         let frame = match detour {
-                            Some(it) => relayed(call.verb, Some(it.to.clone()), call.body.clone()),
+                            Some(it) => relayed(call.verb, it.onward.clone(), call.body.clone()),
                             None => direct(call.verb, call.body.clone()),
                         };
                         if let Some(why) = out.refusal(&frame) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use seine_model::{ConnectionId, Role, Time};
 
 use crate::actor::vitals::Vitals;
-use crate::message::map::{Address, View};
+use crate::message::map::{Address, KeeperId, View};
 use crate::message::wire::Message;
 
 /// A node that is awake anyway drives an actor up to this long before its deadline. Chores that are
@@ -51,12 +51,18 @@ pub enum Input {
     Lost(Peer),
     /// A keeper passes on to its groups what it hears from control.
     View(View),
-    /// A keeper tells its groups whether its machine gives them too little time to lead.
-    Starved(bool),
+    Handicaps(Handicaps),
     /// Where else keepers may be, for an actor that hears from none.
     Seeds(Vec<Address>),
     /// Finish in good order, as on SIGTERM.
     Stop,
+}
+
+/// What a keeper tells its groups of why it may be a poor leader.
+#[derive(Clone, Debug)]
+pub struct Handicaps {
+    pub(crate) is_starved: bool,
+    pub(crate) unheard: Vec<KeeperId>,
 }
 
 impl Input {

@@ -112,9 +112,11 @@ impl Placer {
     }
 
     /// One that has not reached this keeper for longer than a start or a move would explain.
+    /// A spare is no witness: it is the one that is named.
     pub fn cut_from(&self, keeper: KeeperId, now: Duration) -> Option<KeeperId> {
         let mut cuts = self.cuts.get(&keeper)?.iter();
-        cuts.find(|(id, since)| now - **since >= DOWN_AFTER && self.is_up(**id, now))
+        let votes = |id| self.health.values().any(|health| health.replica.voters.contains(id));
+        cuts.find(|(id, since)| now - **since >= DOWN_AFTER && self.is_up(**id, now) && votes(*id))
             .map(|(id, _)| *id)
     }
 

@@ -121,7 +121,6 @@ impl<M: StateMachine> Group<M> {
             snapshot_bytes: 0,
             log_bytes: 0,
             presumed_until: None,
-            is_starved: false,
         };
         open.observe(env);
         Ok(open)

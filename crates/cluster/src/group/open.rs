@@ -32,7 +32,6 @@ pub(super) struct Open<M: StateMachine> {
     pub snapshot_bytes: u64,
     pub log_bytes: u64,
     pub presumed_until: Option<Duration>,
-    pub is_starved: bool,
 }
 
 /// Those who may have become voters. That leaves out a minority of newcomers whom a `log` from this
@@ -85,7 +84,6 @@ impl<M: StateMachine> Open<M> {
         if self.presumed_until.take_if(|until| *until <= now.uptime).is_some() {
             self.replica.presume_lost(&[]);
         }
-        self.replica.set_unfit(self.is_starved);
         let will_sync = self.term.is_some() && !self.replica.is_written();
         self.replica.drive(now.uptime, &mut |member, message, sealed_bytes| {
             if let Some(address) = env.view.map.address(member) {

@@ -7,7 +7,7 @@ use seine_model::Role;
 
 use super::ReplicaEnv;
 use super::open::Open;
-use crate::actor::{Input, Now, Outbox, Peer};
+use crate::actor::{Handicaps, Input, Now, Outbox, Peer};
 use crate::group::state_machine::{Caller, Rejection, StateMachine};
 use crate::message::map::{Address, GroupId, KeeperId};
 use crate::message::survey::Inspection;
@@ -21,7 +21,14 @@ impl<M: StateMachine> Open<M> {
     pub fn handle(&mut self, env: &ReplicaEnv, now: Now, input: Input, out: &mut dyn Outbox) {
         match input {
             Input::View(_) => return self.observe(env),
-            Input::Starved(is_starved) => return self.is_starved = is_starved,
+            Input::Handicaps(Handicaps { is_starved, unheard }) => {
+                let voters = self.replica.status().voters;
+                let in_reach = voters.iter().filter(|id| !unheard.contains(id)).count();
+                // One that hears its leader but no majority would be handed the lead again and
+                // again, and lose each election.
+                let is_cut = (2..=voters.len() / 2).contains(&in_reach);
+                return self.replica.set_unfit(is_starved || is_cut);
+            }
             Input::Message {
                 role: Role::Keeper,
                 message: Message { kind: Kind::Raft(Route { from, .. }), body, .. },
@@ -128,7 +135,7 @@ impl<M: StateMachine> Open<M> {
             Verb::Probe | Verb::Inspect => {
                 if let Some(here) = env.view.map.address(env.keeper) {
                     caller.respond(
-                        Response::Resend { to: here.clone(), via: None },
+                        Response::Resend { to: here.clone(), via: Vec::new() },
                         Vec::new(),
                         out,
                     );

@@ -19,11 +19,12 @@ use self::addresses::Addresses;
 use self::clock::SteadyClock;
 use self::fellows::Fellows;
 use self::gossip::{FOUND_AFTER, Gossip};
+use self::relay::Relayer;
 use crate::actor::calls::Calls;
 use crate::actor::pulse::Pulse;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::vitals::Vitals;
-use crate::actor::{Actor, Input, Now, Outbox, Peer};
+use crate::actor::{Actor, Handicaps, Input, Now, Outbox, Peer};
 use crate::alert_log::AlertLog;
 use crate::checkpoint_store::CheckpointStore;
 use crate::control::Control;
@@ -89,9 +90,11 @@ pub struct Keeper {
     hosted: BTreeSet<GroupId>,
     gossip: Gossip,
     fellows: Fellows,
+    relayer: Relayer,
     clock: SteadyClock,
     /// Taken here, since a replica's turns are also late when it is merely busy.
     pulse: Pulse,
+    has_handicaps: bool,
     /// When it stops listening for a cluster that exists already.
     found_at: Option<Duration>,
     /// The version of the map that `hosted` follows, and where that came from.
@@ -126,6 +129,7 @@ impl Keeper {
         let control = Subscription::of_keeper(Map::clone(&map));
         let gossip = Gossip::new(me.clone(), &charter, seeds, later);
         Self {
+            relayer: Relayer::new(me.address.clone(), nonce),
             me,
             host,
             charter,
@@ -143,6 +147,7 @@ impl Keeper {
             fellows: Fellows::default(),
             clock: SteadyClock::default(),
             pulse: Pulse::default(),
+            has_handicaps: false,
             found_at: None,
             arranged: None,
         }
@@ -289,13 +294,16 @@ impl Actor for Keeper {
                 message: Message { kind: Kind::Response(call, response), body, .. },
                 ..
             } if matches!(call.path, Path::For(..)) => {
-                relay::pass_back(&self.me.address, call, response, body, out)
+                self.relayer.pass_back(call, response, body, out)
             }
             Input::Message {
                 connection,
                 role,
                 message: Message { kind: Kind::Relay(call), body, .. },
-            } => relay::pass_on(&self.map, (connection, role), call, body, out),
+            } => {
+                let unheard = self.fellows.unheard(now.uptime);
+                self.relayer.pass_on(&self.map, &unheard, (connection, role), call, body, out)
+            }
             Input::Message {
                 connection,
                 role: Role::Keeper,
@@ -412,11 +420,15 @@ impl Actor for Keeper {
                 self.host.tell(group, Input::View(view.clone()));
             }
         }
-        let was_starved = self.pulse.is_starved;
-        // At each beat, for the replicas that have opened since.
-        if self.pulse.take(now.uptime) && (was_starved || self.pulse.is_starved) {
-            for &group in &self.hosted {
-                self.host.tell(group, Input::Starved(self.pulse.is_starved));
+        if self.pulse.take(now.uptime) {
+            let unheard = self.fellows.unheard(now.uptime);
+            let handicaps = Handicaps { is_starved: self.pulse.is_starved, unheard };
+            let has_any = handicaps.is_starved || !handicaps.unheard.is_empty();
+            // At each beat, for the replicas that have opened since.
+            if std::mem::replace(&mut self.has_handicaps, has_any) || has_any {
+                for &group in &self.hosted {
+                    self.host.tell(group, Input::Handicaps(handicaps.clone()));
+                }
             }
         }
         if !self.calls.any(|()| true) {

@@ -80,12 +80,13 @@ impl CallId {
     }
 }
 
-/// A caller that is cut off from a leader goes through any keeper that reaches both.
+/// A caller that is cut off from a leader goes through other keepers.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Relay {
     pub group: GroupId,
-    /// `None` is for every member.
-    pub to: Option<Address>,
+    /// The keepers that it has yet to pass, and last the leader. With none, a way is sought.
+    pub way: Vec<Address>,
+    pub passed: Vec<Address>,
     pub verb: Verb,
     pub call: CallId,
 }
@@ -93,9 +94,14 @@ pub(crate) struct Relay {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Path {
     Direct,
-    /// Between a keeper that relays and the group: who the caller is to that keeper.
-    For(ConnectionId, Role),
+    /// Beyond the first keeper that relays, with the caller's role.
+    For(Trail, Role),
 }
+
+/// The connection by which a call came to each keeper that has relayed it, the last one first.
+pub(crate) type Trail = [Option<ConnectionId>; MOST_RELAYS];
+
+const MOST_RELAYS: usize = 8;
 
 /// Between which replicas a frame passes. A keeper can take another's address, or another's name.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,10 +167,10 @@ pub(crate) enum Verb {
 pub(crate) enum Response {
     Done,
     Denied(String),
-    /// The leader does not have the call. `to` is the leader, and `via` the keeper that has relayed.
+    /// The leader does not have the call. `to` is the leader, and `via` the keepers that have relayed.
     Resend {
         to: Address,
-        via: Option<Address>,
+        via: Vec<Address>,
     },
     NotLeader {
         hint: Option<Address>,
