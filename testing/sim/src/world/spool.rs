@@ -30,7 +30,16 @@ pub struct SpoolState {
     pub peak_bytes: usize,
 }
 
+fn is_segment(name: &str) -> bool {
+    name.ends_with(".spool") || name.ends_with(".whole")
+}
+
 impl SpoolState {
+    /// Those of its segments.
+    pub fn bytes(&self) -> usize {
+        self.files.iter().filter(|(name, _)| is_segment(name)).map(|(_, it)| it.bytes.len()).sum()
+    }
+
     pub fn lose_power(&mut self, now: Duration, rng: &mut Rng) {
         for File { bytes, appends, .. } in self.files.values_mut() {
             if let Some(&(_, synced)) = appends.iter().find(|(at, _)| now - *at < SYNCED_AFTER) {
@@ -51,7 +60,7 @@ impl SpoolState {
     /// Puts its segments under a key that no ingress has, and says whether there were any.
     pub fn lose_key(&mut self) -> bool {
         let lost = Keyring::from(Key::derive(b"sim", "lost"));
-        let segments = self.files.iter_mut().filter(|(name, _)| name.ends_with(".spool"));
+        let segments = self.files.iter_mut().filter(|(name, _)| is_segment(name));
         let headers =
             segments.filter_map(|(name, file)| Some((name, file.bytes.get_mut(..Header::BYTES)?)));
         let mut has_any = false;
@@ -95,8 +104,7 @@ impl SpoolDisk for SpoolFolder {
             (state.now < state.full_until, state.files.entry(name.into()).or_default());
         file.appends.push((state.now, file.bytes.len()));
         file.bytes.extend_from_slice(&bytes[..if is_full { bytes.len() / 3 } else { bytes.len() }]);
-        let segments = state.files.iter().filter(|(name, _)| name.ends_with(".spool"));
-        state.peak_bytes = state.peak_bytes.max(segments.map(|(_, file)| file.bytes.len()).sum());
+        state.peak_bytes = state.peak_bytes.max(state.bytes());
         if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 

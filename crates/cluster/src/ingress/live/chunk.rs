@@ -103,8 +103,8 @@ pub(super) struct Chunk {
     pub slices: Bytes,
     /// A [`frame_hash`] for each accepted frame, in little-endian order.
     pub hashes: Bytes,
-    /// The accepted frames as they were captured, or else nothing.
-    #[serde(default)]
+    /// The accepted frames as they were captured, on their way to the spool's reserve.
+    #[serde(skip)]
     pub originals: Bytes,
 }
 
@@ -119,7 +119,7 @@ pub(super) enum Fate {
 
 impl Chunk {
     pub fn bytes(&self) -> u64 {
-        (self.slices.len() + self.hashes.len() + self.originals.len() + size_of::<Self>()) as u64
+        (self.slices.len() + self.hashes.len() + size_of::<Self>()) as u64
     }
 
     pub fn hashes(&self) -> impl ExactSizeIterator<Item = u32> {

@@ -36,12 +36,10 @@ fn take<'a>(originals: &mut &'a [u8], time: Time) -> Option<Frame<'a>> {
 pub(super) struct Reencoder(Option<(CaptureId, Box<Intake>)>);
 
 impl Reencoder {
-    /// `None` if the chunk has no originals. It is then left as it is.
-    pub fn encode(&mut self, chunk: &mut Chunk, map: &Map) -> Option<()> {
-        let (originals, capture) = (std::mem::take(&mut chunk.originals), chunk.tap.mark.capture);
-        let mut rest = Some(&originals[..]).filter(|it| !it.is_empty())?;
-        let times = chunk.times().ok()?.into_iter();
-        let frames: Vec<_> = times.map(|time| take(&mut rest, time)).collect::<Option<_>>()?;
+    /// `None` if the chunk is left as it is.
+    pub fn encode(&mut self, chunk: &mut Chunk, mut originals: &[u8], map: &Map) -> Option<()> {
+        let (capture, times) = (chunk.tap.mark.capture, chunk.times().ok()?.into_iter());
+        let frames: Vec<_> = times.map(|time| take(&mut originals, time)).collect::<Option<_>>()?;
         let from = frames.first()?.time;
         let mut intake = match self.0.take() {
             Some((its, intake)) if its == capture && intake.passed() <= from => intake,

@@ -29,13 +29,11 @@ impl TapIngress {
                 return;
             }
         }
-        let is_guess = self.followed.is_none();
-        let is_guess_alone =
-            is_guess && (self.short_at.is_some() || !self.spool.has_room_to_spare());
-        if is_guess_alone || !is_guess {
+        let (is_guess, is_short) = (self.followed.is_none(), self.spool.is_short_of_originals());
+        if is_short || !is_guess {
             recorder.forgo_originals();
         }
-        if is_guess_alone || self.spool.is_full() {
+        if is_short || is_guess && !recorder.keeps_originals() || self.spool.is_full() {
             self.short_at = Some(now.uptime);
         }
         let everything = Permit::all(recorder.batch_bytes());

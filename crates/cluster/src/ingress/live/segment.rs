@@ -2,9 +2,11 @@
 //!
 //! A segment is an encryption header and then chunks. Each is two encrypted records, its outline and
 //! its whole, and each record follows its length as a little-endian `u32`. A segment is named
-//! `CAPTURE-CHUNK.spool`, in hexadecimal, after its first chunk.
+//! `CAPTURE-CHUNK.spool`, in hexadecimal, after its first chunk. One that ends in `.whole` has the
+//! chunks' originals in place of the chunks.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -22,6 +24,12 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 /// An outline is a few numbers, so its length tells it from other bytes.
 const MAX_OUTLINE_BYTES: usize = 255;
+/// Room comes back a segment at a time, so the spool has at least so many.
+const LEAST_SEGMENTS: u64 = 16;
+const SEGMENT_BYTES: u64 = 64 << 20;
+/// How the names of the two kinds of segment end.
+pub(super) const CHUNKS: &str = ".spool";
+pub(super) const ORIGINALS: &str = ".whole";
 
 /// One source's folder, which all its ingresses on a machine share.
 pub trait SpoolDisk: Send {
@@ -68,6 +76,13 @@ impl Spooled for Chunk {
     type V3 = v4::Chunk;
 }
 
+/// No earlier format has originals.
+impl Spooled for Bytes {
+    type V1 = Self;
+    type V2 = Self;
+    type V3 = Self;
+}
+
 pub(super) struct Segment {
     pub name: String,
     cipher: FileCipher,
@@ -94,7 +109,7 @@ pub(super) fn capture_of(name: &str) -> Option<CaptureId> {
 }
 
 pub(super) fn is_segment(name: &str) -> bool {
-    name.ends_with(".spool")
+    name.ends_with(CHUNKS) || name.ends_with(ORIGINALS)
 }
 
 fn damaged() -> io::Error {
@@ -103,8 +118,7 @@ fn damaged() -> io::Error {
 
 impl Segment {
     /// Returns it with the bytes that its file must start with.
-    pub fn new(keys: &Keyring, capture: CaptureId, first_chunk: u64) -> (Self, Vec<u8>) {
-        let name = format!("{capture:016x}-{first_chunk:016x}.spool");
+    fn new(keys: &Keyring, name: String) -> (Self, Vec<u8>) {
         let cipher = keys.create_file(&name);
         let header = cipher.header().to_bytes().to_vec();
         (Self { name, cipher, is_harmed: false.into() }, header)
@@ -192,13 +206,7 @@ impl Segment {
         Ok(is_whole.then_some(Extent { offset, len }))
     }
 
-    /// Adds a chunk to `bytes`, which go into the file at `at`.
-    pub fn encode(&self, chunk: &Chunk, at: u64, bytes: &mut Vec<u8>) -> Extent {
-        bytes.reserve(chunk.bytes() as usize);
-        self.put(&chunk.outline, at, bytes);
-        self.put(chunk, at, bytes)
-    }
-
+    /// Adds a record to `bytes`, which go into the file at `at`.
     fn put(&self, value: &impl Serialize, at: u64, bytes: &mut Vec<u8>) -> Extent {
         let start = bytes.len() + LENGTH_BYTES;
         bytes.resize(start, 0);
@@ -231,6 +239,65 @@ impl Segment {
                 Err(io::Error::other("it is in a format that this version of Seine does not read"))
             }
         }
+    }
+}
+
+/// Fills a capture's segments of one kind, and removes those that nothing refers to any more.
+pub(super) struct Appender {
+    pub capture: CaptureId,
+    kind: &'static str,
+    segment_bytes: u64,
+    /// The segment that takes the next chunk, and its length.
+    open: Option<(Arc<Segment>, u64)>,
+}
+
+impl Appender {
+    pub fn new(capture: CaptureId, kind: &'static str, spool_bytes: u64) -> Self {
+        let segment_bytes = SEGMENT_BYTES.min(spool_bytes / LEAST_SEGMENTS);
+        Self { capture, kind, segment_bytes, open: None }
+    }
+
+    pub fn append(
+        &mut self,
+        disk: &mut dyn SpoolDisk,
+        keys: &Keyring,
+        outline: &Outline,
+        whole: &impl Serialize,
+    ) -> io::Result<(Arc<Segment>, Extent)> {
+        let mut bytes = Vec::new();
+        let (segment, len) = self.open.take().unwrap_or_else(|| {
+            let name = format!("{:016x}-{:016x}{}", self.capture, outline.number, self.kind);
+            let (segment, header) = Segment::new(keys, name);
+            bytes = header;
+            (segment.into(), 0)
+        });
+        segment.put(outline, len, &mut bytes);
+        let extent = segment.put(whole, len, &mut bytes);
+        if let Err(error) = disk.append(&segment.name, &bytes) {
+            // Its end is unknown now, so it stays closed.
+            self.release(disk, segment);
+            return Err(error);
+        }
+        let len = len + bytes.len() as u64;
+        self.open = (len < self.segment_bytes).then(|| (segment.clone(), len));
+        Ok((segment, extent))
+    }
+
+    /// The segment may be any capture's.
+    pub fn release(&mut self, disk: &mut dyn SpoolDisk, segment: Arc<Segment>) {
+        self.open.take_if(|(open, _)| Arc::ptr_eq(open, &segment) && Arc::strong_count(open) == 2);
+        if let Some(unused) = Arc::into_inner(segment).filter(|it| !it.is_harmed()) {
+            remove(disk, &unused.name);
+        }
+    }
+}
+
+pub(super) fn remove(disk: &mut dyn SpoolDisk, name: &str) {
+    match disk.remove(name) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            tracing::warn!(%error, name, "cannot remove a file of the spool");
+        }
+        _ => {}
     }
 }
 

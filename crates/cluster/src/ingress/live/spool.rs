@@ -2,17 +2,23 @@
 //!
 //! A chunk stays in memory while the cluster keeps up, and goes to the disk when it does not.
 
+mod reserve;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use seine_encryption::Keyring;
 use seine_model::Time;
 
+use self::reserve::Reserve;
 use super::chunk::{Chunk, Outline};
 use super::dating::{Calibration, Dating};
-use super::segment::{self, Extent, Segment, SpoolDisk};
+use super::segment::{self, Appender, CHUNKS, Extent, Segment, SpoolDisk};
 use crate::message::map::Map;
 use crate::message::stored;
 use crate::message::tap::{CaptureId, SourceNote};
@@ -27,9 +33,6 @@ const NOTE_FILE: &str = "note";
 const LISTED_WRITERS: usize = 1_024;
 const PROBE_FILE: &str = "probe";
 const PROBE_BYTES: usize = 64 << 10;
-/// Room comes back a segment at a time, so the spool has at least so many.
-const LEAST_SEGMENTS: u64 = 16;
-const SEGMENT_BYTES: u64 = 64 << 20;
 /// What may wait in memory while the disk takes nothing.
 const UNWRITTEN_BYTES: u64 = 256 << 20;
 
@@ -109,9 +112,10 @@ pub(super) struct Spool {
     /// Earlier writers whose locks had gone when this process began. A restored cluster may name one.
     ended_writers: Vec<CaptureId>,
     pub noted: SourceNote,
-    /// The segment that takes this process's chunks, and its length.
-    open: Option<(Arc<Segment>, u64)>,
+    file: Appender,
+    reserve: Reserve,
     dating: Option<Dating>,
+    /// Neither counts the reserve.
     pub bytes: u64,
     memory_bytes: u64,
     /// Why the disk took nothing at the last try.
@@ -141,7 +145,8 @@ impl Spool {
             ended_writers: Vec::new(),
             noted: SourceNote::default(),
             unlisted: Vec::new(),
-            open: None,
+            file: Appender::new(own, CHUNKS, limit_bytes),
+            reserve: Reserve::new(own, limit_bytes),
             dating: None,
             bytes: 0,
             memory_bytes: 0,
@@ -220,7 +225,8 @@ impl Spool {
                 segment::is_segment(name) && segment::capture_of(name) == Some(capture)
             });
             self.unlisted.extend(names);
-            self.unlisted.sort_by(|a, b| b.cmp(a));
+            // Originals are listed after their chunks.
+            self.unlisted.sort_by_key(|name| (name.ends_with(CHUNKS), Reverse(name.clone())));
             self.siblings.remove(&capture);
             self.adopted.insert(capture);
             self.dead_locks.insert(capture);
@@ -245,10 +251,15 @@ impl Spool {
             Ok(Some((segment, chunks))) if !chunks.is_empty() => {
                 let segment = Arc::new(segment);
                 for (outline, extent) in chunks {
-                    self.add(capture, outline, Place::Disk(segment.clone(), extent));
+                    if name.ends_with(CHUNKS) {
+                        self.add(capture, outline, Place::Disk(segment.clone(), extent));
+                    } else if self.run_of(capture, outline.number).is_some() {
+                        self.reserve.add((capture, outline.number), segment.clone(), extent);
+                    }
                 }
+                self.file.release(&mut *self.disk, segment);
             }
-            Ok(_) => self.remove_file(&name),
+            Ok(_) => segment::remove(&mut *self.disk, &name),
             // It may be whole, so it stays. To wait for it would cost all later frames too.
             Err(error) => {
                 tracing::error!(%error, name, "cannot read a spool file; its frames count as missed");
@@ -256,9 +267,11 @@ impl Spool {
         }
     }
 
-    pub fn push(&mut self, chunk: Chunk) {
+    pub fn push(&mut self, mut chunk: Chunk) {
+        self.reserve.push((self.own, chunk.outline.number), std::mem::take(&mut chunk.originals));
         self.memory_bytes += chunk.bytes();
         self.add(self.own, chunk.outline, Place::Memory(chunk.into()));
+        self.reserve.shrink_to(&mut *self.disk, self.limit_bytes.saturating_sub(self.bytes));
     }
 
     fn add(&mut self, capture: CaptureId, outline: Outline, place: Place) {
@@ -269,7 +282,7 @@ impl Spool {
 
     fn file(&mut self, capture: CaptureId, mut entry: Entry) {
         if self.dating.as_ref().is_some_and(|it| !entry.date(it, capture == self.own)) {
-            return self.release(entry);
+            return self.release(capture, entry);
         }
         let number = entry.outline.number;
         let goes_on = |run: &&mut Run| run.capture == capture && run.numbers().end == number;
@@ -299,9 +312,14 @@ impl Spool {
         self.fills_one_part_in(2)
     }
 
-    /// Whether it can hold more than it must. Much in memory means a tap too fast for that.
-    pub fn has_room_to_spare(&self) -> bool {
-        self.bytes < self.limit_bytes / 4 && self.memory_bytes < UNWRITTEN_BYTES / 4
+    /// Whether some gave way since the last look, or they come faster than they are written.
+    pub fn is_short_of_originals(&mut self) -> bool {
+        std::mem::take(&mut self.reserve.has_given_way)
+            || self.reserve.memory_bytes >= UNWRITTEN_BYTES / 4
+    }
+
+    pub fn originals(&mut self, chunk: &Chunk) -> Option<Bytes> {
+        self.reserve.load(&mut *self.disk, (chunk.tap.mark.capture, chunk.outline.number))
     }
 
     fn fills_one_part_in(&self, parts: u64) -> bool {
@@ -334,10 +352,13 @@ impl Spool {
         oldest.map(|entry| entry.outline.until).min()
     }
 
+    fn run_of(&self, capture: CaptureId, number: u64) -> Option<usize> {
+        self.runs.iter().position(|run| run.capture == capture && run.numbers().contains(&number))
+    }
+
     /// `None` if it is not held. One that cannot be read is given up, which leaves a gap.
     pub fn load(&mut self, capture: CaptureId, number: u64) -> Option<Chunk> {
-        let holds = |run: &Run| run.capture == capture && run.numbers().contains(&number);
-        let run = self.runs.iter().position(holds)?;
+        let run = self.run_of(capture, number)?;
         let at = (number - self.runs[run].numbers().start) as usize;
         let Entry { shift, place, .. } = &self.runs[run].entries[at];
         let chunk = match place {
@@ -358,35 +379,35 @@ impl Spool {
         let lost = entries.pop_front().expect("it was just read");
         self.runs.push(Run { capture, entries });
         self.runs.retain(|run| !run.entries.is_empty());
-        self.release(lost);
+        self.release(capture, lost);
     }
 
     /// Moves this process's chunks that end after this time to the disk.
     pub fn write_after(&mut self, time: Time) {
-        let written = self.try_write_after(time);
+        let mut written = self.try_write_after(time);
+        while written.as_ref().is_err_and(|it| matches!(it.kind(), StorageFull | QuotaExceeded))
+            && self.reserve.free_a_file(&mut *self.disk)
+        {
+            written = self.try_write_after(time);
+        }
         self.note_write(written);
     }
 
     /// Finds out whether the disk would take chunks, before an outage depends on it.
     pub fn probe(&mut self) {
         let written = self.disk.append(PROBE_FILE, &[0; PROBE_BYTES]);
-        self.remove_file(PROBE_FILE);
+        segment::remove(&mut *self.disk, PROBE_FILE);
         self.note_write(written);
     }
 
     fn note_write(&mut self, written: io::Result<()>) {
-        if let Err(error) = &written {
-            // Its end is unknown now.
-            self.close_segment();
-            if self.write_error.is_none() {
-                tracing::error!(%error, "cannot write to the spool");
-            }
+        if let (Err(error), None) = (&written, &self.write_error) {
+            tracing::error!(%error, "cannot write to the spool");
         }
         self.write_error = written.err().map(|error| error.to_string());
     }
 
     fn try_write_after(&mut self, time: Time) -> io::Result<()> {
-        let segment_bytes = SEGMENT_BYTES.min(self.limit_bytes / LEAST_SEGMENTS);
         let own = self.runs.iter_mut().filter(|run| run.capture == self.own);
         let Some(run) = own.max_by_key(|run| run.numbers().end) else { return Ok(()) };
         let is_in_memory = |entry: &&Entry| matches!(entry.place, Place::Memory(_));
@@ -394,18 +415,12 @@ impl Spool {
             run.entries.len() - run.entries.iter().rev().take_while(is_in_memory).count();
         for entry in run.entries.range_mut(unwritten.max(run.after(time))..) {
             let Place::Memory(chunk) = &entry.place else { continue };
-            let mut bytes = Vec::new();
-            if self.open.as_ref().is_none_or(|(_, len)| *len >= segment_bytes) {
-                let (segment, header) = Segment::new(&self.keys, self.own, entry.outline.number);
-                (self.open, bytes) = (Some((segment.into(), 0)), header);
-            }
-            let (segment, len) = self.open.as_mut().expect("it was just opened");
-            let extent = segment.encode(chunk, *len, &mut bytes);
-            self.disk.append(&segment.name, &bytes)?;
-            *len += bytes.len() as u64;
+            let disk = &mut *self.disk;
+            let (segment, extent) = self.file.append(disk, &self.keys, &chunk.outline, chunk)?;
+            self.reserve.write(disk, &self.keys, &chunk.outline);
             self.memory_bytes -= entry.bytes();
             self.bytes = self.bytes - entry.bytes() + extent.len as u64;
-            entry.place = Place::Disk(segment.clone(), extent);
+            entry.place = Place::Disk(segment, extent);
         }
         Ok(())
     }
@@ -416,33 +431,19 @@ impl Spool {
         for Run { capture, entries } in &mut self.runs {
             while let Some(entry) = entries.pop_front_if(|entry| is_spent(*capture, &entry.outline))
             {
-                spent.push(entry);
+                spent.push((*capture, entry));
             }
         }
         self.runs.retain(|run| !run.entries.is_empty());
-        spent.into_iter().for_each(|entry| self.release(entry));
+        spent.into_iter().for_each(|(capture, entry)| self.release(capture, entry));
     }
 
-    fn release(&mut self, entry: Entry) {
+    fn release(&mut self, capture: CaptureId, entry: Entry) {
         self.bytes -= entry.bytes();
+        self.reserve.release(&mut *self.disk, (capture, entry.outline.number));
         match entry.place {
             Place::Memory(chunk) => self.memory_bytes -= chunk.bytes(),
-            Place::Disk(segment, _) => self.let_go(segment),
-        }
-        if self.open.as_ref().is_some_and(|(segment, _)| Arc::strong_count(segment) == 1) {
-            self.close_segment();
-        }
-    }
-
-    fn close_segment(&mut self) {
-        if let Some((segment, _)) = self.open.take() {
-            self.let_go(segment);
-        }
-    }
-
-    fn let_go(&mut self, segment: Arc<Segment>) {
-        if let Some(unused) = Arc::into_inner(segment).filter(|it| !it.is_harmed()) {
-            self.remove_file(&unused.name);
+            Place::Disk(segment, _) => self.file.release(&mut *self.disk, segment),
         }
     }
 
@@ -453,7 +454,7 @@ impl Spool {
         let is_empty = !self.runs.iter().any(|run| run.capture == capture)
             && !self.unlisted.iter().any(is_its);
         if is_empty {
-            self.remove_file(&segment::lock_name(capture));
+            segment::remove(&mut *self.disk, &segment::lock_name(capture));
         }
         is_empty
     }
@@ -467,14 +468,5 @@ impl Spool {
         let mut locks = std::mem::take(&mut self.dead_locks);
         locks.retain(|&capture| is_kept(capture) || !self.unlock_if_empty(capture));
         self.dead_locks = locks;
-    }
-
-    fn remove_file(&mut self, name: &str) {
-        match self.disk.remove(name) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                tracing::warn!(%error, name, "cannot remove a file of the spool");
-            }
-            _ => {}
-        }
     }
 }

@@ -230,15 +230,17 @@ impl Writer {
         &mut self,
         mut chunks: Vec<Chunk>,
         Entry { seam, delay, settled, gap }: Entry,
-        held: &Holdings,
+        held: &mut Holdings,
     ) -> Result<Chunk, SliceError> {
         let shape = &held.map.shape;
         for chunk in &mut chunks {
             chunk.begin_at(seam);
             chunk.adopt_groups_of(shape);
             chunk.shift_books(-(delay as i64));
-            if !is_complete(chunk, self.floor, held) {
-                self.reencoder.encode(chunk, held.map);
+            if !is_complete(chunk, self.floor, held)
+                && let Some(originals) = held.spool.originals(chunk)
+            {
+                self.reencoder.encode(chunk, &originals, held.map);
             }
         }
         let late_before = match chunks.iter().all(|chunk| is_complete(chunk, self.floor, held)) {
