@@ -57,6 +57,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A seed pointed for ever at a dead keeper](hints-at-a-dead-keeper.md)
 - [Ingress ignored `flow.fragments`](ingress-ignored-the-limit-on-fragments.md)
 - [An ingress that started in an outage lost the frames that other rules read](ingress-in-an-outage-guessed-the-rules.md)
+- [Frames that a slow clock had dated were taken again from a standby](misdated-boot-counted-twice.md)
 - [Commands that changed a local cluster's keepers at once got in each other's way](keeper-commands-at-once.md)
 - [A keeper that moved twice hung `keepers wait`](keeper-moved-twice.md)
 - [A leader that could not reach the next group kept its lead](leader-cut-from-another-group.md)

@@ -5,10 +5,12 @@
 
 **Fix.** Until the ingress has heard its cluster, each chunk also keeps its frames whole. If the guess was short, the writer encodes the chunk again.
 
-**Cost.** Whole frames take up to a hundred times the room, and a right guess must not lose frames to them. So they end once the spool is a quarter full, or
-64 MiB wait for the disk. Beyond that a wrong guess still costs frames, which are counted. Keeping only whole frames would fill the spool that much sooner for everyone.
+**The check of this fix** found that the whole frames took room from a right guess: a spool of 4 MiB held 364,000 frames of an outage, not 590,000. They lay inside
+the chunks, and ended at a quarter of the spool. Now they have files of their own (`*.whole`), count toward no limit or warning, and may take all the room that no chunk needs.
+The newest give way when the spool or its disk fills. They are read only if the guess was short.
 
-**Tests.** `frames_that_were_thinned_for_older_rules_never_give_a_wrong_answer`, and `live/ingress-in-outage-*`.
+**Cost.** Whole frames take up to a hundred times the room, so an ingress that starts in an outage can write its whole `--spool`. They also end once 64 MiB wait for the disk.
+Beyond that a wrong guess still costs frames, which are counted. If the outage goes on until thinned frames fill the spool, it costs all of them, where the first quarter was kept before.
 
-**The check of this fix** found that the whole frames take room from a right guess: a spool of 4 MiB held 364,000 frames of an outage, not 590,000. That is open (`live/whole-frames-*`). The fix stays, since a wrong guess lost frames
-in any outage, and this takes one that nearly fills the spool. Keeping them in files of their own, which go first, is left to try.
+**Tests.** `frames_that_were_thinned_for_older_rules_never_give_a_wrong_answer`, `whole_frames_cost_a_right_guess_no_room`, `a_wrong_guess_loses_no_frame_until_whole_ones_fill_the_spool`,
+`live/ingress-in-outage-*` and `live/whole-frames-*`.

@@ -26,7 +26,6 @@ A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed
 
 | Seed | Commit | Checker | Cause |
 |---|---|---|---|
-| 201593 | b1f51e90 | `RefusalsCounted` | A first spool was dated by a clock a year slow, and the machine rebooted. Its 319 frames were refused as late, and counted again from the standby. A scenario made by hand did not repeat it. |
 | 921156 | 9b7fcaa2 | `Whole` | A writer died after 0.7 s on a wire of looping frames, and the standby gave up 2.25 s as a listed gap. By reading, the loop crowds the one unique frame out of the mark. |
 | 921116 | 9b7fcaa2 | `Bounded` | One burst of 51 large frames made a batch of 68 KB, where the simulator allows 32 KB for a burst. Nothing is lost. 21332 on 6afe11ab looks alike. |
 | 711444 | 911d407b | `Converges` | It is slow, not stuck: its drawn credit allows one chunk a round, so 4,231 of 4,673 frames were in at the limit. |

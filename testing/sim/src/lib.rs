@@ -36,6 +36,8 @@ mod shedding;
 mod site;
 mod slow_shard;
 #[cfg(test)]
+mod spools;
+#[cfg(test)]
 mod taps;
 mod traffic;
 mod users;

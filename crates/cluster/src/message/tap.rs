@@ -105,6 +105,9 @@ pub(crate) struct TapMark {
     /// The earlier series that its count goes on from.
     #[serde(default)]
     pub extends: Vec<u64>,
+    /// If only its machine's own clock has dated it, the latest that its true time can be.
+    #[serde(default)]
+    pub latest: Option<Time>,
 }
 
 impl TapMark {

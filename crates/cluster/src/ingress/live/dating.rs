@@ -3,7 +3,7 @@
 //! All processes of one boot share its uptime, so one that knows when the boot began can date
 //! all their chunks, whatever the machine's clock said.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seine_model::{SECOND, Time};
 
@@ -27,6 +27,8 @@ pub(super) struct Dating {
     pub clock: Calibration,
     /// When each earlier boot began, if that can be told.
     boots: BTreeMap<u64, i64>,
+    /// The boots that some calibrated clock has dated.
+    known: BTreeSet<u64>,
 }
 
 impl Dating {
@@ -56,7 +58,13 @@ impl Dating {
                     && others.all(|(_, (it, _))| it.end <= its.start || its.end <= it.start)
         });
         let boots = trusted.map(|(id, (life, _))| (*id, life.start)).collect();
-        Self { clock, boots }
+        let known = lives.iter().filter(|(_, (_, is_known))| *is_known).map(|(id, _)| *id);
+        Self { clock, boots, known: known.chain([clock.boot.id]).collect() }
+    }
+
+    /// When a boot was surely over, if its own clock is the only witness of its time.
+    pub fn latest_of(&self, boot: Boot) -> Option<Time> {
+        (!self.known.contains(&boot.id)).then(|| self.clock.boot.at.max(0) as Time)
     }
 
     /// What must be added to a dead capture's times. `None` if it cannot be dated.

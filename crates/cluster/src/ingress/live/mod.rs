@@ -30,6 +30,7 @@ mod originals;
 mod reach;
 mod recorder;
 mod recording;
+mod redating;
 mod report;
 mod seam;
 mod segment;
@@ -307,7 +308,8 @@ impl TapIngress {
         }
         let sent_until = writer.until();
         let (spool, gap_at, known_rules) = (&mut self.spool, self.gap_at, &self.known_rules);
-        let mut held = Holdings { spool, running, gap_at, map: &view.map, known_rules };
+        let has_others = self.news.others > 0;
+        let mut held = Holdings { spool, running, gap_at, has_others, map: &view.map, known_rules };
         while held.spool.is_listed()
             && admission::may_send(view, &writer.outgoing)
             && let Some(chunk) = writer.next(&mut held).map_err(|error| error.to_string())?

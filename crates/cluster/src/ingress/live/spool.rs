@@ -21,7 +21,7 @@ use super::dating::{Calibration, Dating};
 use super::segment::{self, Appender, CHUNKS, Extent, Segment, SpoolDisk};
 use crate::message::map::Map;
 use crate::message::stored;
-use crate::message::tap::{CaptureId, SourceNote};
+use crate::message::tap::{CaptureId, SourceNote, TapMark};
 use crate::message::wire::{pack, unpack};
 
 /// The last map that an ingress of this source heard, which says how to encode.
@@ -302,6 +302,11 @@ impl Spool {
                 entries.into_iter().for_each(|entry| self.file(capture, entry));
             }
         }
+    }
+
+    /// See [`TapMark::latest`].
+    pub fn latest_of(&self, mark: &TapMark) -> Option<Time> {
+        self.dating.as_ref()?.latest_of(mark.boot?)
     }
 
     pub fn is_full(&self) -> bool {

@@ -13,6 +13,7 @@ use seine_rules::{Program, RuleSet};
 
 use super::chunk::{Chunk, Fate, Outline, uncounted};
 use super::originals::Reencoder;
+use super::redating::Search;
 use super::seam::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
 use crate::actor::Now;
@@ -43,6 +44,9 @@ pub(super) struct Writer {
     has_begun: bool,
     /// The capture that it last looked through for the mark, and how far that went.
     sought: Option<(CaptureId, Time)>,
+    search: Option<Search>,
+    /// Where the mark stood before a search dated it later, until that leap has been listed.
+    leapt_from: Option<Time>,
     reencoder: Reencoder,
 }
 
@@ -63,6 +67,8 @@ pub(super) struct Holdings<'a> {
     pub running: Option<(CaptureId, Time)>,
     /// Control has found that no other ingress holds the frames from this time on.
     pub gap_at: Option<Time>,
+    /// Whether the source has another ingress.
+    pub has_others: bool,
     pub map: &'a Map,
     /// Each version of the rules that a chunk may name.
     pub known_rules: &'a BTreeMap<u32, Arc<RuleSet>>,
@@ -83,6 +89,8 @@ impl Writer {
             rules: 0,
             has_begun: ledger.tap.is_some(),
             sought: None,
+            search: None,
+            leapt_from: None,
             reencoder: Reencoder::default(),
             outgoing: Outgoing::new(session, ledger),
         }
@@ -116,6 +124,16 @@ impl Writer {
         let run = covering.max_by_key(|run| run.span().end);
         let run = run.or(later.min_by_key(|run| run.span().start));
         let Some(run) = run.map(|run| (run.capture, run.span())) else { return Ok(None) };
+        self.search.take_if(|search| search.capture != run.0);
+        match self.search.get_or_insert(Search::new(run.0)).go_on(held.spool, &self.mark)? {
+            Some(0) => {}
+            Some(error) => {
+                self.leapt_from = Some(self.promised);
+                self.mark.shift(error as i64);
+                (self.mark.latest, self.until) = (None, self.until.max(self.mark.until));
+            }
+            None => return Ok(None),
+        }
         // A look costs much, and finds nothing new until the capture has grown.
         let grows = held.running == Some((run.0, run.1.end));
         if grows && self.sought == held.running {
@@ -132,7 +150,7 @@ impl Writer {
 
     /// Whether it has yet to find its place in a capture.
     pub fn is_seeking(&self) -> bool {
-        self.sought.is_some()
+        self.sought.is_some() || self.search.is_some()
     }
 
     fn delay(&self) -> Time {
@@ -243,10 +261,11 @@ impl Writer {
                 self.reencoder.encode(chunk, &originals, held.map);
             }
         }
+        // A frame may wait for the source's own last one, which another clock stamped. But where
+        // time has gone on, that would put it out of order with the other taps' frames.
+        let passed = self.passed.max(self.floor.saturating_sub(FAR));
         let late_before = match chunks.iter().all(|chunk| is_complete(chunk, self.floor, held)) {
-            // A frame may wait for the source's own last one, which another clock stamped. But
-            // where time has gone on, that would put it out of order with the other taps' frames.
-            true => self.passed.max(self.floor.saturating_sub(FAR)),
+            true => passed,
             false => Time::MAX,
         };
         let fits = |only: &Chunk| {
@@ -268,6 +287,11 @@ impl Writer {
         chunk.tap.mark.delay = Some(delay);
         chunk.tap.blind_spans.splice(..0, gap);
         chunk.balance(self.mark.count);
+        chunk.tap.mark.latest = held.spool.latest_of(&chunk.tap.mark);
+        // They may only seem late, and be in time by a standby's clock.
+        if held.has_others && chunk.tap.mark.latest.is_some() && chunk.outline.until <= passed {
+            chunk.disown();
+        }
         if !chunk.has_lost_frames() {
             chunk.tap.mark.recall(&self.mark);
         }
@@ -290,9 +314,13 @@ impl Writer {
     /// Returns the batch's number.
     pub fn send(&mut self, now: Now, chunk: Chunk) -> u64 {
         self.assert_follows(&chunk);
-        let Chunk { outline, batch, tap, offered, slices, .. } = chunk;
+        let Chunk { outline, batch, mut tap, offered, slices, .. } = chunk;
+        let leap = self.leapt_from.take().map(|from| from..self.until);
+        tap.blind_spans.splice(..0, leap.map(|leap| uncounted(leap, Blindness::NoCapture)));
         tracing::trace!(?outline, capture = tap.mark.capture, offered, "sends a chunk");
-        self.sought.take_if(|_| tap.mark != self.mark);
+        if tap.mark != self.mark {
+            (self.sought, self.search) = (None, None);
+        }
         self.until = self.until.max(tap.mark.until);
         self.promised = self.promised.max(outline.until);
         self.floor = batch.last.map_or(0, |last| last + 1).max(self.floor).max(self.promised);

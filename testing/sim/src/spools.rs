@@ -1,0 +1,116 @@
+//! Ingresses that start in an outage, and so spool without knowing the cluster's rules or time.
+
+use std::time::Duration;
+
+use seine_detect::SourceReceipt;
+use seine_model::SECOND;
+use seine_rules::RuleSet;
+
+use crate::check::Promise;
+use crate::run::Run;
+use crate::scenario::{FaultLevel, Feed, Scenario, Source};
+use crate::site::{Job, Site};
+use crate::taps::outcome;
+use crate::world::{LinkFault, Side};
+
+const OUTAGE: Duration = Duration::from_secs(12);
+
+/// All ingresses of the first tap are cut off from their start.
+fn started_in_outage(taps: usize, adjust: impl FnOnce(&mut Scenario)) -> Run {
+    let is_busy =
+        |it: &Source| it.feed == Feed::Live && !it.has_repeats && it.files[0].len() > 2_000;
+    let (mut scenario, rng) = Scenario::all_long_and_calm(|it| {
+        it.sources.len() == taps && it.sources.iter().all(is_busy)
+    })
+    .next()
+    .unwrap();
+    (scenario.fault_level, scenario.charter.rules) = (FaultLevel::Storm, RuleSet::builtin());
+    for source in &mut scenario.sources {
+        (source.has_standby, source.mirror_delays) = (false, [0, 0]);
+        (source.ring_frames, source.spool_bytes) = (usize::MAX, 1 << 30);
+    }
+    adjust(&mut scenario);
+    let mut run = Run::new(Site::new(scenario, rng));
+    let side = Side::from_iter(run.site.all(|job| job == Job::Feeder(0)));
+    run.site.world.links.add_fault(side, side.others(), LinkFault::Cut, OUTAGE);
+    run.site.world.links.add_fault(side.others(), side, LinkFault::Cut, OUTAGE);
+    run
+}
+
+fn wait(run: &mut Run, until_s: u64) {
+    run.wait_until(Duration::from_secs(until_s), |_| None).unwrap();
+}
+
+fn receipt(run: Run) -> (Option<Promise>, SourceReceipt) {
+    let record = run.site.record.clone();
+    let (broken, _) = outcome(run);
+    (broken, record.lock().sources[0].tap.receipt.clone().unwrap())
+}
+
+/// The frames that a spool of this size refuses, and the most that it holds.
+fn guess(rules: RuleSet, spool_bytes: usize, restarts: bool) -> (u64, usize) {
+    let mut run = started_in_outage(1, |scenario| {
+        (scenario.charter.rules, scenario.sources[0].spool_bytes) = (rules, spool_bytes as u64);
+    });
+    let tap = run.site.the(Job::Feeder(0));
+    let spool = run.site.tap_machine(tap).unwrap().spool;
+    wait(&mut run, 9);
+    if restarts {
+        run.site.world.kill(tap);
+    }
+    let (broken, receipt) = receipt(run);
+    let spool = spool.lock();
+    assert_eq!((broken, spool.bytes()), (None, 0));
+    (receipt.refused, spool.peak_bytes)
+}
+
+#[test]
+fn whole_frames_cost_a_right_guess_no_room() {
+    let spool_bytes = 256 << 10;
+    let (refused, peak) = guess(RuleSet::builtin(), spool_bytes, false);
+    assert!(refused == 0 && peak < spool_bytes * 11 / 10, "{refused} refused, {peak} bytes");
+}
+
+#[test]
+fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_the_spool() {
+    let text = r#"rule needle { on datagram r"needle" port 53 { alert client } }"#;
+    let rules = RuleSet::from_files(vec![("needle.seine".into(), text.into())]);
+    for restarts in [false, true] {
+        let refused = [2 << 20, 1 << 20].map(|bytes| guess(rules.clone(), bytes, restarts).0);
+        assert!(refused[0] == 0 && refused[1] > 0, "{refused:?}");
+    }
+}
+
+/// The first tap's machine spools by a clock that is this wrong, and reboots, all in the outage.
+fn reboot_in_outage(taps: usize, has_standby: bool, error_s: i64) -> Run {
+    let mut run = started_in_outage(taps, |scenario| scenario.sources[0].has_standby = has_standby);
+    let tap = run.site.the(Job::Feeder(0));
+    run.site.record.lock().clocks_were_set = true;
+    run.site.world.processes[tap].wall_error_ns = error_s * SECOND as i64;
+    wait(&mut run, 9);
+    run.site.world.cut_power(tap);
+    run.site.world.processes[tap].wall_error_ns = 0;
+    run
+}
+
+#[test]
+fn frames_that_a_slow_clock_has_misdated_are_not_taken_again_from_a_standby() {
+    for error_s in [0, -1, -3, -5, -31_536_000] {
+        let run = reboot_in_outage(1, true, error_s);
+        let frames = run.site.scenario.sources[0].files[0].len() as u64;
+        let (broken, receipt) = receipt(run);
+        assert_eq!(
+            (broken, receipt.offered, receipt.accepted),
+            (None, frames, frames),
+            "{error_s}"
+        );
+    }
+}
+
+#[test]
+fn late_frames_that_a_slow_clock_has_misdated_are_counted_once() {
+    let run = reboot_in_outage(2, true, -31_536_000);
+    assert_eq!(receipt(run).0, None);
+    let (broken, alone) = receipt(reboot_in_outage(2, false, 0));
+    assert!(broken.is_none() && alone.blind_spans.len() == 1, "{alone:?}");
+}
