@@ -32,6 +32,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 
 Later checks found more. [Those that are open](open-finds.md) share a file. These have their own, and are fixed unless it says otherwise:
 
+- [A cluster refused every new name after 4,096](a-cluster-took-only-4096-sources.md)
 - [A file lost its place in its folder](a-files-place-in-its-folder.md)
 - [A receipt's closed pipe made a failed ingest exit with 0](any-closed-pipe-was-success.md)
 - [With a `mark`, the API took a `from` past the log's end](api-checked-one-of-two.md)

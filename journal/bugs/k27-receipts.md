@@ -11,7 +11,7 @@
 
 **Cost.** A receipt's folder must be writable. Control's snapshot can be 32 MiB larger. `detect --receipt` exits with 1 or 3 where it gave other alerts with 0.
 
-**Not covered.** A receipt that has dropped its oldest blind spots, after half a day of overload, does not say so. It knows nothing of sources that other runs fed.
+**Not covered.** A receipt knows nothing of sources that other runs fed.
 
 **Tests.** `crates/seine/tests/cluster/receipts.rs`, `a_receipt_that_has_forgotten_…` in `crates/seine/tests/detect.rs`, and `replaced_rules_are_listed_while_they_fit`.
 
@@ -28,6 +28,15 @@ Later checks found these.
 | `--receipt /dev/fd/1 >>FILE` erased the file, and `--wait` sent a stream two receipts. | The path was opened anew for each. `--summary` and `generate` did so too. | The open file is used as it is, and gets only the last receipt. |
 | A receipt over 256 MiB was not read. | A limit against endless files. | It is parsed as it is read, and has no limit. |
 
-**Not covered.** A receipt that is written after an upgrade does not say which changes of rules came before it.
+A review then asked that a receipt give the cluster's alerts or fail with the reason. These three exited with 0.
 
-**Tests.** `receipts::a_receipts_file_is_not_…`, `receipts::a_ring_that_was_sorted_…`, `receipts::a_stream_keeps_…`, and `a_receipt_may_have_any_size` and `a_new_window_empties_…` in `crates/seine/tests/detect.rs`.
+| Receipt | Fix |
+|---|---|
+| It had dropped its oldest blind spots, after half a day of overload. | A full list is an error. That needs no new field, so it holds for 0.4.0's receipts too. |
+| An earlier release wrote it. | Detection has changed, so no replay can be exact. `detect` exits with 3, and the script now requires that. |
+| It was written after an upgrade, and lists a change of window from before (`clients/receipt-misreplays-*`). | The map keeps the horizon of the upgrade, and the receipt marks the changes before it. Their replay empties those tables, and exits with 3. |
+
+**Still open.** A ring that was sorted in several runs is replayed in another order at the runs' borders, with exit 3 (`known_issue_a_ring_…`). An exact replay needs
+each run's place in the unsorted input, and a ledger keeps only digests of sorted stretches. By reading, control drops absences beyond 1,024 with no sign in a receipt.
+
+**Tests.** `receipts::a_receipts_file_is_not_…`, `receipts::a_ring_that_was_sorted_…`, `receipts::a_stream_keeps_…`, and `a_receipt_may_have_any_size`, `a_receipt_that_has_forgotten_its_first_blind_…` and `a_new_window_empties_…` in `crates/seine/tests/detect.rs`.

@@ -3,7 +3,6 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
-| `clients/a-cluster-takes-only-*` | The check of the clients | Every node's map lists every source, so there is a limit, and one that has ended keeps its place for its ledger. The error says to use a name again. |
 | `field/redis-verdicts-*` | The check of the rules | The reader ends at a login. The next AUTH wakes only the client's side, since `+OK` is probed only at the start, and so stays in the queue. |
 | `live/upgrade-leaves-*` | The check of live taps | The successor finds the old taps by their spool folders, which 0.3.0 does not mark, and whose names do not give back one with a dot. |
 

@@ -244,7 +244,11 @@ fn slice() -> Vec<u8> {
 }
 
 fn append(journal: &mut Journal, batch: Batch, slice: &[u8]) -> Result<Bytes, Rejection> {
-    journal.apply(1, journal::Command::Open { source: 0, session: 1, start: 0 }, Bytes::new())?;
+    journal.apply(
+        1,
+        journal::Command::Open { source: 0, session: 1, start: 0, first_session: 1 },
+        Bytes::new(),
+    )?;
     let batch = Batch { session: 1, slices: vec![(0, slice.len() as u32)], ..batch };
     journal.apply(2, journal::Command::Append(batch.into()), slice.to_vec().into())
 }

@@ -33,6 +33,13 @@ impl Receipt {
         self.sources.iter().any(|source| source.checksum != 0 && source.accepted_before.is_none())
     }
 
+    /// The last change of rules that such a release made. Its changes of window emptied tables.
+    pub fn last_earlier_change(&self) -> Option<Time> {
+        let is_earlier = self.is_of_earlier_release();
+        let last = self.rules.iter().skip(1).rfind(|it| is_earlier || it.is_before_upgrade);
+        last.map(|change| change.from_ns)
+    }
+
     pub(crate) fn group_key(&self) -> u64 {
         self.sources.iter().find_map(|source| source.group_key).unwrap_or(0)
     }
@@ -97,6 +104,11 @@ pub struct SourceReceipt {
     /// left it out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub accepted_before: Option<u64>,
+}
+
+impl SourceReceipt {
+    /// Older ones are dropped. Overload adds about one for each batch, so these last for half a day of it.
+    pub const MOST_BLIND_SPOTS: usize = 1 << 18;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,4 +221,7 @@ pub struct Pace {
 pub struct ScheduledRules {
     pub from_ns: Time,
     pub rules: RuleSet,
+    /// Whether the cluster still ran 0.4.0 or earlier at that time.
+    #[serde(default)]
+    pub is_before_upgrade: bool,
 }

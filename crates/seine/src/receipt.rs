@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use indicatif::HumanCount;
-use seine_detect::{Mismatch, Receipt, RefusedRange, Summary, eve_timestamp};
+use seine_detect::{Mismatch, Receipt, RefusedRange, SourceReceipt, Summary, eve_timestamp};
 
 use crate::exit::usage;
 
@@ -76,7 +76,7 @@ fn cannot_write(path: &Path) -> String {
 /// A reason why the reference's alerts may not be the cluster's.
 pub struct Doubt {
     pub message: String,
-    /// The alerts are right for the frames that the receipt describes.
+    /// The input is what the receipt describes, and the receipt is whole.
     pub is_only_partial: bool,
 }
 
@@ -117,7 +117,25 @@ pub fn doubts(receipt: &Receipt, summary: &Summary, has_own_rules: bool) -> Vec<
             doubts.push(wrong(format!("{name}: the receipt no longer lists its first refusals")));
         }
     }
+    for SourceReceipt { name, blind_spots, .. } in &receipt.sources {
+        if blind_spots.len() >= SourceReceipt::MOST_BLIND_SPOTS {
+            doubts
+                .push(wrong(format!("{name}: the receipt no longer lists its first blind spots")));
+        }
+    }
     let began = summary.sources.iter().filter_map(|source| source.first_ns).min();
+    let partial = |message: &str| Doubt { message: message.into(), is_only_partial: true };
+    if receipt.is_of_earlier_release() {
+        doubts.push(partial(
+            "an earlier release wrote this receipt, and detection has changed since; that \
+             release's `seine detect` gives them exactly",
+        ));
+    } else if began.is_some() && began < receipt.last_earlier_change() {
+        doubts.push(partial(
+            "an earlier release judged the first frames and changed the rules among them, and \
+             detection has changed since",
+        ));
+    }
     let ruled_from = receipt.rules.first().map_or(0, |first| first.from_ns);
     if !has_own_rules && began.is_some_and(|began| began < ruled_from) {
         let from = eve_timestamp(ruled_from);

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use offline::{Capture, Dir, SECOND_US, START_US, metadata};
-use seine_detect::{Receipt, ScheduledRules, SourceReceipt};
+use seine_detect::{BlindSpot, Receipt, ScheduledRules, SourceReceipt};
 use seine_rules::RuleSet;
 use seine_trace::Planted;
 use serde_json::json;
@@ -92,8 +92,12 @@ fn a_receipts_rules_start_at_their_time() {
     let alerts = |from_us: u64| {
         let lowered = RuleSet::load(None, &["address_scan.threshold=1".into()]).unwrap();
         let rules = vec![
-            ScheduledRules { from_ns: 0, rules: RuleSet::builtin() },
-            ScheduledRules { from_ns: (offline::START_US + from_us) * 1000, rules: lowered },
+            ScheduledRules { from_ns: 0, rules: RuleSet::builtin(), is_before_upgrade: false },
+            ScheduledRules {
+                from_ns: (offline::START_US + from_us) * 1000,
+                rules: lowered,
+                is_before_upgrade: false,
+            },
         ];
         let sources = vec![SourceReceipt { name: "a.pcap".into(), ..SourceReceipt::default() }];
         let receipt =
@@ -120,12 +124,16 @@ fn a_receipt_may_have_any_size() {
 }
 
 #[test]
-fn a_new_window_empties_its_table_only_in_the_receipt_of_an_earlier_release() {
-    let detect = |accepted_before| {
+fn a_new_window_empties_its_table_only_where_an_earlier_release_set_it() {
+    let detect = |accepted_before, is_before_upgrade| {
         let wider = RuleSet::load(None, &["address_scan.window=120s".into()]).unwrap();
         let rules = vec![
-            ScheduledRules { from_ns: 0, rules: RuleSet::builtin() },
-            ScheduledRules { from_ns: (START_US + SECOND_US + 15_500) * 1000, rules: wider },
+            ScheduledRules { from_ns: 0, rules: RuleSet::builtin(), is_before_upgrade: false },
+            ScheduledRules {
+                from_ns: (START_US + SECOND_US + 15_500) * 1000,
+                rules: wider,
+                is_before_upgrade,
+            },
         ];
         let name = "a.pcap".into();
         let sources =
@@ -133,16 +141,29 @@ fn a_new_window_empties_its_table_only_in_the_receipt_of_an_earlier_release() {
         let receipt =
             serde_json::to_vec(&Receipt { sources, rules, ..Receipt::default() }).unwrap();
         let dir = Dir::new().with("a.pcap", Capture::scan(30).0).with("r.json", receipt);
-        dir.seine("detect -r a.pcap --receipt r.json").exits(0)
+        dir.seine("detect -r a.pcap --receipt r.json")
     };
-    assert_eq!(detect(Some(0)).alerts(), SCAN);
-    assert_eq!(detect(None).says("an earlier release").alerts(), NONE);
+    assert_eq!(detect(Some(0), false).exits(0).alerts(), SCAN);
+    for earlier in [detect(None, false), detect(Some(0), true)] {
+        assert_eq!(earlier.exits(3).says("an earlier release").alerts(), NONE);
+    }
+}
+
+#[test]
+fn a_receipt_that_has_forgotten_its_first_blind_spots_is_an_error() {
+    let spots = (0..SourceReceipt::MOST_BLIND_SPOTS as u64).map(|at| BlindSpot::of_all(at..at + 1));
+    let (name, blind_spots) = ("a.pcap".into(), spots.collect());
+    let sources = vec![SourceReceipt { name, blind_spots, ..SourceReceipt::default() }];
+    let receipt = serde_json::to_vec(&Receipt { sources, ..Receipt::default() }).unwrap();
+    let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
+    dir.seine("detect -r a.pcap --receipt r.json").exits(1).says("its first blind spots");
 }
 
 #[test]
 fn a_receipt_that_has_forgotten_the_rules_of_its_first_frame_is_an_error() {
     let detect = |from_ns| {
-        let rules = vec![ScheduledRules { from_ns, rules: RuleSet::builtin() }];
+        let rules =
+            vec![ScheduledRules { from_ns, rules: RuleSet::builtin(), is_before_upgrade: false }];
         let receipt = serde_json::to_vec(&Receipt { rules, ..Receipt::default() }).unwrap();
         let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
         dir.seine("detect -r a.pcap --receipt r.json")

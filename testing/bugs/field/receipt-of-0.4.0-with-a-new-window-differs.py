@@ -38,9 +38,9 @@ def is_faulty(folder):
     finally:
         run(old, "down", *cluster, ok=None)
     assert parse(run(old, "detect", *tap, *receipt).stdout) == saved
-    replay = run(SEINE, "detect", *tap, *receipt)
+    replay = run(SEINE, "detect", *tap, *receipt, ok=(0, 3))
     print(f"the cluster saved {saved}, and the replay gives {parse(replay.stdout)}", replay.stderr, sep="\n")
-    return parse(replay.stdout) != saved
+    return parse(replay.stdout) != saved or replay.returncode != 3
 
 
 main(is_faulty)

@@ -72,6 +72,10 @@ impl Control {
 }
 
 impl Activities {
+    pub fn forget(&mut self, source: SourceId) {
+        self.sources.remove(&source);
+    }
+
     pub fn withheld_after(&self, saved: &Saved, at: Time) -> LastLoss {
         // The first total after an upgrade may be of any age.
         let grew = self.saved.until > 0 && saved.tally.withheld > self.saved.tally.withheld;

@@ -16,24 +16,21 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
     let now = context.now.uptime;
     let latest = || control.progress.keys().map(|&source| leader.sources.latest(control, source));
     let (&from_ns, scheduled) = map.rules.last_key_value().expect("some rules are always in force");
-    let mut packets = Packets {
+    let mut totals = map.former_totals.clone();
+    latest().for_each(|progress| totals.add_frames(&progress.totals));
+    let refused = total(totals.refused.values().copied());
+    let packets = Packets {
+        offered: total([totals.accepted, refused]),
+        accepted: totals.accepted,
+        accepted_checksum: totals.checksum,
+        refused,
+        refused_by_reason: totals.refused,
+        kernel_drops: totals.kernel_drops,
+        missed: totals.missed,
+        card_drops: totals.card_drops,
         applied: saved.tally.packets,
         applied_checksum: saved.tally.checksum,
-        ..Packets::default()
     };
-    for totals in latest().map(|progress| &progress.totals) {
-        packets.accepted = total([packets.accepted, totals.accepted]);
-        packets.accepted_checksum = packets.accepted_checksum.wrapping_add(totals.checksum);
-        packets.kernel_drops = total([packets.kernel_drops, totals.kernel_drops]);
-        packets.missed = total([packets.missed, totals.missed]);
-        packets.card_drops = total([packets.card_drops, totals.card_drops]);
-        for (reason, frames) in &totals.refused {
-            let so_far = packets.refused_by_reason.entry(*reason).or_default();
-            *so_far = total([*so_far, *frames]);
-        }
-    }
-    packets.refused = total(packets.refused_by_reason.values().copied());
-    packets.offered = total([packets.accepted, packets.refused]);
     let mut status = Status {
         index: control.index,
         keeping_up: true,

@@ -1,5 +1,7 @@
 //! Control's replicated state, and what changes it.
 
+mod room;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -25,7 +27,6 @@ use crate::message::stored;
 use crate::message::tap::Lead;
 use crate::message::wire::WireError;
 
-const MAX_SOURCES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 255;
 /// Replaced rule sets are still listed for receipts: so many, or as many as fit in so many bytes.
 const PAST_RULES: usize = 64;
@@ -90,6 +91,7 @@ impl Control {
                 return Err(WireError::Malformed);
             }
             *self = Self { index: self.index, ..agreed };
+            self.edit_map().upgraded_at = self.horizon;
         }
         let index = self.index;
         self.edit_map().history.begin(name, index);
@@ -136,12 +138,6 @@ impl Control {
     }
 
     fn register(&mut self, claims: Vec<Claim>, writer: u64) -> Result<Reply, Rejection> {
-        let new = claims.iter().filter(|claim| self.map.source_named(&claim.name).is_none());
-        if claims.len() > MAX_SOURCES || self.map.sources.len() + new.count() > MAX_SOURCES {
-            return Err(Rejection(format!(
-                "a cluster has at most {MAX_SOURCES} sources; give the files of one tap one name"
-            )));
-        }
         for Claim { name, after_session, .. } in &claims {
             let present = self.map.source_named(name).map(|(_, info)| info);
             if name.len() > MAX_NAME_BYTES {
@@ -157,6 +153,7 @@ impl Control {
                 )));
             }
         }
+        self.make_room_for(&claims)?;
         let sessions = claims.into_iter().map(|claim| self.open_session(claim, writer)).collect();
         Ok(Reply::Sessions(sessions))
     }
@@ -182,12 +179,13 @@ impl Control {
                 return Session { source, number: info.session };
             }
             Some((source, _)) => source,
-            None => self.map.sources.len() as SourceId,
+            None => self.free_number(),
         };
         self.end_absence(&name);
         let map = self.edit_map();
         let journal = (source % u32::from(map.shape.journals)) as u16;
-        let joined = map.sources.get(&source).map_or(start, |known| known.joined);
+        let known = map.sources.get(&source).map(|known| (known.joined, known.first_session));
+        let (joined, first_session) = known.unwrap_or((start, number));
         let info = SourceInfo {
             name,
             journal,
@@ -197,6 +195,7 @@ impl Control {
             start,
             abandoned: false,
             joined,
+            first_session,
         };
         if map.sources.insert(source, info).is_none() {
             let mut ranking: Vec<_> = map.sources.keys().copied().collect();
@@ -257,6 +256,7 @@ impl Control {
         let scheduled = |(&from_ns, version): (&Time, &RulesVersion)| ScheduledRules {
             from_ns,
             rules: RuleSet::clone(&version.rules),
+            is_before_upgrade: from_ns < self.map.upgraded_at,
         };
         let first = first_bytes(versions.clone(), self.map.shape.tuning.message_bytes());
         let first = Vec::from_iter(first.map(scheduled));

@@ -15,7 +15,13 @@ use crate::message::wire::{self, WireError};
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Starts the session that control has granted, and fences the one before.
-    Open { source: SourceId, session: u64, start: Time },
+    Open {
+        source: SourceId,
+        session: u64,
+        start: Time,
+        #[serde(default)]
+        first_session: u64,
+    },
     /// Followed by the batch's slices. Answered with a [`Verdict`].
     Append(Box<Batch>),
     /// Ends a session without its writer, unless a batch has come since `next_batch`.

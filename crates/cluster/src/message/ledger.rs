@@ -25,8 +25,6 @@ const LISTED_REFUSALS: usize = 4 << 20;
 /// How many of a tap's newest blind spans its receipt lists, and its status.
 const LISTED_BLIND_SPANS: usize = 65_536;
 const SHOWN_BLIND_SPANS: usize = 8;
-/// Overload adds about one for each batch, so these last for half a day of it.
-const LISTED_BLIND_SPOTS: usize = 1 << 18;
 /// Beyond any capture's time, and any count in one batch. Sums of these do not overflow.
 pub(super) const MAX_TIME: Time = 3 << 62;
 const MAX_FRAMES: u64 = 1 << 44;
@@ -201,6 +199,19 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
+    /// Adds another source's counts of frames.
+    pub fn add_frames(&mut self, other: &Self) {
+        self.accepted = self.accepted.saturating_add(other.accepted);
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+        self.kernel_drops = self.kernel_drops.saturating_add(other.kernel_drops);
+        self.missed = self.missed.saturating_add(other.missed);
+        self.card_drops = self.card_drops.saturating_add(other.card_drops);
+        for (reason, frames) in &other.refused {
+            let so_far = self.refused.entry(*reason).or_default();
+            *so_far = so_far.saturating_add(*frames);
+        }
+    }
+
     fn add(&mut self, batch: &Batch, bytes: usize) {
         self.accepted = self.accepted.saturating_add(batch.accepted);
         self.checksum = self.checksum.wrapping_add(batch.checksum);
@@ -263,7 +274,7 @@ pub(crate) struct Ledger {
     #[serde(default)]
     pub tap: Option<TapMark>,
     pub earlier_files: VecDeque<FileMark>,
-    /// The last time in any of its blind spots.
+    /// The last time in any of its blind spots, or in a batch of a former source.
     #[serde(default)]
     last_blind: Option<Time>,
     /// The newest sample of its tap showed both sides. Without a sample, that is not known.
@@ -309,7 +320,11 @@ impl File {
 }
 
 impl Ledger {
-    pub fn open(&mut self, session: u64, start: Time) {
+    pub fn open(&mut self, session: u64, start: Time, first_session: u64) {
+        if first_session > self.progress.session {
+            let (progress, last_blind) = (self.progress.for_next_source(), self.reach());
+            *self = Self { progress, last_blind, ..Self::default() };
+        }
         if session > self.progress.session {
             self.progress.open(session, start);
         }
@@ -389,7 +404,8 @@ impl Ledger {
                 file.blind_spots.push_back(spot);
             }
         }
-        file.blind_spots.drain(..file.blind_spots.len().saturating_sub(LISTED_BLIND_SPOTS));
+        let surplus = file.blind_spots.len().saturating_sub(SourceReceipt::MOST_BLIND_SPOTS);
+        file.blind_spots.drain(..surplus);
         // A tap needs it for its absences too.
         if !spots.is_empty() || batch.tap.is_some() {
             file.group_key = batch.group_key.or(file.group_key);
@@ -481,6 +497,12 @@ impl Ledger {
 }
 
 impl Progress {
+    /// What goes on when a source's number passes to another: the journal's batches and bytes.
+    pub fn for_next_source(&self) -> Self {
+        let totals = Totals { bytes: self.totals.bytes, ..Totals::default() };
+        Self { promised: self.promised, stored: self.stored, totals, ..Self::default() }
+    }
+
     pub fn open(&mut self, session: u64, start: Time) {
         self.observed = self.observed();
         (self.session, self.standing, self.rules) = (session, Standing::Open, 0);

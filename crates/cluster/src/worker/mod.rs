@@ -272,14 +272,13 @@ impl WorkerNode {
             let spot = absence.blind_spot().within(&(from..to))?;
             Some(Loss { source: Some(map.source_named(&absence.source)?.0), spot })
         });
-        let joined = ranking.iter().map(|id| Some((*id, map.sources.get(id)?.joined)));
         let round = Round {
             to,
             ranks: self.feed.ranks(ranking),
             rules: rules.number,
             detector: self.detector(view, rules)?,
             losses: losses.collect(),
-            ranking: joined.collect::<Option<_>>().ok_or(WireError::Malformed)?,
+            ranking: map.with_former(ranking).ok_or(WireError::Malformed)?,
         };
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let (workers, bytes) = (self.assignment.workers, self.feed.bytes_before(to));

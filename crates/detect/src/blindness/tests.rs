@@ -36,7 +36,7 @@ fn with(losses: &[Loss], ranking: &Ranking) -> BlindSpots {
 }
 
 fn two_sources() -> Ranking {
-    Ranking::from_iter([(0, 0), (1, 0)])
+    Ranking::from_iter([(0, 0..Time::MAX), (1, 0..Time::MAX)])
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn a_loss_excuses_only_the_tries_that_it_can_explain() {
 
 #[test]
 fn a_try_keeps_its_source_when_another_joins_ahead_of_it() {
-    let ranking = Ranking::from_iter([(1, 5 * SECOND), (0, 0)]);
+    let ranking = Ranking::from_iter([(1, 5 * SECOND..Time::MAX), (0, 0..Time::MAX)]);
     let spot = BlindSpot::of_all(0..9 * SECOND).reaching(Reach::Own);
     let blind = &mut with(&[Loss { source: Some(0), spot }], &ranking);
     let tries = [(5 * SECOND - 1, 0), (5 * SECOND, 0), (5 * SECOND, 1)];

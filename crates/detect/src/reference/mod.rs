@@ -62,8 +62,8 @@ pub struct Reference<F> {
     detector: Arc<Detector>,
     /// The detectors still to come, latest first.
     upcoming: Vec<(Time, Arc<Detector>)>,
-    /// Whether a table outlives a change of its window, which it did not up to 0.4.0.
-    keeps_tables: bool,
+    /// See [`Receipt::last_earlier_change`].
+    last_earlier_change: Option<Time>,
     flows: Flows,
     blind: BlindSpots,
     rules: Whole,
@@ -81,7 +81,7 @@ fn blind_spots(receipt: &Receipt, ranked: &[(String, Box<dyn Frames>)]) -> Blind
         Loss { source: Some(rank.unwrap_or(ranked.len()) as u32), spot }
     });
     let mut blind = BlindSpots::new(receipt.group_key());
-    blind.add(losses, &(0..ranked.len() as u32).map(|rank| (rank, 0)).collect());
+    blind.add(losses, &(0..ranked.len() as u32).map(|rank| (rank, 0..Time::MAX)).collect());
     blind
 }
 
@@ -102,7 +102,8 @@ impl<F: FnMut(Alert)> Reference<F> {
         let mut taps: Vec<_> =
             ranked.map(|(rank, input)| Tap::new(rank, input, &options)).collect();
         let mut reference = Self::new(options.schedule.clone(), blind, on_alert);
-        reference.keeps_tables = !options.receipt.iter().any(Receipt::is_of_earlier_release);
+        reference.last_earlier_change =
+            options.receipt.as_ref().and_then(Receipt::last_earlier_change);
         reference.merge(&mut taps, &mut options);
 
         let last_frame = taps.iter().filter_map(Tap::latest).max();
@@ -127,7 +128,7 @@ impl<F: FnMut(Alert)> Reference<F> {
         Self {
             detector,
             upcoming,
-            keeps_tables: true,
+            last_earlier_change: None,
             flows,
             blind,
             rules,
@@ -195,7 +196,7 @@ impl<F: FnMut(Alert)> Reference<F> {
             self.fire_timers(from);
             self.flush();
             // Nothing is left to carry over at the end of time.
-            let carried_at = if self.keeps_tables { from } else { Time::MAX };
+            let carried_at = if Some(from) > self.last_earlier_change { from } else { Time::MAX };
             self.rules.set_program(detector.program().clone(), carried_at);
             self.flows.change_config(&detector.config);
             self.detector = detector;

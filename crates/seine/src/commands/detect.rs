@@ -118,12 +118,6 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
             eprintln!("warning: the receipt's source `{name}` is not read; add -r {name}=FILE");
         }
     }
-    if receipt.is_of_earlier_release() {
-        eprintln!(
-            "warning: an earlier release wrote this receipt, and its cluster's alerts differ where \
-             detection has changed since; that release's `seine detect` gives them exactly"
-        );
-    }
     // Rules on the command line take the place of the receipt's first.
     for (index, scheduled) in receipt.rules.iter().enumerate() {
         match index {

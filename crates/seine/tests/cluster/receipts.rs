@@ -1,7 +1,10 @@
 //! A receipt is whole or absent, and `seine detect` holds its input against it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+
+use serde_json::Value;
 
 use crate::fixture::{Lab, until};
 use crate::offline::{Capture, Dir, SECOND_US};
@@ -80,6 +83,26 @@ fn a_ring_that_was_sorted_as_it_grew_keeps_the_frames_that_were_read_again() {
     assert_eq!(lab.seine("alerts").alerts().len(), 1);
     fs::write(lab.path("ring/2"), scan(12..31, 0).syn(9, 9).0).unwrap();
     lab.dir.seine("detect -r ring --sort --receipt receipt.json").exits(1).says("lacks frames");
+}
+
+#[test]
+#[should_panic(expected = "the border is replayed in another order")]
+fn known_issue_a_ring_that_was_sorted_as_it_grew_is_not_replayed_exactly() {
+    let rule = "rule any { on flow_started { alert server } }";
+    let dir = Dir::new().with("ring/1", scan(0..9, 0).syn(10, 10).0).with("any.seine", rule);
+    let lab = Lab::up(dir, "--workers 1 --rules any.seine");
+    lab.seine("ingest -r ring --sort --more").exits(0);
+    fs::write(lab.path("ring/2"), scan(11..30, 0).syn(9, 9).0).unwrap();
+    lab.seine("ingest -r ring --sort --receipt receipt.json --wait").exits(3);
+    let runs = [lab.dir.seine("detect -r ring --sort --receipt receipt.json"), lab.seine("alerts")];
+    let [replayed, saved] = runs.map(|run| {
+        let records = run.records().into_iter();
+        BTreeSet::from_iter(
+            records.map(|it| [&it["dest_ip"], &it["timestamp"]].map(Value::to_string)),
+        )
+    });
+    assert_eq!([replayed.len(), saved.len()], [30; 2]);
+    assert!(replayed == saved, "the border is replayed in another order");
 }
 
 #[test]
