@@ -65,6 +65,8 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A local cluster could not be restored once a keeper had been replaced](local-restore-lacks-a-keeper.md)
 - [With one replica, control was not found at a new address](lone-control-moves.md)
 - [One missing segment cost the logins of the next 5 s](missing-segment-hides-later-logins.md)
+- [A route that moved to another clock let in a refused user](route-to-another-clock.md)
+- [A second login to Redis shifted the verdicts](redis-second-login.md)
 - [The model of flows disagreed on seed 7267](model-kept-nanoseconds.md)
 - [One missed segment dropped the logins that waited behind it](new-start-drops-waiting-bytes.md)
 - [A grant from the old authority made the old storage key the newest](old-key-takes-over.md)

@@ -41,12 +41,33 @@ and until that count comes out even no user is reported as let in.
 So eight single turns now end the doubt, unless the client was ever seen to pipeline: one that sends a command for each reply looks just like one that takes turns. `a_doubt_ends_only_for_a_client_that_takes_turns` shows both.
 Four turns were tried first, and let in a refused user in the test below, whose client pipelines from a first command that is lost. Eight pass only since its dialogue is no longer. Such a client can still get a false login.
 
-**Cost.** Up to seven true logins are lost after such a gap. For a client that pipelines, all later ones of the connection can be, also after two gaps.
-
-**Left.** A hole that holds two commands or two replies of a client that pipelines can look exactly like one of a client that takes turns. Only reporting no success after any gap would close that,
-and would lose each break-in behind one missing segment. `known_issue_one_hole_with_two_…` shows it.
-Redis, and IMAP where a client pipelines under one tag, keep queues of their own and lack this count. In Redis that needs a server that answers `+OK` before any login.
-
 **Test.** `missing_segments_let_in_nobody_who_was_refused` loses each choice of up to three segments.
 
-`field/one-missed-request-*` shows the false login that the eight turns let through, as 720b750 did, and is expected to fail.
+## The eight turns let a false break-in through
+**Found by** the check of that fix: `field/one-missed-request-*`. Its client keeps one request in flight, and only the missed one would have shown that.
+
+**Cause.** No number of turns tells such a client from one that takes turns. The hole does, and its evidence was weighed as a guess.
+
+**Fix.** The eight turns are gone. Beside its guess, the queue counts the replies that are surely due: a hole where a command must begin holds at least one, unless replies were missed too.
+A client that sends a command while one is surely due pipelines. Any other is in step at its next command. In POP3, a `+OK` for a PASS whose USER was refused is that USER's reply, which puts the pairing right.
+
+**Cost.** None in speed. A client that takes turns no longer loses seven logins. One whose only overlap is hidden by holes in both directions is trusted at once, and not after eight turns.
+
+**Tests.** `no_number_of_turns_ends_the_doubt_…`, `a_refused_user_shows_…` and `a_doubt_ends_only_for_a_client_that_takes_turns`.
+
+**Left.** If the taps miss every sign of pipelining, such as both first requests or the connection's start, the packets equal those of a client that takes turns, up to the last reply
+(`known_issue_a_client_whose_first_overlap_…`). Only holding each success until the close would tell them apart, and a proxy's refusals would name it meanwhile.
+
+A client that never lets its queue run dry stays in doubt, and loses its successes in HTTP (`known_issue_a_client_that_never_waits_…`). Two ways out were worked through on example traces, and rejected.
+Pairing by the count lets in a refused user when one hole holds three requests of a batch. Taking the client's deepest queue so far for its limit does so when it sends more at once.
+Left to try: keep the requests since the gap, and pair them from the end once the queue runs dry. That needs a new saved form of four readers.
+Redis, and IMAP under one tag, keep queues of their own and lack the count.
+
+## A hole's own timer dropped a login whose verdict was held
+**Found by** making three tests of holes strict again. The first fix had them run without acknowledgements, which hid this.
+
+**Cause.** A reply goes before a gap if a login awaits it, but not if the hole's 5 s ran out first. And a reply that waited only for that hole stayed held.
+
+**Fix.** That timer reads such replies first, and the others after the gap.
+
+**Tests.** `a_later_hole_has_its_own_time` and its two neighbours now run with and without acknowledgements.

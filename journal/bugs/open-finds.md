@@ -3,7 +3,6 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
-| `field/redis-verdicts-*` | The check of the rules | The reader ends at a login. The next AUTH wakes only the client's side, since `+OK` is probed only at the start, and so stays in the queue. |
 | `live/upgrade-leaves-*` | The check of live taps | The successor finds the old taps by their spool folders, which 0.3.0 does not mark, and whose names do not give back one with a dot. |
 
 ## Leads that nobody has shown
@@ -15,9 +14,6 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - A seal names no session, so its retry could seal a successor. A tap goes by its last view of `memory_is_full` through an outage of control.
 - With two standbys, a new leader may give up one that is cut off after 1.2 s.
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.
-- The cluster alone raised `overlap_conflict` in 2 of 18,000 connections, after a route moved, where only one copy's checksum was offloaded.
-- An SMTP route that moved to a tap 20 ms behind let in a refused user.
-- No `answer_due` follows an event that a hole's timer or a FIN releases. SIP's timer does not run at the end of a file.
 - The drill no longer checks the problem `events_withheld` anywhere.
 
 ## Seeds

@@ -41,3 +41,15 @@ A client's debt now also breaks even at a fifth of its random names lost, as the
 **Cost.** None in speed. An answered query for a random name now pays off a quarter of a lost one. One for a word already paid off more.
 
 **Tests.** `an_answer_takes_back_once` and `the_few_losses_of_many_clients_do_not_add_up`. `known_issue_many_slow_answers_pass_for_a_flood` shows what is left: up to its alert, that client sends what a flood sends.
+
+## No answer was due for an event that had been held
+**Found by** reading, in the check of the fixes.
+
+**Cause.** Only a packet's own events set the timer, and not those that a hole's timer or a FIN released.
+
+**Fix.** All of a reader's events set it. A timer can now set another, so overdue ones fire a second's worth at a time.
+
+**Test.** `an_answer_is_due_also_for_an_event_that_a_timer_or_a_close_releases`.
+
+**Left.** `field/sip-guesser-* silent` hides each try behind a request with no response. A phone whose server challenges it and then falls silent sends the same packets, so withdrawing
+such a request would name it. With `end`, the burst fills the input's last second, and timers run for only 1 s more. Judging then would count phones that have not had their 2 s.

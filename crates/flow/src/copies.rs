@@ -22,21 +22,23 @@ struct Sent {
 pub struct Copies(VecDeque<Sent>);
 
 impl Copies {
-    /// Keeps a segment, and says whether an earlier one has other bytes in any of its places.
-    pub fn add(&mut self, seq: u32, bytes: &[u8]) -> bool {
-        let disagrees = self.0.iter().any(|old| {
+    /// Whether one has other bytes than a segment, in any of its places.
+    pub fn disagree(&self, seq: u32, bytes: &[u8]) -> bool {
+        self.0.iter().any(|old| {
             let ahead = distance(old.seq, seq);
             // A keep-alive repeats the last byte, with any value.
             let is_keep_alive = bytes.len() == 1 && ahead + 1 == old.bytes.len() as i64;
             let olds = old.bytes.iter().skip(ahead.max(0) as usize);
             let news = bytes.iter().skip((-ahead).max(0) as usize);
             !is_keep_alive && olds.zip(news).any(|(old, new)| old != new)
-        });
+        })
+    }
+
+    pub fn add(&mut self, seq: u32, bytes: &[u8]) {
         self.0.push_back(Sent { seq, bytes: bytes[..bytes.len().min(MAX_BYTES)].into() });
         while !self.is_sound() {
             self.0.pop_front();
         }
-        disagrees
     }
 
     /// Forgets those that end at `ack` or before, or all if that is not known.

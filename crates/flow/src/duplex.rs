@@ -113,13 +113,22 @@ impl Reading<'_> {
 
 impl Duplex {
     /// Notes a SYN or a SYN-ACK, and says whether it starts its stream. One that comes after
-    /// another, or after data, cannot move the stream.
+    /// another, or after data has been read, cannot move the stream.
     pub fn synchronise(&mut self, from_client: bool, seq: u32) -> bool {
         let first_seq = seq.wrapping_add(1);
-        self.synchronised[usize::from(from_client)] = true;
+        let is_overtaken =
+            !std::mem::replace(&mut self.synchronised[usize::from(from_client)], true)
+                && !self.conversation.has_started(from_client);
         let direction = &mut self.directions[usize::from(from_client)];
         if direction.start == Start::Unknown {
             direction.start = Start::Announced(first_seq);
+        } else if is_overtaken
+            && direction.start == Start::AtData
+            && !direction.stream.has_hole()
+            && (-COPY_WINDOW_BYTES..0).contains(&direction.stream.ahead(first_seq))
+        {
+            // A faster tap has brought later data, which is still held.
+            *direction = Half { start: Start::AtSyn, stream: Stream::starting_at(first_seq) };
         }
         direction.start == Start::Announced(first_seq)
     }

@@ -134,8 +134,10 @@ impl Flows {
             loop {
                 let due = &mut scratch.plan.due;
                 due.clear();
-                self.timers.take_due(first, TIMERS_AT_ONCE, due);
-                if due.len() < TIMERS_AT_ONCE {
+                // These may set timers, which fall due no sooner than this.
+                let safe = self.timers.next_time().saturating_add(config.longest_burst());
+                self.timers.take_due(first.min(safe), TIMERS_AT_ONCE, due);
+                if due.is_empty() || due.len() < TIMERS_AT_ONCE && until <= safe {
                     break self.timers.take_due(until, usize::MAX, due);
                 }
                 let (mut none, no_bodies) = (Burst::default(), &Body::default());

@@ -196,7 +196,7 @@ fn save_flow(flow: &Flow, sessions: &Sessions, now: Time, out: &mut Vec<u8>) {
     }
     out.extend_from_slice(&flow.serial.to_le_bytes());
     if let Some(session) = sessions.get(flow) {
-        put(out, &(session, &session.copies));
+        put(out, &(session, &session.copies, session.answered_to));
     } else {
         // A store and a truncation cost less than a branch on a coin toss.
         out.extend_from_slice(&flow.reading.to_le_bytes());
@@ -279,7 +279,7 @@ impl<'a> Input<'a> {
             let session = match self.version {
                 VERSION => {
                     let mut session: Session = self.value()?;
-                    session.copies = self.value()?;
+                    (session.copies, session.answered_to) = self.value()?;
                     session
                 }
                 _ => saved_v3::session(self)?,

@@ -41,6 +41,9 @@ pub struct Session {
     /// Saved after the rest, from version 5 on.
     #[serde(skip)]
     pub copies: Copies,
+    /// What the latest reply in the server's stream acknowledges. It is saved with `copies`.
+    #[serde(skip)]
+    pub answered_to: Option<u32>,
 }
 
 /// Enough of the client's latest segment to tell a copy that disagrees with it.
@@ -75,6 +78,7 @@ impl From<Duplex> for Session {
             urgent_seq: None,
             latest: None,
             copies: Copies::default(),
+            answered_to: None,
         }
     }
 }
@@ -122,7 +126,7 @@ impl Session {
                 Some(Wait { purpose: Purpose::Hole(header.seq), delay })
             }
             None => {
-                let waiting = self.read(&header, packet.payload, reading);
+                let waiting = self.read((&header, false), packet.payload, reading);
                 waiting.map(|seq| Wait { purpose: Purpose::Hole(seq), delay: limits.hole })
             }
         };
@@ -187,9 +191,14 @@ impl Session {
                 && (old.is_proven || new.is_proven)
                 && old.disagrees_with(new)
         });
-        let is_whole = self.duplex.stream(true).ahead(seq).max(0) + i64::from(len)
+        let ahead = self.duplex.stream(true).ahead(seq);
+        let is_whole = ahead.max(0) + i64::from(len)
             <= self.duplex.conversation.whole_depth([packet.src_port, packet.dst_port]).into();
-        let differs_in_bytes = is_proven && is_whole && self.copies.add(seq, packet.payload);
+        let differs_in_bytes = is_proven && is_whole && self.copies.disagree(seq, packet.payload);
+        // Old bytes may lie before the readers' stretch, where a source leaves some out.
+        if is_proven && is_whole && ahead + i64::from(len) > 0 {
+            self.copies.add(seq, packet.payload);
+        }
         if (differs_in_sum || differs_in_bytes) && self.duplex.has_all_copies(readers) {
             (reading.found)(Finding { data: EventData::OverlapConflict {}, from_client });
         }
@@ -270,7 +279,8 @@ impl Session {
         let conversation = &mut self.duplex.conversation;
         let is_dialogue = conversation.is_dialogue(from_client)
             || ahead == 0 && conversation.expect(readers, from_client, bytes)
-            || ahead > 0 && conversation.may_be_dialogue(from_client);
+            || ahead > 0 && conversation.may_be_dialogue(from_client)
+            || ahead > 0 && conversation.foretells_dialogue(readers, from_client, bytes);
         if is_dialogue && !self.held.has_room(header.len, reading.config.limits.hole_bytes) {
             self.stop_waiting(from_client, |_| true, reading);
             return None;
@@ -346,32 +356,69 @@ impl Session {
 
     /// Reads a segment, after the held ones that come before it.
     #[inline]
-    fn read(&mut self, header: &Header, bytes: &[u8], reading: &mut Reading) -> Option<u32> {
+    fn read(
+        &mut self,
+        (header, was_held): (&Header, bool),
+        bytes: &[u8],
+        reading: &mut Reading,
+    ) -> Option<u32> {
         if !self.held.is_empty()
             || self.duplex.gap.is_some()
             || self.duplex.stream(!header.from_client).has_hole()
         {
-            self.make_way(header, None, reading);
+            self.make_way((header, was_held), None, reading);
+        }
+        let is_late = header.from_client && self.is_late(header);
+        let replies = self.duplex.stream(false);
+        // One that waits behind a hole will be read with this one.
+        let is_outrun =
+            replies.has_hole() && self.answered_to.is_some_and(|to| !header.acknowledges(to));
+        if !header.from_client && !is_outrun && replies.ahead(header.end()) > 0 {
+            self.answered_to = header.ack;
         }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let place = (header.from_client, header.seq);
         let waiting = self.duplex.segment(place, header.payload(bytes), reading);
         reading.context.now = now;
+        if is_late {
+            self.duplex.conversation.drop_commands();
+        }
         waiting
+    }
+
+    /// Whether the client's next segment may have had its reply, which did not wait for it.
+    #[inline]
+    fn is_late(&self, header: &Header) -> bool {
+        let is_before = |seq, to| (1..=MAX_UNSEEN_BYTES).contains(&distance(seq, to));
+        let last = header.end().wrapping_sub(1);
+        self.answered_to.is_some_and(|to| is_before(last, to))
+            && header.ack.is_some_and(|ack| is_before(ack, self.duplex.stream(false).next_seq()))
+            && (0..header.len.into()).contains(&-self.duplex.stream(true).ahead(header.seq))
     }
 
     /// What a segment of a dialogue acknowledges is read before it, even from behind a hole. The
     /// missing bytes have reached their receiver, and will not be sent again. But a gap would drop a
     /// login that awaits its verdict, so that comes first. The other direction may be about to read at `next`.
     #[cold]
-    fn make_way(&mut self, header: &Header, next: Option<u32>, reading: &mut Reading) {
+    fn make_way(
+        &mut self,
+        (header, was_held): (&Header, bool),
+        next: Option<u32>,
+        reading: &mut Reading,
+    ) {
         self.acknowledge(header, reading);
         let &Header { from_client, seq, ack, .. } = header;
+        let conversation = &self.duplex.conversation;
+        // Only segments of a dialogue are held, though its readers may be yet to come.
+        let is_dialogue = |side| {
+            conversation.may_be_dialogue(side)
+                || was_held && (side == from_client || conversation.awaits_start(side))
+        };
         if let Some(ack) = ack
             && self.duplex.next_seq(!from_client).is_some_and(|read| distance(read, ack) > 0)
             && next.or(self.shown_to(!from_client)).is_some_and(|shown| distance(ack, shown) >= 0)
-            && [false, true].into_iter().all(|side| self.duplex.conversation.may_be_dialogue(side))
-            && (from_client || !self.duplex.conversation.has_try())
+            && [false, true].into_iter().all(is_dialogue)
+            && (from_client || !conversation.has_try())
         {
             // Commands that wait behind a hole may have their replies in this one.
             if from_client && self.duplex.stream(true).has_hole() {
@@ -410,7 +457,7 @@ impl Session {
                 self.trusted = self.trusted.least(segment.header.credit.with_sound_ack());
             }
             if segment.reason == Reason::Early {
-                self.make_way(&segment.header, Some(seq), reading);
+                self.make_way((&segment.header, true), Some(seq), reading);
             }
             self.release(segment, is_taken, reading);
         }
@@ -418,7 +465,7 @@ impl Session {
 
     fn release(&mut self, segment: Segment, is_taken: bool, reading: &mut Reading) {
         if is_taken || segment.reason != Reason::Outdone {
-            self.read(&segment.header, &segment.captured, reading);
+            self.read((&segment.header, true), &segment.captured, reading);
         }
     }
 
@@ -470,7 +517,27 @@ impl Session {
             |held: &Header| distance(next_seq, held.end()) > 0 && distance(held.seq, seq) > 0;
         self.stop_waiting(from_client, |held| held.seq == seq || is_before(held), reading);
         self.catch_up(reading);
+        // The gap would drop a login whose verdict may be held.
+        while from_client
+            && (1..self.duplex.stream(true).waiting_to())
+                .contains(&self.duplex.stream(true).ahead(seq))
+            && self.duplex.conversation.has_try()
+            && let Some(nth) = self.next_reply()
+        {
+            let reply = self.held.take(nth);
+            self.release(reply, false, reading);
+        }
         self.duplex.give_up(from_client, seq, reading);
+        self.catch_up(reading);
+    }
+
+    /// The server's next segment, if that is early.
+    fn next_reply(&self) -> Option<usize> {
+        self.held.iter().position(|Segment { header, reason, .. }| {
+            *reason == Reason::Early
+                && !header.from_client
+                && self.duplex.stream(false).ahead(header.seq) <= 0
+        })
     }
 
     /// Takes a FIN or a RST, after which its sender is not waited for. A hole still is, since a slower

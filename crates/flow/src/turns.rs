@@ -4,8 +4,8 @@ use std::hint::select_unpredictable;
 
 use seine_decode::Datagram;
 use seine_model::{
-    Arrival, Bodies, Burst, Endpoints, Event, EventData, EventKind, Moment, Packet, Time, mark,
-    proto,
+    Arrival, Bodies, Burst, Endpoints, Event, EventData, EventKind, Moment, Packet, Stamp, Time,
+    mark, proto,
 };
 
 use crate::flow::{Flow, bit, of, serial};
@@ -54,6 +54,28 @@ impl Step {
 #[inline(always)]
 fn sender(arrival: &Arrival) -> Side {
     Side::high_if(arrival.has(mark::FROM_HIGH))
+}
+
+/// Passes on the events of one flow's readers, and sets the timer of each that awaits an answer.
+#[inline(always)]
+fn awaiting_answers(
+    config: &Config,
+    ends: &Endpoints,
+    timers: &mut Timers,
+    emit: &mut dyn FnMut(&mut Event),
+) -> impl FnMut(&mut Event) {
+    move |event| {
+        if let Some(delay) = event.kind().patience()
+            && config.wants(EventKind::AnswerDue)
+        {
+            let (sender, serial) = (Side::high_if(event.endpoints != *ends), event.flow_serial);
+            // Another timer may have released the event, long after its packet.
+            let cause = Stamp { time: event.moment.time, ..event.moment.cause };
+            timers
+                .set(delay, Timer { ends: *ends, sender, serial, purpose: Purpose::Answer, cause });
+        }
+        emit(event);
+    }
 }
 
 impl<'a> Turns<'a> {
@@ -145,7 +167,8 @@ impl<'a> Turns<'a> {
         if step.has(effect::ENDS) {
             let (config, key, moment) =
                 (self.config, Ends(ends), Moment::of_packet(arrival.stamp()));
-            let output = &mut Output { config, key, moment, emit: self.emit };
+            let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
+            let output = &mut Output { config, key, moment, emit };
             self.sessions.end(flow, sender(arrival), self.counts, output);
         }
     }
@@ -193,7 +216,6 @@ impl<'a> Turns<'a> {
         let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
         // A flow that is forgotten at this very time is so by a timer set no earlier than this.
         let is_stale = flow.serial != flow_serial || flow.deadline < *time;
-        let output = &mut Output { config, key, moment, emit: self.emit };
         match purpose {
             // A client does not escape its verdict by ending the flow.
             Purpose::Answer => {
@@ -202,9 +224,13 @@ impl<'a> Turns<'a> {
             }
             _ if is_stale => return,
             Purpose::Hole(seq) => {
+                let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
+                let output = &mut Output { config, key, moment, emit };
                 return self.sessions.give_up(flow, seq, sender, self.counts, output);
             }
             Purpose::Silence(seq) => {
+                let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
+                let output = &mut Output { config, key, moment, emit };
                 return self.sessions.end_if_silent(flow, seq, self.counts, output);
             }
             Purpose::Attempt | Purpose::Probe => {}
@@ -239,16 +265,7 @@ impl<'a> Turns<'a> {
             }
         };
         let cause = arrival.stamp();
-        let emit = &mut |event: &mut Event| {
-            if let Some(delay) = event.kind().patience()
-                && config.wants(EventKind::AnswerDue)
-            {
-                let (sender, serial) = (Side::high_if(event.endpoints != *ends), event.flow_serial);
-                let purpose = Purpose::Answer;
-                self.timers.set(delay, Timer { ends: *ends, sender, serial, purpose, cause });
-            }
-            (self.emit)(event);
-        };
+        let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
         let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
         match ends.proto {
             proto::TCP if !config.readers().may_read_segment(packet.flags, packet.len) => {}

@@ -221,10 +221,14 @@ impl Conversation {
         depth: u32,
         is_midway: bool,
     ) -> &mut Attached {
+        let has_replied = self.started[0];
         let attached = self.attach(service);
         let left = &mut attached.left[usize::from(from_client)];
         if std::mem::replace(left, depth.max(*left)) == 0 && is_midway && !from_client {
             attached.reader.get_mut().missed_greeting();
+            if has_replied {
+                attached.reader.get_mut().missed_replies();
+            }
         }
         attached
     }
@@ -283,6 +287,19 @@ impl Conversation {
     /// The same of a direction with a hole, which may hold the first bytes that would show it.
     pub fn may_be_dialogue(&self, from_client: bool) -> bool {
         self.is_dialogue(from_client) || self.awaits_start(from_client) && self.has_dialogue()
+    }
+
+    /// Whether a segment that has overtaken its direction's start looks like part of a dialogue.
+    pub fn foretells_dialogue(&self, readers: &Readers, from_client: bool, bytes: &[u8]) -> bool {
+        let mut answers =
+            readers.probe(self.server_port, Segment { bytes, from_client, is_start: true });
+        self.awaits_start(from_client)
+            && answers.any(|(service, answer)| service.is_dialogue() && answer > Probe::More)
+    }
+
+    /// Whether any of a direction has been read or passed over.
+    pub fn has_started(&self, from_client: bool) -> bool {
+        self.started[usize::from(from_client)]
     }
 
     pub fn has_dialogue(&self) -> bool {
@@ -407,6 +424,11 @@ impl Conversation {
     /// From now on, a direction is recognised only by one segment.
     pub fn stop_awaiting_start(&mut self, from_client: bool) {
         self.missed_start[usize::from(from_client)] = true;
+    }
+
+    /// Says that the commands which wait may have been answered before they were read.
+    pub fn drop_commands(&mut self) {
+        self.readers.iter_mut().for_each(|attached| attached.reader.get_mut().drop_commands());
     }
 
     /// Says that what a direction's readers have had lately was junk.

@@ -132,6 +132,11 @@ pub(crate) trait Protocol {
 
     fn missed_greeting(&mut self) {}
 
+    /// It gets the server's direction from here on, though some of that has passed unread.
+    fn missed_replies(&mut self) {}
+
+    fn drop_commands(&mut self) {}
+
     /// A direction starts without its SYN.
     fn missed_start(&mut self, from_client: bool) {
         if !from_client {

@@ -18,6 +18,8 @@ pub(crate) trait Cleartext {
 
     fn missed_greeting(&mut self) {}
 
+    fn drop_commands(&mut self) {}
+
     fn has_try(&self) -> bool {
         false
     }
@@ -79,6 +81,12 @@ impl<C: Cleartext> Protocol for StartTls<C> {
     fn missed_greeting(&mut self) {
         if let Self::Cleartext(reader) = self {
             reader.missed_greeting();
+        }
+    }
+
+    fn drop_commands(&mut self) {
+        if let Self::Cleartext(reader) = self {
+            reader.drop_commands();
         }
     }
 

@@ -6,8 +6,6 @@ use serde::{Deserialize, Serialize};
 
 /// A notable command beyond this many waits as a plain one.
 const MAX_NOTABLE: usize = 4096;
-/// What a gap held is a guess. So many single turns outweigh it, if the client has always taken turns.
-const CONVINCING_TURNS: u8 = 8;
 
 /// Plain commands are only counted, so a flow without logins holds no memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,45 +21,57 @@ pub(crate) struct Waiting<T> {
 struct Tail {
     /// The plain commands after the last notable one.
     plain: u32,
-    /// Replies that are due to commands which were missed or dropped. Below zero, it counts replies that found no command.
+    /// Replies that are due to commands which were missed or dropped, if each gap held one message.
+    /// Below zero, it counts replies that found no command.
     owed: i8,
-    /// The single turns that would end the doubt after a gap. A reply that leaves nothing waiting and
-    /// nothing owed ends it too.
-    doubt: u8,
-    /// Up to 2, which also stands for more replies owed than are counted.
+    /// How many of them are due whatever the gaps held, or [`UNKNOWN`].
+    surely_owed: i8,
+    /// The gaps since the pairing was last in step. Up to 2, which also stands for more replies owed
+    /// than are counted.
     gaps: u8,
-    pipelining: Pipelining,
+    /// Whether the client has ever sent a command while a reply was surely due.
+    pipelines: bool,
 }
 
-/// Whether the client has ever sent a command while a reply was due.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
-enum Pipelining {
-    #[default]
-    No,
-    /// If the replies that are owed were counted rightly.
-    Guessed,
-    Seen,
-}
+/// Missed replies may have answered any command, even one whose own gap is told of later.
+const UNKNOWN: i8 = -1;
 
 impl From<u64> for Tail {
     fn from(bits: u64) -> Self {
-        let (plain, owed, gaps) = (bits as u32, (bits >> 32) as i8, (bits >> 40) as u8);
-        let pipelining = match bits >> 56 {
-            0 => Pipelining::No,
-            1 => Pipelining::Guessed,
-            _ => Pipelining::Seen,
-        };
-        Self { plain, owed, doubt: (bits >> 48) as u8, gaps, pipelining }
+        let [.., owed, gaps, surely_owed, pipelines] = bits.to_le_bytes();
+        let (owed, surely_owed) = (owed as i8, surely_owed as i8);
+        Self { plain: bits as u32, owed, surely_owed, gaps, pipelines: pipelines != 0 }
     }
 }
 
 impl From<Tail> for u64 {
-    fn from(Tail { plain, owed, doubt, gaps, pipelining }: Tail) -> Self {
-        Self::from(plain)
-            | Self::from(owed as u8) << 32
-            | Self::from(gaps) << 40
-            | Self::from(doubt) << 48
-            | (pipelining as Self) << 56
+    fn from(Tail { plain, owed, surely_owed, gaps, pipelines }: Tail) -> Self {
+        Self::from_le_bytes([0, 0, 0, 0, owed as u8, gaps, surely_owed as u8, pipelines.into()])
+            | Self::from(plain)
+    }
+}
+
+/// What a gap is known to hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Missed {
+    /// Any part of any number of replies.
+    Replies,
+    /// Some of a command that has not been counted.
+    Command,
+    /// The same, or more of one that still awaits its reply.
+    Text,
+    /// Perhaps only what follows a command, which may have had its reply.
+    Body,
+}
+
+impl Missed {
+    /// In a protocol of lines. `is_lost` says that no command has begun since the last gap.
+    pub fn of_lines(from_client: bool, is_lost: bool) -> Self {
+        match (from_client, is_lost) {
+            (false, _) => Self::Replies,
+            (true, false) => Self::Command,
+            (true, true) => Self::Text,
+        }
     }
 }
 
@@ -74,11 +84,7 @@ impl<T> Default for Waiting<T> {
 impl<T> Waiting<T> {
     pub fn push(&mut self, command: Option<T>) {
         self.tail.owed = self.tail.owed.max(0);
-        if !self.is_empty() {
-            self.tail.pipelining = Pipelining::Seen;
-        } else if self.tail.owed > 0 && self.tail.pipelining == Pipelining::No {
-            self.tail.pipelining = Pipelining::Guessed;
-        }
+        self.tail.pipelines |= !self.is_empty() || self.tail.surely_owed > 0;
         match command {
             Some(command) if self.notable.len() < MAX_NOTABLE => {
                 self.notable.push_back((std::mem::take(&mut self.tail.plain), command));
@@ -94,52 +100,50 @@ impl<T> Waiting<T> {
             return None;
         }
         let command = self.take_oldest();
-        let Tail { owed, doubt, pipelining, .. } = self.tail;
-        if doubt > 0 && self.is_empty() {
-            if owed <= 0 && !self.may_miscount() {
-                self.tail.doubt = 0;
-            } else if pipelining < Pipelining::Seen {
-                self.tail = if doubt > 1 {
-                    Tail { doubt: doubt - 1, ..self.tail }
-                } else {
-                    Tail::default()
-                };
-            }
+        if !self.tail.pipelines {
+            // A client that takes turns had all its replies when it sent this command.
+            self.tail = Tail::default();
+        } else if self.is_empty() && self.tail.owed <= 0 && self.tail.gaps == 1 {
+            // Where turns overlap, the errors of two gaps could cancel out.
+            self.tail = Tail { pipelines: true, ..Tail::default() };
         }
         command
     }
 
     /// Notes a reply to none of the commands that wait.
     pub fn pass_reply(&mut self) {
+        self.tail.pipelines |= self.tail.surely_owed > 1;
         self.tail.owed = self.tail.owed.saturating_sub(1);
+        self.tail.surely_owed -= i8::from(self.tail.surely_owed > 0);
     }
 
     /// Whether the latest reply is known to be its command's. If not, it may be an earlier or a later
     /// one's, and lets in no known user.
     pub fn is_in_step(&self) -> bool {
-        self.tail.doubt == 0 && !self.may_miscount()
+        self.tail.gaps == 0
     }
 
-    /// Where turns overlap, the errors of two gaps can cancel out.
-    fn may_miscount(&self) -> bool {
-        self.tail.pipelining > Pipelining::No && self.tail.gaps > 1
-    }
-
-    /// Drops the commands at a gap, and gives them. A gap is taken to hold one command or one reply,
-    /// and one of no known length for a fresh start.
-    pub fn gap(&mut self, from_client: bool, len: u32) -> Self {
+    /// Drops the commands at a gap, and gives them. One of no known length is a fresh start.
+    pub fn gap(&mut self, missed: Missed, len: u32) -> Self {
         let dropped = std::mem::take(self);
         if len != u32::MAX {
+            let Tail { plain, owed, surely_owed, gaps, pipelines } = dropped.tail;
             let notable = dropped.notable.iter().map(|&(plain, _)| i64::from(plain) + 1);
-            let owed = notable.sum::<i64>()
-                + i64::from(dropped.tail.plain)
-                + i64::from(dropped.tail.owed)
-                + if from_client { 1 } else { -1 };
-            let (owed, gaps) = match i8::try_from(owed.max(i8::MIN.into())) {
-                Ok(owed) => (owed, dropped.tail.gaps.min(1) + 1),
+            let waited = notable.sum::<i64>() + i64::from(plain);
+            let guess = if missed == Missed::Replies { -1 } else { 1 };
+            let (owed, gaps) = match i8::try_from((waited + i64::from(owed) + guess).max(-128)) {
+                Ok(owed) => (owed, gaps.min(1) + 1),
                 Err(_) => (i8::MAX, 2),
             };
-            self.tail = Tail { plain: 0, owed, doubt: CONVINCING_TURNS, gaps, ..dropped.tail };
+            let surely_owed = match (missed, waited + i64::from(surely_owed)) {
+                _ if surely_owed == UNKNOWN => UNKNOWN,
+                (Missed::Replies, _) => UNKNOWN,
+                // A reply may have been read before the gap that held its command.
+                (Missed::Command, due) => (due + 1).min(owed.max(0).into()) as i8,
+                (Missed::Text, due) => due.max(1).min(owed.max(0).into()) as i8,
+                (Missed::Body, due) => due.min(owed.max(0).into()) as i8,
+            };
+            self.tail = Tail { plain: 0, owed, surely_owed, gaps, pipelines };
         }
         dropped
     }
@@ -235,15 +239,25 @@ impl<T> Waiting<T> {
 
 #[test]
 fn a_doubt_ends_only_for_a_client_that_takes_turns() {
-    for (ahead, gaps) in [(0, 1), (0, 3), (2, 1)] {
+    use Missed::*;
+    let cases: [(_, &[_], _); 8] = [
+        (0, &[Body], true),
+        (0, &[Body, Body, Body], true),
+        (1, &[Command, Replies], true),
+        (0, &[Replies, Command], true),
+        (0, &[Command], false),
+        (1, &[Body], false),
+        (2, &[Text], false),
+        (2, &[Replies], false),
+    ];
+    for (nth, (ahead, gaps, takes_turns)) in cases.into_iter().enumerate() {
         let mut waiting = Waiting::default();
         (0..ahead).for_each(|_| waiting.push(Some(())));
-        (0..gaps).for_each(|_| drop(waiting.gap(true, 1)));
-        let in_step = [(); 20].map(|()| {
+        gaps.iter().for_each(|&missed| drop(waiting.gap(missed, 1)));
+        for _ in 0..300 {
             waiting.push(Some(()));
             waiting.pop();
-            waiting.is_in_step()
-        });
-        assert_eq!(in_step, std::array::from_fn(|turn| ahead == 0 && turn >= 7));
+            assert_eq!(waiting.is_in_step(), takes_turns, "{nth}");
+        }
     }
 }

@@ -4,6 +4,7 @@ the server never judges.
 
 That request quotes the new nonce and has `Max-Forwards: 0`, so it gets 483. The control leaves it out.
 With `burst` there is no such request, and the 200 guesses come within 1.6 s, or in the control within 4 s.
+With `silent` that request gets no response. With `end` the guesses come within 0.8 s, and only the control's capture goes on after them.
 """
 
 import sys
@@ -24,13 +25,16 @@ def register(capture, at, port, call, sequence, nonce=None, status="401 Unauthor
     proof = proof * bool(nonce) + f"Max-Forwards: {70 * is_challenge}\r\n"
     demand = f'WWW-Authenticate: Digest realm="example.net", nonce="n{call}x{sequence}"\r\n' * is_challenge
     capture.add(at, udp(*ends, f"REGISTER sip:example.net SIP/2.0\r\n{head}{proof}\r\n".encode()))
-    capture.add(at + 0.01, udp(*ends[::-1], f"SIP/2.0 {status}\r\n{head}{demand}\r\n".encode()))
+    if is_challenge or "silent" not in sys.argv:
+        capture.add(at + 0.01, udp(*ends[::-1], f"SIP/2.0 {status}\r\n{head}{demand}\r\n".encode()))
 
 
 def is_faulty(folder):
-    capture, is_burst = chatter(Capture(), 0, 120), "burst" in sys.argv
+    is_last = "end" in sys.argv
+    capture = chatter(Capture(), 0, 0 if is_last and not IS_CONTROL else 120)
+    is_burst = is_last or "burst" in sys.argv
     for call in range(200):
-        at = call * ((0.02 if IS_CONTROL else 0.008) if is_burst else 0.5)
+        at = call * (0.004 if is_last else (0.02 if IS_CONTROL else 0.008) if is_burst else 0.5)
         register(capture, at, 20000 + call, call, 1)
         register(capture, at + 0.02, 30000 + call, call, 2, f"n{call}x1")
         if not is_burst and not IS_CONTROL:

@@ -339,7 +339,100 @@ fn missing_segments_let_in_nobody_who_was_refused() {
 }
 
 #[test]
+fn no_number_of_turns_ends_the_doubt_about_a_client_that_keeps_a_request_in_flight() {
+    let (_, exchanges) = exchanges(80);
+    let turns = Vec::from_iter(exchanges[..2].iter().cycle().take(100));
+    let mut talk = Talk::tcp(80);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).skip(UP, turns[0][0].len());
+    for pair in turns.windows(2) {
+        talk.say(UP, &pair[1][0]).say(DOWN, &pair[0][1]);
+    }
+    assert!(!logins(talk.trace).contains(&"+a".into()));
+}
+
+#[test]
+fn a_refused_user_shows_that_a_hole_held_two_commands_of_pop3() {
+    assert_eq!(entries(&pipelined(110, (1, 1), 1), 0b11), ["+d"]);
+}
+
+#[test]
 #[should_panic(expected = "the replies are paired one off")]
-fn known_issue_one_hole_with_two_pipelined_commands_passes_for_one_command() {
-    assert_eq!(entries(&pipelined(110, (1, 1), 1), 0b11), ["+d"], "the replies are paired one off");
+fn known_issue_a_client_whose_first_overlap_is_missed_passes_for_one_that_takes_turns() {
+    assert_eq!(entries(&pipelined(80, (1, 1), 1), 0b11), ["+d"], "the replies are paired one off");
+}
+
+#[test]
+#[should_panic(expected = "the doubt lasts")]
+fn known_issue_a_client_that_never_waits_loses_its_successes_after_a_gap() {
+    assert_eq!(entries(&pipelined(80, (1, 1), 1), 0b1000), ["+d"], "the doubt lasts");
+}
+
+/// A talk with a packet each `step_ms`, whose route moves before the one `at`. The directions that
+/// are `moved` then pass a tap whose clock is 20 ms behind.
+fn rerouted(whole: &[Sent], step_ms: u64, at: usize, moved: [bool; 2]) -> Vec<Sent> {
+    let mut trace = whole.to_vec();
+    for (nth, sent) in trace.iter_mut().enumerate() {
+        let is_up = sent.header.src == CLIENT;
+        let behind = if nth >= at && moved[usize::from(is_up)] { 20 } else { 0 };
+        let pause = if sent.header.flags & FIN != 0 { 100 } else { 0 };
+        sent.header.stamp.time = (100 + nth as u64 * step_ms + pause - behind) * MS;
+        // An acknowledgement of 0 stands for none.
+        let number = if is_up { &mut sent.header.seq } else { sent.tcp_fields().0 };
+        *number = number.wrapping_add(100);
+    }
+    trace.sort_by_key(|sent| sent.header.stamp);
+    trace
+}
+
+#[test]
+fn a_route_that_moves_to_another_clock_lets_in_nobody_who_was_refused() {
+    let ports = [21, 25, 80, 110].into_iter().flat_map(|usual| [(usual, usual), (usual, 4444)]);
+    for ((usual, port), pace) in ports.flat_map(|p| [(p, (1, 0)), (p, (2, 0)), (p, (1, 1))]) {
+        let mut whole = pipelined(usual, pace, 1);
+        for Sent { header, .. } in &mut whole {
+            *if header.src == CLIENT { &mut header.dst_port } else { &mut header.src_port } = port;
+        }
+        for (step_ms, at) in (1..whole.len()).flat_map(|at| [(1, at), (3, at), (7, at)]) {
+            for moved in [[true, true], [true, false], [false, true]] {
+                let trace = rerouted(&whole, step_ms, at, moved);
+                let has_start = trace[0].header.flags == SYN;
+                let found = logins(trace);
+                let case = format!("{usual} {port} {pace:?} {step_ms} {at} {moved:?}: {found:?}");
+                // Off its port nothing waits for this SMTP client, whose first command no probe knows.
+                if has_start && (usual, port) != (25, 4444) {
+                    assert_eq!(found, ["-a", "-b", "-c", "+d"], "{case}");
+                } else if has_start || pace == (1, 0) {
+                    assert!(!found.iter().any(|it| ["+a", "+b", "+c"].contains(&&**it)), "{case}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_login_to_redis_takes_no_other_reply_than_its_own() {
+    let auth = |user: &str| format!("*3\r\n$4\r\nAUTH\r\n$1\r\n{user}\r\n$1\r\nx\r\n");
+    let (yes, no) = ("+OK\r\n", "-WRONGPASS invalid username-password pair\r\n");
+    let set = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1\r\nv\r\n";
+    let value = format!("$900\r\n{:900}\r\n", "");
+    let after_a_login = |turns: &[(&str, &str)]| {
+        let mut talk = Talk::tcp(6379);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, auth("a")).say(DOWN, yes);
+        for (asked, reply) in turns {
+            talk.say(UP, asked).say(DOWN, reply);
+        }
+        talk.say(UP, auth("e")).say(DOWN, no).say(UP, auth("c")).say(DOWN, yes);
+        talk.trace.retain(|sent| sent.header.len > 0 || sent.header.flags != ACK);
+        logins(talk.trace)
+    };
+    let (b, ping) = (&auth("b")[..], "*1\r\n$4\r\nPING\r\n");
+    for turns in [
+        &[(b, yes)][..],
+        &[(b, "-ERR AUTH called without any password configured\r\n")],
+        &[(b, yes), (ping, &value), (ping, "+PONG\r\n"), (b, yes)],
+    ] {
+        assert_eq!(after_a_login(turns), ["+a", "-e", "+c"], "{turns:?}");
+    }
+    // No probe knows the SET, whose reply comes after the AUTH.
+    assert_eq!(after_a_login(&[(set, ""), (b, yes), ("", no)]), ["+a", "-", "-e", "+c"]);
 }

@@ -40,6 +40,26 @@ fn each_query_has_its_answer_due_a_second_later() {
 }
 
 #[test]
+fn an_answer_is_due_also_for_an_event_that_a_timer_or_a_close_releases() {
+    let head = "Call-ID: c\r\nCSeq: 1 REGISTER\r\n";
+    let proof = "Authorization: Digest username=\"a\",nonce=\"n\",response=\"1\"\r\n";
+    for (closes, at) in [(false, 1010), (true, 20)] {
+        let mut talk = Talk::tcp(5060);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+        talk.say(UP, format!("REGISTER sip:a SIP/2.0\r\n{head}{proof}\r\n")).skip(UP, 4);
+        talk.at(10).say(DOWN, format!("SIP/2.0 401 No\r\n{head}\r\n"));
+        if closes {
+            talk.at(20).flags(UP, FIN | ACK);
+        }
+        // Nothing happens between the two timers, and this comes after both.
+        talk.ends.client_port += 1;
+        talk.at(9000).flags(UP, SYN);
+        let events = talk.events(&[LoginPutOff, AnswerDue, FlowStarted]);
+        assert_eq!(events[1..], [(LoginPutOff, at), (AnswerDue, at + 2000), (FlowStarted, 9000)]);
+    }
+}
+
+#[test]
 fn dns_over_tcp_needs_no_handshake_or_query_and_stops_at_a_gap() {
     let mut talk = Talk::tcp(53);
     let message = [&[0, NXDOMAIN.len() as u8], NXDOMAIN].concat();

@@ -60,6 +60,7 @@ fn a_hole_becomes_a_gap_five_seconds_after_the_first_waiting_byte() {
             talk.at(6000)
         };
         talk.say(DOWN, "331 go on\r\n530 no\r\n");
+        assert_eq!(talk.guesses(), ["ann@6000"]);
         assert_eq!(guesses_without_acks(talk), guesses);
     }
 }
@@ -88,6 +89,7 @@ fn a_later_hole_has_its_own_time() {
     talk.at(2000).say(UP, "USER bob\r\nPASS x\r\n").at(3000).send(UP, ACK, hole, b"NOOP\r\n");
     talk.at(6500).say(DOWN, "200 ok\r\n331 go on\r\n530 no\r\n");
     talk.at(7000).say(DOWN, "331 go on\r\n530 no\r\n");
+    assert_eq!(talk.guesses(), ["ann@7000", "bob@7000"]);
     assert_eq!(guesses_without_acks(talk), ["ann@6500", "bob@7000"]);
 }
 
@@ -98,6 +100,7 @@ fn a_hole_becomes_a_gap_when_65536_distinct_bytes_wait() {
         talk.at(2000).say(UP, vec![b' '; waiting - 18]);
         let again = talk.last().clone();
         talk.send(UP, ACK, again.header.seq, &again.payload).say(DOWN, "331 go on\r\n530 no\r\n");
+        assert_eq!(talk.guesses(), ["ann@2000"]);
         assert_eq!(guesses_without_acks(talk), guesses);
     }
 }

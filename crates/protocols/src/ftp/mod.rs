@@ -15,7 +15,7 @@ use crate::lines::is_one_of;
 use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
 use crate::replies::{self, Replies, Reply};
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::Waiting;
+use crate::waiting::{Missed, Waiting};
 use crate::{Probe, Service};
 
 const GRAMMAR: &Grammar = grammar!(
@@ -124,6 +124,14 @@ impl Control {
         }
     }
 
+    /// The last USER among them still names the next PASS.
+    fn drop_waiting(&mut self, missed: Missed, len: u32) {
+        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
+        if let Some(user) = self.waiting.gap(missed, len).into_last(name) {
+            self.user = user;
+        }
+    }
+
     fn reply(&mut self, reply: &Reply, is_one_way: bool, emit: Emit) -> Next {
         let code = reply.code;
         match code {
@@ -226,10 +234,7 @@ impl Cleartext for Control {
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {
-        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
-        if let Some(user) = self.waiting.gap(from_client, len).into_last(name) {
-            self.user = user;
-        }
+        self.drop_waiting(Missed::of_lines(from_client, self.lost), len);
         if from_client {
             // The gap may hold another USER.
             self.user = Box::default();
@@ -237,6 +242,10 @@ impl Cleartext for Control {
         } else {
             self.replies.gap();
         }
+    }
+
+    fn drop_commands(&mut self) {
+        self.drop_waiting(Missed::Replies, 0);
     }
 
     fn has_try(&self) -> bool {

@@ -16,7 +16,7 @@ use self::message::{Messages, Part};
 pub(crate) use self::quiet::{Quiet, keep_of_quiet, quiet_after};
 use crate::Service;
 use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Tcp};
-use crate::waiting::Waiting;
+use crate::waiting::{Missed, Waiting};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Http {
@@ -109,8 +109,16 @@ impl Protocol for Http {
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {
+        let missed = match self.requests.part {
+            _ if !from_client => Missed::Replies,
+            // Some clients follow a body with an empty line.
+            Part::Start if len as usize > "\r\n".len() => Missed::Command,
+            Part::Headers => Missed::Command,
+            Part::Lost => Missed::Text,
+            _ => Missed::Body,
+        };
         if !self.messages(from_client).gap(len.into()) {
-            self.waiting.gap(from_client, len);
+            self.waiting.gap(missed, len);
             self.is_paired = false;
         }
     }
@@ -128,6 +136,10 @@ impl Protocol for Http {
 
     fn skip(&mut self, from_client: bool, len: u32) {
         self.messages(from_client).skip(len.into());
+    }
+
+    fn drop_commands(&mut self) {
+        self.waiting.gap(Missed::Replies, 0);
     }
 
     fn has_try(&self) -> bool {

@@ -11,7 +11,7 @@ use crate::lines::{Lines, is_one_of, split_word};
 use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::Waiting;
+use crate::waiting::{Missed, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -54,9 +54,18 @@ pub(crate) struct Session {
     /// Every line of a SASL exchange has its own reply, and waits here like a command.
     pub(super) waiting: Waiting<Sent>,
     pub(super) replies: Lines,
-    pub(super) greeted: bool,
+    pub(super) heard: Heard,
     /// Whether the server is sending lines that a lone dot will end.
     pub(super) in_listing: bool,
+}
+
+/// The server's latest status. Earlier formats hold the first two as a `bool`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Heard {
+    #[default]
+    Nothing,
+    Something,
+    UserRefused,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +112,14 @@ impl Session {
         }
     }
 
+    /// The last USER among them still names the next PASS.
+    fn drop_waiting(&mut self, missed: Missed, len: u32) {
+        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
+        if let Some(user) = self.waiting.gap(missed, len).into_last(name) {
+            self.user = user;
+        }
+    }
+
     fn reply(&mut self, line: &[u8], is_one_way: bool, emit: Emit) -> Next {
         if self.in_listing {
             self.in_listing = line != b".";
@@ -111,10 +128,23 @@ impl Session {
         let (status, text) = split_word(line);
         let (is_ok, is_error) = (is_one_of(status, "+OK"), is_one_of(status, "-ERR"));
         let is_reply = is_ok || is_error || status == b"+";
-        if !is_reply || (!std::mem::replace(&mut self.greeted, true) && is_ok) {
+        if !is_reply {
             return Next::Cleartext;
         }
+        match std::mem::replace(&mut self.heard, Heard::Something) {
+            Heard::Nothing if is_ok => return Next::Cleartext,
+            // No PASS is taken after its USER was refused. So that refusal was an earlier command's,
+            // and this is the USER's reply.
+            Heard::UserRefused if is_ok && matches!(self.waiting.front(), Some(Sent::Pass(_))) => {
+                self.waiting.pass_reply();
+                return Next::Cleartext;
+            }
+            _ => {}
+        }
         match self.waiting.pop() {
+            Some(Sent::User(user)) if is_error => {
+                (self.user, self.heard) = (user, Heard::UserRefused)
+            }
             Some(Sent::User(user)) => self.user = user,
             Some(Sent::Pass(_) | Sent::Login(_)) if is_ok && !self.waiting.is_in_step() => {}
             Some(Sent::Pass(password)) if is_ok || is_error && blames_credentials(text) => {
@@ -162,23 +192,27 @@ impl Cleartext for Session {
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {
-        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
-        if let Some(user) = self.waiting.gap(from_client, len).into_last(name) {
-            self.user = user;
-        }
+        self.drop_waiting(Missed::of_lines(from_client, self.lost), len);
         if from_client {
             // The gap may hold another USER.
             self.user = Box::default();
             (self.commands, self.sasl, self.lost) = (Commands::default(), None, true);
         } else {
-            (self.replies, self.in_listing, self.greeted) = (Lines::default(), false, true);
+            (self.replies, self.in_listing) = (Lines::default(), false);
+        }
+        if !from_client || self.heard == Heard::UserRefused {
+            self.heard = Heard::Something;
         }
     }
 
     /// A greeting looks like any other `+OK`. Passing over a real reply in its place would pair
     /// every later one with the wrong command.
     fn missed_greeting(&mut self) {
-        self.greeted = true;
+        self.heard = Heard::Something;
+    }
+
+    fn drop_commands(&mut self) {
+        self.drop_waiting(Missed::Replies, 0);
     }
 
     fn has_try(&self) -> bool {

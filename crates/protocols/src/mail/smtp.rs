@@ -11,7 +11,7 @@ use crate::protocol::{Context, Emit, Registration, Segment, Tcp, take};
 use crate::replies::{self, Replies, Reply};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::Waiting;
+use crate::waiting::{Missed, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -159,6 +159,7 @@ impl Cleartext for Session {
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {
+        let expects_command = matches!(self.expecting, Expecting::Command | Expecting::Response(_));
         match &mut self.expecting {
             Expecting::Response(_) if !from_client => {
                 self.expecting = Expecting::Command;
@@ -168,7 +169,11 @@ impl Cleartext for Session {
             Expecting::Chunk(left) if u64::from(len) <= *left => return *left -= u64::from(len),
             _ => (self.commands, self.expecting) = (Commands::default(), Expecting::KnownCommand),
         }
-        self.waiting.gap(from_client, len);
+        self.waiting.gap(Missed::of_lines(from_client, !expects_command), len);
+    }
+
+    fn drop_commands(&mut self) {
+        self.waiting.gap(Missed::Replies, 0);
     }
 
     fn has_try(&self) -> bool {

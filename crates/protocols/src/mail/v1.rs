@@ -120,6 +120,7 @@ enum Pop3Command {
 impl From<Pop3> for pop3::Pop3 {
     fn from(old: Pop3) -> Self {
         let Pop3 { lost, user, replies, greeted, in_listing, .. } = old;
+        let heard = if greeted { pop3::Heard::Something } else { pop3::Heard::Nothing };
         let line = old.commands.unfinished();
         let (commands, sasl) =
             (Commands::resume(line, pop3::GRAMMAR), old.sasl.map(|sasl| sasl.convert(line)));
@@ -130,7 +131,7 @@ impl From<Pop3> for pop3::Pop3 {
         });
         unless(
             old.encrypted,
-            pop3::Session { commands, lost, user, sasl, waiting, replies, greeted, in_listing },
+            pop3::Session { commands, lost, user, sasl, waiting, replies, heard, in_listing },
         )
     }
 }

@@ -30,7 +30,17 @@ pub(crate) struct Redis {
     replies: Lines,
     /// What is left of a string in a reply.
     left: u64,
-    is_logged_in: bool,
+    stage: Stage,
+}
+
+/// Earlier formats hold the first two as a `bool`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    #[default]
+    LoggingIn,
+    LoggedIn,
+    /// The client may be at work with requests that are not read, and any `+OK` may be for one of those.
+    Working,
 }
 
 impl Redis {
@@ -45,6 +55,7 @@ impl Redis {
     fn reply(&mut self, line: &[u8], emit: Emit) {
         if line.starts_with(b"-WRONGPASS") || line.starts_with(b"-ERR invalid password") {
             let login = std::iter::from_fn(|| self.waiting.pop_front()).find(Request::is_login);
+            self.stage = Stage::LoggingIn;
             return match login {
                 Some(Request(credentials)) => emit(credentials.judged(Service::Redis, false)),
                 None => emit(Credentials::unseen(Service::Redis, false)),
@@ -53,12 +64,21 @@ impl Redis {
         if let [b'$', digits @ ..] = line {
             self.left = number(digits, 10).map_or(0, |len| len.saturating_add(2));
         }
+        if line.starts_with(b"-NOAUTH") {
+            self.stage = Stage::LoggingIn;
+        } else if line == b"+OK" && self.waiting.is_empty() {
+            self.stage = Stage::Working;
+        }
         let login = self.waiting.pop_front().filter(Request::is_login);
         // HELLO is answered with a map, or with an array in its place.
         let has_parts = matches!(line, [b'%' | b'*' | b'~' | b'>' | b'|', ..]);
-        if let Some(Request(credentials)) = login.filter(|_| has_parts || line == b"+OK") {
+        if let Some(Request(credentials)) = login.filter(|_| has_parts || line == b"+OK")
+            && self.stage == Stage::LoggingIn
+        {
             emit(credentials.judged(Service::Redis, true));
-            self.is_logged_in = self.waiting.is_empty();
+            if self.waiting.is_empty() {
+                self.stage = Stage::LoggedIn;
+            }
         }
         // A part could pass for the next reply, so from here on only refusals count.
         if has_parts {
@@ -82,10 +102,10 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
             }
             answer => answer,
         },
-        [b'-', ..] if is_start => any(&["-WRONGPASS", "-NOAUTH", "-ERR "]),
-        [b'-', ..] => any(&["-WRONGPASS", "-NOAUTH", "-ERR invalid password"]),
+        // A login whose reply went unread would take the next one's verdict.
+        [b'-', ..] => any(&["-WRONGPASS", "-NOAUTH", "-ERR "]),
         [b'+', b'R', ..] => Probe::prefix(bytes, b"+RESET\r\n"),
-        [b'+' | b'%' | b'*', ..] if is_start => {
+        [b'+' | b'%' | b'*', ..] => {
             Probe::pattern(bytes, &[b"+OK\r\n", b"%#\r\n$6\r\nserver", b"*##\r\n$6\r\nserver"])
                 .up_to(SUCCESS_DEPTH_BYTES)
         }
@@ -96,7 +116,7 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
 
 impl Protocol for Redis {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
-        while !bytes.is_empty() && !self.is_logged_in {
+        while !bytes.is_empty() && !self.is_done() {
             if from_client {
                 let request = self.requests.next(&mut bytes, context.key);
                 self.waiting.extend(request.filter(|_| self.waiting.len() < MAX_WAITING));
@@ -110,7 +130,16 @@ impl Protocol for Redis {
 
     fn gap(&mut self, from_client: bool, _len: u32) {
         self.leave(from_client);
+        self.drop_commands();
+    }
+
+    fn drop_commands(&mut self) {
         self.waiting = VecDeque::new();
+    }
+
+    fn missed_replies(&mut self) {
+        self.waiting.retain(Request::is_login);
+        self.stage = Stage::Working;
     }
 
     fn leave(&mut self, from_client: bool) {
@@ -122,7 +151,7 @@ impl Protocol for Redis {
     }
 
     fn is_done(&self) -> bool {
-        self.is_logged_in
+        self.stage == Stage::LoggedIn
     }
 
     fn heap_bytes(&self) -> usize {

@@ -249,6 +249,10 @@ fn any_other_gap_drops_requests_and_reading_resumes() {
     check(80, &with(REFUSED), &["+a", "-b", "-c", "-d"]);
     // This may be the answer to either of the two requests before.
     check(80, &with(GRANTED), &["+a", "-b", "-c"]);
+    // Once those have had theirs, the next is its own.
+    let answered_first =
+        [&script[..script.len() - 1], &[down(REFUSED.repeat(2)), get("d"), down(GRANTED)]];
+    check(80, &answered_first.concat(), &["+a", "-b", "-c", "+d"]);
 }
 
 #[test]
