@@ -164,6 +164,15 @@ fn known_issue_a_forged_reset_and_syn_hide_the_login_that_awaits_its_verdict() {
 }
 
 #[test]
+#[should_panic(expected = "the password is forgotten")]
+fn known_issue_a_forged_reset_hides_a_login_that_pauses_until_its_flow_is_forgotten() {
+    let mut talk = Talk::ftp();
+    talk.say(UP, "USER ann\r\nPASS x").flags(UP, RST).at(6000).say(UP, "\r\n");
+    talk.say(DOWN, "331 go on\r\n530 no\r\n");
+    assert_eq!(refused_users(&talk), ["ann"], "the password is forgotten");
+}
+
+#[test]
 fn a_hole_after_pipelined_commands_does_not_cost_their_verdict() {
     let mut talk = Talk::ftp();
     talk.say(UP, "USER ann\r\nPASS x\r\n").skip(UP, 6);
