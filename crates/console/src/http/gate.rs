@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::IpAddr;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -68,16 +69,19 @@ impl Gate {
         if at.elapsed() > REREAD_AFTER {
             *at = Instant::now();
             let Keys { tls, tokens } = Arc::make_mut(keys);
-            renew(tls, self.files.tls.as_deref().map(read_tls));
-            renew(tokens, self.files.tokens.as_deref().map(read_tokens));
+            renew(tls, self.files.tls.as_deref(), read_tls);
+            renew(tokens, self.files.tokens.as_deref(), read_tokens);
         }
         keys.clone()
     }
 }
 
-fn renew<T>(kept: &mut Option<T>, read: Option<Result<T, Error>>) {
-    match read.transpose() {
-        Ok(fresh) => *kept = fresh,
+/// A pipe can be read only once.
+fn renew<T>(kept: &mut Option<T>, path: Option<&Path>, read: fn(&Path) -> Result<T, Error>) {
+    let is_pipe = |path: &Path| fs::metadata(path).is_ok_and(|it| it.file_type().is_fifo());
+    let Some(path) = path.filter(|path| !is_pipe(path)) else { return };
+    match read(path) {
+        Ok(fresh) => *kept = Some(fresh),
         Err(error) => tracing::warn!(%error, "keeping the previous HTTP keys"),
     }
 }

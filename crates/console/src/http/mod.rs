@@ -125,7 +125,9 @@ async fn converse(
                 peer.vouch().await?;
             }
             has_asked.get_or_init(|| ());
-            site.answer(head.uri).await
+            let answer = site.answer(head.uri.clone()).await;
+            // A token may be revoked while its request waits for alerts.
+            gate.keys().admit(&head).and(answer)
         };
         Ok::<_, Infallible>(reply.await.unwrap_or_else(Refusal::into_reply))
     });
