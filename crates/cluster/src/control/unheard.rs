@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
+use seine_model::Time;
 
-use super::Control;
 use super::sources::SourceTracker;
+use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::ledger::{Progress, Standing};
-use crate::message::map::{Pressure, SourceId, SourceInfo, Unheard};
+use crate::message::map::{Pressure, SourceId, Unheard};
 use crate::message::tuning::ms;
 
 const REVIEW_EVERY: Duration = ms(50);
@@ -33,10 +34,24 @@ pub(super) struct UnheardSources {
     awaited: BTreeMap<SourceId, (Unheard, Duration)>,
     /// Where each stood when this leader began, and how far it was then behind the furthest tap.
     inherited: Option<BTreeMap<SourceId, (Unheard, Duration)>>,
+    advances: BTreeMap<SourceId, Advance>,
     review_at: Duration,
 }
 
+/// The last step that a file or pipe was seen to take, and what it has refused since.
+struct Advance {
+    /// Its session, its accepted frames and its promise.
+    to: (u64, u64, Time),
+    mistimed: u64,
+    refused_at: Option<Duration>,
+}
+
 impl UnheardSources {
+    /// When a file or pipe last refused a frame for its time, if it has got no further since.
+    pub fn stuck_refusing_at(&self, source: SourceId) -> Option<Duration> {
+        self.advances.get(&source)?.refused_at
+    }
+
     pub fn review(
         &mut self,
         control: &Control,
@@ -51,6 +66,7 @@ impl UnheardSources {
             // Without a leader for its journal, a source can say nothing. And while the cluster has
             // work left, nobody waits for a source.
             let is_idle = all_groups_led && sources.saved.until >= control.horizon;
+            self.note_advances(control, sources, now);
             self.time(control, sources, is_idle, context);
             // State expires only as time goes on, so a full memory refuses frames until it does.
             let is_pressed = |&other: &SourceId| sources.is_pressed(control, other, now);
@@ -66,6 +82,24 @@ impl UnheardSources {
             stands.next_batch.is_none() || now - *since >= LEAST_TIMED_WAIT
         };
         if self.awaited.values().any(is_long) { self.review_at } else { Duration::MAX }
+    }
+
+    fn note_advances(&mut self, control: &Control, sources: &SourceTracker, now: Duration) {
+        let earlier = std::mem::take(&mut self.advances);
+        for (&source, _) in control.map.sources.iter().filter(|(_, info)| !info.live) {
+            let Progress { session, promised, totals, standing, .. } =
+                sources.latest(control, source);
+            if *standing != Standing::Open {
+                continue;
+            }
+            let reasons = [Refusal::Late, Refusal::Future, Refusal::OutOfOrder];
+            let mistimed = total(reasons.iter().filter_map(|it| totals.refused.get(it)).copied());
+            let to = (*session, totals.accepted, *promised);
+            let before = earlier.get(&source).filter(|before| before.to == to);
+            let refused_at =
+                before.and_then(|it| (mistimed > it.mistimed).then_some(now).or(it.refused_at));
+            self.advances.insert(source, Advance { to, mistimed, refused_at });
+        }
     }
 
     fn time(
@@ -96,7 +130,7 @@ impl UnheardSources {
                 false => {
                     let has_no_frames = progress.standing == Standing::Waiting
                         || !sources.is_attended(control, source, context)
-                        || is_outside_time(progress, info);
+                        || self.advances.get(&source).is_some_and(|it| it.refused_at.is_some());
                     has_no_frames
                         && !progress.standing.is_sealed()
                         && Some(progress.promised) < furthest_tap
@@ -142,12 +176,4 @@ fn committed_waits(control: &Control) -> BTreeMap<SourceId, (Unheard, Duration)>
         (source, (standing(control, source, progress), behind))
     };
     control.progress.iter().map(wait).collect()
-}
-
-/// Whether a file stands where its session began, because its frames are too old or too new.
-fn is_outside_time(progress: &Progress, info: &SourceInfo) -> bool {
-    let has_refused = |reason| progress.totals.refused.contains_key(reason);
-    progress.promised <= info.start
-        && progress.last < Some(info.start)
-        && [Refusal::Late, Refusal::Future].iter().any(has_refused)
 }

@@ -43,6 +43,11 @@ pub(super) fn find(
         let activity = control.activity_after(id, progress, leader.wall);
         let undecoded = leader.sources.undecoded.get(&id).filter(|(at, _)| now - *at < SHOWS_FOR);
         found.extend(losses(source, &progress.totals, &activity, undecoded.map(|it| it.1)));
+        let refused_at = leader.unheard.stuck_refusing_at(id);
+        if refused_at.is_some_and(|at| now - at < SHOWS_FOR) && !activity.late.is_recent() {
+            let what = "has all its frames refused for their stamps: look at its sensor's clock";
+            found.push((Kind::SourceLate, what.into()));
+        }
         found.extend(ingress_faults(source));
         let name = &source.name;
         let named = |(kind, what): (Kind, _)| kind.of(name, format!("the source {name:?} {what}"));
