@@ -41,6 +41,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
 - [Emptied founders overlooked the founders that had the data](founders-that-hold-no-control.md)
+- [A pipe whose clock stepped held all alerts, or was refused under a green status](pipe-whose-clock-steps.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
 - [`-i any` died at its start, and never counted hidden frames](any-start-and-hidden-frames.md)
@@ -105,6 +106,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A worker node that stutters kept its shards](stuttering-worker.md)
 - [A live ingress took an outage of control for wrong clocks](tap-took-an-outage-for-wrong-clocks.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)
+- [A revoked token got its long poll's alerts, and tokens from a pipe ended after a second](tokens-in-a-poll-or-a-pipe.md)
 - [Bad sectors on two disks stopped a group for good](two-bad-sectors.md)
 - [Two forwarders could write one file through a link](two-forwarders-through-a-link.md)
 - [Two histories of one cluster mixed their logs](two-histories-mix.md)

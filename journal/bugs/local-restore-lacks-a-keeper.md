@@ -10,3 +10,6 @@
 **Cost.** Such an `up` first waits for that survey.
 
 **Test.** `a_keeper_that_was_removed_since_is_started_for_a_restore_or_a_fresh_start`.
+
+**A later check** restored a copy whose keepers were two generations after the founders, and had been replaced too. No keeper that `up` started had heard of them, so it founded an empty cluster and exited with 0.
+Now, if no listed keeper has data, `up` first starts each removed one whose own map says that it has. `operator/local-restore-founds-*` shows it.

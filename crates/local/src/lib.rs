@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::addresses::{free_address, reserve};
 pub use self::roster::{Node, Roster};
 use seine_node::problems;
-use seine_node::{Access, Client, files, found, memory};
+use seine_node::{Access, Client, files, found, memory, saved_holder};
 use seine_node::{At, Error};
 
 const SETTINGS: &str = Access::LOCAL_SETTINGS;
@@ -203,6 +203,7 @@ impl Local {
 
     fn start_all(&self, client: &mut Client) -> Result<Status, Error> {
         let mut started = Vec::new();
+        self.start_restored_keepers()?;
         loop {
             // Another command may have removed one since the last round.
             let (starts, nodes) = (self.lock_starts()?, self.roster.nodes()?);
@@ -229,13 +230,33 @@ impl Local {
         }
     }
 
-    /// After a restore, or with empty folders, the keepers wait for some that were removed since.
-    fn start_needed_keepers(&self, client: &mut Client, nodes: &[Node]) -> Result<(), Error> {
+    /// After a restore, all the data may be with keepers that were removed since and that the
+    /// others have never heard of.
+    fn start_restored_keepers(&self) -> Result<(), Error> {
+        let holder = |name: &String| {
+            saved_holder(&self.path("access").join(name), &self.path("data").join(name), name)
+        };
+        let _starts = self.lock_starts()?;
+        let restored = Vec::from_iter(self.removed_keepers()?.iter().filter_map(holder));
+        if restored.is_empty() || self.roster.nodes()?.iter().any(|it| holder(&it.name).is_some()) {
+            return Ok(());
+        }
+        let nodes: Result<Vec<_>, _> = restored.iter().map(|it| self.add_keeper(it)).collect();
+        self.start(&nodes?)
+    }
+
+    fn removed_keepers(&self) -> Result<Vec<String>, Error> {
         let (listed, folders) = (self.roster.nodes()?, self.path("access"));
         let granted = fs::read_dir(&folders).at(&folders)?.flatten();
         let mut removed =
             Vec::from_iter(granted.filter_map(|it| it.file_name().into_string().ok()));
         removed.retain(|name| name != "worker" && listed.iter().all(|node| node.name != *name));
+        Ok(removed)
+    }
+
+    /// After a restore, or with empty folders, the keepers wait for some that were removed since.
+    fn start_needed_keepers(&self, client: &mut Client, nodes: &[Node]) -> Result<(), Error> {
+        let mut removed = self.removed_keepers()?;
         if removed.is_empty() {
             return Ok(());
         }

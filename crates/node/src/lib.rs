@@ -26,7 +26,7 @@ pub use ingest::{
     IngestEvent, IngestOptions, Ingested, Interface, Roster, Schedule, Signals, Sources, ingest,
     taps_of,
 };
-pub use keeper::{check_keeper, run_keeper};
+pub use keeper::{check_keeper, run_keeper, saved_holder};
 pub use layouts::check_layouts;
 pub use silence::describe_keepers;
 pub use worker::run_worker;

@@ -153,6 +153,12 @@ impl Keeper {
         }
     }
 
+    /// The keeper of that name, if a saved map has replicas on it.
+    pub fn holder_in(saved: Bytes, name: &str) -> Option<KeeperInfo> {
+        let (map, _) = read_saved(saved)?;
+        map.keepers.values().find(|it| it.name == name && map.has_data_on(it.id())).cloned()
+    }
+
     pub fn with_memory(self, limit: MemoryLimit) -> Self {
         Self { memory: Some(limit), ..self }
     }
