@@ -24,8 +24,8 @@ The check of the core found more of the kind.
 **Their cost.** If a standby's machine dies and the writer crashes within that minute, alerts wait until the minute is over. A crash within 4.5 s of the start of a
 standby on another mirror takes 9 s longer.
 
-**What remains.** A standby that is cut off for over a minute is given up (`known_issue_a_standby_that_is_cut_off_…`), and under a new leader after 11 s. A dead machine looks the same,
-so a wait without end would stop all alerts for the few seconds of a restart's gap.
+**The waits of a minute, and of 11 s under a new leader,** still lost a standby's frames, and with two standbys a new leader waited only 1.2 s. [The roster](stopped-standby-ends-the-source.md) has replaced them
+and the spool's note of others: nobody is given up while the source stands. `a_standby_that_is_cut_off_for_over_a_minute_…` and `a_new_leader_waits_for_a_standby_as_long_…` show it.
 
 **Tests.** `live/restart-beside-newer-standby-*`, `record/standby-stopped-*`, `live/reloaded-standby-*` and `record/restart-passes-*`;
 `a_restart_waits_for_a_standby_…`, `a_young_standby_that_is_told_to_stop_…` and `a_new_leader_waits_for_a_standby_…` in the simulator.

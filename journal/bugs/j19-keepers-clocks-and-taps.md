@@ -5,7 +5,7 @@
 
 **Fix.** A new leader goes on from the time of any tap that was capturing before the outage. An ingress that began later is no witness.
 
-**Cost.** One such tap can move time by up to 10 minutes at an election. After a longer outage its word is not taken, and the old delay remains.
+**Cost.** One such tap can move time by up to 10 minutes at an election. After a longer outage its word is not taken, and the old delay remains (`known_issue_slow_clocks_…`).
 
 **Tests.** `keepers_that_return_with_slow_clocks_go_on_from_the_taps_time`, and `known/keepers-clocks-upset-a-tap.py`.
 
@@ -18,5 +18,8 @@ earlier. Refusing both would lose a sound spool at every power loss in an outage
 
 **The check of this fix** found that a standby which returned from a pause, minutes later, threw time 1.7 s ahead. The taps' count is now heeded only until packet time moves on. `known/returning-standby-*` shows it.
 
-That goes by the latest source, so a restarted ingress can end the hearing before the witness is heard, and alerts stay late (`known/late-witness-*`, open).
-Going by the horizon was tried and undone: that stands while a tap is away, so a returning standby lost scans again (`known/returning-standby-while-*`). Going by the candidate's own source is left to try.
+That went by the latest source, so a restarted ingress could end the hearing before the witness was heard, and alerts stayed late (`known/late-witness-*`).
+Going by the horizon was tried and undone: that stands while a tap is away, so a returning standby lost scans again (`known/returning-standby-while-*`).
+
+Now a tap is heard until its own source has moved on. Its count is cut by 4% of the time for which the cluster ran without it, which is the most that it can have gained, so a whole tap that returns moves nothing.
+The cost is that the restarted tap's time leaps when the witness is heard, which withholds the tries of that second. `a_tap_that_ran_on_sets_slow_clocks_right_…` shows it in the simulator.

@@ -10,9 +10,7 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.
 - A grant from the old authority into a fresh folder, copied over, makes the old storage key the newest.
 - With one link down, the old process outlives a reload until the link returns.
-- A displaced writer drops its spool at once. Its standby was killed 0.3 s later, and 4 frames were missed.
-- A seal names no session, so its retry could seal a successor. A tap goes by its last view of `memory_is_full` through an outage of control.
-- With two standbys, a new leader may give up one that is cut off after 1.2 s.
+- A tap goes by its last view of `memory_is_full` through an outage of control.
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.
 - The drill no longer checks the problem `events_withheld` anywhere.
 

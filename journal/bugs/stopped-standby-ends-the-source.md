@@ -3,13 +3,22 @@
 
 **Cause.** The standby took over, and looked for a successor only among the ingresses that control hears.
 
-**Fix.** Control also says whether one that is no standby has gone silent in the last minute. A standby that takes over after it was told to stop then sends what it has, and leaves the source open.
-Leaving out a writer whose connection had closed was tried first, and failed in half of the runs, probably because a cut closes it at about that moment too.
+**A first fix** had control say whether one that is no standby had gone silent. Its check found the same loss if the writer was itself started with `--standby`, if the standby had
+already taken over, or after an election. A writer that returned after 2.2 s yielded to the standby that was leaving, so both exited. And a stop just after a crash held all alerts.
+All had one cause: what was known of the other ingresses lived in one leader's memory, and each decision read it in its own way.
 
-**Cost.** If that writer's machine is dead, alerts wait until `seine seal`.
+**Fix.** Control commits a roster of each tap's ingresses. While another is on it, none ends the source or [passes a gap](frames-given-up-while-another-held-them.md) that it may fill.
+One leaves it when it says so, when its spool is inherited, at a seal, 11 s after it hung up, or when the source has gone on for a minute without it. A spool notes when the roster last shrank,
+so a restored one is not believed. A displaced writer yields only to one that stays, and only once the journal has passed its return.
 
-**Left.** A standby that is stopped after it has taken over, or just after an election, still ends the source. That has no test.
-The check of this fix found that it also does if the writer was itself started with `--standby` (`record/stopped-standby-variants.py heir`). And a writer that returns after about 2.2 s yields
-to the standby that is leaving, so that both exit (`record/writer-yields-*`). Both are open, and `record/stopped-standby-after-*` shows the cost.
+A cut had passed for a crash in half of the runs, since it closes a connection after 1.4 s and the limit was 2 s. The limit is now 1 s.
 
-**Test.** `record/leaving-standby-ousts-*`.
+**Cost.** An entry in control's log when an ingress comes or goes. A stop just after another's crash takes up to 13 s. If a machine dies, and within a minute the tap's last ingress stops or crashes, alerts wait
+until `seine seal`. So they do if a crash fell into an election.
+
+**Left.** A dead machine looks like a cut. If it were never struck off, a standby that was unplugged a month ago would stop all alerts at the next restart. So one that is away for a minute
+while another writes is given up (`known_issue_a_stop_gives_up_…`). A cut that resets connections looks like a crash, and gets 11 s (`record/stopped-standby-variants.py reset`).
+A FIN would not tell the two apart, since a killed process with unread data also sends a RST. The first fix waited for such a cut, but only by holding all alerts after a plain crash too, which is the worse fault.
+
+**Tests.** `record/leaving-standby-ousts-*`, `record/stopped-standby-*` and `record/writer-yields-*`, and `taps/stops.rs` in the simulator. Its stops were operations, which no run with one fault had, and
+a storm may lose frames. A fifth of the seeds from 500 on now stop an ingress amid a cut.

@@ -2,7 +2,7 @@
 """East's writer is cut off for 14 s, and 1 s into that a standby is told to stop. The writer holds every frame, so none may be lost.
 
 With `heir`, the writer was itself started with --standby, and took over earlier. With `restart`, the stopped standby is started again once it has exited.
-With `pause`, the writer is paused instead. In `control` the standby is not stopped."""
+With `pause`, the writer is paused instead. With `reset`, the cut resets its connections, as its crash would. In `control` the standby is not stopped."""
 
 import sys
 import threading
@@ -36,7 +36,8 @@ def body():
     time.sleep(3)
     if "pause" in sys.argv:
         sig("STOP", "writer")
-    cure = (lambda: sig("CONT", "writer")) if "pause" in sys.argv else cut(links("writer"))
+    how = ("reject with tcp reset", "reply") if "reset" in sys.argv else ()
+    cure = (lambda: sig("CONT", "writer")) if "pause" in sys.argv else cut(links("writer"), *how)
     back_at = time.time() + 14
     time.sleep(1)
     if not CONTROL:

@@ -24,6 +24,8 @@ const MOST_TURNS: u64 = 3_000_000;
 pub struct Run {
     pub site: Site,
     nemesis: Nemesis,
+    /// Faults that come beside the usual ones, as often as all of those together.
+    favoured: Option<Action>,
 }
 
 impl Run {
@@ -35,7 +37,9 @@ impl Run {
             ..20 if seed >= 500 && (seed / 100).is_multiple_of(5) => Scenario::draw_growing,
             _ => Scenario::draw,
         };
-        Self::new(Site::new(draw(&mut rng), rng))
+        let has_stops = seed >= 500 && (30..50).contains(&(seed % 100));
+        let favoured = has_stops.then_some(Nemesis::stop_amid_cut as Action);
+        Self { favoured, ..Self::new(Site::new(draw(&mut rng), rng)) }
     }
 
     pub fn new(site: Site) -> Self {
@@ -44,7 +48,7 @@ impl Run {
             FaultLevel::OneFault => end + ONE_FAULT_LASTS,
             FaultLevel::Calm | FaultLevel::Storm => end + Duration::from_secs(1),
         };
-        Self { nemesis: Nemesis::new(&site, heals_at), site }
+        Self { nemesis: Nemesis::new(&site, heals_at), site, favoured: None }
     }
 
     pub fn play(&mut self) -> Result<(), Violation> {
@@ -86,6 +90,7 @@ impl Run {
         let mut kinds = FAULTS.to_vec();
         rng.shuffle(&mut kinds);
         kinds.truncate(if is_storm { rng.usize(2..=kinds.len()) } else { kinds.len() });
+        kinds.extend(self.favoured.iter().cycle().take(kinds.len()));
         let operations = if faults == 1 { 0 } else { rng.usize(..6) };
         let from = if is_storm && rng.u8(..8) == 0 { Duration::ZERO } else { WARM_UP };
         let mut at = from;

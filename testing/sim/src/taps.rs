@@ -1,5 +1,6 @@
 //! Faults of live taps that last longer than those of a seed.
 
+mod stops;
 mod waiting;
 
 use std::time::Duration;

@@ -138,7 +138,7 @@ mod tests {
     fn a_one_way_tap_is_missed_until_it_is_sealed_or_given_up_and_for_handshakes_until_it_returns()
     {
         let seal = |control: &mut Control| {
-            control.grant(Request::Seal { source: "west".into() }).unwrap();
+            control.grant(Request::Seal { source: "west".into(), session: None }).unwrap();
         };
         let missed = |from, until, returns| {
             [(from, until, Reach::Everyone), (100, returns, Reach::Handshakes)]

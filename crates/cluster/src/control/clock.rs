@@ -11,14 +11,14 @@ use crate::actor::Now;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::KeeperId;
-use crate::message::tap::{LONGEST_ABSENCE, Lead, MOST_AHEAD};
+use crate::message::tap::{FAR, LONGEST_ABSENCE, Lead, MOST_AHEAD};
 use crate::message::tuning::ms;
 use crate::message::watch::POLL_FOR;
 
 /// A reading is old when it arrives, so the latest time among recent ones is nearest the truth.
 const READINGS_LAST: Duration = ms(2_000);
 const OVERDUE_AFTER: Duration = POLL_FOR.saturating_add(ms(100));
-/// A keeper's first reading may have waited for the election.
+/// So many are kept however old, so that one stall leaves an earlier reading.
 const LEAST_READINGS: usize = 2;
 /// How long a new leader waits for all keepers before a majority will do.
 const ALL_HEARD_WITHIN: Duration = ms(1_200);
@@ -39,26 +39,53 @@ pub(super) struct ClusterTime {
     pub wall: Time,
 }
 
+/// What a keeper's clock said, at some moment between two uptimes of this leader's.
+struct Reading {
+    time: Time,
+    /// When its watch before was answered, unless that was by another leader.
+    taken_after: Option<Duration>,
+    came_at: Duration,
+}
+
+impl Reading {
+    fn earliest(&self, now: Duration) -> Time {
+        carried(self.time, now - self.came_at)
+    }
+
+    fn latest(&self, now: Duration) -> Option<Time> {
+        Some(carried(self.time, now - self.taken_after?))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ClusterClock {
-    /// When each keeper's recent readings came, and what they said.
-    readings: BTreeMap<KeeperId, VecDeque<(Duration, Time)>>,
+    readings: BTreeMap<KeeperId, VecDeque<Reading>>,
     /// An uptime of this leader's, and the packet time then, if that was ahead of the clocks.
     led_from: Option<(Duration, Time)>,
     /// The lead that was stored when this leader began.
     inherited: Option<Lead>,
-    /// The packet time that had been reached then.
-    found: Option<Time>,
+    /// When that was, and the packet time that had been reached.
+    found: Option<(Duration, Time)>,
 }
 
 impl ClusterClock {
-    pub fn hear(&mut self, keeper: KeeperId, time: Time, now: Duration) {
+    pub fn hear(
+        &mut self,
+        keeper: KeeperId,
+        time: Time,
+        taken_after: Option<Duration>,
+        now: Duration,
+    ) {
         let readings = self.readings.entry(keeper).or_default();
         // One that is overdue may have waited for a paused leader, and then says too early a time.
-        let is_overdue = readings.back().is_some_and(|(at, _)| now - *at > OVERDUE_AFTER);
-        let known = readings.iter().filter(|_| is_overdue).map(|it| carried(it, now));
-        readings.push_back((now, known.fold(time, Time::max)));
-        while readings.len() > LEAST_READINGS && now - readings[0].0 > READINGS_LAST {
+        let is_overdue = readings.back().is_some_and(|it| now - it.came_at > OVERDUE_AFTER);
+        let known = readings.iter().filter(|_| is_overdue).map(|it| it.earliest(now));
+        readings.push_back(Reading {
+            time: known.fold(time, Time::max),
+            taken_after,
+            came_at: now,
+        });
+        while readings.len() > LEAST_READINGS && now - readings[0].came_at > READINGS_LAST {
             readings.pop_front();
         }
     }
@@ -79,11 +106,10 @@ impl ClusterClock {
         let taps_time = taps.furthest_time(if clock < reached { stored } else { 0 });
         // Clocks that were set back in an outage hide its length, but the taps' frames are dated
         // across it. The bound keeps one tap from throwing time far ahead.
-        let found = *self.found.get_or_insert(reached);
-        // Once time has moved on, a tap that returns has only counted faster than the others.
-        let dated = taps.counted_since(found).filter(|_| reached == found);
-        let dated = dated.filter(|it| *it <= found.saturating_add(LONGEST_ABSENCE));
-        let least = reached.max(dated.unwrap_or(0));
+        let found = *self.found.get_or_insert((context.now.uptime, reached));
+        let dated = witnessed(control, taps, found, context.now.uptime);
+        let dated = dated.filter(|it| *it <= reached.saturating_add(LONGEST_ABSENCE));
+        let least = reached.max(dated.max().unwrap_or(0));
         let time = self.carry(clock, control.lead, least, taps_time, context.now.uptime);
         let is_stored = stored.abs_diff(time) < LEAST_LEAD;
         if !is_stored && context.settled && taps_time.is_some() {
@@ -116,9 +142,13 @@ impl ClusterClock {
     }
 
     fn median(&self, control: &Control, now: Now, since: Duration) -> Option<Time> {
-        let carried = |reading| carried(reading, now.uptime);
-        let heard = self.readings.values().filter(|readings| readings.len() >= LEAST_READINGS);
-        let mut times: Vec<_> = heard.filter_map(|all| all.iter().map(carried).max()).collect();
+        let bounds = |readings: &VecDeque<Reading>| {
+            let earliest = readings.iter().map(|it| it.earliest(now.uptime)).max()?;
+            let latest = readings.iter().filter_map(|it| it.latest(now.uptime)).min()?;
+            Some((earliest, latest.max(earliest)))
+        };
+        let (mut times, mut latest): (Vec<_>, Vec<_>) =
+            self.readings.values().filter_map(bounds).unzip();
         let keepers = control.map.keepers.len() - control.retired.len();
         let majority = keepers.min(control.map.shape.replicas.into()) / 2 + 1;
         let needed = if now.uptime - since < ALL_HEARD_WITHIN { keepers } else { majority };
@@ -127,13 +157,33 @@ impl ClusterClock {
         }
         // Of two, the earlier: packet time can leap forward, but only creep back.
         let middle = (times.len() - 1) / 2;
-        let median = *times.select_nth_unstable(middle).1;
-        Some(if median.abs_diff(now.wall) < OWN_CLOCK_WITHIN { now.wall } else { median })
+        let [median, latest] =
+            [&mut times, &mut latest].map(|it| *it.select_nth_unstable(middle).1);
+        // Readings that were held up, as by a slow disk, are no evidence against its own clock.
+        let off_by = now.wall.abs_diff(now.wall.clamp(median, latest));
+        Some(if off_by < OWN_CLOCK_WITHIN { now.wall } else { median })
     }
 }
 
-fn carried(&(at, time): &(Duration, Time), now: Duration) -> Time {
-    time.saturating_add((now - at).as_nanos() as Time)
+fn carried(time: Time, elapsed: Duration) -> Time {
+    time.saturating_add(elapsed.as_nanos() as Time)
+}
+
+/// The times to which taps have counted across the outage before this leader. A source that has
+/// gone on since has nothing to add.
+fn witnessed(
+    control: &Control,
+    taps: &Taps,
+    (found_at, found): (Duration, Time),
+    now: Duration,
+) -> impl Iterator<Item = Time> {
+    let standing = control.progress.iter().filter(move |(_, it)| it.observed() <= found + FAR);
+    standing.filter_map(move |(id, progress)| {
+        let counted = taps.of(&control.map.sources[id].name)?.counted_since(found)?;
+        // While the cluster ran without it, it may have counted faster than the others.
+        let apart = found.saturating_sub(progress.observed()) + (now - found_at).as_nanos() as Time;
+        Some(counted.saturating_sub(apart / LEAD_SHRINKS))
+    })
 }
 
 fn reached(control: &Control) -> Time {
@@ -157,6 +207,7 @@ fn slowed(from: Time, elapsed: Time) -> Time {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::map::{Charter, Shape};
 
     const DAY: Time = 86_400 * SECOND;
     const REACHED: Time = 100 * DAY;
@@ -178,6 +229,20 @@ mod tests {
         for behind in [0, 100 * SECOND, DAY / 2] {
             assert_eq!(time(&mut ClusterClock::default(), 75, behind, 75), 75, "a later leader");
         }
+    }
+
+    #[test]
+    fn a_reading_that_was_held_up_does_not_set_time_back_but_a_prompt_one_does() {
+        let (shape, founders, rules) = (Shape::smallest(), Vec::new(), Default::default());
+        let control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
+        let now = Now { uptime: ms(2_000), wall: REACHED };
+        let times = [None, Some(1_500), Some(1_990)].map(|answered_ms| {
+            let mut leader = ClusterClock::default();
+            leader.hear(1, REACHED - 9 * SECOND, None, ms(1_400));
+            leader.hear(1, REACHED - SECOND / 2, answered_ms.map(ms), now.uptime);
+            leader.median(&control, now, Duration::ZERO)
+        });
+        assert_eq!(times, [None, Some(REACHED), Some(REACHED - SECOND / 2)]);
     }
 
     #[test]

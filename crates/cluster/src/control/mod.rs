@@ -162,6 +162,9 @@ impl StateMachine for Control {
                 self.advance(progress, trim, limit)
             }
             Command::Pool(change) => self.pool.apply(change, index)?,
+            Command::Rosters(changes) => {
+                changes.into_iter().for_each(|(source, it)| self.change_roster(source, it))
+            }
             Command::Lead(lead) => self.lead = lead,
             Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
@@ -202,7 +205,8 @@ impl StateMachine for Control {
                             leader.placer.strangers.hear(stranger, now);
                         }
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
-                        leader.clock.hear(keeper.id(), time, now);
+                        let answered_at = leader.watchers.answered_at.get(&keeper.id()).copied();
+                        leader.clock.hear(keeper.id(), time, answered_at, now);
                         leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
                         leader.gauge.hear_keeper(keeper.id(), memory);
                         leader.builds.hear(keeper.id(), builds, now);
@@ -274,6 +278,7 @@ impl StateMachine for Control {
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, wall, .. } =
             leader;
         let now = context.now.uptime;
+        sources.taps.date_closes(now);
         gauge.read(self, sources, scheduler, now);
         let all_led = placer.are_all_groups_led(self, now);
         let review_at = unheard.review(self, sources, &gauge.pressure, all_led, context);

@@ -22,6 +22,7 @@ use crate::message::watch::Schedule;
 /// as the pool grows.
 const STEP_EVERY: Duration = ms(20);
 const STEP_PER_NODE: Duration = Duration::from_micros(120);
+const ROLL_CALL_EVERY: Duration = ms(50);
 const UNATTENDED_AFTER: Duration = ms(2_000);
 /// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
 const JOURNAL_PER_CHECKPOINT: u64 = 3;
@@ -40,6 +41,7 @@ pub(super) struct SourceTracker {
     pub undecoded: BTreeMap<SourceId, (Duration, u8)>,
     hold: Hold,
     pub taps: Taps,
+    roll_call_at: Duration,
     /// Each source's session, and when its journal was first heard to have it.
     opened: BTreeMap<SourceId, (u64, Duration)>,
     /// Each vault's oldest checkpoint, and its size.
@@ -155,8 +157,8 @@ impl SourceTracker {
 
     /// Whether no ingress that may hold this tap's next frames is heard.
     pub fn is_away(&self, control: &Control, source: SourceId, now: Duration) -> bool {
-        let progress = self.latest(control, source);
-        self.candidates(control, source).is_none_or(|taps| taps.are_away(progress, now))
+        let (progress, roster) = (self.latest(control, source), control.roster(source));
+        self.candidates(control, source).is_none_or(|taps| taps.are_away(progress, roster, now))
     }
 
     pub fn health(&self, control: &Control, source: SourceId, now: Duration) -> Option<TapHealth> {
@@ -195,7 +197,9 @@ impl SourceTracker {
             _ if control.map.shape.tuning.leave_source_after_ms.is_some() => Patience::Limited,
             _ => Patience::Endless,
         };
-        let news = |taps: &Candidates| taps.news(capture, progress, opened_at, patience, now);
+        let roster = source.map(|source| control.roster(source).clone()).unwrap_or_default();
+        let news =
+            |taps: &Candidates| taps.news(capture, progress, roster, opened_at, patience, now);
         self.taps.of(name).map(news).unwrap_or_default()
     }
 
@@ -227,7 +231,7 @@ impl SourceTracker {
             self.steps.push_back((control.horizon, now));
         }
         self.disk_room = disk_room;
-        self.taps.date_closes(now);
+        self.call_the_roll(control, context);
         self.call_for_checkpoints(control);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
@@ -258,6 +262,22 @@ impl SourceTracker {
         let wait = ms(control.map.shape.tuning.batch_ms) * u32::from(!is_worth_a_round);
         let due = (self.stepped_at + step_every).max(*self.news_since.get_or_insert(now) + wait);
         if now < due { due } else { self.step(control, (trim, limit), wall, context) }
+    }
+
+    fn call_the_roll(&mut self, control: &Control, context: &mut Context) {
+        let (now, since) = (context.now.uptime, context.since);
+        if now < self.roll_call_at {
+            return;
+        }
+        self.roll_call_at = now + ROLL_CALL_EVERY;
+        let changes = Vec::from_iter(control.map.sources.keys().filter_map(|&source| {
+            let (progress, roster) = (self.latest(control, source), control.roster(source));
+            let members = self.candidates(control, source)?.members(progress, roster, since, now);
+            (members != roster.members).then_some((source, members))
+        }));
+        if !changes.is_empty() {
+            context.propose(&Command::Rosters(changes));
+        }
     }
 
     fn step(

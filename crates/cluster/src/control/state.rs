@@ -21,6 +21,7 @@ use crate::message::map::{
     Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId, SourceInfo,
     in_force, keeper_id,
 };
+use crate::message::roster::{Members, Roster};
 use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::store::Skipped;
 use crate::message::stored;
@@ -51,6 +52,8 @@ pub(crate) struct Control {
     pub(super) acknowledged: Skipped,
     #[serde(default)]
     pub(super) activities: Activities,
+    #[serde(default)]
+    rosters: BTreeMap<SourceId, Roster>,
 }
 
 impl Control {
@@ -67,6 +70,7 @@ impl Control {
             lead: Lead::default(),
             acknowledged: Skipped::default(),
             activities: Activities::default(),
+            rosters: BTreeMap::new(),
         }
     }
 
@@ -116,15 +120,18 @@ impl Control {
                 }
                 return self.set_rules(rules);
             }
-            Request::Seal { source } => {
+            Request::Seal { source, session } => {
                 let unknown = || {
                     Rejection(format!(
                         "the cluster has no source named {source:?}; `seine status` lists them"
                     ))
                 };
-                let (id, _) = self.map.source_named(&source).ok_or_else(unknown)?;
-                self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
-                self.give_up_on(&source);
+                let (id, info) = self.map.source_named(&source).ok_or_else(unknown)?;
+                if session.is_none_or(|session| session == info.session) {
+                    self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
+                    self.give_up_on(&source);
+                    self.change_roster(id, Members::new());
+                }
             }
             Request::Scale(size) if size.is_sound() => self.pool.resize(size),
             Request::Scale(_) => return Err(Rejection(PoolSize::ADVICE.into())),
@@ -135,6 +142,15 @@ impl Control {
             }
         }
         Ok(Reply::Done { index: self.index })
+    }
+
+    pub(super) fn roster(&self, source: SourceId) -> &Roster {
+        static EMPTY: Roster = Roster { members: Members::new(), shrank_at: 0 };
+        self.rosters.get(&source).unwrap_or(&EMPTY)
+    }
+
+    pub(super) fn change_roster(&mut self, source: SourceId, members: Members) {
+        self.rosters.entry(source).or_default().change(members, self.index);
     }
 
     fn register(&mut self, claims: Vec<Claim>, writer: u64) -> Result<Reply, Rejection> {
@@ -182,6 +198,9 @@ impl Control {
             None => self.free_number(),
         };
         self.end_absence(&name);
+        if !live {
+            self.rosters.remove(&source);
+        }
         let map = self.edit_map();
         let journal = (source % u32::from(map.shape.journals)) as u16;
         let known = map.sources.get(&source).map(|known| (known.joined, known.first_session));
@@ -359,6 +378,21 @@ impl Control {
 pub(super) fn merged_time<'a>(sources: impl Iterator<Item = &'a Progress> + Clone) -> Time {
     let open = sources.clone().filter(|source| !source.standing.is_sealed());
     open.map(|source| source.promised).min().or(sources.map(Progress::end).max()).unwrap_or(0)
+}
+
+#[test]
+fn a_seal_that_is_sent_again_spares_the_successor() {
+    let (shape, founders, rules) =
+        (crate::message::map::Shape::smallest(), Vec::new(), Default::default());
+    let mut control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
+    let are_sealed = [1, 2].map(|session| {
+        control.index = session;
+        let claim = Claim { name: "east".into(), live: true, after_session: None };
+        control.register(vec![claim], session).unwrap();
+        control.grant(Request::Seal { source: "east".into(), session: Some(1) }).unwrap();
+        control.map.sources[&0].abandoned
+    });
+    assert_eq!(are_sealed, [true, false]);
 }
 
 #[test]

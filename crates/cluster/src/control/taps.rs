@@ -9,14 +9,18 @@ use std::time::Duration;
 use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::{Progress, Standing};
+use crate::message::roster::{Attendance, Members, Roster};
 use crate::message::tap::{
-    CaptureId, FAR, JournalReach, NEAR, OVERLAP, REMEMBERED_FOR, Successor, TapHealth, TapNews,
-    TapReport,
+    CaptureId, FAR, JournalReach, NEAR, OVERLAP, Successor, TapHealth, TapNews, TapReport,
 };
 use crate::message::tuning::ms;
 
 /// An ingress that is unheard for this long is passed over.
 const HEARD_WITHIN: Duration = ms(2_000);
+/// A connection that closes this soon after a report was closed on purpose. A cut takes 1.4 s.
+const HANGS_UP_WITHIN: Duration = ms(1_000);
+/// One that is silent stays on the roster until its source has gone on without it for this long.
+const REMEMBERED_FOR: Duration = ms(60_000);
 /// Going on after a gap gives its frames up. So others that hold them get time to be heard, and
 /// a writer that may only be cut off gets longer, where it is not waited for without end.
 const GAP_AFTER: Duration = ms(1_200);
@@ -44,8 +48,6 @@ pub(super) struct Candidate {
     heard_at: Duration,
     /// Its connection closed while it was heard, as at the end of a process.
     has_hung_up: bool,
-    /// Another has inherited its spool.
-    is_dead: bool,
     /// Since when it has been heard without a break.
     heard_since: Duration,
     /// The largest recent error of its clock, and when that was reported.
@@ -70,6 +72,10 @@ impl Candidate {
 
     fn has_gap(&self, resumes_at: Time, settled: Time) -> bool {
         resumes_at.max(self.report.link_up_since) > settled && settled > 0
+    }
+
+    fn lacks_next_frames(&self, settled: Time) -> bool {
+        self.has_gap(self.resumes_at(settled).unwrap_or(Time::MAX), settled)
     }
 
     /// How long ago the settled frames end, at least.
@@ -113,7 +119,7 @@ impl Taps {
         if std::mem::take(&mut self.has_new_closes) {
             for it in self.by_source.values_mut().flat_map(|source| source.by_capture.values_mut())
             {
-                it.has_hung_up |= it.connection.is_none() && now - it.heard_at < HEARD_WITHIN;
+                it.has_hung_up |= it.connection.is_none() && now - it.heard_at < HANGS_UP_WITHIN;
             }
         }
     }
@@ -125,12 +131,6 @@ impl Taps {
         candidates.map(|it| if it.report.knows_time { it.report.time } else { untold }).max()
     }
 
-    /// The latest time to which an ingress has counted since it knew an earlier one.
-    pub fn counted_since(&self, time: Time) -> Option<Time> {
-        let candidates = self.by_source.values().flat_map(|source| source.by_capture.values());
-        candidates.filter(|it| it.is_capturing_at(time)).map(|it| it.report.time).max()
-    }
-
     pub fn of(&self, source: &str) -> Option<&Candidates> {
         self.by_source.get(source)
     }
@@ -139,9 +139,6 @@ impl Taps {
 impl Candidates {
     fn hear(&mut self, mut report: TapReport, connection: ConnectionId, now: Duration) {
         self.dead_session = self.dead_session.max(report.dead_session);
-        for capture in &report.dead_captures {
-            self.by_capture.entry(*capture).and_modify(|it| it.is_dead = true);
-        }
         let known = self.by_capture.remove(&report.capture);
         // A capture that has ended no longer names its interface.
         report.port = report.port.or(known.as_ref().and_then(|known| known.report.port));
@@ -161,7 +158,6 @@ impl Candidates {
             connection: Some(connection),
             heard_at: now,
             has_hung_up: false,
-            is_dead: false,
             heard_since,
             worst_offset,
         };
@@ -179,6 +175,12 @@ impl Candidates {
             let is_dead = candidate.report.session.is_some_and(|s| Some(s) == self.dead_session);
             candidate.connection.is_some() && now - candidate.heard_at < HEARD_WITHIN && !is_dead
         })
+    }
+
+    /// The latest time to which an ingress has counted since it knew an earlier one.
+    pub fn counted_since(&self, time: Time) -> Option<Time> {
+        let witnesses = self.by_capture.values().filter(|it| it.is_capturing_at(time));
+        witnesses.map(|it| it.report.time).max()
     }
 
     pub fn is_attended(&self, now: Duration) -> bool {
@@ -205,13 +207,12 @@ impl Candidates {
             && self.present(now).all(|it| it.report.noted.session <= source.session)
     }
 
-    /// Whether none is heard, or only ones that lack frames which a silent writer may hold.
-    pub fn are_away(&self, source: &Progress, now: Duration) -> bool {
-        let settled = source.observed();
-        let has_gap =
-            |it: &Candidate| it.has_gap(it.resumes_at(settled).unwrap_or(Time::MAX), settled);
+    /// Whether none is heard, or only ones that lack frames which another may hold.
+    pub fn are_away(&self, source: &Progress, roster: &Roster, now: Duration) -> bool {
         !self.is_attended(now)
-            || self.is_writer_silent(source, now) && self.present(now).all(has_gap)
+            || self.present(now).all(|it| it.lacks_next_frames(source.observed()))
+                && (self.is_writer_silent(source, now)
+                    || self.may_another_fill_gap(source, roster, now))
     }
 
     /// What the writer says of itself, and the largest recent error of its clock.
@@ -223,8 +224,10 @@ impl Candidates {
     /// Those that could take over just now with no frame lost.
     pub fn standbys(&self, source: &Progress, now: Duration) -> u32 {
         let is_ready = |other: &&Candidate| {
-            let TapReport { session, leaving, .. } = other.report;
-            session != Some(source.session) && !leaving && other.has_seen_since(source.observed())
+            let TapReport { session, leaving, is_displaced, .. } = other.report;
+            session != Some(source.session)
+                && !(leaving || is_displaced)
+                && other.has_seen_since(source.observed())
         };
         self.present(now).filter(is_ready).count() as u32
     }
@@ -234,58 +237,94 @@ impl Candidates {
         &self,
         capture: CaptureId,
         source: Option<&Progress>,
+        roster: Roster,
         opened_at: Duration,
         patience: Patience,
         now: Duration,
     ) -> TapNews {
-        let since = self.by_capture.get(&capture).and_then(|me| me.report.capturing_since);
+        let me = self.by_capture.get(&capture).map(|me| &me.report);
+        let since = me.and_then(|me| me.capturing_since);
         let others = self.present(now).filter(|other| other.report.capture != capture);
         let relief = source.and_then(|source| {
             let writer = self.writer(source, now).filter(|w| w.report.capture != capture)?;
-            writer.is_capturing_at(source.observed()).then_some(&writer.report)
+            // One that could stay does not make way for one that will not.
+            let would_desert = writer.report.leaving && me.is_some_and(|me| !me.leaving);
+            (writer.is_capturing_at(source.observed()) && !would_desert).then_some(&writer.report)
         });
         TapNews {
             settled_until: source.map(|source| source.observed()),
             holds_time: source.is_some_and(|source| !source.standing.is_sealed()),
             has_ended: source.is_some_and(|source| source.standing == Standing::Ended),
-            chosen: self.choose(source, opened_at, patience, now) == Some(capture),
+            chosen: self.choose(source, &roster, opened_at, patience, now) == Some(capture),
             relieved_by: relief.map(|writer| match writer.standby {
                 true => Successor::Standby,
                 false if since.is_some() && writer.capturing_since > since => Successor::Newer,
                 false => Successor::Older,
             }),
             others: others.filter(|other| !other.report.leaving).count() as u32,
-            is_primary_cut_off: self.by_capture.values().any(|it| {
-                (HEARD_WITHIN..REMEMBERED_FOR).contains(&(now - it.heard_at))
-                    && !(it.report.standby || it.report.leaving || it.is_dead)
-            }),
+            roster,
         }
     }
 
-    /// Whether an ingress that is cut off may have the frames that `best` lacks. It may as well be
-    /// dead, so the wait ends, and sooner where that is likely or nothing is known of it.
-    fn may_another_fill_gap(&self, best: &Candidate, source: &Progress, now: Duration) -> bool {
-        let is_soon = best.unsettled_for(source.observed()) < GAP_PAST_SILENT_WRITER_AFTER;
-        let is_cut_off = |it: &Candidate| {
-            (HEARD_WITHIN..REMEMBERED_FOR).contains(&(now - it.heard_at))
-                && (!it.has_hung_up || it.report.standby && is_soon)
-                && !(it.is_dead || it.report.leaving)
-                && it.has_seen_since(source.observed())
+    /// Who should now be on the roster. `led_since` is when this leader began.
+    pub fn members(
+        &self,
+        source: &Progress,
+        roster: &Roster,
+        led_since: Duration,
+        now: Duration,
+    ) -> Members {
+        let is_restored = self.present(now).any(|it| {
+            let noted = it.report.noted;
+            noted.session > source.session || noted.roster_shrank_at > roster.shrank_at
+        });
+        let has_gone = |id: &CaptureId| {
+            self.by_capture.get(id).is_some_and(|it| it.report.leaving)
+                || self.by_capture.values().any(|it| it.report.dead_captures.contains(id))
         };
-        let is_other = |it: &&Candidate| {
-            it.report.session != Some(source.session) && it.report.capture != best.report.capture
+        let attendance = |id: &CaptureId, was: Attendance| {
+            let known = self.by_capture.get(id);
+            let unheard_for = now - known.map_or(led_since, |it| it.heard_at);
+            match was {
+                // A cut that resets connections looks the same, so it gets time to call again.
+                _ if known.map_or(was == Attendance::HungUp, |it| it.has_hung_up) => {
+                    (unheard_for < GAP_PAST_SILENT_WRITER_AFTER).then_some(Attendance::HungUp)
+                }
+                Attendance::Silent { since } => {
+                    let passed = Duration::from_nanos(source.observed().saturating_sub(since));
+                    (passed < REMEMBERED_FOR).then_some(was)
+                }
+                _ if unheard_for < HEARD_WITHIN => Some(was),
+                _ => Some(Attendance::Silent { since: source.observed() }),
+            }
         };
-        let mut others = self.by_capture.values().filter(is_other);
-        // An earlier leader may have known it.
-        let is_forgotten =
-            best.report.noted.has_others && others.clone().all(|it| it.report.session.is_some());
-        others.any(is_cut_off)
-            || is_forgotten && (is_soon || now - best.heard_since < GAP_UNDER_NEW_LEADER_AFTER)
+        let kept = roster.members.iter().filter(|(id, _)| !(is_restored || has_gone(id)));
+        let mut members: Members =
+            kept.filter_map(|(id, was)| Some((*id, attendance(id, *was)?))).collect();
+        for TapReport { capture, knows_time, .. } in self.present(now).map(|it| &it.report) {
+            let has_room = members.len() < MAX_INGRESSES_OF_A_SOURCE || roster.has(*capture);
+            if has_room && *knows_time && !has_gone(capture) {
+                members.insert(*capture, Attendance::Heard);
+            }
+        }
+        members
+    }
+
+    /// Whether the source stands, and an ingress that is away may hold its next frames.
+    fn may_another_fill_gap(&self, source: &Progress, roster: &Roster, now: Duration) -> bool {
+        let settled = source.observed();
+        let may_fill = |id: &CaptureId| {
+            self.present(now).all(|it| it.report.capture != *id)
+                && self.by_capture.get(id).is_none_or(|it| !it.lacks_next_frames(settled))
+        };
+        self.writer(source, now).is_none_or(|writer| !writer.is_capturing_at(settled))
+            && roster.members.keys().any(may_fill)
     }
 
     fn choose(
         &self,
         source: Option<&Progress>,
+        roster: &Roster,
         opened_at: Duration,
         patience: Patience,
         now: Duration,
@@ -316,6 +355,7 @@ impl Candidates {
         let is_journal_there = self.present(now).any(|it| it.report.reach == JournalReach::Steady);
         let rank = |candidate: &Candidate| {
             let TapReport { standby, leaving, link_up_since, reach, port, .. } = candidate.report;
+            let yields = candidate.report.is_displaced && writer.is_some_and(|w| !w.report.leaving);
             // Two captures of one interface have one link, whichever notices a change first.
             let beside = writer.filter(|writer| writer.report.port == port);
             let link_up_since = link_up_since.max(beside.map_or(0, |it| it.report.link_up_since));
@@ -323,7 +363,8 @@ impl Candidates {
             let goes_on = is_writer(candidate) && candidate.is_capturing_at(settled + NEAR);
             let resumes_at = if goes_on { settled } else { candidate.resumes_at(settled)? };
             let is_cut = is_journal_there && reach == JournalReach::Cut;
-            let is_fit = !leaving && !is_cut && link_up_since <= settled && is_sure(candidate);
+            let is_fit =
+                !(leaving || yields || is_cut) && link_up_since <= settled && is_sure(candidate);
             let is_ready = is_fit && candidate.is_capturing_at(settled);
             let newest = candidate.report.capturing_since.filter(|_| is_ready && !standby);
             Some((std::cmp::Reverse(resumes_at), newest, is_fit, is_writer(candidate), !standby))
@@ -347,10 +388,9 @@ impl Candidates {
         let is_long_gone =
             last_writer.is_none() && best.unsettled_for(settled) >= GAP_PAST_SILENT_WRITER_AFTER;
         if has_gap
-            && writer.is_none_or(|writer| !writer.is_capturing_at(settled))
             && patience == Patience::Endless
-            && !(best.report.health.is_pressed || best.report.leaving)
-            && self.may_another_fill_gap(best, source, now)
+            && !best.report.health.is_pressed
+            && self.may_another_fill_gap(source, roster, now)
         {
             return None;
         }

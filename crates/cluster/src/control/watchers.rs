@@ -1,5 +1,6 @@
 //! The long polls that control's leader holds until there is news.
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ pub(super) struct Bulletin<'a> {
 }
 
 enum Interest {
-    Map,
+    Map(Option<KeeperId>),
     Saved,
     Work(NodeId),
     Tap { source: String, capture: CaptureId, writes: bool, knows_time: bool },
@@ -34,7 +35,7 @@ impl Interest {
     /// keepers hear from each other in every round anyway, and the others get their news in it.
     fn held_for(&self) -> Duration {
         match self {
-            Self::Map => POLL_FOR - EARLY,
+            Self::Map(_) => POLL_FOR - EARLY,
             _ => POLL_FOR - EARLY / 2,
         }
     }
@@ -52,12 +53,17 @@ struct LongPoll {
 }
 
 #[derive(Default)]
-pub(super) struct Watchers(Vec<LongPoll>);
+pub(super) struct Watchers {
+    polls: Vec<LongPoll>,
+    /// When each keeper was last answered.
+    pub answered_at: BTreeMap<KeeperId, Duration>,
+}
 
 impl Watchers {
     pub fn add(&mut self, caller: Caller, watch: &Watch, now: Duration) {
         let interest = match &watch.who {
-            Watcher::Keeper { .. } | Watcher::Reader => Interest::Map,
+            Watcher::Keeper { me, .. } => Interest::Map(Some(me.id())),
+            Watcher::Reader => Interest::Map(None),
             Watcher::Ingress { .. } => Interest::Saved,
             Watcher::Tap(TapReport { source, capture, session, knows_time, .. }) => Interest::Tap {
                 source: source.clone(),
@@ -69,7 +75,7 @@ impl Watchers {
         };
         let (map_version, seen) = (watch.map_version, watch.seen);
         let trusted = !matches!(watch.who, Watcher::Reader);
-        self.0.push(LongPoll {
+        self.polls.push(LongPoll {
             caller,
             interest,
             map_version,
@@ -95,7 +101,7 @@ impl Watchers {
         let work_mark =
             mark((version, control.horizon, sources.checkpoint_from, scheduler.revision(control)));
         let mark_of = |poll: &LongPoll| match poll.interest {
-            Interest::Map => map_mark,
+            Interest::Map(_) => map_mark,
             Interest::Saved | Interest::Tap { .. } => saved_mark,
             Interest::Work(_) => work_mark,
         };
@@ -116,10 +122,13 @@ impl Watchers {
                 || poll.since + poll.interest.held_for() <= now
                 || !std::mem::replace(&mut poll.is_weighed, true) && is_urgent(poll)
         };
-        for poll in self.0.extract_if(.., is_due) {
+        for poll in self.polls.extract_if(.., is_due) {
+            if let Interest::Map(Some(keeper)) = poll.interest {
+                self.answered_at.insert(keeper, now);
+            }
             let sent = time.and_then(|time| match poll.interest {
                 Interest::Saved | Interest::Tap { .. } => Some(time.taps),
-                Interest::Map => Some(time.keepers),
+                Interest::Map(_) => Some(time.keepers),
                 Interest::Work(_) => None,
             });
             let mut clock = Clock {
@@ -142,7 +151,7 @@ impl Watchers {
             let news = News { mark: mark_of(&poll), map, clock, tap: tap_news(&poll), assignment };
             context.answer(poll.caller, &news, Vec::new());
         }
-        self.0.first().map_or(Duration::MAX, |oldest| oldest.since + POLL_FOR)
+        self.polls.first().map_or(Duration::MAX, |oldest| oldest.since + POLL_FOR)
     }
 }
 

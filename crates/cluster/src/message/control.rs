@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::Progress;
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, PoolSize, Session, ShardId, SourceId};
+use crate::message::roster::Members;
 use crate::message::status::Status;
 use crate::message::store::{Skipped, Tally};
 use crate::message::tap::Lead;
@@ -25,6 +26,9 @@ pub enum Request {
     /// Ends a source whose writer will not come back.
     Seal {
         source: String,
+        /// Only if this is still its session, so that a retry spares a successor.
+        #[serde(default)]
+        session: Option<u64>,
     },
     Scale(PoolSize),
     SetRules(RuleSet),
@@ -105,6 +109,7 @@ pub(crate) enum Command {
         name: u64,
         snapshot: Option<Vec<u8>>,
     },
+    Rosters(Vec<(SourceId, Members)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

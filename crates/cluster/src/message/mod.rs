@@ -13,6 +13,7 @@ pub(crate) mod map;
 pub(crate) mod memory;
 mod number;
 pub(crate) mod problem;
+pub(crate) mod roster;
 pub(crate) mod search;
 pub(crate) mod size;
 pub mod status;

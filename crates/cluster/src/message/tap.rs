@@ -7,6 +7,8 @@ use seine_detect::{BlindSpan, Blindness};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::roster::Roster;
+
 /// A tap that has been away for longer is taken to be gone, and silence counts again.
 pub(crate) const LONGEST_ABSENCE: Time = 600 * SECOND;
 
@@ -15,9 +17,6 @@ pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(13);
 
 /// The taps that an outage has kept away return within this time of each other.
 pub(crate) const TAPS_RETURN_WITHIN: Duration = Duration::from_secs(2);
-
-/// An ingress that is unheard may still hold frames, and is remembered for this long.
-pub(crate) const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// A journal takes no batch of a live source that ends further after the keepers' time.
 pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
@@ -178,11 +177,13 @@ pub(crate) struct TapReport {
     pub standby: bool,
     /// It wants to stop, once another can go on from it.
     pub leaving: bool,
+    /// Another took its place while it was out of reach. It leaves if that one stays.
+    pub is_displaced: bool,
     /// The session that it holds.
     pub session: Option<u64>,
     /// A session whose process it knows to be dead, because it has inherited that one's spool.
     pub dead_session: Option<u64>,
-    /// Some of the captures whose spools it has inherited.
+    /// Those on the roster whose spools it has inherited.
     pub dead_captures: Vec<CaptureId>,
     /// Since when it has captured. `None` until it knows the cluster's time, and once it has stopped.
     pub capturing_since: Option<Time>,
@@ -209,8 +210,8 @@ pub(crate) struct TapReport {
 pub(crate) struct SourceNote {
     /// A restored cluster may name an earlier one, whose writer is then gone.
     pub session: u64,
-    /// Another ingress had been heard within [`REMEMBERED_FOR`].
-    pub has_others: bool,
+    /// The same for [`Roster::shrank_at`], and those who are on that roster.
+    pub roster_shrank_at: u64,
 }
 
 /// How an ingress's questions to its source's journal have fared of late.
@@ -251,8 +252,7 @@ pub(crate) struct TapNews {
     pub relieved_by: Option<Successor>,
     /// The source's other ingresses that mean to stay.
     pub others: u32,
-    /// Another, which is no standby, has lately gone silent, and may still be capturing.
-    pub is_primary_cut_off: bool,
+    pub roster: Roster,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,11 +20,13 @@ pub struct Args {
 
 pub fn run(Args { cluster, source }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.client()?;
-    let index = client.make_change(Request::Seal { source: source.clone() })?;
+    let session = client.status()?.sources.iter().find(|it| it.name == source).map(|it| it.session);
+    let index = client.make_change(Request::Seal { source: source.clone(), session })?;
     client.wait_until(|status| {
         let mut named = status.sources.iter().filter(|known| known.name == source);
         // An ingress that waited for the seal opens the source again at once.
-        status.index >= index && named.any(|it| it.standing.is_sealed() || it.session > index)
+        status.index >= index
+            && named.any(|it| it.standing.is_sealed() || it.session > session.unwrap_or(index))
     })?;
     eprintln!("Sealed {source:?}.");
     Ok(ExitCode::SUCCESS)

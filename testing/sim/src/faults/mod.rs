@@ -260,7 +260,7 @@ impl Nemesis {
         let source = site.is_storm().then(|| site.scenario.sources[number].name.clone())?;
         let mut record = site.record.lock();
         record.sources[number].was_sealed = true;
-        record.requests.push_back(Request::Seal { source: source.clone() });
+        record.requests.push_back(Request::Seal { source: source.clone(), session: None });
         Some(format!("{source} is sealed"))
     }
 

@@ -86,7 +86,7 @@ impl Nemesis {
         let request = match site.world.rng.u8(..5) {
             0 => Request::Scale(PoolSize { min: 1, max: 1 }),
             1 => Request::SetRules(rules::draw(&mut site.world.rng)),
-            2 => Request::Seal { source: name },
+            2 => Request::Seal { source: name, session: None },
             3 => Request::Retire { keeper: "keeper0".into(), retired: false },
             _ => {
                 let claim = Claim { name, live: false, after_session: None };

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use seine_model::SECOND;
 
-use super::Nemesis;
+use super::{Nemesis, part};
 use crate::scenario::{Feed, pick};
 use crate::site::{Job, Site};
-use crate::world::{LinkFault, ProcessId, Side};
+use crate::world::{LinkFault, ProcessId, Side, up_to};
 
 const WRONG_CLOCK_OUTAGE: Duration = Duration::from_secs(3);
 
@@ -50,6 +50,10 @@ impl Nemesis {
             return None;
         }
         site.start(new);
+        // Its machine may come to hold frames that the other waits for.
+        if new == old + 1 {
+            site.down_until[new] = self.heals_at;
+        }
         // One on another machine must first be heard of.
         if new == old + 2 && site.world.rng.bool() {
             site.world.run_until(site.world.now + Duration::from_millis(1));
@@ -57,6 +61,19 @@ impl Nemesis {
         }
         site.down_until[old] = self.soon(site).max(site.world.now + Duration::from_secs(1));
         Some(format!("{} is to succeed {}", site.name(new), site.name(old)))
+    }
+
+    /// One of a tap's ingresses is cut off, and meanwhile it or another is told to stop.
+    pub fn stop_amid_cut(&mut self, site: &mut Site) -> Option<String> {
+        let job = site.any_tap().map(|id| site.jobs[id])?;
+        (site.running(|it| it == job).len() > 1).then_some(())?;
+        let (away, stopped) = (site.any(|it| it == job)?, site.any(|it| it == job)?);
+        let (until, side) = (self.soon(site), Side::from_iter([away]));
+        let how = part(site, side, side.others(), until);
+        let stop_at = site.world.now + up_to(Duration::from_secs(3), &mut site.world.rng);
+        site.world.run_until(stop_at.min(until));
+        site.world.stop(stopped);
+        Some(format!("{} is stopped amid a cut of {}: {how}", site.name(stopped), site.name(away)))
     }
 
     pub(super) fn spool_by_wrong_clock(&mut self, site: &mut Site) -> Option<String> {

@@ -17,7 +17,7 @@ use crate::traffic::capture;
 use crate::world::ProcessId;
 
 /// Taps that carry halves of the same conversations for so many seconds, at the fault's start.
-fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
+pub(super) fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
     busy_taps(count, seconds, 50, adjust)
 }
 
@@ -43,23 +43,23 @@ fn busy_taps(count: u32, seconds: u64, rate: u64, adjust: impl FnOnce(&mut Scena
 }
 
 /// Runs until so many seconds after the fault's start.
-fn after(run: &mut Run, seconds: f64) {
+pub(super) fn after(run: &mut Run, seconds: f64) {
     run.wait_until(FAULT_AT + Duration::from_secs_f64(seconds), |_| None).unwrap();
 }
 
-fn kill(run: &mut Run, job: Job, back_at: Duration) {
+pub(super) fn kill(run: &mut Run, job: Job, back_at: Duration) {
     let id = run.site.the(job);
     run.site.world.kill(id);
     run.site.down_until[id] = back_at;
 }
 
 /// The age of the saved alerts, in whole seconds.
-fn stall(run: &Run) -> u64 {
+pub(super) fn stall(run: &Run) -> u64 {
     run.site.world.wall().saturating_sub(run.status().saved_ns) / SECOND
 }
 
 /// Each tap's receipt, from a run that breaks no promise but those of delay and of whole taps.
-fn receipts(run: Run) -> Vec<SourceReceipt> {
+pub(super) fn receipts(run: Run) -> Vec<SourceReceipt> {
     let record = run.site.record.clone();
     let broken = outcome(run).0;
     assert!(matches!(broken, None | Some(Promise::OnTime | Promise::Whole)), "{broken:?}");
@@ -99,7 +99,9 @@ fn a_crashed_ingress_that_is_restarted_and_a_dead_machine_with_a_standby_keep_th
     for (has_standby, back_at) in
         [(false, FAULT_AT + Duration::from_secs(5)), (true, Duration::MAX)]
     {
-        let mut run = taps(2, 30, |it| it.sources[0].has_standby = has_standby);
+        // For a minute, a stop would leave the source open for the dead machine.
+        let seconds = if has_standby { 70 } else { 30 };
+        let mut run = taps(2, seconds, |it| it.sources[0].has_standby = has_standby);
         after(&mut run, 3.0);
         let writer = run.site.the(Job::Feeder(0));
         run.site.world.cut_power(writer);
@@ -123,7 +125,8 @@ fn the_proof_of_a_crash_outlives_a_successor_that_never_reached_the_cluster() {
 fn seal_the_first_tap(run: &mut Run) {
     let mut record = run.site.record.lock();
     record.sources[0].was_sealed = true;
-    record.requests.push_back(Request::Seal { source: run.site.scenario.sources[0].name.clone() });
+    let source = run.site.scenario.sources[0].name.clone();
+    record.requests.push_back(Request::Seal { source, session: None });
 }
 
 #[test]
@@ -214,10 +217,60 @@ fn a_new_leader_waits_for_a_standby_that_it_has_never_heard() {
 }
 
 #[test]
-#[should_panic(expected = "the standby's frames are given up")]
-fn known_issue_a_standby_that_is_cut_off_for_over_a_minute_after_a_crash_is_given_up() {
-    let gaps = receipts(crash_after(cut_until(75))).remove(0).blind_spans;
-    assert!(gaps.is_empty(), "the standby's frames are given up");
+fn a_standby_that_is_cut_off_for_over_a_minute_after_a_crash_is_waited_for() {
+    assert_is_whole(&receipts(crash_after(cut_until(75)))[0]);
+}
+
+#[test]
+fn a_new_leader_waits_for_a_standby_as_long_as_the_last_would_have() {
+    let mut run = crash_after(cut_until(35));
+    after(&mut run, 12.0);
+    let leader = run.site.jobs[run.leader_of("control")];
+    kill(&mut run, leader, Duration::MAX);
+    after(&mut run, 30.0);
+    assert_names_the_first_tap_and_the_seal(&run);
+    assert_is_whole(&receipts(run)[0]);
+}
+
+#[test]
+fn a_seal_gives_up_a_standby_whose_machine_died_before_the_writers_crash() {
+    let mut run = crash_after(|run, standby| {
+        run.site.world.cut_power(standby);
+        run.site.down_until[standby] = Duration::MAX;
+    });
+    after(&mut run, 20.0);
+    seal_the_first_tap(&mut run);
+    after(&mut run, 25.0);
+    assert_eq!(stall(&run), 0);
+    receipts(run);
+}
+
+/// Two quiet taps, whose keepers are away for so long and return with slow clocks.
+fn slow_clocks_after(seconds: u64) -> Run {
+    let mut run = busy_taps(2, seconds + 22, 5, |_| {});
+    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.world.processes[id].wall_error_ns = -1_800 * SECOND as i64;
+        let keeper = run.site.jobs[id];
+        kill(&mut run, keeper, FAULT_AT + Duration::from_secs(seconds));
+    }
+    run
+}
+
+#[test]
+fn a_tap_that_ran_on_sets_slow_clocks_right_though_a_restarted_one_is_heard_first() {
+    let mut run = slow_clocks_after(8);
+    kill(&mut run, Job::Feeder(1), FAULT_AT + Duration::from_secs(8));
+    cut_off(&mut run, |job| job == Job::Feeder(0), 14);
+    after(&mut run, 24.0);
+    assert!(stall(&run) < 2, "{}", stall(&run));
+}
+
+#[test]
+#[should_panic(expected = "alerts stay late")]
+fn known_issue_slow_clocks_after_an_outage_of_over_ten_minutes_leave_alerts_late() {
+    let mut run = slow_clocks_after(610);
+    after(&mut run, 628.0);
+    assert!(stall(&run) < 15, "alerts stay late");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use super::TapIngress;
 use super::writer::Writer;
 use crate::actor::Now;
 use crate::ingress::{Cut, IngressError, IngressTag};
+use crate::message::roster::Attendance;
 use crate::message::tap::{OVERLAP, Successor};
 use crate::message::tuning::ms;
 
@@ -62,8 +63,9 @@ impl TapIngress {
         });
         self.outcome = match (self.news.relieved_by, self.leaving) {
             (Some(Successor::Newer), _) if !self.options.standby => Some(Ok(())),
+            (Some(_), Some(_)) if is_needed => None,
             (Some(_), Some(Leaving::Displaced)) => Some(Err(IngressError::Fenced)),
-            (Some(_), Some(_)) => (!is_needed).then_some(Ok(())),
+            (Some(_), Some(_)) => Some(Ok(())),
             (None, Some(_)) if self.options.standby && self.news.settled_until.is_none() => {
                 self.spool.discard(|_, _| true);
                 self.recorder = None;
@@ -83,12 +85,20 @@ impl TapIngress {
         let gives_up = is_stuck && !self.is_retiring && (has_successor || !self.options.patient);
         let recorded = self.recorder.as_ref().map_or(time_now, |recorder| recorder.cut_until());
         let is_level = self.writer.is_some() && self.settled.0.saturating_add(SECOND) >= recorded;
+        let fellows = || self.news.roster.besides(self.id);
+        // After an end, time would pass the frames that another holds.
+        let stays_open = has_successor || fellows().next().is_some();
+        // Control is about to hear them again, or to strike them off.
+        let is_undecided = stays_open
+            && !has_successor
+            && self.is_in_touch(now)
+            && !fellows().any(|it| matches!(it, Attendance::Silent { .. }));
         let ends = match leaving {
             Leaving::Displaced => false,
             Leaving::HandingOver => gives_up && self.spool.has_sibling,
             Leaving::Stopped { at } => {
                 let patience = if has_successor { SUCCESSOR_PATIENCE } else { LAST_ANSWERS_WITHIN };
-                gives_up || is_level && now.uptime - at >= patience
+                gives_up || is_level && !is_undecided && now.uptime - at >= patience
             }
         };
         // A successor may yet show itself before the last frames have been read.
@@ -97,9 +107,6 @@ impl TapIngress {
             return;
         }
         let is_sent = |writer: &&mut Writer| self.spool.oldest_after(writer.until()).is_none();
-        // It took over only to hand in its last frames. The writer's would be late after an end.
-        let is_stand_in = self.options.standby && self.leaves_from.is_some();
-        let stays_open = has_successor || is_stand_in && self.news.is_primary_cut_off;
         let is_settled = self.writer.as_mut().filter(is_sent).is_some_and(|writer| {
             if !stays_open && !writer.outgoing.is_closed() {
                 writer.close(now);
@@ -139,12 +146,12 @@ impl TapIngress {
             );
             self.cut.get_or_insert(Cut { message, mid_frame: false });
         }
-        // While the source is open under its session, the lock tells a successor not to wait for it.
+        // While it has the session or is on the roster, its lock tells a successor not to wait.
         let has_ended = self.writer.as_ref().is_some_and(|it| it.outgoing.is_finished());
         self.spool.unlock_dead(|_| !has_ended);
-        if has_ended
-            || self.session.is_none() && !self.calls.any(|tag| *tag == IngressTag::Register)
-        {
+        let may_write =
+            self.session.is_some() || self.calls.any(|tag| *tag == IngressTag::Register);
+        if has_ended || !(may_write || self.news.roster.has(self.id)) {
             self.spool.unlock_if_empty(self.id);
         }
         // The process may go on with other taps, and must not pass for a running ingress of this one.

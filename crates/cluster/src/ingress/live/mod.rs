@@ -112,8 +112,6 @@ pub struct TapIngress {
     /// When control last answered after a silence.
     returned_at: Option<Duration>,
     news: TapNews,
-    /// When the news last told of another ingress.
-    others_at: Option<Duration>,
     journal_probe: Probe,
     clock: TapClock,
     /// `None` once the capture has ended.
@@ -201,7 +199,6 @@ impl TapIngress {
             wary_until: Duration::ZERO,
             returned_at: None,
             news: TapNews::default(),
-            others_at: None,
             journal_probe: Probe::default(),
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,

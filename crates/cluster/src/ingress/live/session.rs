@@ -16,7 +16,7 @@ use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
 use crate::message::tap::{
-    CaptureId, FAR, NEAR, REMEMBERED_FOR, SourceNote, TAPS_RETURN_WITHIN, TapHealth, TapReport,
+    CaptureId, FAR, NEAR, SourceNote, TAPS_RETURN_WITHIN, TapHealth, TapReport,
 };
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
@@ -28,7 +28,6 @@ const CLAIM_BITS: u32 = u16::BITS;
 const FENCED_IN_SILENCE_WITHIN: Duration = ms(1_000);
 /// A batch that was ahead of the keepers' time is sent again after this.
 const AHEAD_WAITS: Duration = ms(100);
-const MOST_DEAD_TOLD: usize = 16;
 
 fn has_claimed(capture: CaptureId, nonce: u64) -> bool {
     capture >> CLAIM_BITS == nonce >> CLAIM_BITS
@@ -54,17 +53,20 @@ impl TapIngress {
         let runs =
             self.spool.runs().iter().filter(|run| recorder.is_none() || run.capture != self.id);
         let oldest = self.spool.oldest_after(self.settled.0).unwrap_or(time_now);
+        let is_displaced = self.leaving == Some(Leaving::Displaced);
+        let is_listed = |id: &CaptureId| offers && self.news.roster.has(*id);
         let report = TapReport {
             source: self.options.source.clone(),
             capture: self.id,
             standby: self.options.standby,
-            leaving: self.leaving.is_some(),
+            leaving: self.leaving.is_some() && !is_displaced || self.outcome.is_some(),
+            is_displaced,
             session: self.session.map(|session| session.number),
             // The news would let another ingress pass over the frames that it has yet to offer.
             dead_session: source
                 .filter(|(_, info)| offers && is_dead(info.writer))
                 .map(|(_, info)| info.session),
-            dead_captures: self.spool.dead().filter(|_| offers).take(MOST_DEAD_TOLD).collect(),
+            dead_captures: self.spool.dead().filter(is_listed).collect(),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
             link_up_since,
             whole_since: self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND),
@@ -143,7 +145,6 @@ impl TapIngress {
         }
         self.heard_at = Some(now.uptime);
         self.news = std::mem::take(&mut self.control.tap);
-        self.others_at = (self.news.others > 0).then_some(now.uptime).or(self.others_at);
         let shift =
             view.clock.time.and_then(|time| self.clock.hear(time, self.asked_at, self.input_at));
         let is_new = self.followed.replace(view.map.version) != Some(view.map.version);
@@ -162,14 +163,15 @@ impl TapIngress {
             self.known_rules.extend(view.map.all_rules());
             self.spool.save_map(&view.map);
         }
-        // Until another has the session, a dead writer's lock is the only proof of its death.
+        // While control may wait for a dead ingress, its lock is the only proof of its death.
         let writer = self.source_in(&view).map(|(_, info)| info.writer);
-        self.spool.unlock_dead(|id| writer.is_some_and(|writer| has_claimed(id, writer)));
+        let roster = &self.news.roster;
+        self.spool.unlock_dead(|id| roster.has(id) || writer.is_some_and(|it| has_claimed(id, it)));
         if let Some((_, info)) = self.source_in(&view)
             && (self.session.is_some() || self.news.relieved_by.is_some())
         {
-            let has_others = self.others_at.is_some_and(|at| now.uptime - at < REMEMBERED_FOR);
-            self.spool.note(SourceNote { session: info.session, has_others });
+            let roster_shrank_at = roster.shrank_at;
+            self.spool.note(SourceNote { session: info.session, roster_shrank_at });
         }
         match self.news.settled_until {
             Some(until) => self.settle(now, until),
@@ -247,7 +249,9 @@ impl TapIngress {
 
     fn claim(&mut self, after_session: Option<u64>) {
         (self.claims, self.joins) = (self.claims.wrapping_add(1), !self.news.holds_time);
-        self.leaving.take_if(|leaving| *leaving == Leaving::Displaced);
+        if self.leaving == Some(Leaving::Displaced) {
+            (self.leaving, self.leaves_from) = (None, None);
+        }
         self.spool.enlist();
         let sources = vec![Claim { name: self.options.source.clone(), live: true, after_session }];
         let writer = self.id >> CLAIM_BITS << CLAIM_BITS | u64::from(self.claims);

@@ -1,0 +1,117 @@
+//! One ingress of a tap is told to stop while another is away.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use seine_cluster::status::Standing;
+
+use super::waiting::{after, kill, receipts, stall, taps};
+use super::{FAULT_AT, cut};
+use crate::run::Run;
+use crate::site::Job;
+use crate::world::ProcessId;
+
+/// By then the captures overlap.
+const AWAY_FROM: f64 = 4.0;
+
+/// Two taps at that time, and the first one's writer and standby.
+fn pair(seconds: u64) -> (Run, [ProcessId; 2]) {
+    let mut run = taps(2, seconds, |it| it.sources[0].has_standby = true);
+    after(&mut run, AWAY_FROM);
+    let writer = run.site.the(Job::Feeder(0));
+    (run, [writer, writer + 1])
+}
+
+fn away_for(seconds: f64) -> Duration {
+    FAULT_AT + Duration::from_secs_f64(AWAY_FROM + seconds)
+}
+
+fn stop_for_good(run: &mut Run, id: ProcessId, second: f64) {
+    after(run, AWAY_FROM + second);
+    run.site.world.stop(id);
+    run.site.down_until[id] = Duration::MAX;
+}
+
+fn lost_frames(run: Run) -> u64 {
+    run.site.scenario.sources[0].files[0].len() as u64 - receipts(run)[0].accepted
+}
+
+fn standing(run: &Run) -> Standing {
+    let name = &run.site.scenario.sources[0].name;
+    run.status().sources.iter().find(|it| it.name == *name).unwrap().standing
+}
+
+#[test]
+fn no_stop_costs_the_frames_of_an_ingress_that_is_away() {
+    (0..160).into_par_iter().for_each(|seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (mut run, mut both) = pair(26);
+        rng.shuffle(&mut both);
+        let [away, stopped] = both;
+        // Many return just as the other takes over or leaves.
+        let stop_at = rng.f64() * if rng.bool() { 2.0 } else { 8.0 };
+        let back_at = stop_at + rng.f64() * if rng.bool() { 3.0 } else { 12.0 };
+        match rng.bool() {
+            true => cut(&mut run, [away], away_for(back_at)),
+            false => run.site.world.processes[away].paused_until = away_for(back_at),
+        }
+        run.site.down_until[away] = Duration::MAX;
+        if rng.u8(..3) == 0 {
+            after(&mut run, AWAY_FROM + stop_at * rng.f64());
+            let leader = run.site.jobs[run.leader_of("control")];
+            kill(&mut run, leader, Duration::MAX);
+        }
+        stop_for_good(&mut run, stopped, stop_at);
+        after(&mut run, AWAY_FROM + 21.0);
+        // A writer that was displaced, and returned before the stop, has rightly left.
+        let has_left = back_at < stop_at && !run.site.world.is_up(away);
+        if !has_left {
+            assert_eq!(lost_frames(run), 0, "{seed}");
+        }
+    });
+}
+
+#[test]
+fn the_last_ingress_ends_the_source_after_the_others_crash() {
+    for (crashed, stop_at) in [(0, 0.0), (0, 1.0), (0, 5.0), (1, 0.0), (1, 1.0)] {
+        let (mut run, both) = pair(26);
+        run.site.world.kill(both[crashed]);
+        run.site.down_until[both[crashed]] = Duration::MAX;
+        stop_for_good(&mut run, both[1 - crashed], stop_at);
+        after(&mut run, AWAY_FROM + 13.0);
+        assert_eq!((standing(&run), stall(&run)), (Standing::Ended, 0), "{crashed} {stop_at}");
+    }
+}
+
+#[test]
+fn a_new_leader_that_hears_two_ingresses_still_waits_for_a_third() {
+    let (mut run, [writer, standby]) = pair(30);
+    cut(&mut run, [standby], away_for(12.0));
+    after(&mut run, AWAY_FROM + 1.0);
+    let leader = run.site.jobs[run.leader_of("control")];
+    kill(&mut run, leader, Duration::MAX);
+    kill(&mut run, Job::Feeder(0), away_for(4.0));
+    after(&mut run, AWAY_FROM + 4.0);
+    run.site.start(writer + 2);
+    assert_eq!(lost_frames(run), 0);
+}
+
+#[test]
+fn a_displaced_writer_stays_until_the_journal_has_its_frames() {
+    let (mut run, [writer, standby]) = pair(20);
+    cut(&mut run, [writer], away_for(5.0));
+    run.site.down_until[writer] = Duration::MAX;
+    after(&mut run, AWAY_FROM + 4.9);
+    run.site.world.cut_power(standby);
+    run.site.down_until[standby] = away_for(10.0);
+    assert_eq!(lost_frames(run), 0);
+}
+
+#[test]
+#[should_panic(expected = "its frames are given up")]
+fn known_issue_a_stop_gives_up_an_ingress_that_is_away_for_over_a_minute() {
+    let (mut run, [writer, standby]) = pair(80);
+    cut(&mut run, [writer], away_for(70.0));
+    stop_for_good(&mut run, standby, 63.0);
+    assert!(lost_frames(run) == 0, "its frames are given up");
+}
