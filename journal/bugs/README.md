@@ -28,7 +28,8 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | J28 | All six cases were built and named. An attack sends the same frames up to the alert, so there is no test. |
 | J8 | Not reproduced in eight takeovers amid drops. |
 | J2, J38, J43, J44, J46, J47, J48, J51, J53, N33, N40 | Open, with no test: they need more scale or other hardware. |
-| J42, J45, J49, N1, N28 | Not tried yet. Of J49, the units' start and reload have now run under real systemd. |
+| [J42, N1](j42-j45-j49-n1-n28-last-rows.md) | Open, each with a test. J42's needs a quiet machine. |
+| [J45, J49, N28](j42-j45-j49-n1-n28-last-rows.md) | Not reproduced. The file says which parts were not run. |
 
 Later checks found more. [Those that are open](open-finds.md) share a file. These have their own, and are fixed unless it says otherwise:
 

@@ -4,12 +4,14 @@ a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster w
 quiet tap refuses a good part of its frames, and its scanners go unnamed, while the busy tap refuses none.
 With `control` the busy tap has no burst."""
 
+import os
 import threading
 import time
 
 from lib.rig import (
     CONTROL,
     MissedSetUp,
+    N,
     at,
     await_sources,
     counts,
@@ -27,12 +29,14 @@ from lib.rig import (
     tap,
     traffic,
     up,
+    workers,
 )
 
 
 def body():
     up("--worker-nodes", 1, "--memory", "3GiB", workers=1)
-    slow_worker(10)
+    neighbour = slow_worker(10)
+    (worker,) = workers()
     tap("quiet")
     tap("busy", witness=False)
     follow()
@@ -43,9 +47,18 @@ def body():
     at(2)
     lags = [0]
 
+    def relieve():
+        """How far the burst carries depends on the machine, so the worker gets all cores back before the busy tap may shed."""
+        neighbour.terminate()
+        for thread in os.listdir(f"/proc/{N[worker]['pid']}/task"):
+            os.sched_setaffinity(int(thread), os.sched_getaffinity(0))
+            os.setpriority(os.PRIO_PROCESS, int(thread), 0)
+
     def poll():
         while not stop.wait(0.2):
             lags.append(status()["lag_ms"] / 1000)
+            if lags[-1] > 4 >= max(lags[:-1]):
+                relieve()
 
     def burst():
         for piece in range(30):

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use seine_cluster::Bug;
 use seine_cluster::status::ProblemKind;
+use seine_model::SECOND;
 
 use crate::run::Run;
-use crate::scenario::{FaultLevel, Scenario, WARM_UP};
+use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
 use crate::site::{Job, Site};
 use crate::slow_shard::SlowShard;
 use crate::world::slow_clock;
@@ -54,6 +55,25 @@ fn a_loss_moves_only_the_lost_shards() {
     lose_a_worker_node(&mut run);
     hold_until(&mut run, 20, |run| owners(run).is_superset(&kept));
     assert_eq!(owners(&run).len(), 32);
+}
+
+/// A fault that lasts is no licence for late alerts: only its start is.
+#[test]
+fn alerts_are_prompt_again_while_a_node_is_still_dead_or_frozen() {
+    for job in [Job::Keeper(0), Job::Keeper(1), Job::Keeper(2), Job::Worker(0)] {
+        for is_frozen in [false, true] {
+            let mut run = start(|it| it.sources[0].feed = Feed::Paced);
+            hold_until(&mut run, 3, |_| true);
+            let id = run.site.the(job);
+            run.site.down_until[id] = Duration::MAX;
+            match is_frozen {
+                true => run.site.world.processes[id].paused_until = Duration::from_secs(60),
+                false => run.site.world.kill(id),
+            }
+            hold_until(&mut run, 8, |_| true);
+            hold_until(&mut run, 19, |run| run.site.world.wall() - run.status().saved_ns < SECOND);
+        }
+    }
 }
 
 #[test]

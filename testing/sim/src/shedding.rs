@@ -121,3 +121,11 @@ fn known_issue_alerts_are_late_at_the_onset_of_an_overload() {
         assert!(slowest <= LONGEST_DELAY, "an alert took {slowest:?}");
     }
 }
+
+/// The receipt explains what is missing, but the wires carried those attacks all the same.
+#[test]
+#[should_panic(expected = "but None")]
+fn known_issue_an_overload_costs_alerts() {
+    let run = overloaded_for(45, 0);
+    check::alerts_are_those_of_the_wires(&run.site.scenario, &run.site.record.lock()).unwrap();
+}

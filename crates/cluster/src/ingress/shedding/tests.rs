@@ -110,11 +110,12 @@ fn overload_is_refused_from_a_lag_of_ten_seconds_keeps_the_rate_and_ends_with_th
         assert!(during().map(|fate| fate.accepted).sum::<u64>() >= 95 * TOP);
         let lag = lag_at_first_refusal_ms(&fates).unwrap();
         assert!((10_000..11_500).contains(&lag), "{lag} ms");
-        let later = slowest_ms(&fates, from_ms + 70_000);
-        assert!(later <= 10_000, "{later} ms");
+        let drained_ms = from_ms + 11_000 * (times + 2);
+        let (at_onset, later) = (slowest_ms(&fates, 0), slowest_ms(&fates, drained_ms));
+        assert!(at_onset <= 11_500 * times && later <= 10_000, "{at_onset} ms, then {later} ms");
         let last = last_refusal_ms(&fates).unwrap() - from_ms;
         assert!((89_000..92_000).contains(&last), "{last} ms");
-        assert!(during().all(|it| it.accepted * 5 * times > it.refused), "some pairs stay whole");
+        assert!(during().all(|it| it.accepted * 4 * times > it.refused), "some pairs stay whole");
     }
 }
 
@@ -136,7 +137,7 @@ fn refusals_end_within_five_seconds_of_the_capacity_whatever_the_latency() {
                 Weather { served_per_s, latency_ms, ..CALM }
             });
             let last = last_refusal_ms(&fates);
-            assert!(last.is_some() || slow_ms < 10_000, "{latency_ms} ms, {percent}%");
+            assert!(last.is_some() || percent == 1, "{latency_ms} ms, {percent}%");
             assert!(last <= Some(10_000 + slow_ms), "{latency_ms} ms, {percent}%: {last:?}");
         }
     }
@@ -184,7 +185,7 @@ fn a_backlog_that_grows_is_overload() {
         5_000..10_000 => Weather { served_per_s: 0, ..CALM },
         _ => TWICE,
     });
-    assert!(slowest_ms(&fates, 80_000) <= 9_000);
+    assert!(slowest_ms(&fates, 71_000) <= 9_000);
 }
 
 #[test]
@@ -197,9 +198,9 @@ fn a_slow_spell_at_a_rate_that_was_held_before_is_absorbed() {
 fn a_lasting_loss_of_capacity_is_overload_in_the_end() {
     let slow = Weather { served_per_s: TOP / 4, ..CALM };
     let fates = run(120, |now| if (10_000..100_000).contains(&now) { slow } else { CALM });
-    let late = fates.iter().filter(|fate| (85_000..100_000).contains(&fate.cut_ms));
+    let late = fates.iter().filter(|fate| (60_000..100_000).contains(&fate.cut_ms));
     assert!(late.clone().all(|fate| fate.accepted == 0 || fate.delay_ms <= 10_000));
-    assert!(late.map(|fate| fate.accepted).sum::<u64>() >= 15 * TOP / 4 * 9 / 10);
+    assert!(late.map(|fate| fate.accepted).sum::<u64>() >= 40 * TOP / 4 * 9 / 10);
 }
 
 #[test]
@@ -212,8 +213,8 @@ fn a_cluster_that_saves_rarely_and_too_little_is_overloaded_before_alerts_are_ov
             _ => Weather { served_per_s: 0, latency_ms: 0, ..CALM },
         });
         let lag = lag_at_first_refusal_ms(&fates);
-        assert!(lag.is_some_and(|lag| lag < 15_000), "{every_ms} ms: {lag:?}");
-        let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms > 55_000);
+        assert!(lag.is_some_and(|lag| lag < 13_000), "{every_ms} ms: {lag:?}");
+        let accepted = fates.iter().filter(|fate| fate.accepted > 0 && fate.cut_ms > 54_000);
         let slowest = accepted.map(|fate| fate.delay_ms).max().unwrap();
         assert!(slowest <= 14_000, "{every_ms} ms: {slowest} ms");
     }
@@ -243,6 +244,24 @@ fn a_surge_is_absorbed_while_the_pool_grows() {
         _ => Weather { served_per_s: 3 * TOP, ..TWICE },
     });
     assert_eq!(last_refusal_ms(&fates), None);
+}
+
+/// The work that is queued, divided by any rate that has been measured, is over 15 s in both.
+#[test]
+fn a_queue_is_no_overload_if_the_cluster_then_works_faster_than_ever() {
+    let grows = run(40, |now| match now {
+        ..10_000 => CALM,
+        10_000..18_000 => Weather { offered_per_s: 3 * TOP, ..CALM },
+        _ => Weather { offered_per_s: 3 * TOP, served_per_s: 5 * TOP, ..CALM },
+    });
+    let wakes = run(40, |now| match now {
+        ..10_000 => Weather { offered_per_s: TOP / 10, ..CALM },
+        10_000..17_000 => Weather { served_per_s: TOP / 10, ..CALM },
+        _ => CALM,
+    });
+    for fates in [grows, wakes] {
+        assert_eq!((last_refusal_ms(&fates), slowest_ms(&fates, 0) / 7_000), (None, 0));
+    }
 }
 
 #[test]
