@@ -28,5 +28,6 @@ slow a cluster with a high latency.
 
 **Tests.** `known_issue_alerts_are_late_at_the_onset_of_an_overload` in `testing/sim/src/shedding.rs` keeps that limit. The seeds now require that refusals begin after 10 s and before any
 alert is 14 s late, and `alerts_are_on_time_again_in_an_overload_that_lasts` that the delay comes back.
-A check of that change found that nothing then bounded the onset, so the seeds also cap it, at 14 s × (k + 1). There is little to spare: one run takes 53 s at k = 3.
+A check of that change found that nothing then bounded the onset, so the seeds also cap it, at 14 s × (k + 1). There is little to spare: runs of 120 s take up to 50 s at k = 3.
+Three of 20 such runs took 58 to 68 s while the simulator put a turn's whole cost down to its last shard. Control took that light shard for a slow one, and would not balance its node. The cost now goes to the busiest shard.
 The model's tests bound the onset again, at 11.5 s × k, and their other limits now lie within 3 s of what it gives. `a_queue_is_no_overload_if_the_cluster_then_works_faster_than_ever` keeps the last row's cases.

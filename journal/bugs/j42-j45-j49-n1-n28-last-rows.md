@@ -13,7 +13,7 @@ No fix can judge frames that were refused. After a cut of up to 300 s the alerts
 | Row | Trial | Result |
 |---|---|---|
 | J45: a paused keeper costs its whole pause | Nine pauses of 8 s under a live tap | At most 1.1 s, or 4.3 s for control's leader. 0.4.0 takes 1.3 s there, and the difference is [K17's hold](k17-horizon-passes-frames-on-their-way.md). |
-| J45: a step to 200 workers stalls | From 2 to 200 and back, twice, at a low rate | The last round took 0.4 s each way, and no alert differed. |
+| J45: a step to 200 workers stalls | From 2 to 200 and back, twice, at a low rate | Each step took at most 0.5 s, and no alert differed. |
 | J45: `up` hangs | 40 starts | The slowest took 1.7 s. |
 | J49: new names are not synced | `strace` on a keeper that made 84 names | Each one's folder was synced before the file's second sync. |
 | J49: recovery after a failed sync | 43 injected `EIO` in `fsync` and `fdatasync`, on one keeper or all, and then all killed | All 1,368 alerts were the reference's. |

@@ -33,16 +33,19 @@ pub struct Overload {
 
 thread_local! {
     static PACKET_COST: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    /// The last shard that the present turn ran, and what all its packets have cost.
-    static BILL: Cell<(u16, Duration)> = const { Cell::new((0, Duration::ZERO)) };
+    /// What the present turn's packets have cost.
+    static BILL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The most of them that one shard had, and that shard. The turn's time is put down to it.
+    static BUSIEST: Cell<(u64, u16)> = const { Cell::new((0, 0)) };
 }
 
 pub fn bill_packets(shard: u16, packets: u64) {
-    BILL.set((shard, billed() + PACKET_COST.get() * packets as u32));
+    BILL.set(billed() + PACKET_COST.get() * packets as u32);
+    BUSIEST.set(BUSIEST.get().max((packets, shard)));
 }
 
 pub fn billed() -> Duration {
-    BILL.get().1
+    BILL.get()
 }
 
 pub struct WatchedWorker {
@@ -91,9 +94,10 @@ impl Actor for WatchedWorker {
             let time = self.started + now.uptime;
             PACKET_COST.set(self.overload.packet_cost * self.overload.span.contains(&time).into());
             let due = self.node.drive(now, out);
+            let (_, busiest) = BUSIEST.take();
             let (shard, turn, until) = match (BILL.take(), *self.fault.lock()) {
-                ((_, Duration::ZERO), SlowShard { shard, turn, until }) => (shard, turn, until),
-                ((shard, cost), _) => (shard, cost, self.overload.span.end),
+                (Duration::ZERO, SlowShard { shard, turn, until }) => (shard, turn, until),
+                (cost, _) => (busiest, cost, self.overload.span.end),
             };
             let left = until.saturating_sub(time);
             if left.is_zero() || !self.node.has_loaded(shard) {
