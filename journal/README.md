@@ -126,3 +126,4 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The final check of 8c2d6f8](first-final-check.md), which the next replaces
 - [The final check of 0.4.0](final-check.md)
 - [What the checks of 0.4.0 still find](open-faults.md)
+- [Checks that the fixes of 0.4.0 changed](changed-checks.md)

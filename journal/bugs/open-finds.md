@@ -12,7 +12,6 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - With one link down, the old process outlives a reload until the link returns.
 - A tap goes by its last view of `memory_is_full` through an outage of control.
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.
-- The drill no longer checks the problem `events_withheld` anywhere.
 
 ## Seeds
 A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed, and just before it none of 4,000 others.

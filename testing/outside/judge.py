@@ -83,7 +83,12 @@ def judge(r: Record) -> tuple[list[str], str]:
         got, want = set(map(same, saved)), set(map(same, r["reference"]))
         report("missing", [(key(a), during(when(a["timestamp"]))) for a in r["reference"] if same(a) not in got])
         report("extra", [(key(a), during(when(a["timestamp"]))) for a in saved if same(a) not in want])
-    as_captured = set(map(whole, r["reference"] if has_no_sign else []))
+    # Only while the mirror was silent, and for the second that a try waits for its answer.
+    as_captured = {
+        whole(a)
+        for a in r["reference"]
+        if has_no_sign and any(f["start"] <= when(a["timestamp"]) <= f["end"] + 1 for f in faults)
+    }
     report(
         "honest",
         [

@@ -470,18 +470,29 @@ fn a_redirect_is_no_break_in_where_wrong_passwords_get_one_too() {
 
 #[test]
 fn a_client_that_is_put_off_guesses_if_it_was_refused_or_never_gets_in() {
-    let named = |user: &str, refusals, gets_in| {
+    let named_at_pace = |gap, user: &str, refusals, gets_in| {
         let mut logins = Logins::new();
         (0..refusals).for_each(|_| logins.send(LoginFailed, (NAT, SERVER), user, 0));
         for _ in 0..30 {
-            logins.run.now += SECOND;
+            logins.run.now += gap;
             let put_off = event(LoginPutOff, NAT, SERVER, 143);
             logins.run.send(with_fields(put_off, &[("user", Value::Text(user.as_bytes()))]));
             if gets_in {
                 logins.send(LoginSucceeded, (NAT, SERVER), user, 0);
             }
         }
+        // A named user has 2 s to meet a challenge, and a burst is judged just then.
+        if gap == 0 && !user.is_empty() {
+            logins.run.wait(2 * SECOND - 1);
+            assert!(logins.run.alerts.is_empty());
+            logins.run.wait(1);
+        }
         logins.rules() == ["password_guessing"]
+    };
+    let named = |user, refusals, gets_in| {
+        let [burst, paced] = [0, SECOND].map(|gap| named_at_pace(gap, user, refusals, gets_in));
+        assert_eq!(burst, paced);
+        burst
     };
     assert!(named("", 5, false) && !named("", 1, false) && !named("", 0, false));
     assert!(named("phone", 0, false) && !named("phone", 0, true));

@@ -68,6 +68,12 @@ fn nothing_excuses_guesses_on_one_account() {
 }
 
 #[test]
+fn guesses_in_one_connection_count_whatever_their_accounts() {
+    let pay = &|run: &mut Run, nth| enter(run, CLIENT, nth);
+    price("flow_guessing", 5, 0, 1).holds(&|run, nth| guess(run, CLIENT, nth), pay);
+}
+
+#[test]
 fn a_client_pays_8_accounts_for_a_guess() {
     for (rule, limit) in
         [("flow_guessing", 5), ("password_guessing", 20), ("password_spraying", 25)]

@@ -3,7 +3,7 @@
 mod common;
 
 use common::price::Price;
-use common::{NOTHING, Run, event, host, with_fields};
+use common::{NOTHING, Run, START, event, host, with_fields};
 use seine_model::EventKind::{self, *};
 use seine_model::{SECOND, Time, Value};
 use seine_protocols::Service;
@@ -69,6 +69,18 @@ fn a_known_community_excuses_no_guess_and_a_stale_password_is_none() {
         ask(run, nth);
         hear(run, nth);
     };
+    // A burst with no other traffic is named when its twentieth answer is due, and no sooner.
+    for size in [19, 20, 2_000, 200_000] {
+        let mut run = Run::new("", &["all.enabled=false", "snmp_guessing.enabled=true"]);
+        for nth in 0..size {
+            run.now += 1_000;
+            ask(&mut run, nth);
+        }
+        run.wait(START + 20 * 1_000 + SECOND - 1 - run.now);
+        assert_eq!(run.raised(), NOTHING, "{size}");
+        run.wait(if size < 20 { 300 * SECOND } else { 1 });
+        assert_eq!(run.alerts.len(), usize::from(size >= 20), "{size}");
+    }
     // The guesses come in one burst, and from the last that is allowed a poll follows each.
     let guess = |run: &mut Run, nth| {
         if nth == 0 {

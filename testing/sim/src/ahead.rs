@@ -52,10 +52,12 @@ fn journal_bytes_at(run: &mut Run, second: u64) -> u64 {
 fn a_file_that_is_ahead_lets_the_journal_be_trimmed_and_outlasts_a_blackout() {
     for mut run in [0, 20].into_iter().flat_map(|before| runs(before, FaultLevel::OneFault)) {
         // It is trimmed in steps, so single readings would differ by their place between two.
-        let most =
-            |seconds: [u64; 3]| seconds.map(|it| journal_bytes_at(&mut run, it)).into_iter().max();
-        let [early, late] = [[6, 7, 8], [17, 18, 19]].map(most).map(Option::unwrap);
-        assert!(late < early * 3 / 2, "the journal grew from {early} to {late} bytes");
+        let [early, late] = [4..10, 14..20]
+            .map(|seconds| Vec::from_iter(seconds.map(|it| journal_bytes_at(&mut run, it))));
+        let [sums, peaks] = [|a, b| a + b, u64::max]
+            .map(|join| [&early, &late].map(|all| all.iter().copied().fold(0, join)));
+        let is_level = sums[1] < sums[0] * 4 / 3 && peaks[1] < peaks[0] * 3 / 2;
+        assert!(is_level, "the journal grew from {early:?} to {late:?} bytes");
         // The log's start is gone, so the waiting frames must come from their copies.
         for node in run.site.running(|job| matches!(job, Job::Keeper(_) | Job::Worker(_))) {
             run.site.world.cut_power(node);

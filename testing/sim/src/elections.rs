@@ -2,43 +2,60 @@
 
 use std::time::Duration;
 
+use seine_cluster::status::Status;
+
 use crate::run::Run;
 use crate::scenario::{Feed, Scenario, WARM_UP, keeper};
 use crate::site::Site;
 
 #[test]
 fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
-    let (replay, journal_bytes) = replay_after_elections(6_000, u64::MAX);
+    let (by_time, _) = through_elections(6_000, u64::MAX);
+    let replay = Duration::from_nanos(by_time.horizon_ns - by_time.trimmed_ns);
     assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
-    // A period in bytes grows with the checkpoints, and the second takes this long.
-    let (replay, _) = replay_after_elections(u64::MAX / 1_000_000, journal_bytes / 3);
-    assert!(replay < Duration::from_secs(12), "a lost worker would replay {replay:?}");
+
+    // Shards take their turns evenly over a period, whose bytes are thrice those of all checkpoints
+    // at its start. So the trim has passed the same share of the first period as has the second.
+    let first_bytes = by_time.journal_bytes / 3;
+    let (last, seen) = through_elections(u64::MAX / 1_000_000, first_bytes);
+    let at = |bytes| seen.iter().find(|status| status.journal_bytes >= bytes).unwrap();
+    let second_bytes = first_bytes.max(3 * at(first_bytes).checkpoint_bytes);
+    let share = (last.journal_bytes - first_bytes) as f64 / second_bytes as f64;
+    let due = at((share.min(1.0) * first_bytes as f64) as u64).horizon_ns;
+    let off = Duration::from_nanos(last.trimmed_ns.abs_diff(due));
+    assert!(share > 0.5 && off <= ELECTION, "at {share} of the period, the trim is {off:?} off");
 }
+
+/// So long may a call for checkpoints go unheard.
+const ELECTION: Duration = Duration::from_secs(1);
 
 /// A live tap may be silent, and then no bytes call for a checkpoint.
 fn is_steady(scenario: &Scenario) -> bool {
     scenario.sources[0].feed != Feed::Live
 }
 
-/// The age of the oldest checkpoint, and the size of all that the journals took.
-fn replay_after_elections(after_ms: u64, after_bytes: u64) -> (Duration, u64) {
+/// The last status, and one for each tenth of a second before it.
+fn through_elections(after_ms: u64, after_bytes: u64) -> (Status, Vec<Status>) {
     let (mut scenario, rng) = Scenario::long_and_calm(is_steady);
     let tuning = &mut scenario.charter.shape.tuning;
     (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (after_ms, after_bytes);
     let mut run = Run::new(Site::new(scenario, rng));
 
-    let mut trimmed = Vec::new();
-    for round in 0..6 {
-        run.wait_until(WARM_UP + Duration::from_secs(3 * round), |_| None).unwrap();
-        trimmed.push(run.status().trimmed_ns);
-        run.site.world.kill(run.leader_of("control"));
+    let (mut trimmed, mut seen) = (Vec::new(), Vec::new());
+    for tenth in 0..=150 {
+        run.wait_until(WARM_UP + Duration::from_millis(100 * tenth), |_| None).unwrap();
+        seen.push(run.status());
+        if tenth % 30 == 0 {
+            trimmed.push(run.status().trimmed_ns);
+            run.site.world.kill(run.leader_of("control"));
+        }
     }
     // The first period has ended by then.
     assert!(trimmed[2..].is_sorted_by(|a, b| a < b), "a leader trimmed nothing: {trimmed:?}");
 
     let status = run.status();
     assert!(status.horizon_ns > 0);
-    (Duration::from_nanos(status.horizon_ns - status.trimmed_ns), status.journal_bytes)
+    (status, seen)
 }
 
 #[test]

@@ -28,10 +28,10 @@ fn beside_a_tap(
     })
 }
 
-/// Runs to this second, and says whether the saved alerts are then less than so many seconds behind.
-fn is_on_time_at(run: &mut Run, second: u64, behind_s: u64) -> bool {
+/// Runs to this second, and says how far the saved alerts are then behind.
+fn behind_ms_at(run: &mut Run, second: u64) -> u64 {
     run.wait_until(Duration::from_secs(second), |_| None).unwrap();
-    run.status().saved_ns + behind_s * 1_000_000_000 > run.site.world.wall()
+    run.site.world.wall().saturating_sub(run.status().saved_ns) / 1_000_000
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn a_source_that_waits_for_its_next_file_holds_no_tap_back() {
         run.wait_until(WARM_UP, |_| None).unwrap();
         let feeder = run.site.the(Job::Feeder(1));
         run.site.down_until[feeder] = Duration::from_secs(12);
-        assert!((6..12).all(|second| is_on_time_at(&mut run, second, 1)));
+        assert!((6..12).all(|second| behind_ms_at(&mut run, second) < 1_000));
         assert_eq!(outcome(run), (None, 0));
     }
 }
@@ -48,7 +48,9 @@ fn a_source_that_waits_for_its_next_file_holds_no_tap_back() {
 #[test]
 fn a_pipe_that_is_quiet_at_first_holds_no_tap_back_and_loses_no_frame() {
     for mut run in beside_a_tap(Feed::Pipe, |all| vec![&all[all.len() * 3 / 4..]]) {
-        assert!((5..12).all(|second| is_on_time_at(&mut run, second, 2)));
+        // Time waits 1.25 s for what tcpdump may hold back, which leaves 0.75 s for all the rest.
+        let behind = Vec::from_iter((5..12).map(|second| behind_ms_at(&mut run, second)));
+        assert!(behind.iter().all(|ms| (1_250..1_250 + 750).contains(ms)), "{behind:?}");
         let record = run.site.record.clone();
         assert_eq!(outcome(run).0, None);
         assert_eq!(record.lock().sources[1].files[0].refused, 0);

@@ -122,7 +122,8 @@ fn a_round_of_checkpoints_ends_though_each_new_leader_calls_another() {
 
 #[test]
 fn a_slow_shard_is_named_and_stays_where_it_is_even_through_an_election() {
-    for turn in [200, 3_000, 7_000].map(Duration::from_millis) {
+    // A turn of 8 s counts as spinning, which the tests below follow.
+    for turn in [200, 3_000, 7_000, 7_900].map(Duration::from_millis) {
         let mut run = start(|scenario| scenario.fault_level = FaultLevel::Storm);
         hold_until(&mut run, 2, |_| true);
         let owner = owners(&run).into_iter().find(|(_, shard)| *shard == 7).unwrap();
@@ -243,12 +244,12 @@ fn checkpoints_of_many_pieces_are_saved_and_loaded() {
     assert!(status.trimmed_ns > 0 && status.checkpoint_bytes > 4 * 5 * 800, "{status:?}");
     lose_a_worker_node(&mut run);
     run.site.world.kill(run.leader_of("vault-0"));
+    let storm_ends = run.site.scenario.traffic_end() + Duration::from_secs(1);
     run.play().unwrap();
-    // A storm may leave no quorum until just before the end, and a checkpoint takes up to its period.
+    // A storm may leave no quorum until it ends, and a checkpoint takes up to its period from then.
     let period_ms = run.site.scenario.charter.shape.tuning.checkpoint_after_ms;
-    let by = run.site.world.now + Duration::from_millis(period_ms);
-    let is_trimmed = |run: &Run| (run.status().trimmed_ns > status.horizon_ns).then_some(());
-    assert!(run.wait_until(by, is_trimmed).unwrap());
+    run.wait_until(storm_ends + Duration::from_millis(period_ms), |_| None).unwrap();
+    assert!(run.status().trimmed_ns > status.horizon_ns);
     crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
 

@@ -138,49 +138,72 @@ pub fn zstd(bytes: &[u8]) -> Vec<u8> {
 
 pub type Outcome = (Vec<(Time, Vec<u8>)>, Option<ReadError>);
 
-/// Reads to the end, and checks on the way that each frame's `next_time` is true.
+/// Reads to the end, and checks that each frame's `next_time` is true.
 pub fn drain(frames: &mut dyn Frames) -> Outcome {
-    let (mut read, mut announced, mut was_sound) = (Vec::<(Time, Vec<u8>)>::new(), None, true);
-    // A frame beyond the present that no other bears out is held against the present.
-    let is_alone = |announced: Option<Time>, read: &[(Time, Vec<u8>)]| {
-        let is_ahead = |last: &(Time, _)| announced.is_some_and(|it| it + 60 * SECOND < last.0);
-        announced == Some(Frame::NO_NEXT) || read.last().is_none_or(is_ahead)
-    };
-    // The stamps that were announced as those to which the input comes back.
-    let mut returns = Vec::new();
-    loop {
+    let (mut read, mut heads) = (Vec::new(), Vec::new());
+    let error = loop {
         match frames.next() {
-            Ok(Next::Frame(frame)) => {
-                let is_return =
-                    |time: Time| read.last().is_some_and(|it| it.0 > time + 60 * SECOND);
-                let back = announced.filter(|&it| it != Frame::NO_NEXT && is_return(it));
-                returns.extend(back);
-                returns.retain(|&time| time != frame.time);
-                let is_sound = (1..=frame.wire_len as usize).contains(&frame.data.len())
-                    && frame.wire_len <= 16 << 20;
-                let is_noise = !(is_sound && was_sound)
-                    && read.last().is_some_and(|last| frame.time > last.0 + 60 * SECOND);
-                match is_noise {
-                    _ if back.is_some() => {}
-                    true => assert!(is_alone(announced, &read)),
-                    false => assert!(read.is_empty() || announced == Some(frame.time)),
-                }
-                (announced, was_sound) = (frame.next_time, is_sound);
-                read.push((frame.time, frame.data.to_vec()));
+            Ok(Next::Frame(Frame { time, data, wire_len, next_time, .. })) => {
+                let is_sound =
+                    (1..=wire_len as usize).contains(&data.len()) && wire_len <= 16 << 20;
+                heads.push(Head { time, is_sound, next_time });
+                read.push((time, data.to_vec()));
             }
             Ok(Next::Idle) => panic!("a file is never idle"),
-            end => {
-                let error = end.err();
-                match &read[..] {
-                    [.., before, last] if before.0.abs_diff(last.0) <= 60 * SECOND => {
-                        assert_eq!(announced, Some(last.0))
-                    }
-                    _ => assert!(is_alone(announced, &read)),
-                }
-                assert_eq!((frames.next().unwrap(), returns), (Next::End, vec![]));
-                return (read, error);
-            }
+            end => break end.err(),
         }
+    };
+    assert_eq!(frames.next().unwrap(), Next::End);
+    for (nth, head) in heads.iter().enumerate() {
+        let (before, after) = (&heads[..nth], &heads[nth + 1..]);
+        let usual = head.witness(before.last(), after.first());
+        let is_borne_out = usual != Frame::NO_NEXT && !is_jump(usual, head.time);
+        let is_true =
+            head.next_time == Some(usual) || is_borne_out && head.tells_return(before, after);
+        assert!(
+            is_true,
+            "frame {nth} at {} announces {:?}, not {usual}",
+            head.time, head.next_time
+        );
+    }
+    (read, error)
+}
+
+struct Head {
+    time: Time,
+    is_sound: bool,
+    next_time: Option<Time>,
+}
+
+fn is_jump(from: Time, to: Time) -> bool {
+    to.saturating_sub(from) > 60 * SECOND
+}
+
+impl Head {
+    /// Damage bears out no jump, and the last frame has only the one before it.
+    fn witness(&self, before: Option<&Self>, next: Option<&Self>) -> Time {
+        match (before, next) {
+            (_, Some(next)) if self.is_sound && next.is_sound || !is_jump(self.time, next.time) => {
+                next.time
+            }
+            (Some(before), None) if before.time.abs_diff(self.time) <= 60 * SECOND => self.time,
+            _ => Frame::NO_NEXT,
+        }
+    }
+
+    /// Whether it jumps, and announces the first of the frames that come back, which must be at least
+    /// half of the fresh ones. The source's time is that of an earlier frame, or none at the start.
+    fn tells_return(&self, before: &[Self], after: &[Self]) -> bool {
+        let jumped_from = before.iter().map(|it| it.time).filter(|&time| is_jump(time, self.time));
+        // The source has no time until a frame is borne out.
+        let is_first = before.iter().all(|it| {
+            it.next_time.is_some_and(|next| next == Frame::NO_NEXT || is_jump(next, it.time))
+        });
+        jumped_from.map(Some).chain(is_first.then_some(None)).any(|latest| {
+            let fresh = after.iter().take(4_096).map(|it| it.time).filter(|&it| Some(it) > latest);
+            let back = Vec::from_iter(fresh.clone().filter(|&time| is_jump(time, self.time)));
+            !back.is_empty() && self.next_time == Some(back[0]) && 2 * back.len() >= fresh.count()
+        })
     }
 }
 

@@ -265,3 +265,15 @@ fn frames_are_the_same_however_many_are_offered_at_once() {
         assert_eq!(singly.next().unwrap(), Next::End);
     }
 }
+
+#[test]
+fn a_jump_announces_the_first_frame_that_comes_back_if_half_of_them_do() {
+    for (after, announced) in [(&[9_001, 9_002, 12, 13][..], 12), (&[9_001, 9_002, 12], 9_001)] {
+        let bytes = pcap(&at_seconds(&[&[10, 11, 9_000], after].concat()));
+        let mut frames = open_bytes(&bytes).unwrap();
+        (0..2).for_each(|_| _ = frames.next().unwrap());
+        let Ok(Next::Frame(jump)) = frames.next() else { panic!("it has a third frame") };
+        assert_eq!(jump.next_time, Some(announced * SECOND));
+        assert_eq!(read_bytes(&bytes).0.len(), 3 + after.len());
+    }
+}

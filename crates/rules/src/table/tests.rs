@@ -154,6 +154,14 @@ fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
     }
 }
 
+/// It has 900 exact amounts and one for each of 900 ticks, of 16 bytes each, in a queue that doubles.
+#[track_caller]
+fn assert_holds_one_busy_key(table: &Table) {
+    let (queue, all) = (table.longs.memory_bytes(), table.memory_bytes());
+    let fitting = 2 * 900 * 16..=(2 * 900_usize).next_power_of_two() * 16;
+    assert!(fitting.contains(&queue) && all - queue < 2_048, "{queue} of {all}");
+}
+
 #[test]
 fn a_score_has_no_cap_yet_stays_small_and_leaves_nothing_at_zero() {
     let mut table = Tested::new(Kind::Score, 1_000_000 * SECOND, u64::MAX);
@@ -162,7 +170,7 @@ fn a_score_has_no_cap_yet_stays_small_and_leaves_nothing_at_zero() {
     for nth in 0..1_000_000 {
         assert_eq!(table.at(b"key", nth * SECOND, |entry| entry.raise(1)), nth + 1);
     }
-    assert!(table.table.memory_bytes() < 36_000);
+    assert_holds_one_busy_key(&table.table);
     (0..1_000_000).for_each(|_| table.at(b"key", 999_999 * SECOND, |entry| entry.lower(1)));
     assert!(table.table.memory_bytes() < 4096 && table.table.longs.memory_bytes() == 0);
     table.sweep(2_000_000 * SECOND);
@@ -211,5 +219,5 @@ fn a_busy_sum_stays_small_and_fades_at_most_a_tick_early() {
             "{sum} at {now}"
         );
     }
-    assert!(table.table.memory_bytes() < 36_000, "{}", table.table.memory_bytes());
+    assert_holds_one_busy_key(&table.table);
 }

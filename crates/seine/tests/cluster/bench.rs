@@ -19,5 +19,6 @@ fn the_live_benchmark_counts_every_frame_and_notices_other_alerts() {
     let run = dir.seine(&format!("bench live -r {source} --rounds 1 {programs}")).exits(1);
     let (right, wrong) = run.stdout.split_once("/wrong:").unwrap();
     assert!(right.contains(" 0 lost") && !right.contains("differ"), "{right}");
+    assert!(!right.contains("were late"), "{right}");
     assert!(wrong.contains("subjects differ"), "{wrong}");
 }

@@ -137,8 +137,10 @@ fn streams_with_no_start_in_view_ship_whole_unless_they_pass_for_ciphertext() {
         lab.status_when("the tap", |status| status["sources"][0]["promised_ns"].as_u64() > Some(0));
         let check_from = |port: u16| {
             journal_bytes_for(port..port + 1, false);
-            assert!(journal_bytes_for(port + 100..port + 200, true) < 10_000);
-            assert!(journal_bytes_for(port + 200..port + 300, false) > 100_000);
+            // A frame may take 100 bytes besides its payload.
+            assert!(journal_bytes_for(port + 100..port + 200, true) < 100 * 100);
+            let whole = journal_bytes_for(port + 200..port + 300, false);
+            assert!((100 * 1_000..100 * 1_100).contains(&whole), "{whole}");
         };
         check_from(30_000);
 

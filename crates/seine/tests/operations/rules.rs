@@ -79,20 +79,38 @@ fn alerts_follow_the_schedule_through_changes_under_load_and_killed_workers() {
 }
 
 #[test]
-fn counts_outlive_a_change_of_threshold_or_window() {
+fn counts_outlive_a_change_unless_their_table_changes() {
+    let rule = |table: &str| {
+        format!(
+            "rule sweep {{
+                table {table}[addr]: set<addr> within window
+                on attempt_failed {{
+                    {table}[client].add(server)
+                    if {table}[client].count >= 30 {{ alert client }}
+                }}
+            }}"
+        )
+    };
     let probes = |hosts: std::ops::RangeInclusive<u8>| {
         // Each is reported before the next, so 19 come before the change and 21 after it.
         let at = |host| u64::from(host) * 1_100_000;
         hosts.fold(Capture::new(), |all, host| all.syn(at(host), host).reset(at(host) + 1, host)).0
     };
-    for change in ["address_scan.threshold=30", "address_scan.window=61s"] {
+    for (start, change, alerts) in [
+        ("", "--set address_scan.threshold=30", 1),
+        ("", "--set address_scan.window=61s", 1),
+        ("--rules old.seine", "--set sweep.window=61s", 1),
+        ("--rules old.seine", "--rules new.seine", 0),
+    ] {
         let dir = Dir::new().with("first", probes(1..=20)).with("second", probes(21..=40));
-        let lab = Lab::up(dir, "--shards 16");
+        let dir = dir.with("old.seine", rule("tried")).with("new.seine", rule("renamed"));
+        let lab = Lab::up(dir, &format!("--shards 16 {start}"));
         lab.seine("ingest -r tap=first --more --wait").exits(0);
-        let applied = lab.seine(&format!("rules apply --set {change}")).exits(0);
-        assert!(!applied.stdout.contains("emptied"));
+        let applied = lab.seine(&format!("rules apply {change}")).exits(0);
+        let says = ["emptied", "emptied  sweep"].map(|words| applied.stdout.contains(words));
+        assert_eq!(says, [alerts == 0; 2], "{change}");
         lab.seine("ingest -r tap=second --wait").exits(0);
-        assert_eq!(lab.seine("alerts").alerts().len(), 1, "{change}");
+        assert_eq!(lab.seine("alerts").alerts().len(), alerts, "{change}");
     }
 }
 

@@ -275,7 +275,16 @@ fn a_pasted_address_is_found_or_refused() {
             ("client=", "#53"),
         ] {
             let pasted = format!("{before}{address}{after}");
-            assert!(pasted == "fe80:::" || ranges(&pasted) == ranges(address), "{pasted}");
+            if pasted == "fe80:::" {
+                assert!(subject(&pasted).is_err());
+                continue;
+            }
+            assert_eq!(ranges(&pasted), ranges(address), "{pasted}");
+            // It may find itself as a name, and no other.
+            let own = [&pasted, &undressed(&pasted)].map(|it| without_root(it).to_owned());
+            let found = subject(&pasted).unwrap();
+            let mut names = found.words().flat_map(|it| it.spellings.iter().flatten());
+            assert!(names.all(|it| own.contains(it)), "{pasted}");
         }
     }
     for unclear in ["10.1.0.x", "10.1.X.X", "ip=10.1.0", "10.0.0.1,10.0.0.2", "10.0.0.1:22/tcp"] {

@@ -98,6 +98,7 @@ fn interface_down(rig: &mut Rig) -> Outcome {
     rig.expect_alerted_problem("interface_down", &["west", "down"], |rig| {
         network::run(&format!("ip link set dev {} down", rig.cables[WEST].far_end))
     })?;
+    rig.expect_problem("events_withheld", &[])?;
     network::run(&format!("ip link set dev {} up", rig.cables[WEST].far_end))?;
     let link_down = Some(down_at..unix_now());
     rig.sleep(2.0)?;
@@ -112,7 +113,10 @@ fn tap_silent(rig: &mut Rig) -> Outcome {
     })?;
     rig.set_silent(WEST, false);
     rig.sleep(2.0)?;
-    // Silence is no loss, so the reference needs no receipt.
+    // Silence is no loss, so nothing is withheld and the reference needs no receipt.
+    let withheld = rig.cluster.status()?["withheld_events"].take();
+    let breach = (withheld != 0).then_some("silence has withheld events");
+    rig.note("status", format!("{withheld} events withheld"), breach);
     rig.expect_no_problem().map(|()| Expected::Whole)
 }
 

@@ -14,6 +14,8 @@ use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use serde_json::Value;
+
 pub use self::round::{Cost, Round, Watch};
 use super::network::{self, Cable};
 use super::sender::Sender;
@@ -118,19 +120,22 @@ impl<'a> Bench<'a> {
             ("workers", pids("worker")?),
         ];
         let (cost, wire, frames) = self.run(&roles)?;
-        // What is late is not lost, and shows among the delays.
+        let applied = |status: &Value| status["packets"]["applied"].as_u64().unwrap_or(0);
+        let in_time = applied(&cluster.status()?);
+        // What is late is not lost, and is counted apart.
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64);
         let status = wait_for("the last alerts", || {
             let status = cluster.status()?;
             let is_read = status["alerts"].as_u64() <= Some(reader.stdout().lines().count() as u64);
             Ok((status["saved_ns"].as_u64() >= Some(now) && is_read).then_some(status))
         })?;
-        let lost = frames.abs_diff(status["packets"]["applied"].as_u64().unwrap_or(0));
+        let lost = frames.abs_diff(applied(&status));
         let alerts = Seen::all(&reader.stdout())?;
         let delays = alerts.iter().filter_map(|alert| Some(alert.arrived_s? - alert.time_s));
         Ok(Watch {
             program: program.into(),
             cost: Cost { lost, ..cost },
+            late_frames: applied(&status).saturating_sub(in_time),
             wire: Some(wire),
             delays: Delays::of(delays),
             disputed: subjects(alerts),

@@ -36,6 +36,8 @@ pub struct Watch {
     /// Until it has been judged.
     pub(super) wire: Option<Replay>,
     pub delays: Option<Delays>,
+    /// Those that were still to be applied 2 s after the last was sent.
+    pub late_frames: u64,
     /// The subjects that only the cluster or only the reference names.
     pub disputed: BTreeSet<String>,
     /// At its end.
@@ -52,9 +54,9 @@ impl Cost {
 impl Round {
     /// Whether no cluster lost a frame, was late, or named other subjects than the reference.
     pub fn is_sound(&self) -> bool {
-        self.clusters.iter().all(|Watch { cost, delays, disputed, .. }| {
+        self.clusters.iter().all(|Watch { cost, delays, late_frames, disputed, .. }| {
             let is_late = delays.is_some_and(|all| all.slowest_s > Limits::PROMISED.healthy_s);
-            cost.lost == 0 && disputed.is_empty() && !is_late
+            cost.lost == 0 && disputed.is_empty() && !is_late && *late_frames == 0
         })
     }
 }
@@ -71,7 +73,7 @@ impl fmt::Display for Cost {
 impl fmt::Display for Round {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.suricata.iter().try_for_each(|cost| writeln!(f, "suricata: {cost}"))?;
-        for Watch { program, cost, delays, disputed, .. } in &self.clusters {
+        for Watch { program, cost, delays, late_frames, disputed, .. } in &self.clusters {
             writeln!(f, "{}: {cost}", program.display())?;
             if let Some(peer) = &self.suricata {
                 let machine = peer.machine_ns / cost.machine_ns;
@@ -79,6 +81,9 @@ impl fmt::Display for Round {
                 writeln!(f, "  against suricata: machine {machine:.2}x, processes {total:.2}x")?;
             }
             delays.iter().try_for_each(|delays| writeln!(f, "  alerts: {delays}"))?;
+            if *late_frames > 0 {
+                writeln!(f, "  {late_frames} frames were late")?;
+            }
             if let Some(first) = disputed.first() {
                 writeln!(f, "  {} subjects differ, first {first}", disputed.len())?;
             }

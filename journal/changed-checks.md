@@ -1,0 +1,42 @@
+# Checks that the fixes of 0.4.0 changed
+A check that is changed must stay as strict, as judged by someone who did not write the change. Where the product changed on purpose, so that the old
+assertion is false, the check holds the new behaviour from both sides. The bugs' own files cover shedding, holes in HTTP and POP3, and the model of files.
+
+## Found laxer, and tightened
+None of them showed a bug once it was tightened.
+
+| Check | What changed | Why | Verdict |
+|---|---|---|---|
+| `checkpoints_are_taken_…` in the simulator | A replay of under 10 s became 12 s, for a period in bytes. | That period is thrice the checkpoints' size, and here they nearly match the journal. The replay is 10.6 s. | Pinned. The trim must lie within 1 s of where those sizes put it. A period in time keeps its 10 s. |
+| `a_pipe_that_is_quiet_at_first_…` | Alerts could be 2 s behind, not 1 s. | Time waits 1.25 s for what tcpdump holds back. | Pinned at 1.25 s to 2 s, which leaves the rest 0.75 s. |
+| `checkpoints_of_many_pieces_…` | The trim got one more period after the run had converged. | A storm can leave no quorum until it ends. | The period now counts from the storm's end. Where converging takes longer, this is the old check. |
+| `a_slow_shard_is_named_…` | A turn of 60 s became 7 s. | From 8 s on, the shard moves once. | Pinned. It stays at 7.9 s, and `a_shard_that_spins_anywhere_…` has the long turn. |
+| `a_file_that_is_ahead_lets_…` | Two readings of the journal became two peaks. | It is trimmed in steps, so single readings differ twofold with no growth. | The means of six readings must also be within a third. The first version allowed a half. |
+| `drain` in the tests of capture | Any earlier `next_time` passed if a later frame had it, and a last frame could have either of two. | A reader now announces that the input comes back from wild stamps. | Each frame has one right value. A return needs a jump and half of the fresh frames, and must name the first. |
+| The price of `flow_guessing` | Guesses on many accounts lost their own line. | Logins on a shared connection now excuse some. | The old line is back, beside the new ones. |
+| The price of `snmp_guessing` | Polls followed the burst. | A community has a second to be answered. | Pinned. A bare burst of 20 to 200,000 is named at that second and not 1 ns sooner, and 19 never. |
+| `a_client_that_is_put_off_…` | The burst was spread over 30 s. | A user has 2 s to meet a challenge. | The burst is back beside it, and is named at 2 s and not 1 ns sooner. |
+| `counts_outlive_a_change_…` | No case expected `emptied`. | A new window keeps the counts. | A renamed table must print it, and lose its counts. |
+| The memory of a busy key | 8,192 and 12,000 bytes became 36,000. | A window has 900 ticks, not 128. | Pinned at 1,800 to 2,048 amounts of 16 bytes, and under 2 KB besides. |
+| `streams_with_no_start_in_view_…` (edb16823) | A first ingress no longer had to thin them. | Any ingress can miss a start, so only ciphertext is left out. | Pinned. Each frame costs under 100 bytes besides what it ships, before and after a restart. |
+| `a_pasted_address_is_found_…` | It compared only the addresses. | The word may be a name too. | It may find no name but itself. |
+| `bench live` and its test | It waited for frames that were not applied after 2 s. | They were called lost. | They are counted as late, and fail the round and the test again. |
+| The drill's `tap-silent` | No case expected `events_withheld`. | Silence is no loss. | `interface-down` expects it, and `tap-silent` that nothing is withheld. |
+| The outside check's `silent_tap` (64013778) | An honest host could be named at any time, if the reference named it. | The same. | Only during the silence and for 1 s after it. All alerts must equal the reference's, which is new. |
+
+## Found as strict
+| Check | What changed | Why | Verdict |
+|---|---|---|---|
+| Tests of leaving a tap, in the simulator, the drill and `live.rs` (82da39ac) | They set `leave_source_after_ms=13000`. | The default is to wait. | The same limits. The excuse for late frames shrank. |
+| The seeds (82da39ac) | A third of the storms wait for a tap, where they left it after 13 s. A machine is started again if the status says that all wait for it. | The same. | As strict for the new default. The other storms still leave a tap after 1 s or 3 s. |
+| The outside check's `crash_alone` and `long_absence` (64013778) | An absence counts as an outage. | The same. | The variant `leaving` has the old limits. |
+| The seeds (fce584ef) | Growing seeds follow the first 500. | They had replaced 20 of those. | The first 500 are as they were. |
+| `a_missing_segment_costs_no_other_login` (edb16823) | It compares the whole list. | A PASS no longer goes under the name before a gap. | Stricter. |
+| `padding_gives_a_stream_…` (de9ad4f8) | `<=` became `<`. | Padding wakes no reader. | Stricter. |
+| `a_reader_that_rules_drop_…` (b247f77b) | Its body became a function. | A known issue shares it. | The same seeds and assertion. |
+| `quoted_bracketed_and_defanged_…` (b64f60bc) | A dressed address may find itself as a name. | A name can look like one. | Pinned to that one name. |
+| `seine check` (b64f60bc) | It prints its report before it fails for a reference that did. | The report says what does not fit. | The same exit codes pass as in 0.4.0. |
+| Scripts (11944448, 4d6e0afb, f4da6a28) | A bound variable, an import, and docstrings. | Lints and wording. | The same checks. |
+| The lists of cases (48c29331, d41e470c, 4d6e0afb, 7282b01b, c7711f8b) | Cases were added, sorted, or moved to `fixed.txt`. | They hold. | None left `fixed.txt`, and none was dropped. |
+
+7fbd59f8, 448d594f and 0d2ea154 changed no check that existed.
