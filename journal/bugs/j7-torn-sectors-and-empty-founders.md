@@ -25,9 +25,20 @@ two is ever being written. Opening no longer cuts a file within a block, which r
 
 The rates are noisy, but a group that commits without a pause can take two to three times as long. The published figures were not measured again.
 
-**Test.** `a_torn_sector_loses_no_entry_that_was_synced`, which tears the log and the copy in turn. No real disk was made to tear. A torn sector that
-also cannot be read is not written over, since the error may pass: its replica waits for a peer that has the entries, so a group whose disks all tear that way stops. The two copies now show which is the newer, and that one could be written over it, but no test here can make a sector fail until it is written. The simulator's disk
+**Test.** `a_torn_sector_loses_no_entry_that_was_synced`, which tears the log and the copy in turn. No real disk was made to tear. The simulator's disk
 lies above this code, and does not tear synced bytes.
+
+### One that cannot be read
+**It showed** in `core/torn-last-block-stops-a-group.py`, whose sectors fail until they are written. Each replica waited for a peer, since a read error may pass, and the block may hold more than its copy.
+
+**Fix.** Nothing was synced after the newer of two sound copies. So if the file cannot be read from there on, that copy is written as a whole block and the rest is cut off. If that write fails, the replica waits for a peer as before.
+
+**Cost.** Opening reads the file from that block to its end once more.
+
+**Still open.** The group stops if a copy was torn too (the script's `copy`), or, by reading, if the newer copy was finished and the unreadable block is an earlier one of the same append.
+The files are then those of a confirmed append, with a copy that rotted or an error that may pass. Writing over the block could lose that append, so the replicas wait.
+
+**Tests.** That script, also with `next`, and `only_the_newer_of_two_sound_copies_may_end_its_file`.
 
 ## Empty founders
 **It showed** in the simulator: the founders were retired, emptied and started, and founded a second cluster, which clients then reached by their seeds.

@@ -8,7 +8,7 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -39,13 +39,50 @@ impl<'a> Block<'a> {
         (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(block)
     }
 
-    fn mend(&self, directory: &Path) -> io::Result<()> {
+    fn reach(&self) -> u64 {
+        self.offset + self.bytes.len() as u64
+    }
+
+    /// Whether nothing in its file was synced after it. A damaged copy may have been the newer.
+    fn is_last_beside(&self, other: Option<&Self>) -> bool {
+        let is_earlier = |other: &Self| {
+            other.end <= self.end && (other.file != self.file || other.reach() < self.reach())
+        };
+        self.reach() > 0 && other.is_some_and(is_earlier)
+    }
+
+    /// Makes this the end of the file, if a sector from here on cannot be read.
+    fn replace_if_unreadable(&self, mut file: &File) -> io::Result<()> {
+        file.seek(SeekFrom::Start(self.offset))?;
+        let read = io::copy(&mut file, &mut io::sink());
+        if read.is_err_and(|error| error.raw_os_error() == Some(libc::EIO)) {
+            tracing::warn!(
+                file = self.file,
+                self.offset,
+                "mending an unreadable end from its copy"
+            );
+            // Only a whole sector can be written without being read.
+            let mut whole = self.bytes.to_vec();
+            whole.resize(whole.len().next_multiple_of(MIN_BLOCK_BYTES), 0);
+            file.write_all_at(&whole, self.offset)?;
+            file.set_len(self.offset + whole.len() as u64)?;
+            file.sync_data()?;
+        }
+        Ok(())
+    }
+
+    fn mend(&self, directory: &Path, other: Option<&Self>) -> io::Result<()> {
         let file = match File::options().read(true).write(true).open(directory.join(self.file)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => file?,
         };
+        if self.is_last_beside(other)
+            && let Err(error) = self.replace_if_unreadable(&file)
+        {
+            tracing::warn!(file = self.file, %error, "cannot mend it, so a peer must");
+        }
         let mut found = vec![0; self.bytes.len()];
-        // A file that is too short is an older one. A block that cannot be read may hold later
+        // A file that is too short is an older one. A block that still cannot be read may hold later
         // entries, and is left to the log's recovery.
         if file.read_exact_at(&mut found, self.offset).is_ok() && found != self.bytes {
             tracing::warn!(file = self.file, self.offset, "mending a torn block from its copy");
@@ -68,8 +105,18 @@ pub struct LastBlock {
 impl LastBlock {
     /// Puts each copy back if its original differs.
     pub fn recover(directory: &Path) -> io::Result<Self> {
-        let [one, other] = NAMES.map(|name| BlockCopy::recover(directory, name));
-        let recovered = Self { copies: [one?, other?], saved_up_to: None, end: None };
+        let paths = NAMES.map(|name| directory.join(name));
+        let stored = [BlockCopy::read(&paths[0])?, BlockCopy::read(&paths[1])?];
+        let blocks = stored.each_ref().map(|stored| Block::decode(stored));
+        let recover = |nth: usize| -> io::Result<_> {
+            let (block, other) = (blocks[nth].as_ref(), blocks[1 - nth].as_ref());
+            let end = block.and_then(|block| block.end);
+            let block = block.filter(|block| !block.file.is_empty());
+            block.iter().try_for_each(|block| block.mend(directory, other))?;
+            let of = block.map(|block| block.file.to_owned());
+            Ok(BlockCopy { path: paths[nth].clone(), file: None, of, end })
+        };
+        let recovered = Self { copies: [recover(0)?, recover(1)?], saved_up_to: None, end: None };
         Ok(Self { end: recovered.stored_end(), ..recovered })
     }
 
@@ -121,19 +168,13 @@ struct BlockCopy {
 }
 
 impl BlockCopy {
-    fn recover(directory: &Path, name: &str) -> io::Result<Self> {
-        let path = directory.join(name);
-        let stored = match fs::read(&path) {
-            Ok(stored) => stored,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+    fn read(path: &Path) -> io::Result<Vec<u8>> {
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             // A torn sector may also be unreadable. The original is then whole.
-            Err(_) => fs::remove_file(&path).map(|()| Vec::new())?,
-        };
-        let block = Block::decode(&stored);
-        let end = block.as_ref().and_then(|block| block.end);
-        let block = block.filter(|block| !block.file.is_empty());
-        block.iter().try_for_each(|block| block.mend(directory))?;
-        Ok(Self { path, file: None, of: block.map(|block| block.file.to_owned()), end })
+            Err(_) => fs::remove_file(path).map(|()| Vec::new()),
+            stored => stored,
+        }
     }
 
     fn is_of(&self, file: &str) -> bool {
@@ -158,4 +199,21 @@ impl BlockCopy {
         self.end = block.end;
         Ok(())
     }
+}
+
+#[test]
+fn only_the_newer_of_two_sound_copies_may_end_its_file() {
+    let block = |index, file, bytes| Block {
+        end: Some(Position { term: 1, index }),
+        file,
+        offset: 0,
+        bytes,
+    };
+    let own = block(5, "1.log", b"own");
+    let earlier = [block(4, "1.log", b"o"), block(5, "1.log", b"ow"), block(5, "", b"")];
+    assert!(earlier.iter().all(|other| own.is_last_beside(Some(other))));
+    let later = [block(5, "1.log", b"own vote"), block(6, "1.log", b""), block(6, "2.log", b"n")];
+    assert!(!later.iter().any(|other| own.is_last_beside(Some(other))));
+    assert!(!own.is_last_beside(None), "the damaged one may have been the newer");
+    assert!(!block(6, "2.log", b"").is_last_beside(Some(&own)), "it notes only the log's end");
 }
