@@ -37,6 +37,10 @@ A review then asked that a receipt give the cluster's alerts or fail with the re
 | It was written after an upgrade, and lists a change of window from before (`clients/receipt-misreplays-*`). | The map keeps the horizon of the upgrade, and the receipt marks the changes before it. Their replay empties those tables, and exits with 3. |
 
 **Still open.** A ring that was sorted in several runs is replayed in another order at the runs' borders, with exit 3 (`known_issue_a_ring_…`). An exact replay needs
-each run's place in the unsorted input, and a ledger keeps only digests of sorted stretches. By reading, control drops absences beyond 1,024 with no sign in a receipt.
+each run's place in the unsorted input, and a ledger keeps only digests of sorted stretches.
+
+**Absences** beyond 1,024 were dropped with no sign in a receipt. A full list cannot be an error as such, since it is the cluster's and stays full for good. So control now drops those that ended first, and `detect` fails only
+if its input begins before the first end in a full list. 0.4.0 dropped those that began first, so a long one that it dropped can still go unnoticed.
+The tests are `a_receipt_that_has_forgotten_the_absences_…` and `a_full_list_drops_the_absence_that_ended_first_…`.
 
 **Tests.** `receipts::a_receipts_file_is_not_…`, `receipts::a_ring_that_was_sorted_…`, `receipts::a_stream_keeps_…`, and `a_receipt_may_have_any_size`, `a_receipt_that_has_forgotten_its_first_blind_…` and `a_new_window_empties_…` in `crates/seine/tests/detect.rs`.

@@ -40,6 +40,12 @@ impl Receipt {
         last.map(|change| change.from_ns)
     }
 
+    /// The time from which it lists every absence.
+    pub fn absences_known_from(&self) -> Time {
+        let first_end = self.absences.iter().map(|absence| absence.until_ns).min();
+        first_end.filter(|_| self.absences.len() >= Absence::MOST_LISTED).unwrap_or(0)
+    }
+
     pub(crate) fn group_key(&self) -> u64 {
         self.sources.iter().find_map(|source| source.group_key).unwrap_or(0)
     }
@@ -66,6 +72,9 @@ pub struct Absence {
 }
 
 impl Absence {
+    /// Beyond so many, a cluster drops those that ended first, once no replay can need them.
+    pub const MOST_LISTED: usize = 1_024;
+
     pub fn blind_spot(&self) -> BlindSpot {
         BlindSpot::of_all(self.from_ns..self.until_ns).reaching(self.reach)
     }

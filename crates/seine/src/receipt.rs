@@ -124,6 +124,10 @@ pub fn doubts(receipt: &Receipt, summary: &Summary, has_own_rules: bool) -> Vec<
         }
     }
     let began = summary.sources.iter().filter_map(|source| source.first_ns).min();
+    if began.is_some_and(|began| began < receipt.absences_known_from()) {
+        let from = eve_timestamp(receipt.absences_known_from());
+        doubts.push(wrong(format!("the receipt no longer lists the absences from before {from}")));
+    }
     let partial = |message: &str| Doubt { message: message.into(), is_only_partial: true };
     if receipt.is_of_earlier_release() {
         doubts.push(partial(

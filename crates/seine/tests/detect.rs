@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use offline::{Capture, Dir, SECOND_US, START_US, metadata};
-use seine_detect::{BlindSpot, Receipt, ScheduledRules, SourceReceipt};
+use seine_detect::{Absence, BlindSpot, Reach, Receipt, ScheduledRules, SourceReceipt};
 use seine_rules::RuleSet;
 use seine_trace::Planted;
 use serde_json::json;
@@ -157,6 +157,21 @@ fn a_receipt_that_has_forgotten_its_first_blind_spots_is_an_error() {
     let receipt = serde_json::to_vec(&Receipt { sources, ..Receipt::default() }).unwrap();
     let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
     dir.seine("detect -r a.pcap --receipt r.json").exits(1).says("its first blind spots");
+}
+
+#[test]
+fn a_receipt_that_has_forgotten_the_absences_of_its_first_frame_is_an_error() {
+    let detect = |count, from_ns| {
+        let (source, reach) = ("west".into(), Reach::Own);
+        let absences = vec![Absence { source, from_ns, until_ns: from_ns + 1, reach }; count];
+        let receipt = serde_json::to_vec(&Receipt { absences, ..Receipt::default() }).unwrap();
+        let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
+        dir.seine("detect -r a.pcap --receipt r.json")
+    };
+    let (before, after) = (1, i64::MAX as u64 - 1);
+    detect(Absence::MOST_LISTED, after).exits(1).says("no longer lists the absences");
+    detect(Absence::MOST_LISTED, before).exits(0);
+    detect(Absence::MOST_LISTED - 1, after).exits(0);
 }
 
 #[test]

@@ -13,9 +13,6 @@ use crate::message::tap::LONGEST_ABSENCE;
 /// How long a tap that was stopped on purpose is expected back.
 pub(super) const RESTARTS_WITHIN: Duration = Duration::from_secs(13);
 
-/// Absences that no replay can need, and that are still listed for receipts.
-const LISTED: usize = 1_024;
-
 /// The end of an absence that only the tap's return cuts short. JSON readers can hold it.
 const OPEN_ENDED: Time = i64::MAX as Time;
 
@@ -59,8 +56,13 @@ impl Control {
             let trim = self.trim;
             let absences = &mut self.edit_map().absences;
             absences.extend(begun);
-            let surplus = absences.len().saturating_sub(LISTED);
-            absences.extract_if(.., |old| old.until_ns <= trim).take(surplus).for_each(drop);
+            // By their ends, so that a receipt shows from when on it has them all.
+            while absences.len() > Absence::MOST_LISTED
+                && let Some(first) = (0..absences.len()).min_by_key(|&at| absences[at].until_ns)
+                && absences[first].until_ns <= trim
+            {
+                absences.remove(first);
+            }
         }
     }
 
@@ -173,6 +175,23 @@ mod tests {
         let missed = [(100, 700, Reach::Handshakes)];
         assert_eq!(absences(Standing::Open, false, |control| end_a_file(control, 0)), missed);
         assert_eq!(absences(Standing::Open, false, |control| end_a_file(control, 1)), []);
+    }
+
+    #[test]
+    fn a_full_list_drops_the_absence_that_ended_first_and_not_the_one_that_began_first() {
+        let listed = absences(Standing::Open, false, |control| {
+            let absence = |from, until| Absence {
+                source: "west".into(),
+                from_ns: from * SECOND,
+                until_ns: until * SECOND,
+                reach: Reach::Everyone,
+            };
+            let mut full = vec![absence(2, 3); Absence::MOST_LISTED];
+            full[0] = absence(1, 50);
+            (control.edit_map().absences, control.trim) = (full, 90 * SECOND);
+            hear(control, 0, 120, Standing::Ended, false);
+        });
+        assert_eq!((listed.len(), listed[0]), (Absence::MOST_LISTED, (1, 50, Reach::Everyone)));
     }
 
     #[test]
