@@ -10,7 +10,8 @@ If most have one, `detect` warns and the status shows `frames_undecoded`. No pro
 
 **Tests.** `a_tunnel_that_is_not_opened_gets_a_warning`, `a_tunnel_that_is_not_opened_is_named`, and `rules/unknown-tunnel-hides-all-in-silence.py`.
 
-**Open.** Encrypted tunnels, tunnels over TCP and those under half of a source's frames raise no warning.
+**Open.** Encrypted tunnels, tunnels over TCP and those under half of a source's frames raise no warning (`known_issue_a_tunnel_in_esp_or_tcp_…`).
+An honest VPN or the upload of a capture has the same frames, and would turn the status red with nothing to mend.
 
 ## What the check of this fix found
 | Script | Cause | Fix | Test |
@@ -18,4 +19,5 @@ If most have one, `detect` warns and the status shows `frames_undecoded`. No pro
 | `live/quiet-tap-with-*` | One sample stood for 1,021 frames, and was weighed against those of the last 30 s. | The gap between samples starts anew every 5 s, which costs up to 500 more decodings each time. | `a_sample_stands_for_few_frames_once_the_tap_is_quiet` |
 | `rules/fragmented-unknown-*` | A first fragment is shorter than the packet inside it. | That packet may be as long as a jumbo frame, and the fragment counts for two. | `a_tunnel_that_is_not_opened_shows_in_its_fragments` |
 
-A tunnel whose datagrams all come in four or more fragments still raises no warning.
+In four or more fragments that was still under half. Middle fragments now count if a first one between the same addresses was a tunnel, in the same 5 s. The same test covers up to 15 fragments.
+Weighing a first fragment by the length that it claims was rejected, since a few forged ones would then raise the warning. Many pairs of addresses can outnumber the samples, and are then counted as before.

@@ -1,7 +1,9 @@
 //! Estimates how many frames are tunnels that are not opened. To search each would cost too much.
 
+use std::collections::BTreeSet;
+
 use seine_decode::tunnel;
-use seine_model::{SECOND, Time};
+use seine_model::{Addr, Fragment, Packet, SECOND, Time};
 
 use super::Source;
 use crate::{Frame, Zones};
@@ -22,6 +24,8 @@ pub struct Unopened {
     seen: u64,
     /// The frames up to the last sample, which stands for those since the one before.
     judged: u64,
+    /// The ends of the tunnels whose first fragments were among its samples.
+    fragmenting: BTreeSet<(Addr, Addr)>,
 }
 
 impl Unopened {
@@ -37,11 +41,24 @@ impl Unopened {
                 break;
             };
             self.judged += gap;
-            if let Some(packet) = Source::peek(frame, zones).filter(tunnel::is_unopened) {
-                // A first fragment also stands for the next, which shows nothing.
-                self.frames += gap * (1 + u64::from(packet.fragment.is_some()));
-            }
+            self.frames += gap * Source::peek(frame, zones).map_or(0, |it| self.weigh(&it));
         }
         self.seen += frames.len() as u64;
+    }
+
+    /// Only a first fragment shows a tunnel. It also stands for the last, and those between go by their addresses.
+    fn weigh(&mut self, packet: &Packet) -> u64 {
+        let ends = (packet.src, packet.dst);
+        match packet.fragment {
+            Some(Fragment { offset_bytes: 1.., more, .. }) => {
+                u64::from(more && self.fragmenting.contains(&ends))
+            }
+            _ if !tunnel::is_unopened(packet) => 0,
+            Some(_) => {
+                self.fragmenting.insert(ends);
+                2
+            }
+            None => 1,
+        }
     }
 }

@@ -508,10 +508,23 @@ fn on_unknown_port(payload: &[u8]) -> Vec<u8> {
 fn a_tunnel_that_is_not_opened_shows_in_its_fragments() {
     let body = udp(1, 2, &[0; 1400]);
     for (payload, is_tunnel) in [(ipv4(17, &body), true), (ipv6(17, &body), true), (body, false)] {
-        let parts = fragments(&on_unknown_port(&payload), 1, 800);
-        let found = unopened(&mut Source::default(), [0, 1], parts.iter().cycle().take(1000));
-        assert_eq!(found > 500, is_tunnel, "{found}");
+        for bytes in [800, 400, 240, 96] {
+            let parts = fragments(&on_unknown_port(&payload), 1, bytes);
+            let found = unopened(&mut Source::default(), [0, 1], parts.iter().cycle().take(1000));
+            assert_eq!(found > 500, is_tunnel, "{found} in {} fragments", parts.len());
+        }
     }
+}
+
+/// Honest VPNs and uploads of captures look the same.
+#[test]
+#[should_panic(expected = "passes in silence")]
+fn known_issue_a_tunnel_in_esp_or_tcp_raises_no_warning() {
+    let in_esp = outer_ipv4(50, &join![[0, 0, 1, 0, 0, 0, 0, 1], [0xa7; 96]]);
+    let tcp_header = join![[0xc3, 0x50, 0x1b, 0x58], [0; 8], [0x50, 0x18, 0xff, 0xff], [0; 4]];
+    let in_tcp = outer_ipv4(6, &join![tcp_header, inner()]);
+    let is_found = |it| unopened(&mut Source::default(), [0, 1], std::iter::repeat_n(it, 100)) > 50;
+    assert!([&in_esp, &in_tcp].into_iter().any(is_found), "each passes in silence");
 }
 
 #[test]
