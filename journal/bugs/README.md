@@ -27,7 +27,8 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | N8, N31, N34, N39 | Open, and shown in part. What is not shown of N39 has the same frames as honest traffic. |
 | J28 | All six cases were built and named. An attack sends the same frames up to the alert, so there is no test. |
 | J8 | Not reproduced in eight takeovers amid drops. |
-| J2, J38, J43, J44, J46, J47, J48, J51, J53, N33, N40 | Open, with no test: they need more scale or other hardware. |
+| [J2, J47, J51, J53](limits-shown-at-a-small-size.md) | Open, with a test at a small size. |
+| J38, J43, J44, J46, J48, N33, N40 | Open, with no test: they need more scale or other hardware. |
 | [J42, N1](j42-j45-j49-n1-n28-last-rows.md) | Open, each with a test. J42's needs a quiet machine. |
 | [J45, J49, N28](j42-j45-j49-n1-n28-last-rows.md) | Not reproduced. The file says which parts were not run. |
 
@@ -64,6 +65,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Commands that changed a local cluster's keepers at once got in each other's way](keeper-commands-at-once.md)
 - [A keeper that moved twice hung `keepers wait`](keeper-moved-twice.md)
 - [A leader that could not reach the next group kept its lead](leader-cut-from-another-group.md)
+- [A long list makes each change of rules stall alerts](long-list-stalls-a-change-of-rules.md), which is open
 - [A local cluster could not be restored once a keeper had been replaced](local-restore-lacks-a-keeper.md)
 - [With one replica, control was not found at a new address](lone-control-moves.md)
 - [One missing segment cost the logins of the next 5 s](missing-segment-hides-later-logins.md)

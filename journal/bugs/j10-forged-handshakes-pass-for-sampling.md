@@ -5,6 +5,7 @@
 
 **Fix.** Halved handshakes are counted in 32 groups of clients, and the largest group has no say. Whole ones stay one sum, since they are counted on the fast path.
 
-**Cost.** A sampled mirror that carries only one client is not named. A host that forges many addresses can send the very frames that a sampled mirror shows, so no rule can tell those apart.
+**Cost.** A sampled mirror that carries only one client is not named. A host that forges many addresses can send the very frames that a sampled mirror shows, so no rule can tell those apart
+(`known_issue_handshakes_from_forged_addresses_…`, where three are enough).
 
 **Tests.** `one_client_does_not_make_a_mirror_look_sampled`, and `rules/forged-handshakes-pass-for-a-sampled-mirror.py`.

@@ -14,10 +14,4 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.
 
 ## Seeds
-A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed, and just before it none of 4,000 others.
-
-| Seed | Commit | Checker | Cause |
-|---|---|---|---|
-| 921156 | 9b7fcaa2 | `Whole` | A writer died after 0.7 s on a wire of looping frames, and the standby gave up 2.25 s as a listed gap. By reading, the loop crowds the one unique frame out of the mark. |
-| 921116 | 9b7fcaa2 | `Bounded` | One burst of 51 large frames made a batch of 68 KB, where the simulator allows 32 KB for a burst. Nothing is lost. 21332 on 6afe11ab looks alike. |
-| 711444 | 911d407b | `Converges` | It is slow, not stuck: its drawn credit allows one chunk a round, so 4,231 of 4,673 frames were in at the limit. |
+A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed, and just before it none of 4,000 others. Those two, and 711444 on 911d407b, now have [tests made by hand](limits-shown-at-a-small-size.md).

@@ -42,6 +42,8 @@ The check of that fix found three faults in it. Only control's members counted a
 
 **What is left.** Where later keepers have a majority of every group, a restored keeper that is alone with them for 10 s is an old disk to them, and then vouches for them. The restore is undone,
 and nothing is mixed. So it is if a keeper whose copy is missing starts empty beside them. `seine up` runs the later history if no restored keeper is on its roster.
+`known_issue_later_keepers_with_a_majority_of_every_group_undo_a_restore` shows it. For its first 20 s that keeper has the files and hears the frames of `an_old_disk_whose_peers_have_all_been_replaced_catches_up_by_itself`,
+so any rule fails one of the two. Only a command that marks a restore could tell them apart.
 
 **Tests.** In the simulator: `a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it`, `a_keeper_that_joined_after_the_copy_is_kept_apart_from_the_restored_cluster`
 and `two_histories_that_both_run_keep_their_data_and_name_each_other`. Also `a_keeper_of_a_lost_history_is_not_counted_though_its_map_is_later`.

@@ -95,3 +95,12 @@ fn one_client_does_not_make_a_mirror_look_sampled() {
     };
     assert_eq!([1, 30].map(with_clients), [None, Some(90)]);
 }
+
+/// A host that forges enough addresses sends the very frames that a sampled mirror shows.
+#[test]
+#[should_panic(expected = "passes for a sampled mirror")]
+fn known_issue_handshakes_from_forged_addresses_pass_for_a_sampled_mirror() {
+    let mut handshakes = Handshakes { whole: 20, ..Handshakes::default() };
+    (0..180u128).for_each(|nth| handshakes.count_halved(Addr(nth % 3)));
+    assert_eq!(handshakes.mostly_halved(), None, "it passes for a sampled mirror");
+}

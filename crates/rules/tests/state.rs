@@ -197,3 +197,22 @@ fn a_handler_of_alerts_uses_its_own_keys_though_its_code_equals_an_events() {
     }
     assert_eq!(run.raised(), ["a 10.0.0.1", "b 10.0.0.1"]);
 }
+
+/// A network's updates share a route, so that rules can count for the host and its network at once.
+#[test]
+#[should_panic(expected = "one partition")]
+fn known_issue_a_flood_from_one_network_loads_one_partition() {
+    let busiest_share = |shift: u32| {
+        let (mut shard, mut routed) = (Local::new(compile("", &[]), 1), Vec::new());
+        for nth in 0..1_000 {
+            let client = Addr(addr("2001:db8::").0 + (nth << shift));
+            let server = Addr(addr("2001:db9::").0 + (nth << 80));
+            shard.event(&event(EventKind::ContactMissed, client, server, 22), &mut routed);
+        }
+        let load = |partition| routed.iter().filter(|(route, ..)| route % 8 == partition).count();
+        100 * (0..8).map(load).max().unwrap() / routed.len()
+    };
+    let [of_many, of_one] = [80, 0].map(busiest_share);
+    assert!(of_many < 25, "{of_many}%");
+    assert!(of_one < 25, "one partition of 8 gets {of_one}%");
+}

@@ -1,9 +1,11 @@
 //! Far more than a message holds comes in one instant, from many sources, amid faults.
 
-use fastrand::Rng;
-use seine_model::SECOND;
+use std::time::Duration;
 
-use crate::check::check;
+use fastrand::Rng;
+use seine_model::{SECOND, Time};
+
+use crate::check::{check, slowest_alert};
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, Source};
 use crate::site::Site;
@@ -58,4 +60,49 @@ fn the_updates_and_alerts_of_one_instant_travel_in_pieces() {
 #[test]
 fn the_batches_of_many_sources_travel_in_turn() {
     play_storms(12);
+}
+
+/// One source's traffic gains large datagrams, this far apart, which a pattern has shipped whole.
+fn with_datagrams(feed: Feed, count: u64, apart: Time, credit: u64) -> Run {
+    let (mut scenario, mut rng) = Scenario::long_and_calm(|it| {
+        it.sources[0].feed == Feed::Live && !it.sources[0].has_repeats
+    });
+    let ip = [0x45, 0, 5, 0x94, 0, 0, 0, 0, 64, 17, 0, 0, 10, 9, 9, 1, 10, 9, 9, 2];
+    let head = [&[2; 12][..], &[8, 0], &ip, &[0xc3, 0x50, 0x1b, 0x58, 5, 0x80, 0, 0]].concat();
+    let start = scenario.trace.start_time() + SECOND;
+    let datagram = |nth| {
+        let payload = std::iter::repeat_with(|| rng.u8(..)).take(1_400);
+        Captured::ethernet(start + nth * apart, head.iter().copied().chain(payload).collect())
+    };
+    let source = &mut scenario.sources[0];
+    let mut frames = Vec::from_iter((0..count).map(datagram).chain(source.files[0].to_vec()));
+    frames.sort_by_key(Captured::due);
+    (source.feed, source.files) = (feed, vec![frames.into()]);
+    let rule = r#"rule needle { on datagram "needle" port 7000 { alert client } }"#;
+    scenario.charter.rules.files.push(("needle.seine".into(), rule.into()));
+    let tuning = &mut scenario.charter.shape.tuning;
+    (tuning.batch_bytes, tuning.live_credit_bytes) = (4 << 10, credit);
+    tuning.pull_bytes = if feed == Feed::Live { 1 << 20 } else { 5_000 };
+    Run::new(Site::new(scenario, rng))
+}
+
+/// A file's batch is cut only between bursts.
+#[test]
+#[should_panic(expected = "Bounded")]
+fn known_issue_a_burst_of_large_frames_overfills_a_small_batch() {
+    assert!(with_datagrams(Feed::Paced, 10, 1, 1 << 30).converge().is_ok());
+    with_datagrams(Feed::Paced, 200, 1, 1 << 30).converge().unwrap();
+}
+
+/// It sends one chunk for each round of saved alerts, and makes them faster than that.
+#[test]
+#[should_panic(expected = "with a tiny credit")]
+fn known_issue_a_tap_with_a_tiny_credit_falls_ever_further_behind() {
+    let slowest = |credit| {
+        let mut run = with_datagrams(Feed::Live, 3_600, SECOND / 200, credit);
+        run.converge().map(|()| slowest_alert(&run.site.scenario, &run.site.record.lock()))
+    };
+    let [ample, tiny] = [1 << 30, 2_000].map(slowest);
+    assert!(ample.unwrap() < Duration::from_secs(2));
+    assert!(tiny.as_ref().is_ok_and(|it| it.as_secs() < 2), "with a tiny credit: {tiny:?}");
 }

@@ -39,3 +39,26 @@ fn alerts_wait_only_for_the_election_when_another_keeper_freezes() {
         assert!(slowest < Duration::from_secs(3), "{slowest:?} with keeper{slow} slow");
     }
 }
+
+/// All keepers restart so far into the traffic, and read 140 kB a second. Gives the slowest alert's delay.
+fn restart_all(seconds: u64) -> Duration {
+    let mut run = start(0);
+    let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+    keepers.iter().for_each(|&id| run.site.hardware(id).state().job_time = Duration::ZERO);
+    run.wait_until(WARM_UP + Duration::from_secs(seconds), |_| None).unwrap();
+    for id in keepers {
+        run.site.world.kill(id);
+        run.site.hardware(id).state().read_time_per_byte = Duration::from_micros(7);
+    }
+    run.converge().unwrap();
+    slowest_alert(&run.site.scenario, &run.site.record.lock())
+}
+
+/// A replica reads all that it has before it serves, however much that is.
+#[test]
+#[should_panic(expected = "a large state")]
+fn known_issue_recovery_grows_with_the_state() {
+    let [small, large] = [1, 18].map(restart_all);
+    assert!(small < Duration::from_secs(15), "{small:?}");
+    assert!(large < Duration::from_secs(15), "a large state took {large:?}");
+}

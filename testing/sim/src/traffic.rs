@@ -18,6 +18,12 @@ pub struct Captured {
 }
 
 impl Captured {
+    #[cfg(test)]
+    pub fn ethernet(time: Time, data: Arc<[u8]>) -> Self {
+        let wire_len = data.len() as u32;
+        Self { head: Frame { time, link: 1, data: &[], wire_len, next_time: Some(time) }, data }
+    }
+
     pub fn frame(&self) -> Frame<'_> {
         Frame { data: &self.data, ..self.head }
     }

@@ -127,6 +127,26 @@ mod tests {
         assert_eq!(found_on_a_busy_link(10, |_| 300), 0);
     }
 
+    /// A card gets no glances, since it may count frames that it holds for its next interrupt.
+    #[test]
+    #[should_panic(expected = "while the link is busy")]
+    fn known_issue_a_busy_card_covers_up_a_few_hidden_frames() {
+        let mut audit = Audit::new(0, 0, true);
+        let mut look = |frames: u64, hidden: u64, arrivals: u64| {
+            let received = frames + hidden;
+            let counted = Statistics { frames: received, received, ..Statistics::default() };
+            audit.unshown(
+                counted,
+                Shown { frames: frames + arrivals, received: [frames + arrivals; 2] },
+            )
+        };
+        (1..50).for_each(|_| _ = look(0, 0, 0));
+        let while_busy: u64 = (1..100).map(|nth| look(2_000 * nth, 30, 400)).sum();
+        let once_quiet: u64 = (1..10).map(|_| look(200_000, 30, 0)).sum();
+        assert_eq!(while_busy + once_quiet, 30);
+        assert_eq!(while_busy, 30, "they are not counted while the link is busy");
+    }
+
     #[test]
     fn frames_on_their_way_and_late_counts_are_not_hidden() {
         assert_eq!(found(false, |look| 1_000 + 100 * look.min(50) + 30 * (look % 3)), 0);

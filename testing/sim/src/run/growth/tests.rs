@@ -373,6 +373,20 @@ fn an_old_disk_whose_peers_have_all_been_replaced_catches_up_by_itself() {
     assert_nothing_lost(run);
 }
 
+/// The first restored keeper has the files and hears the frames of the old disk above.
+#[test]
+#[should_panic(expected = "the restore is undone")]
+fn known_issue_later_keepers_with_a_majority_of_every_group_undo_a_restore() {
+    let (mut run, founders, later) = restored_beside_replacements(2);
+    resume(&mut run, &[&founders[..1], &later].concat(), 0);
+    resume(&mut run, &founders[1..], 20);
+    wait(&mut run, 40);
+    stop(&mut run, &later);
+    wait(&mut run, 10);
+    let status = run.status();
+    assert!(is_whole(&status) && status.keepers.len() == 3, "the restore is undone");
+}
+
 #[test]
 fn a_rebuild_onto_a_keeper_that_nobody_can_reach_is_named_and_goes_to_another() {
     let mut run = founded(3, 2);

@@ -141,6 +141,19 @@ fn frames_that_recur_just_after_the_mark_are_not_relied_on() {
     assert_whole(&wire, &wire, 1);
 }
 
+/// At the mark the loop is in its first round, so its frames all seem unique, and few are listed.
+#[test]
+#[should_panic(expected = "Gap")]
+fn known_issue_a_loop_that_has_just_begun_crowds_the_unique_frame_out_of_the_mark() {
+    let with_unique = |place| {
+        let mut wire = wire(4 * MS, |n| if n == place { u32::MAX } else { n % 40 });
+        wire.split_off(1_970)
+    };
+    let [newest, older] = [1_999, 1_980].map(with_unique);
+    assert!(matches!(seam(&newest, &newest, 1, 0..16 * SECOND).0, Seam::Whole(_)));
+    assert_whole(&older, &older, 1);
+}
+
 #[test]
 fn neighbours_may_come_in_another_order() {
     let (theirs, rng) = (wire(10 * MS, |n| n), &mut fastrand::Rng::with_seed(1));
@@ -183,6 +196,21 @@ fn one_interface_is_whole_though_its_captures_stamp_apart_or_hold_a_frame_up() {
         ours[last - 3..=last + frames].rotate_left(1);
         assert_whole(&theirs, &ours, 0);
     }
+}
+
+/// A processor stalls between the two captures' programs, from before the tail until after the mark.
+#[test]
+#[should_panic(expected = "Settled")]
+fn known_issue_a_frame_that_one_capture_gets_long_after_the_other_is_doubled_or_lost() {
+    let (prompt, last) = (wire(MS / 5, |n| n), (MARK_AT * 5 / MS) as u32 - 1);
+    let stalled = wire(MS / 5, |n| match n {
+        _ if n == last + 20 => last - 40,
+        _ if (last - 40..last + 20).contains(&n) => n + 1,
+        _ => n,
+    });
+    let is_lost = std::panic::catch_unwind(|| assert_whole(&stalled, &prompt, 0)).is_err();
+    assert!(is_lost, "none is lost any more");
+    assert_whole(&prompt, &stalled, 0);
 }
 
 #[test]
