@@ -22,24 +22,30 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
     let (mut borne_out, mut previous) = (0, None);
     // Where each part but the first begins in the copy.
     let (mut part, mut starts) = (frames.part(), Vec::new());
-    let mut part_earliest = Time::MAX;
+    // What a leap within this part has borne out, unless the part comes back from it.
+    let (mut part_earliest, mut leapt_to) = (Time::MAX, 0);
     let error = loop {
         if std::mem::replace(&mut part, frames.part()) != part {
             starts.push(end);
-            part_earliest = Time::MAX;
+            borne_out = borne_out.max(leapt_to);
+            (part_earliest, leapt_to) = (Time::MAX, 0);
         }
         match frames.next() {
             Ok(Next::Frame(Frame { time, link, data, wire_len, next_time })) => {
-                // Its capture leaps there and comes back, as no two that were put together do.
+                // The input comes back from a leap. In two captures that were put together, it may.
                 let is_stray = is_leap(part_earliest, time)
                     && next_time.is_some_and(|next| is_leap(next, time));
                 part_earliest = part_earliest.min(time);
-                let witness = if is_stray { Some(Frame::NO_NEXT) } else { next_time };
-                if let Some((before, witness)) = previous.replace((time, witness))
+                if let Some((before, witness, was_stray)) =
+                    previous.replace((time, next_time, is_stray))
                     && witness != Some(Frame::NO_NEXT)
                     && !is_jump(time, before)
                 {
-                    borne_out = borne_out.max(time.min(before));
+                    let reached = if was_stray { &mut leapt_to } else { &mut borne_out };
+                    *reached = time.min(before).max(*reached);
+                }
+                if is_leap(time, leapt_to) {
+                    leapt_to = 0;
                 }
                 let lengths = [data.len() as u32, wire_len].map(u32::to_le_bytes);
                 for bytes in [lengths.as_flattened(), &link.to_le_bytes(), data] {
@@ -53,6 +59,7 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
             Err(error) => break Some(error),
         }
     };
+    let borne_out = borne_out.max(leapt_to);
     places.sort_unstable();
     let copy: File = copy.into_inner()?;
     // SAFETY: the file has no name, and this was its only writer.

@@ -9,7 +9,7 @@ use seine_model::Time;
 
 use super::file::{CaptureFile, Step};
 use super::listing::{Listed, SUFFIXES, list};
-use crate::clock::{MAX_STEP_BACK, is_leap};
+use crate::clock::{MAX_STEP_BACK, is_jump};
 use crate::{Fault, ReadError};
 
 const GONE: &str = "it was removed or overwritten before its turn came; run the command again \
@@ -77,7 +77,7 @@ fn in_order(mut files: Vec<Listed>) -> Vec<Listed> {
     let plain_name = |file: &Listed| uncompressed_name(&file.path).unwrap_or(file.path.clone());
     let whole: HashSet<_> = files.iter().filter(|it| it.first.is_some()).map(plain_name).collect();
     files.retain(|file| file.first.is_some() || !whole.contains(&plain_name(file)));
-    let usual = Vec::from_iter(files.iter().map(|it| (it.first, it.stamps.usual())));
+    let usual = Vec::from_iter(files.iter().map(|it| (it.first, it.stamps.usual)));
     let start = |file: &Listed| {
         let others = usual.iter().filter(|(first, _)| *first != file.first);
         file.stamps.start_among(others.map(|&(_, start)| start))
@@ -98,7 +98,7 @@ fn outlasts(file: &Listed, start: Time, other: &Listed) -> bool {
     let times = |of| frames(of).map(|(time, ..)| time);
     let is_over = |from: Time, time: Time| time.saturating_sub(from) > MAX_STEP_BACK;
     let end = times(other).try_fold(0, |end, time| (!is_over(start, time)).then(|| end.max(time)));
-    end.is_some_and(|end| times(file).any(|time| is_over(end, time) && !is_leap(end, time)))
+    end.is_some_and(|end| times(file).any(|time| is_over(end, time) && !is_jump(end, time)))
 }
 
 /// Of files that begin with all the frames of another, keeps the longest in the place of the first.

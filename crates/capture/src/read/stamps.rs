@@ -14,8 +14,10 @@ const RECORD_HEADER_BYTES: usize = 16;
 
 #[derive(Clone)]
 pub struct Stamps {
-    /// Leaps part the stamps into groups. This is where each starts, the largest first.
-    starts: Vec<Time>,
+    /// Leaps part the stamps into groups. This is where the largest starts. A file with none goes last.
+    pub usual: Time,
+    /// Where the group of the first two frames starts, if they are of one.
+    opening: Option<Time>,
     /// Whether the file has no further frames.
     pub is_short: bool,
 }
@@ -33,35 +35,33 @@ impl Stamps {
             }
         };
         stamps.sort_unstable();
-        let mut groups = Vec::from_iter(stamps.chunk_by(|a, b| !is_leap(a.0, b.0)));
-        groups.sort_by_key(|group| Reverse(group.len()));
-        Self { starts: groups.into_iter().map(start_of).collect(), is_short }
+        let groups = stamps.chunk_by(|a, b| !is_leap(a.0, b.0));
+        let opens = |group: &&[(Time, usize)]| group.iter().filter(|it| it.1 < 2).count() == 2;
+        let opening = groups.clone().find(opens).map(start_of);
+        let usual = groups.min_by_key(|group| Reverse(group.len())).map_or(Time::MAX, start_of);
+        Self { usual, opening, is_short }
     }
 
-    /// Where most of its stamps start. A file with none goes last.
-    pub fn usual(&self) -> Time {
-        self.starts.first().copied().unwrap_or(Time::MAX)
-    }
-
-    /// Wild stamps may outnumber the sound ones, but lie a leap away from the other files too.
+    /// Wild stamps may outnumber the sound ones before them, but lie a leap away from the other files too.
     pub fn start_among(&self, others: impl Iterator<Item = Time> + Clone) -> Time {
         let is_near = |a: Time, b: Time| !is_leap(a.min(b), a.max(b));
         let has_company = |&start: &Time| others.clone().any(|other| is_near(start, other));
-        match self.starts[..] {
-            [only] => only,
-            _ => self.starts.iter().copied().find(has_company).unwrap_or(self.usual()),
-        }
+        let rival = self.opening.filter(|&start| start != self.usual && !has_company(&self.usual));
+        rival.filter(has_company).unwrap_or(self.usual)
     }
 }
 
 /// The median of the first three stamps, which one bad stamp cannot move far, without those that
-/// jump ahead of most. They come sorted, each with its place in the file.
+/// jump ahead of most of the first ones. Each comes with its place in the file.
 fn start_of(stamps: &[(Time, usize)]) -> Time {
-    let median = |sorted: &[(Time, usize)]| sorted[(sorted.len() - 1) / 2].0;
-    let usual = median(stamps);
-    let mut first = Vec::from_iter(stamps.iter().copied().filter(|it| !is_jump(usual, it.0)));
-    first.sort_unstable_by_key(|&(_, place)| place);
-    first.truncate(3);
-    first.sort_unstable();
-    median(&first)
+    let mut stamps = stamps.to_vec();
+    stamps.sort_unstable_by_key(|&(_, place)| place);
+    let first = stamps.iter().take(SAMPLED_FRAMES).map(|&(time, _)| time);
+    let usual = median(first.clone().collect());
+    median(first.filter(|&time| !is_jump(usual, time)).take(3).collect())
+}
+
+fn median(mut times: Vec<Time>) -> Time {
+    times.sort_unstable();
+    times[(times.len() - 1) / 2]
 }

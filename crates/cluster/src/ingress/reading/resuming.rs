@@ -5,7 +5,7 @@
 //! followed, byte for byte. If it does not, the input is opened again and those frames are read
 //! as a new file's, which the source's last second may still refuse.
 
-use seine_capture::{Digests, Frame, Tail};
+use seine_capture::{Digests, Frame, MAX_STEP_BACK, Tail};
 use seine_model::Time;
 
 use super::known::{Comparison, KnownFiles, Likeness};
@@ -96,9 +96,12 @@ impl Reading {
         let is_left_behind =
             !met.is_empty() && (!has_met_latest || self.ended && ledger.file.totals.accepted > 0);
         // If it goes on with a frame that has counted, it was only cut up or sorted otherwise.
-        // A wild stamp hides that, and the source's last second then judges what follows.
+        // A wild stamp hides that, so the source's last second judges what follows within it.
         let next = self.held.as_ref().map(ReadAhead::frame);
-        let is_wild = |it: &Frame| it.time > *passed && is_passed(it, *passed);
+        let is_wild = |it: &Frame| {
+            let last_second = passed.saturating_sub(MAX_STEP_BACK)..=*passed;
+            it.time > *passed && it.next_time.is_some_and(|next| last_second.contains(&next))
+        };
         let is_recut =
             || next.is_some_and(|it| is_wild(&it) || self.last_second.has(Digests::of(&it)));
         if has_frames && newest.is_none() {

@@ -1,0 +1,20 @@
+#!/usr/bin/env python3
+"""A ring is rotated amid 30 refused logins, and its last file is short and ends within a second of the start of the one before.
+One frame of that earlier file is stamped an hour ahead. It is refused, but it also has the two files read in reverse, so the
+replies come before the passwords and the guesser is not named. In `control` no stamp is wild."""
+
+from lib.bed import CONTROL, T0, T, counting_rule, ftp, ingest, main, pcap, saved, scan, up
+
+
+def body():
+    up(*counting_rule())
+    logins = [ftp(T0 + n / 100, "10.5.5.5", 4000 + n, b"root", b"guess%d" % n) for n in range(30)]
+    first = sorted(frame for login in logins for frame in login[:7])
+    first[100:100] = [] if CONTROL else scan(T0 + 3600, 9000, 1)
+    pcap("ring/1.pcap", first)
+    pcap("ring/2.pcap", sorted((t + 0.4, frame) for login in logins for t, frame in login[7:]))
+    ingest("-r", T + "/ring", "--wait")
+    return not saved("--rule", "refusals") and "the guesser is not named"
+
+
+main(body)
