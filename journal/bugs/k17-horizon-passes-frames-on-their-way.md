@@ -17,8 +17,24 @@ The hold does not draw an outage of under 15 s out beyond 13 s, so after one of 
 A hold of 10 s was tried, and undone. `live/tap-that-joins-late-*` held with it, but every recovery then took that long and showed `alerts_late`, and a tap that came later still lost as much.
 No hold is enough: to control, a tap that is still cut off is the same as no tap, and saved alerts cannot be decided again.
 
+Taking the late frames at the horizon's time was tried too. The script held, but a tap that was cut off for 85 s then had a scan dated 85 s late, and a host that kept under the
+threshold was named, since all its tries fell into one window. Keeping their intervals instead would put the tap ahead of the clock by as much, and part its frames from those of other taps.
+
 **Tests.** `a_tap_that_starts_in_an_outage_loses_no_frame_though_it_returns_last` and `the_only_tap_has_no_frame_refused_after_a_restart`. The simulator's checker
 excused `late` frames for a second after any end, and now does so only where another source moves time on.
 
 **A second cause.** `live/tap-started-in-outage-loses-spool.py` then failed once in CI. A hold began only for a tap that the leader had seen as away, and a new leader can hear a tap before
 its first look. That look now takes every tap for missed. The race was found by reading, and was too rare to show on demand.
+
+## Elections
+**Found by** the check of the record. A tap that started as control's leader crashed had its first second refused. And where no tap had been open, a new one moved time at once, past another's spool.
+
+**Cause.** Time stood only after an outage that an open tap had been through. But a new leader tells no time for up to 1.2 s, so no tap can register then.
+
+**Fix.** Under a new leader time stands until taps have had half a second to register. If all taps had ended, it stands as after an outage.
+
+**Cost.** In a cluster with taps, alerts wait 1.7 s after every change of control's leader, or 3.2 s if all its taps had ended.
+
+**What remains.** A tap that starts while it is cut from the leader is unheard until it finds a way round (`record/tap-that-starts-* cut`). A cluster that has never had a tap does not wait.
+
+**Tests.** `record/tap-that-starts-at-an-election-*` and `record/new-tap-ends-the-wait-*`.

@@ -48,8 +48,12 @@ impl Hold {
         let outages = self.returns.iter().map(|&(observed, at)| {
             present.saturating_sub(nanos(now - at)).saturating_sub(observed)
         });
+        // However short an election was, no tap could register until its leader knew the time.
+        let is_elected = !self.returns.is_empty()
+            && now
+                < context.since + Leader::INFORMED_AFTER + Duration::from_nanos(REGISTERS_WITHIN);
         let after_outage = match outages.max().unwrap_or(0) {
-            outage if outage < least => Time::MAX,
+            outage if outage < least && !is_elected => Time::MAX,
             outage if outage < RECOVERY_LIMIT => present.saturating_sub(nanos(LONGEST_STALL)),
             _ => 0,
         };
@@ -66,6 +70,11 @@ impl Hold {
             if is_open_tap && known.next_batch > 0 && is_missed {
                 away.entry(source).or_insert(known.observed());
             }
+        }
+        // With no open tap, none tells of an outage by its return. An ended one may have started in it.
+        if is_first_look && away.is_empty() {
+            let taps = control.progress.iter().filter(|(id, _)| control.map.sources[id].live);
+            self.returns.extend(taps.map(|(_, known)| (known.observed(), now)).max());
         }
         away.retain(|&source, &mut observed| {
             let latest = sources.latest(control, source);
