@@ -18,3 +18,8 @@ spooled frames still waits for the disk, as do a tap's start and end.
 in `crates/node/src/ingest`, and `a_harmed_spool_costs_only_its_harmed_frames` in `crates/seine/tests/cluster/reload.rs`.
 
 **The check of this fix** found that one flipped bit in a chunk's length still skips the sound chunks behind it, since the search goes on from that length (`live/flipped-length-*`). That is open.
+
+**A start on a hung disk** captures nothing until the disk is back (`live/hung-spool-*`, open). The lock must exist before the capture, since it tells a stopping ingress that another is coming.
+Reads could go through a thread too, but a limit on their wait would starve a disk that is only slow. Neither was tried.
+
+**The advice for `spool_failing`** could not be followed under the shipped unit, since a second `--spool-dir` was an error. The last one now counts (`the_last_spool_dir_counts`).

@@ -3,10 +3,9 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
-| `live/upgrade-leaves-*` | The check of live taps | The successor finds the old taps by their spool folders, which 0.3.0 does not mark, and whose names do not give back one with a dot. |
+| `operator/tap-waits-if-a-restore-*` | The check of the operator's tools | A restored cluster names a writer that has ended since. The spool's `writers` file proves that, but 0.4.0 wrote none. A saved map with no lock would not do, since a standby leaves the same. |
 
 ## Leads that nobody has shown
-- The ingress's unit gives `--spool-dir` itself, so the advice for `spool_failing` cannot be followed there.
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.
 - A grant from the old authority into a fresh folder, copied over, makes the old storage key the newest.
 - With one link down, the old process outlives a reload until the link returns.

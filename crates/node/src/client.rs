@@ -165,7 +165,11 @@ impl Client {
         self.status_unless(&|| Ok(()))
     }
 
-    fn status_unless(&mut self, check: &dyn Fn() -> Result<(), Error>) -> Result<Status, Error> {
+    /// Gives up with the error of `check`.
+    pub fn status_unless(
+        &mut self,
+        check: &dyn Fn() -> Result<(), Error>,
+    ) -> Result<Status, Error> {
         match self.ask_unless(Operator::ask_status, check)? {
             Reply::Status(status) => {
                 let keepers = status.keepers.iter().map(|keeper| keeper.address.clone());

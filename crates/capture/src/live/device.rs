@@ -1,5 +1,6 @@
 //! Makes interfaces fit for capture, and follows them as they come and go.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::mem;
 
@@ -22,6 +23,12 @@ const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 /// Whether captures of these two interfaces would see some of the same frames.
 pub fn share_frames(one: &str, other: &str) -> bool {
     one == other || one == ANY || other == ANY
+}
+
+/// Each interface's name by its index, and `any` at 0.
+pub fn interface_names() -> io::Result<BTreeMap<u32, String>> {
+    let links = Netlink::open()?.links()?.into_iter();
+    Ok(links.map(|link| (link.index, link.name)).chain([(0, ANY.into())]).collect())
 }
 
 fn warn_of_loss(name: &str, warn: Warn) {

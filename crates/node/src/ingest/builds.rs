@@ -8,6 +8,9 @@ use super::spool::folder_name;
 use crate::access::make_private_unsynced;
 use crate::{Error, files, program};
 
+pub(super) const BUILDS: &str = ".builds";
+pub(super) const STANDBY_BUILDS: &str = ".standby-builds";
+
 /// Each ingress holds a shared lock on a file that is named after its source and its build.
 /// Standbys have files of their own, since only a standby replaces a standby.
 pub(super) struct CapturingBuilds {
@@ -17,7 +20,7 @@ pub(super) struct CapturingBuilds {
 
 impl CapturingBuilds {
     pub fn join(spools: &Path, source: &str, is_standby: bool) -> Result<Self, Error> {
-        let role = if is_standby { ".standby-builds" } else { ".builds" };
+        let role = if is_standby { STANDBY_BUILDS } else { BUILDS };
         let folder = spools.join(role).join(folder_name(source));
         make_private_unsynced(&folder)?;
         let own = files::open_lock(&folder.join(folder_name(program::build())))?;

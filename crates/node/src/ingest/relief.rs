@@ -1,11 +1,12 @@
 //! A supervisor restarts an ingress that a newer one has relieved. It would then be the newer, and
 //! the two would take the tap from each other for ever. So it leaves a note, and returns as a standby.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use super::builds::{BUILDS, STANDBY_BUILDS};
 use super::spool::folder_name;
 use crate::access::make_private_unsynced;
 use crate::{At, Error, files};
@@ -14,6 +15,8 @@ use crate::{At, Error, files};
 const RESTART_WITHIN: Duration = Duration::from_secs(15);
 
 const POSTS: &str = ".posts";
+/// How the kernel lists a packet socket's protocol and interface before it has either.
+const UNBOUND: (&str, &str) = ("0000", "0");
 const CAPTURED: &str = "captured";
 /// No interface's folder has this name.
 const SEALED: &str = ".sealed";
@@ -75,30 +78,55 @@ impl Post {
     }
 }
 
-/// Each source's interface in a process that does not tell them, by the posts that it holds. A name
-/// with unusual signs can be read back from its folder only if it is an interface's.
-pub fn taps_of(process: u32) -> BTreeMap<String, String> {
-    let list = |folder: &str| fs::read_dir(folder).into_iter().flatten().flatten();
-    let interfaces = list("/sys/class/net").filter_map(|it| it.file_name().into_string().ok());
-    let interfaces = Vec::from_iter(interfaces);
-    let tap = |path: PathBuf| {
-        let mut folders = path.iter().rev().skip(1).map(|part| part.to_str().unwrap_or_default());
-        let mut name = || {
-            let folder = folders.next()?;
-            let mut names = interfaces.iter().map(String::as_str).chain([folder]);
-            names.find(|name| folder_name(name) == folder).map(String::from)
-        };
-        let (interface, source) = (name()?, name()?);
-        (folders.next()? == POSTS).then_some((source, interface))
+/// Each source's folder, and its interface if that can be told, by the files that a process holds
+/// open. Before 0.4.0 there are no posts, so its sockets are matched with the taps that are `known`.
+pub fn taps_of(process: u32, known: &BTreeMap<String, String>) -> BTreeMap<String, Option<String>> {
+    let files = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+    let files = files.filter_map(|it| it.path().read_link().ok());
+    let files = Vec::from_iter(files.filter_map(|path| path.into_os_string().into_string().ok()));
+    let interfaces = seine_capture::interface_names().unwrap_or_default();
+    let mut taps = BTreeMap::new();
+    for file in &files {
+        match Vec::from_iter(file.rsplit('/').take(4))[..] {
+            [_, interface, source, POSTS] => {
+                let name = interfaces.values().find(|name| folder_name(name) == interface);
+                taps.insert(source, Some(name.map_or(interface, String::as_str)));
+            }
+            [_, source, BUILDS | STANDBY_BUILDS, ..] => _ = taps.entry(source).or_default(),
+            _ => {}
+        }
+    }
+
+    let sockets = fs::read_to_string(format!("/proc/{process}/net/packet")).unwrap_or_default();
+    let captured = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+        [_, _, _, protocol, index, .., inode]
+            if (protocol, index) != UNBOUND && files.contains(&format!("socket:[{inode}]")) =>
+        {
+            interfaces.get(&index.parse().ok()?).map(String::as_str)
+        }
+        _ => None,
     };
-    list(&format!("/proc/{process}/fd")).filter_map(|it| tap(it.path().read_link().ok()?)).collect()
+    let mut unclaimed = BTreeSet::from_iter(sockets.lines().filter_map(captured));
+    let namesakes = interfaces.values().map(|name| (name, name));
+    for (source, interface) in known.iter().chain(namesakes) {
+        if let Some(its @ None) = taps.get_mut(&*folder_name(source)) {
+            *its = unclaimed.take(&**interface);
+        }
+    }
+    if let ([its], 1) =
+        (&mut Vec::from_iter(taps.values_mut().filter(|its| its.is_none()))[..], unclaimed.len())
+    {
+        **its = unclaimed.pop_first();
+    }
+    taps.into_iter().map(|(folder, its)| (folder.into(), its.map(String::from))).collect()
 }
 
 #[test]
 fn a_process_shows_its_taps_by_their_posts() {
     let spools = tempfile::tempdir().unwrap();
-    let _post = Post::take(spools.path(), "north", "eth3").unwrap();
-    assert_eq!(taps_of(std::process::id())["north"], "eth3");
+    let _post = Post::take(spools.path(), "dc1.north", "eth3").unwrap();
+    let taps = taps_of(std::process::id(), &[].into());
+    assert_eq!(taps[&folder_name("dc1.north")].as_deref(), Some("eth3"));
 }
 
 #[test]

@@ -26,6 +26,13 @@ pub struct Roster {
     pub taps: BTreeMap<String, String>,
 }
 
+impl Roster {
+    /// What a source's folders are called. That gives its name back only if the name is plain.
+    pub fn folder_of(source: &str) -> String {
+        super::spool::folder_name(source)
+    }
+}
+
 pub(super) struct Watch {
     source: String,
     is_standby: bool,

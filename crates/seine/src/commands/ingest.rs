@@ -1,18 +1,20 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Instant;
 
 use indicatif::HumanCount;
 use seine_capture::Refusal;
 use seine_cluster::{Opener, Tap};
 use seine_node::{
-    Client, IngestEvent, IngestOptions, Ingested, Interface, Schedule, Signals, Sources,
+    Access, Client, IngestEvent, IngestOptions, Ingested, Interface, Patience, Schedule, Signals,
+    Sources,
 };
 
 use crate::args::{ClusterArgs, Input, InputArgs, RingArgs, patience};
 use crate::progress::{self, Progress};
-use crate::succession::{self, Succession, announce_capture};
+use crate::succession::{self, Dropped, Succession, announce_capture};
 use crate::{exit, receipt};
 
 /// The sources' directions may take a sixteenth of the machine: about 30 million in each GiB.
@@ -66,7 +68,8 @@ pub struct Args {
 
     /// Where live taps are spooled [default: data/spool in a local cluster's folder, or else under
     /// ~/.local/state/seine]
-    #[arg(long, value_name = "DIR")]
+    // The shipped unit gives one, and the operator's flags follow it.
+    #[arg(long, value_name = "DIR", overrides_with = "spool_dir")]
     spool_dir: Option<PathBuf>,
 
     /// Keep the sources open for their next files, which come under the same names
@@ -131,6 +134,26 @@ fn tap(input: &Input) -> anyhow::Result<Tap> {
     Ok(Tap { name, frames: input.open()?, reopen })
 }
 
+/// Takes over the taps that only the predecessor has, to end them.
+fn end_dropped(
+    dropped: &Dropped,
+    like: &Input,
+    (access, options, signals): (&Access, &IngestOptions, &Signals),
+    is_over: &AtomicBool,
+) -> anyhow::Result<()> {
+    if dropped.is_empty() {
+        return Ok(());
+    }
+    let client = &mut Client::connect(access, Patience::new(None, |_| {}))?;
+    let taps = succession::name_dropped(dropped, like, client, || is_over.load(Ordering::Relaxed))?;
+    if !taps.is_empty() {
+        let dropped_taps = taps.iter().map(|tap| tap.name.clone()).collect();
+        let options = IngestOptions { dropped_taps, wait: false, ..options.clone() };
+        seine_node::ingest(access, client, sources(&taps)?, &options, signals, &mut |_| {})?;
+    }
+    Ok(())
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Before the run, so that a wrong path costs no frames, and stands for no file of its own.
     let destination = args.receipt.as_deref().map(receipt::Destination::check).transpose()?;
@@ -139,7 +162,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
     seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
-    let sources = sources(&[&inputs[..], &dropped].concat())?;
+    let sources = sources(&inputs)?;
     let mut signals = Signals::default();
     if !sources.interfaces.is_empty() {
         crate::logs::start()?;
@@ -161,12 +184,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         spool_bytes: args.spool,
         spool_dir: args.spool_dir,
         omits_settings: args.receipt.is_none(),
-        dropped_taps: dropped.into_iter().map(|tap| tap.name).collect(),
+        dropped_taps: Vec::new(),
     };
     let mut client = Client::connect(&access, patience(None))?;
 
     let (began, progress) = (Instant::now(), Progress::new(&inputs));
-    let ingested =
+    let ingest = || {
         seine_node::ingest(&access, &mut client, sources, &options, &signals, &mut |event| {
             match event {
                 IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
@@ -179,7 +202,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                     file.for_each(|file| _ = file.write(receipt));
                 }
             }
-        })?;
+        })
+    };
+    let is_over = AtomicBool::new(false);
+    let ingested = thread::scope(|scope| {
+        scope.spawn(|| {
+            let ended = end_dropped(&dropped, &inputs[0], (&access, &options, &signals), &is_over);
+            ended.unwrap_or_else(|error| eprintln!("warning: a dropped tap stays open: {error:#}"));
+        });
+        let ingested = ingest();
+        is_over.store(true, Ordering::Relaxed);
+        ingested
+    })?;
     progress.finish();
     let has_taps = inputs.iter().any(|input| input.live);
     let interrupted =
@@ -261,4 +295,13 @@ fn exit_code(Ingested { cuts, failures, spooled, has_refused, .. }: &Ingested) -
     } else {
         ExitCode::SUCCESS
     }
+}
+
+#[test]
+fn the_last_spool_dir_counts() {
+    use clap::{Args as _, FromArgMatches};
+    let words = "ingest -i eth1 --spool-dir /unit --spool-dir /own".split(' ');
+    let matches = Args::augment_args(clap::Command::new("ingest")).try_get_matches_from(words);
+    let args = Args::from_arg_matches(&matches.unwrap()).unwrap();
+    assert_eq!(args.spool_dir, Some("/own".into()));
 }

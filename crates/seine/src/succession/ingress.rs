@@ -1,6 +1,7 @@
 //! A live ingress cannot pause to change its build. On SIGHUP it starts a successor from the
 //! installed program, and both capture until the successor has taken over.
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
@@ -17,7 +18,8 @@ use std::{env, fs};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use seine_capture::share_frames;
-use seine_node::{Roster, Signals, program, taps_of};
+use seine_cluster::status::Standing;
+use seine_node::{Client, Roster, Signals, program, taps_of};
 use signal_hook::consts::SIGHUP;
 
 use crate::args::Input;
@@ -33,6 +35,9 @@ const CAPTURING: &[u8; 10] = b"capturing\n";
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const START_WITHIN: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// The taps that only a predecessor has, as [`taps_of`] gives them.
+pub type Dropped = BTreeMap<String, Option<String>>;
 
 pub struct Succession {
     is_over: Arc<AtomicBool>,
@@ -70,17 +75,23 @@ pub fn roster(inputs: &[Input], is_standby: bool) -> Roster {
 
 /// Keeps of the inputs what this process may take over, if it is a successor. Returns the taps that
 /// it must also take over and end, since builds up to 0.4.0 do not end what their successor lacks.
-pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<Vec<Input>> {
+pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<Dropped> {
     if env::var_os(IS_SUCCESSOR).is_none() {
-        return Ok(Vec::new());
+        return Ok(Dropped::new());
     }
     for file in inputs.extract_if(.., |input| !input.live) {
         eprintln!("warning: {}: a successor takes only the taps, and reads no file", file.name);
     }
     anyhow::ensure!(!inputs.is_empty(), "a successor needs an interface");
     let told = env::var(PREDECESSOR).ok().map(|it| serde_json::from_str::<Roster>(&it));
-    let (is_told, ours) = (told.is_some(), roster(inputs, false).taps);
-    let theirs = told.transpose()?.map_or_else(|| taps_of(parent_id()), |told| told.taps);
+    let (ours, mut dropped) = (roster(inputs, false).taps, Dropped::new());
+    let theirs = told.transpose()?.map(|told| told.taps).unwrap_or_else(|| {
+        dropped = taps_of(parent_id(), &ours);
+        let kept = |name: &String| Some((name.clone(), dropped.remove(&Roster::folder_of(name))?));
+        let kept = Vec::from_iter(ours.keys().filter_map(kept));
+        let all = kept.into_iter().chain(dropped.clone());
+        all.filter_map(|(name, interface)| Some((name, interface?))).collect()
+    });
     for (was, interface) in theirs.iter().filter(|(name, its)| ours.get(*name) != Some(its)) {
         let is_renamed = |(name, its): &(&String, &String)| {
             *name != was && share_frames(its, interface) && theirs.get(*name) != Some(its)
@@ -92,8 +103,33 @@ pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<Vec<Input>> {
             );
         }
     }
-    let dropped = theirs.iter().filter(|(name, _)| !is_told && !ours.contains_key(*name));
-    Ok(dropped.map(|(name, interface)| inputs[0].on_interface(name, interface)).collect())
+    Ok(dropped)
+}
+
+/// Waits for the cluster's switch to this build, since only the cluster knows what these taps are
+/// called. Returns those that are still open, each with the settings of `like`.
+pub fn name_dropped(
+    dropped: &Dropped,
+    like: &Input,
+    client: &mut Client,
+    is_over: impl Fn() -> bool,
+) -> anyhow::Result<Vec<Input>> {
+    let status = client.status_unless(&|| match is_over() {
+        true => Err(seine_node::Error::Other("the ingress ends before the switch".into())),
+        false => Ok(()),
+    })?;
+    let open = status.sources.iter().filter(|source| source.standing == Standing::Open);
+    let input = |name: &String| {
+        let interface = dropped.get(&Roster::folder_of(name))?.as_ref();
+        if interface.is_none() {
+            eprintln!(
+                "warning: {name}: the new settings have no such tap, but its interface cannot be \
+                 told; end it with `seine seal {name}`, and stop the old process"
+            );
+        }
+        Some(like.on_interface(name, interface?))
+    };
+    Ok(open.filter_map(|source| input(&source.name)).collect())
 }
 
 /// Tells the predecessor, if there is one, that this process captures every interface.
