@@ -31,9 +31,10 @@ its first look. That look now takes every tap for missed. The race was found by 
 
 **Cause.** Time stood only after an outage that an open tap had been through. But a new leader tells no time for up to 1.2 s, so no tap can register then.
 
-**Fix.** Under a new leader time stands until taps have had half a second to register. If all taps had ended, it stands as after an outage.
+**Fix.** Time stands while a new leader tells none, and as long again, up to half a second. If all sources had ended, it stands as after an outage.
 
-**Cost.** In a cluster with taps, alerts wait 1.7 s after every change of control's leader, or 3.2 s if all its taps had ended.
+**Cost.** In a cluster with taps, alerts wait up to 1.7 s after control's leader is lost, and a new source up to 3.2 s if all had ended.
+A fixed 1.7 s was tried first, and made a healthy handover late.
 
 **What remains.** A tap that starts while it is cut from the leader is unheard until it finds a way round (`record/tap-that-starts-* cut`). A cluster that has never had a tap does not wait.
 

@@ -30,6 +30,8 @@ pub(super) struct Hold {
     returns: Vec<(Time, Duration)>,
     /// Where the last source ended, and when that was heard.
     end: Option<(Time, Duration)>,
+    /// When this leader last did not know the time.
+    pub untold_at: Duration,
 }
 
 impl Hold {
@@ -41,17 +43,17 @@ impl Hold {
         present: Time,
         context: &Context,
     ) -> Time {
-        self.note_returns(control, sources, context);
+        self.note_returns(control, sources, present, context);
         let now = context.now.uptime;
         let least = OUTAGE_FROM + control.map.shape.tuning.batch_ms * 1_000_000;
         // A new leader may learn the time only after the return, so this is worked out each time.
         let outages = self.returns.iter().map(|&(observed, at)| {
             present.saturating_sub(nanos(now - at)).saturating_sub(observed)
         });
-        // However short an election was, no tap could register until its leader knew the time.
+        // No tap could register while its leader did not know the time. A handover takes only a moment.
+        let untold_for = self.untold_at.saturating_sub(context.since);
         let is_elected = !self.returns.is_empty()
-            && now
-                < context.since + Leader::INFORMED_AFTER + Duration::from_nanos(REGISTERS_WITHIN);
+            && now < self.untold_at + untold_for.min(Duration::from_nanos(REGISTERS_WITHIN));
         let after_outage = match outages.max().unwrap_or(0) {
             outage if outage < least && !is_elected => Time::MAX,
             outage if outage < RECOVERY_LIMIT => present.saturating_sub(nanos(LONGEST_STALL)),
@@ -60,7 +62,13 @@ impl Hold {
         after_outage.min(self.after_end(control, sources, now))
     }
 
-    fn note_returns(&mut self, control: &Control, sources: &SourceTracker, context: &Context) {
+    fn note_returns(
+        &mut self,
+        control: &Control,
+        sources: &SourceTracker,
+        present: Time,
+        context: &Context,
+    ) {
         let now = context.now.uptime;
         // A new leader has missed every tap, though it may have heard some again by now.
         let (is_first_look, away) = (self.away.is_none(), self.away.get_or_insert_default());
@@ -71,10 +79,13 @@ impl Hold {
                 away.entry(source).or_insert(known.observed());
             }
         }
-        // With no open tap, none tells of an outage by its return. An ended one may have started in it.
-        if is_first_look && away.is_empty() {
+        // With all sources ended, no return tells of an outage, in which a tap may have started.
+        if is_first_look && control.progress.values().all(|known| known.standing.is_sealed()) {
             let taps = control.progress.iter().filter(|(id, _)| control.map.sources[id].live);
-            self.returns.extend(taps.map(|(_, known)| (known.observed(), now)).max());
+            let last = taps.map(|(_, known)| known.observed()).max();
+            // The timers of one that has only just ended do not wait.
+            let last = last.filter(|it| present.saturating_sub(*it) > nanos(TAPS_RETURN_WITHIN));
+            self.returns.extend(last.map(|observed| (observed, now)));
         }
         away.retain(|&source, &mut observed| {
             let latest = sources.latest(control, source);

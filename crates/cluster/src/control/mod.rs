@@ -279,6 +279,9 @@ impl StateMachine for Control {
             leader;
         let now = context.now.uptime;
         sources.taps.date_closes(now);
+        if time.is_none() {
+            sources.hold.untold_at = now;
+        }
         gauge.read(self, sources, scheduler, now);
         let all_led = placer.are_all_groups_led(self, now);
         let review_at = unheard.review(self, sources, &gauge.pressure, all_led, context);

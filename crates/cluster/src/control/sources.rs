@@ -39,7 +39,7 @@ pub(super) struct SourceTracker {
     writers: BTreeMap<SourceId, (Duration, Option<Schedule>, bool)>,
     /// When each ingress last said that most frames give no packet, and what share.
     pub undecoded: BTreeMap<SourceId, (Duration, u8)>,
-    hold: Hold,
+    pub hold: Hold,
     pub taps: Taps,
     roll_call_at: Duration,
     /// Each source's session, and when its journal was first heard to have it.
