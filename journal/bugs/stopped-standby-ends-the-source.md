@@ -11,6 +11,9 @@ All had one cause: what was known of the other ingresses lived in one leader's m
 One leaves it when it says so, when its spool is inherited, at a seal, 11 s after it hung up, or when the source has gone on for a minute without it. A spool notes when the roster last shrank,
 so a restored one is not believed. A displaced writer yields only to one that stays, and only once the journal has passed its return.
 
+Two faults showed in its first runs. A seal ended the successor that waited for it, if that had taken the session to send its spool (`a_seal_spares_a_successor_…`). And a stopped writer's wait for
+a successor ran out during an outage, so it left just as its standby did. That had failed `live/writer-and-standby-reloaded-*` in 4 of 6 runs on a busy machine. The wait now starts again when control returns.
+
 A cut had passed for a crash in half of the runs, since it closes a connection after 1.4 s and the limit was 2 s. The limit is now 1 s.
 
 **Cost.** An entry in control's log when an ingress comes or goes. A stop just after another's crash takes up to 13 s. If a machine dies, and within a minute the tap's last ingress stops or crashes, alerts wait

@@ -43,8 +43,4 @@ impl Roster {
     pub fn has(&self, capture: CaptureId) -> bool {
         self.members.contains_key(&capture)
     }
-
-    pub fn besides(&self, capture: CaptureId) -> impl Iterator<Item = Attendance> {
-        self.members.iter().filter(move |(id, _)| **id != capture).map(|(_, it)| *it)
-    }
 }

@@ -84,6 +84,21 @@ fn the_last_ingress_ends_the_source_after_the_others_crash() {
 }
 
 #[test]
+fn two_that_are_stopped_just_before_the_keepers_wake_end_the_source() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (mut run, both) = pair(20);
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.processes[id].paused_until = away_for(3.0);
+        }
+        run.site.world.processes[both[1]].paused_until = away_for(3.0 + rng.f64());
+        both.into_iter().for_each(|id| stop_for_good(&mut run, id, 1.5));
+        after(&mut run, AWAY_FROM + 15.0);
+        assert_eq!(standing(&run), Standing::Ended, "{seed}");
+    });
+}
+
+#[test]
 fn a_new_leader_that_hears_two_ingresses_still_waits_for_a_third() {
     let (mut run, [writer, standby]) = pair(30);
     cut(&mut run, [standby], away_for(12.0));

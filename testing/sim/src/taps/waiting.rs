@@ -245,6 +245,23 @@ fn a_seal_gives_up_a_standby_whose_machine_died_before_the_writers_crash() {
     receipts(run);
 }
 
+#[test]
+fn a_seal_spares_a_successor_that_has_sent_its_spool_and_waits_at_the_gap() {
+    let mut run = crash_after(|run, standby| {
+        super::cut(run, [standby - 1], FAULT_AT + Duration::from_secs(7));
+        run.site.world.cut_power(standby);
+        run.site.down_until[standby] = Duration::MAX;
+    });
+    let successor = run.site.the(Job::Feeder(0));
+    after(&mut run, 20.0);
+    run.site.down_until[successor] = Duration::MAX;
+    assert_names_the_first_tap_and_the_seal(&run);
+    seal_the_first_tap(&mut run);
+    // Time stands twice for 2 s, for taps that may join.
+    after(&mut run, 28.0);
+    assert_eq!((stall(&run), run.site.world.is_up(successor)), (0, true));
+}
+
 /// Two quiet taps, whose keepers are away for so long and return with slow clocks.
 fn slow_clocks_after(seconds: u64) -> Run {
     let mut run = busy_taps(2, seconds + 22, 5, |_| {});

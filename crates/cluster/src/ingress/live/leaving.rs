@@ -9,7 +9,7 @@ use super::writer::Writer;
 use crate::actor::Now;
 use crate::ingress::{Cut, IngressError, IngressTag};
 use crate::message::roster::Attendance;
-use crate::message::tap::{OVERLAP, Successor};
+use crate::message::tap::{OVERLAP, Successor, TAPS_RETURN_WITHIN};
 use crate::message::tuning::ms;
 
 /// How long an ingress that is told to stop waits for a successor. One on another machine must
@@ -75,6 +75,20 @@ impl TapIngress {
         };
     }
 
+    /// The others on the roster, but for those whose spools it has inherited.
+    fn fellows(&self) -> impl Iterator<Item = Attendance> {
+        let has_gone = |id| id == self.id || self.spool.dead().any(|dead| dead == id);
+        self.news.roster.members.iter().filter(move |(id, _)| !has_gone(**id)).map(|(_, it)| *it)
+    }
+
+    /// Whether control is about to hear them again, or to strike them off.
+    fn is_roster_in_doubt(&self, now: Now) -> bool {
+        // Their silence may have been control's.
+        let is_just_back = self.returned_at.is_some_and(|at| now.uptime - at < TAPS_RETURN_WITHIN);
+        let is_silent = |it| matches!(it, Attendance::Silent { .. });
+        self.is_in_touch(now) && (is_just_back || !self.fellows().any(is_silent))
+    }
+
     /// It captures for as long as it waits for anything, so that no wait costs a frame.
     pub(super) fn tend_leaving(&mut self, now: Now) {
         let Some(leaving) = self.leaving else { return };
@@ -85,20 +99,19 @@ impl TapIngress {
         let gives_up = is_stuck && !self.is_retiring && (has_successor || !self.options.patient);
         let recorded = self.recorder.as_ref().map_or(time_now, |recorder| recorder.cut_until());
         let is_level = self.writer.is_some() && self.settled.0.saturating_add(SECOND) >= recorded;
-        let fellows = || self.news.roster.besides(self.id);
         // After an end, time would pass the frames that another holds.
-        let stays_open = has_successor || fellows().next().is_some();
-        // Control is about to hear them again, or to strike them off.
-        let is_undecided = stays_open
-            && !has_successor
-            && self.is_in_touch(now)
-            && !fellows().any(|it| matches!(it, Attendance::Silent { .. }));
+        let stays_open = has_successor || self.fellows().next().is_some();
+        let is_undecided = stays_open && !has_successor && self.is_roster_in_doubt(now);
         let ends = match leaving {
             Leaving::Displaced => false,
             Leaving::HandingOver => gives_up && self.spool.has_sibling,
             Leaving::Stopped { at } => {
-                let patience = if has_successor { SUCCESSOR_PATIENCE } else { LAST_ANSWERS_WITHIN };
-                gives_up || is_level && !is_undecided && now.uptime - at >= patience
+                let due = match has_successor {
+                    // In an outage it can neither take over nor learn that it is to leave too.
+                    true => self.returned_at.unwrap_or(at).max(at) + SUCCESSOR_PATIENCE,
+                    false => at + LAST_ANSWERS_WITHIN,
+                };
+                gives_up || is_level && !is_undecided && now.uptime >= due
             }
         };
         // A successor may yet show itself before the last frames have been read.
@@ -111,7 +124,7 @@ impl TapIngress {
             if !stays_open && !writer.outgoing.is_closed() {
                 writer.close(now);
             }
-            writer.outgoing.is_settled()
+            writer.outgoing.is_settled() && !is_undecided
         });
         // A claim that outlived it would open the source again, with nobody to write.
         let is_settled_by_another = self.session.is_none()

@@ -130,7 +130,7 @@ impl TapIngress {
                     }
                 }
                 Verdict::Sealed(Standing::LeftBehind) => self.drop_session(),
-                Verdict::Sealed(_) => return Err(IngressError::Sealed),
+                Verdict::Sealed(_) => self.be_sealed()?,
                 Verdict::Fenced => self.be_fenced(now),
             },
         }
@@ -212,7 +212,7 @@ impl TapIngress {
             }
             (Some(session), Some(info)) if info.session == session.number => {
                 if info.abandoned {
-                    return Err(IngressError::Sealed);
+                    return self.be_sealed();
                 }
                 if self.writer.is_none() && !self.calls.any(|tag| *tag == IngressTag::Ledger) {
                     let query = Query::Ledger { source: session.source, session: session.number };
@@ -275,6 +275,12 @@ impl TapIngress {
         (self.admission, self.refused_frames) = (Admission::default(), 0);
         self.writer = Some(Writer::new(session, ledger));
         self.count_unsent();
+    }
+
+    /// One that has only sent what a dead one left may have been waiting for this seal.
+    fn be_sealed(&mut self) -> Result<(), IngressError> {
+        let is_successor = self.writer.as_ref().is_some_and(|writer| writer.capture() != self.id);
+        is_successor.then(|| self.drop_session()).ok_or(IngressError::Sealed)
     }
 
     fn be_fenced(&mut self, now: Now) {
