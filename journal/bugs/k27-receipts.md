@@ -39,6 +39,9 @@ A review then asked that a receipt give the cluster's alerts or fail with the re
 **Still open.** A ring that was sorted in several runs is replayed in another order at the runs' borders, with exit 3 (`known_issue_a_ring_…`). An exact replay needs
 each run's place in the unsorted input, and a ledger keeps only digests of sorted stretches.
 
+**A receipt from after an upgrade** replayed frames that 0.4.0 had judged, lacked a saved alert and exited with 0 (`clients/receipt-across-an-upgrade-*`, from the check of these fixes). It knew of the upgrade only by a flag
+on changes of rules. It now carries the upgrade's time, and `detect` exits with 3 if its input begins before that.
+
 **Absences** beyond 1,024 were dropped with no sign in a receipt. A full list cannot be an error as such, since it is the cluster's and stays full for good. So control now drops those that ended first, and `detect` fails only
 if its input begins before the first end in a full list. 0.4.0 dropped those that began first, so a long one that it dropped can still go unnoticed.
 The tests are `a_receipt_that_has_forgotten_the_absences_…` and `a_full_list_drops_the_absence_that_ended_first_…`.

@@ -22,6 +22,9 @@ pub struct Receipt {
     /// The live taps that time went on without.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absences: Vec<Absence>,
+    /// The time up to which 0.4.0 or an earlier release judged the cluster's frames.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgraded_at_ns: Option<Time>,
     /// The cluster was away, so its rules, zones and absences are not known.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_settings: bool,
@@ -36,8 +39,8 @@ impl Receipt {
     /// The last change of rules that such a release made. Its changes of window emptied tables.
     pub fn last_earlier_change(&self) -> Option<Time> {
         let is_earlier = self.is_of_earlier_release();
-        let last = self.rules.iter().skip(1).rfind(|it| is_earlier || it.is_before_upgrade);
-        last.map(|change| change.from_ns)
+        let mut changes = self.rules.iter().skip(1).map(|change| change.from_ns);
+        changes.rfind(|&from| is_earlier || Some(from) < self.upgraded_at_ns)
     }
 
     /// The time from which it lists every absence.
@@ -230,7 +233,4 @@ pub struct Pace {
 pub struct ScheduledRules {
     pub from_ns: Time,
     pub rules: RuleSet,
-    /// Whether the cluster still ran 0.4.0 or earlier at that time.
-    #[serde(default)]
-    pub is_before_upgrade: bool,
 }

@@ -134,10 +134,9 @@ pub fn doubts(receipt: &Receipt, summary: &Summary, has_own_rules: bool) -> Vec<
             "an earlier release wrote this receipt, and detection has changed since; that \
              release's `seine detect` gives them exactly",
         ));
-    } else if began.is_some() && began < receipt.last_earlier_change() {
+    } else if began.is_some() && began < receipt.upgraded_at_ns {
         doubts.push(partial(
-            "an earlier release judged the first frames and changed the rules among them, and \
-             detection has changed since",
+            "an earlier release judged the first frames, and detection has changed since",
         ));
     }
     let ruled_from = receipt.rules.first().map_or(0, |first| first.from_ns);

@@ -92,12 +92,8 @@ fn a_receipts_rules_start_at_their_time() {
     let alerts = |from_us: u64| {
         let lowered = RuleSet::load(None, &["address_scan.threshold=1".into()]).unwrap();
         let rules = vec![
-            ScheduledRules { from_ns: 0, rules: RuleSet::builtin(), is_before_upgrade: false },
-            ScheduledRules {
-                from_ns: (offline::START_US + from_us) * 1000,
-                rules: lowered,
-                is_before_upgrade: false,
-            },
+            ScheduledRules { from_ns: 0, rules: RuleSet::builtin() },
+            ScheduledRules { from_ns: (offline::START_US + from_us) * 1000, rules: lowered },
         ];
         let sources = vec![SourceReceipt { name: "a.pcap".into(), ..SourceReceipt::default() }];
         let receipt =
@@ -125,26 +121,26 @@ fn a_receipt_may_have_any_size() {
 
 #[test]
 fn a_new_window_empties_its_table_only_where_an_earlier_release_set_it() {
-    let detect = |accepted_before, is_before_upgrade| {
+    let detect = |accepted_before, upgraded_at_ns| {
         let wider = RuleSet::load(None, &["address_scan.window=120s".into()]).unwrap();
         let rules = vec![
-            ScheduledRules { from_ns: 0, rules: RuleSet::builtin(), is_before_upgrade: false },
-            ScheduledRules {
-                from_ns: (START_US + SECOND_US + 15_500) * 1000,
-                rules: wider,
-                is_before_upgrade,
-            },
+            ScheduledRules { from_ns: 0, rules: RuleSet::builtin() },
+            ScheduledRules { from_ns: (START_US + SECOND_US + 15_500) * 1000, rules: wider },
         ];
         let name = "a.pcap".into();
         let sources =
             vec![SourceReceipt { name, checksum: 7, accepted_before, ..SourceReceipt::default() }];
-        let receipt =
-            serde_json::to_vec(&Receipt { sources, rules, ..Receipt::default() }).unwrap();
+        let receipt = Receipt { sources, rules, upgraded_at_ns, ..Receipt::default() };
+        let receipt = serde_json::to_vec(&receipt).unwrap();
         let dir = Dir::new().with("a.pcap", Capture::scan(30).0).with("r.json", receipt);
         dir.seine("detect -r a.pcap --receipt r.json")
     };
-    assert_eq!(detect(Some(0), false).exits(0).alerts(), SCAN);
-    for earlier in [detect(None, false), detect(Some(0), true)] {
+    let [before, amid, after] = [0, 1, 60].map(|it| Some((START_US + it * SECOND_US) * 1000));
+    for upgraded_at_ns in [None, before] {
+        assert_eq!(detect(Some(0), upgraded_at_ns).exits(0).alerts(), SCAN);
+    }
+    assert_eq!(detect(Some(0), amid).exits(3).says("an earlier release").alerts(), SCAN);
+    for earlier in [detect(None, None), detect(Some(0), after)] {
         assert_eq!(earlier.exits(3).says("an earlier release").alerts(), NONE);
     }
 }
@@ -177,8 +173,7 @@ fn a_receipt_that_has_forgotten_the_absences_of_its_first_frame_is_an_error() {
 #[test]
 fn a_receipt_that_has_forgotten_the_rules_of_its_first_frame_is_an_error() {
     let detect = |from_ns| {
-        let rules =
-            vec![ScheduledRules { from_ns, rules: RuleSet::builtin(), is_before_upgrade: false }];
+        let rules = vec![ScheduledRules { from_ns, rules: RuleSet::builtin() }];
         let receipt = serde_json::to_vec(&Receipt { rules, ..Receipt::default() }).unwrap();
         let dir = Dir::new().with("a.pcap", Capture::scan(3).0).with("r.json", receipt);
         dir.seine("detect -r a.pcap --receipt r.json")

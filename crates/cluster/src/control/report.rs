@@ -73,6 +73,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         builds: leader.builds.summary(now),
         sources: sources(control, leader, context),
         absences: map.absences.clone(),
+        upgraded_at_ns: map.upgraded_at,
         worker_nodes: worker_nodes(control, leader),
         keepers: keepers(control, leader, now),
         groups: groups(control, leader, now),

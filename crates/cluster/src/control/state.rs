@@ -275,7 +275,6 @@ impl Control {
         let scheduled = |(&from_ns, version): (&Time, &RulesVersion)| ScheduledRules {
             from_ns,
             rules: RuleSet::clone(&version.rules),
-            is_before_upgrade: from_ns < self.map.upgraded_at,
         };
         let first = first_bytes(versions.clone(), self.map.shape.tuning.message_bytes());
         let first = Vec::from_iter(first.map(scheduled));

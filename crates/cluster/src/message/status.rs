@@ -68,6 +68,9 @@ pub struct Status {
     /// When live taps were missing, so that silence did not count.
     #[serde(default)]
     pub absences: Vec<Absence>,
+    /// The packet time up to which 0.4.0 or an earlier release ran this cluster, or 0.
+    #[serde(default)]
+    pub upgraded_at_ns: Time,
     pub worker_nodes: Vec<WorkerNode>,
     pub keepers: Vec<Keeper>,
     pub groups: Vec<Group>,

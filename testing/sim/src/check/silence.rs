@@ -236,7 +236,7 @@ fn books(wires: &[Wire], receipt: &Receipt) -> String {
 
 fn silences(inputs: Vec<Input>, receipt: Receipt) -> Vec<Alert> {
     let rules = RuleSet::from_files(vec![("silence.seine".into(), EACH_SILENCE.into())]);
-    reference(inputs, receipt, &[ScheduledRules { from_ns: 0, rules, is_before_upgrade: false }]).0
+    reference(inputs, receipt, &[ScheduledRules { from_ns: 0, rules }]).0
 }
 
 fn wait_of(alert: &Alert) -> Range<Time> {
