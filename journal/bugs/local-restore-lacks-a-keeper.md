@@ -13,3 +13,6 @@
 
 **A later check** restored a copy whose keepers were two generations after the founders, and had been replaced too. No keeper that `up` started had heard of them, so it founded an empty cluster and exited with 0.
 Now, if no listed keeper has data, `up` first starts each removed one whose own map says that it has. `operator/local-restore-founds-*` shows it.
+
+**The check of that fix** emptied the present keepers to start afresh. `up` took what a removed keeper had left behind for a restored copy, and hung or served its stale alerts (`operator/up-revives-*`).
+`keepers remove` now renames that folder. It deletes nothing, since a keeper that was dead may hold alerts that were presumed lost. Folders that 0.4.0 has left must be emptied by hand.

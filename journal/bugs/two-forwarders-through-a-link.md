@@ -3,6 +3,6 @@
 
 **Cause.** The lock lies in a folder that is named after the path, and a link has another name.
 
-**Fix.** The file itself is locked too. The first lock stays, since it holds through a rotation.
+**Fix.** It also takes the lock of the name that the link leads to. Locking the file itself was tried first: a reader's `flock` then stopped the forwarder, and a rotation let the second one in.
 
 **Test.** `a_second_forwarder_is_turned_away`.

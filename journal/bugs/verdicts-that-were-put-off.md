@@ -36,7 +36,10 @@ The earlier tests' answers had no names, or wrong ones, and now repeat their que
 With `lossy`, the remainders of 250 honest clients that lose 12% of their names added up to an alert.
 
 **Fix.** An answer takes back once. Once a window for each name would name honest clients that repeat their names, since each loss counts anew.
-A client's debt now also breaks even at a fifth of its random names lost, as the domain's score does, and is asked again when a name is due, so that a burst on its way is no debt.
+A client's debt now also breaks even at a fifth of its random names lost, as the domain's score does.
+
+**Tried and undone.** Asking for the debt again when a name is due kept lossy clients that ask in bursts quiet. But any look-ups in that second then erased a bot's burst (`field/look-ups-after-*`).
+Counting a client only from three lost names on would halve their share, by arithmetic, and free bots of 11 names. So `known_issue_many_lossy_clients_…` stays.
 
 **Cost.** None in speed. An answered query for a random name now pays off a quarter of a lost one. One for a word already paid off more.
 

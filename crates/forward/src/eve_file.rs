@@ -12,7 +12,7 @@ use seine_node::{At, Error, files};
 use crate::edges::Mark;
 use crate::invalid;
 use crate::record::Record;
-use crate::recovery::{Present, TAKEN, recover};
+use crate::recovery::{Present, recover};
 use crate::rotated::{self, state_folder};
 
 #[derive(Debug, PartialEq)]
@@ -26,7 +26,7 @@ pub struct EveFile {
     path: PathBuf,
     state_path: PathBuf,
     present: Present,
-    _lock: File,
+    _locks: Vec<File>,
 }
 
 impl EveFile {
@@ -36,15 +36,22 @@ impl EveFile {
         path.file_name().ok_or_else(|| invalid(&path, "it names no file"))?;
         let folder = state_folder(&path);
         fs::create_dir_all(&folder).at(&folder)?;
-        let [state_path, lock_path] = ["state.json", "lock"].map(|name| folder.join(name));
-        let lock = files::try_lock(&lock_path)?.ok_or_else(|| invalid(&path, TAKEN))?;
+        // Another forwarder may know the file by the name that a link leads to.
+        let linked = fs::read_link(&path).ok().map(|to| state_folder(&path.with_file_name(to)));
+        let linked = linked.filter(|folder| fs::create_dir_all(folder).is_ok());
+        let lock = |folder: &PathBuf| {
+            let lock = files::try_lock(&folder.join("lock"))?;
+            lock.ok_or_else(|| invalid(&path, "another forwarder writes it"))
+        };
+        let locks = [&folder].into_iter().chain(&linked).map(lock).collect::<Result<_, _>>()?;
+        let state_path = folder.join("state.json");
         seine_files::remove_unfinished(&folder).at(&folder)?;
         let record = match state_path.exists() {
             true => files::read_versioned(&state_path)?,
             false => Record::starting_at(from.map_or_else(|| first_start(&path), Ok)?),
         };
         let present = recover(&path, &record).at(&path)?;
-        let file = Self { path, state_path, present, _lock: lock };
+        let file = Self { path, state_path, present, _locks: locks };
         file.save()?;
         Ok(file)
     }
@@ -76,7 +83,6 @@ impl EveFile {
         if let Some(folder) = self.moved_to() {
             self.present.record.rotated_to = Some(folder);
         }
-        self.present.file.unlock().at(&self.path)?;
         self.present = recover(&self.path, &self.present.record).at(&self.path)?;
         self.save()?;
         Ok(Written::Rotated)

@@ -1,6 +1,6 @@
 //! Brings the record up to date with the file, after a start or a rotation.
 
-use std::fs::{File, Metadata, TryLockError};
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
@@ -13,7 +13,6 @@ use crate::rotated::{self, has_raced};
 const RECOVERY_TRIES: usize = 20;
 /// Alerts name users and addresses, so others may not read them.
 const FILE_MODE: u32 = 0o640;
-pub(crate) const TAKEN: &str = "another forwarder writes it";
 
 pub(crate) struct Present {
     pub file: File,
@@ -32,11 +31,6 @@ pub(crate) fn recover(path: &Path, was: &Record) -> io::Result<Present> {
 /// Every step can be repeated, so a crash in the middle changes nothing.
 fn try_recover(path: &Path, was: &Record) -> io::Result<Present> {
     let file = File::options().read(true).append(true).create(true).mode(FILE_MODE).open(path)?;
-    // One that reaches the file through a link has a state and a lock of its own.
-    file.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => io::Error::other(TAKEN),
-        TryLockError::Error(error) => error,
-    })?;
     let foreign = || io::Error::other("it holds lines that no forwarder wrote; name another file");
     let Edges { held, whole_bytes: len } = Edges::on_disk(&file, was)?.ok_or_else(foreign)?;
     let found = file.metadata()?;

@@ -377,6 +377,8 @@ fn lines_that_were_not_confirmed_are_read_from_the_disk() {
 #[test]
 fn a_second_forwarder_is_turned_away() {
     let logs = Logs::new();
+    let reader = std::fs::File::create(logs.path("")).unwrap();
+    reader.lock_shared().unwrap();
     let _first = logs.open();
     let link = logs.path("").with_file_name("link.json");
     std::os::unix::fs::symlink(logs.path(""), &link).unwrap();

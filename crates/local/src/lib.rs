@@ -293,6 +293,11 @@ impl Local {
         self.ask_to_stop(gone.iter().filter(|node| node.role == Role::Worker))?;
         let _between_starts = self.lock_starts()?;
         self.signal(&gone, Signal::KILL)?;
+        // Under its own name, what a keeper leaves behind would pass for a restored copy.
+        for node in gone.iter().filter(|node| node.role == Role::Keeper && node.data_dir.exists()) {
+            let aside = format!("{}.removed-{:x}", node.name, seine_node::random());
+            fs::rename(&node.data_dir, node.data_dir.with_file_name(aside)).at(&node.data_dir)?;
+        }
         self.roster
             .edit(|nodes| nodes.retain(|node| gone.iter().all(|gone| gone.name != node.name)))
     }

@@ -16,10 +16,10 @@ impl Local {
     }
 
     /// Starts keepers that are down all at once, since each may need the others for a quorum.
-    pub fn start_keepers(&self, client: &mut Client, keepers: &[Node]) -> Result<(), Error> {
+    pub fn start_keepers(&self, keepers: &[Node]) -> Result<Vec<Node>, Error> {
         self.check_addresses()?;
         self.check_data()?;
-        self.unsupervised(client, |client| self.start_and_wait(client, keepers))
+        self.start_listed(keepers)
     }
 
     fn stop_and_start(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
@@ -39,16 +39,19 @@ impl Local {
             // Until then, its earlier run would be taken for the new one.
             client.wait_until(|status| !has_joined(status, node))?;
         }
-        self.start_and_wait(client, only)
+        self.await_ready(client, &self.start_listed(only)?)
     }
 
-    fn start_and_wait(&self, client: &mut Client, nodes: &[Node]) -> Result<(), Error> {
-        let (starts, listed) = (self.lock_starts()?, self.roster.nodes()?);
+    /// Returns those that it has started.
+    fn start_listed(&self, nodes: &[Node]) -> Result<Vec<Node>, Error> {
+        let (_starts, listed) = (self.lock_starts()?, self.roster.nodes()?);
         let mut nodes = nodes.to_vec();
         nodes.retain(|node| listed.iter().any(|it| it.name == node.name));
-        self.start(&nodes)?;
-        drop(starts);
-        self.wait_for(client, &nodes, |status| {
+        self.start(&nodes).map(|()| nodes)
+    }
+
+    pub fn await_ready(&self, client: &mut Client, nodes: &[Node]) -> Result<(), Error> {
+        self.wait_for(client, nodes, |status| {
             let mut workers = nodes.iter().filter(|node| node.role == Role::Worker);
             workers.all(|node| status.settled && has_joined(status, node))
         })?;

@@ -147,7 +147,14 @@ fn a_wildcard_in_an_ignored_domain_works_or_is_refused() {
         run.send(with_texts(miss, &[("domain", domain.as_bytes())]));
     }
     assert_eq!(run.raised(), ["r a.example.com"]);
-    for domain in ["cdn*.example.org", "https://example.org", "a.org b.org", "bücher.example"] {
+    for domain in [
+        "cdn*.example.org",
+        "https://example.org",
+        "a.org b.org",
+        "a.org;b.org",
+        "a.org/",
+        "bücher.example",
+    ] {
         let set = format!("r.ignore_domains={domain}");
         let error = Program::compile(&rule_set(rules, &[&set])).unwrap_err().to_string();
         assert!(error.contains("is not a domain"), "{error}");

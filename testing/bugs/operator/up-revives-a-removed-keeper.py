@@ -1,31 +1,41 @@
 #!/usr/bin/env python3
-"""`seine up` is waiting for a worker node that is paused. Meanwhile `keepers remove` removes keeper-4. It must return 0, and keeper-4 must stay stopped and off the roster.
-With `control` `up` has returned first."""
+"""After a cluster's data is given up, `seine up` starts a keeper that was removed long ago, with the folder that it left behind.
+
+A keeper is replaced when the log has 10 alerts, and the log grows to 20. Then the data folders of all the cluster's keepers are emptied, as
+docs/operations.md says. `seine up` must found an empty cluster, but waits for ever. With `dead` the keeper had crashed before it was removed,
+and `up` brings back its old half of the log with no word. With `control` its folder is emptied too."""
 
 import os
+import shutil
 import signal
-import time
+import sys
 
-from lib.ops import CONTROL, D, S, cli, main, must, nodes, say, show, spawn, status, until, up
+from lib.ops import CONTROL, D, alerts, cli, main, must, nodes, scans_file, show, up
+
+
+def feed(n):
+    must(cli("ingest", "-r", "tap=" + scans_file(f"f{n}", n, 10, 1.7e9 + 100 * n), "--wait"))
+
+
+def keepers():
+    return [name for name in nodes() if name.startswith("keeper")]
 
 
 def body():
-    up("--shards", 16, "--journals", 1, "--partitions", 1)
+    up("--shards", 8)
+    feed(1)
+    if "dead" in sys.argv:
+        os.kill(nodes()["keeper-1"]["pid"], signal.SIGKILL)
     must(cli("keepers", "add"))
-    must(cli("keepers", "wait"))
-    paused = nodes()["worker-2"]["pid"]
-    CONTROL or os.kill(paused, signal.SIGSTOP)
-    assert CONTROL or until(lambda: len(status()["worker_nodes"]) == 1)
-    waiting = spawn("up", S, "up", "--dir", D)
-    time.sleep(2)
-    removed = show(cli("keepers", "remove", "keeper-4", t=55))
-    time.sleep(2)
-    os.kill(paused, signal.SIGCONT)
-    say("up:", waiting.wait(30), sorted(nodes()))
-    if removed.returncode or "keeper-4" in nodes():
-        return (
-            f"`keepers remove` exits with {removed.returncode}, and keeper-4 is on the roster: {'keeper-4' in nodes()}"
-        )
+    must(cli("keepers", "remove", "keeper-1"))
+    feed(2)
+    must(cli("down"))
+    for name in keepers() + ["keeper-1"] * CONTROL:
+        shutil.rmtree(f"{D}/data/{name}", ignore_errors=True)
+    if show(cli("up", t=20)).returncode:
+        return "`up` does not bring the cluster up"
+    count = len(alerts())
+    return count and f"the log has {count} of the 20 alerts that were given up, and the keepers are {keepers()}"
 
 
 main(body)

@@ -6,6 +6,7 @@
 //! A file is ended only for the sake of a live tap, and only if it has no frames to offer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use seine_capture::Refusal;
@@ -43,13 +44,13 @@ struct Advance {
     /// Its session, its accepted frames and its promise.
     to: (u64, u64, Time),
     mistimed: u64,
-    refused_at: Option<Duration>,
+    refusing: Option<Range<Duration>>,
 }
 
 impl UnheardSources {
-    /// When a file or pipe last refused a frame for its time, if it has got no further since.
-    pub fn stuck_refusing_at(&self, source: SourceId) -> Option<Duration> {
-        self.advances.get(&source)?.refused_at
+    /// When a file or pipe first and last refused frames for their time, since it last got further.
+    pub fn stuck_refusing(&self, source: SourceId) -> Option<Range<Duration>> {
+        self.advances.get(&source)?.refusing.clone()
     }
 
     pub fn review(
@@ -96,9 +97,11 @@ impl UnheardSources {
             let mistimed = total(reasons.iter().filter_map(|it| totals.refused.get(it)).copied());
             let to = (*session, totals.accepted, *promised);
             let before = earlier.get(&source).filter(|before| before.to == to);
-            let refused_at =
-                before.and_then(|it| (mistimed > it.mistimed).then_some(now).or(it.refused_at));
-            self.advances.insert(source, Advance { to, mistimed, refused_at });
+            let refusing = before.and_then(|it| match mistimed > it.mistimed {
+                true => Some(it.refusing.as_ref().map_or(now, |span| span.start)..now),
+                false => it.refusing.clone(),
+            });
+            self.advances.insert(source, Advance { to, mistimed, refusing });
         }
     }
 
@@ -130,7 +133,7 @@ impl UnheardSources {
                 false => {
                     let has_no_frames = progress.standing == Standing::Waiting
                         || !sources.is_attended(control, source, context)
-                        || self.advances.get(&source).is_some_and(|it| it.refused_at.is_some());
+                        || self.advances.get(&source).is_some_and(|it| it.refusing.is_some());
                     has_no_frames
                         && !progress.standing.is_sealed()
                         && Some(progress.promised) < furthest_tap

@@ -82,7 +82,7 @@ impl Change {
         for domain in &mut domains {
             let Constant::Text(text) = &*domain else { continue };
             let name = text.strip_prefix(b"*.").unwrap_or(text);
-            if name.iter().any(|byte| b"*:".contains(byte) || !byte.is_ascii_graphic()) {
+            if name.iter().any(|byte| b"*:/;".contains(byte) || !byte.is_ascii_graphic()) {
                 return Err(Error::new(self.value.span, format!("`{domain}` is not a domain"))
                     .help("write one such as `example.org`, which includes the names under it, or `xn--bcher-kva.example`"));
             }

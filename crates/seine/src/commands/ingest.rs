@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -7,6 +7,7 @@ use std::time::Instant;
 use indicatif::HumanCount;
 use seine_capture::Refusal;
 use seine_cluster::{Opener, Tap};
+use seine_detect::Receipt;
 use seine_node::{
     Access, Client, IngestEvent, IngestOptions, Ingested, Interface, Patience, Schedule, Signals,
     Sources,
@@ -225,7 +226,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let is_blank = (interrupted || never_wrote || !ingested.failures.is_empty())
         && if has_taps { counts.max() } else { counts.min() }.unwrap_or(0) == 0;
     let destination = destination.filter(|it| !(is_blank && it.has_receipt()));
-    let written = destination.map_or(Ok(()), |it| it.write(&ingested.receipt));
+    let written =
+        destination.map_or(Ok(()), |it| match args.receipt.filter(|_| it.has_receipt()) {
+            Some(path) if has_taps => {
+                it.write(&with_earlier_counts(ingested.receipt.clone(), &path))
+            }
+            _ => it.write(&ingested.receipt),
+        });
     report(&ingested, began.elapsed().as_secs_f64(), has_taps);
     if !ingested.cuts.is_empty() && !args.wait && !args.more {
         eprintln!(
@@ -235,6 +242,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     // As plain text, since a lost receipt is a failure even where its pipe is the output.
     written.map(|()| code).map_err(|error| anyhow::anyhow!("{error:#}"))
+}
+
+/// A tap that this run never wrote keeps its part of the last receipt.
+fn with_earlier_counts(mut receipt: Receipt, path: &Path) -> Receipt {
+    for source in receipt.sources.iter_mut().filter(|source| source.promised_ns == 0) {
+        let mut earlier = receipt::read(path).into_iter().flat_map(|it| it.sources);
+        if let Some(earlier) = earlier.find(|it| it.name == source.name) {
+            *source = earlier;
+        }
+    }
+    receipt
 }
 
 fn report(

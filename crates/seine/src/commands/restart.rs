@@ -3,9 +3,8 @@ use std::time::Instant;
 
 use seine_local::{Local, Node};
 use seine_net::Role;
-use seine_node::Client;
 
-use crate::args::{ClusterArgs, patience};
+use crate::args::ClusterArgs;
 use crate::exit::usage;
 
 const EXAMPLES: &str = "\
@@ -48,13 +47,11 @@ pub fn run(Args { cluster, names }: Args) -> anyhow::Result<ExitCode> {
     let is_running = |node: &Node| local.roster.is_running(&node.name).unwrap_or(true);
     let is_down = |node: &mut Node| node.role == Role::Keeper && !is_running(node);
     let down = Vec::from_iter(nodes.extract_if(.., is_down));
-    if !down.is_empty() {
-        let began = Instant::now();
-        local.start_keepers(&mut Client::connect(&local.access, patience(None))?, &down)?;
-        down.iter().for_each(|node| report(node, began));
-    }
-    nodes.sort_by_cached_key(is_running);
+    let (began, started) = (Instant::now(), local.start_keepers(&down)?);
     let mut client = cluster.patient_client()?;
+    local.await_ready(&mut client, &started)?;
+    started.iter().for_each(|node| report(node, began));
+    nodes.sort_by_cached_key(is_running);
     for node in &nodes {
         let began = Instant::now();
         local.restart(&mut client, node)?;

@@ -43,8 +43,10 @@ pub(super) fn find(
         let activity = control.activity_after(id, progress, leader.wall);
         let undecoded = leader.sources.undecoded.get(&id).filter(|(at, _)| now - *at < SHOWS_FOR);
         found.extend(losses(source, &progress.totals, &activity, undecoded.map(|it| it.1)));
-        let refused_at = leader.unheard.stuck_refusing_at(id);
-        if refused_at.is_some_and(|at| now - at < SHOWS_FOR) && !activity.late.is_recent() {
+        let refusing = leader.unheard.stuck_refusing(id);
+        if refusing.is_some_and(|it| it.end - it.start > BEHIND_AFTER && now - it.end < SHOWS_FOR)
+            && !activity.late.is_recent()
+        {
             let what = "has all its frames refused for their stamps: look at its sensor's clock";
             found.push((Kind::SourceLate, what.into()));
         }

@@ -49,11 +49,11 @@ pub fn edited_parts(old: &RuleSet, new: &RuleSet) -> Vec<String> {
         return Vec::new();
     }
     let (old, new) = (old.shared_parts(), new.shared_parts());
-    let lacks = |parts: &[(String, String)], text: &str| {
-        parts.iter().all(|(_, other)| !other.lines().eq(text.lines()))
+    let lacks = |parts: &[(String, String)], (heading, text): &(String, String)| {
+        !parts.iter().any(|other| other.0 == *heading && other.1.lines().eq(text.lines()))
     };
-    let has_lost_one = old.iter().any(|(_, text)| lacks(&new, text));
-    let edited = new.iter().filter(|(_, text)| has_lost_one && lacks(&old, text));
+    let has_lost_one = old.iter().any(|part| lacks(&new, part));
+    let edited = new.iter().filter(|part| has_lost_one && lacks(&old, part));
     edited.map(|(heading, _)| format!("edited   {heading}")).collect()
 }
 
