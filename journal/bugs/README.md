@@ -39,6 +39,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A receipt's closed pipe made a failed ingest exit with 0](any-closed-pipe-was-success.md)
 - [With a `mark`, the API took a `from` past the log's end](api-checked-one-of-two.md)
 - [A pipe that had run out of credit passed for idle](blocked-pipe-passed-for-idle.md)
+- [In an upgrade the old ingress and its successor both left](both-ingresses-left-in-an-upgrade.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
 - [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)

@@ -206,7 +206,7 @@ pub struct Driver<A: ?Sized> {
     inputs: Inputs,
     due: Duration,
     heard_at: Duration,
-    /// Whether a keeper of this build has ever answered.
+    /// Whether a cluster of this build has ever answered.
     pub(crate) was_admitted: bool,
     warned_at: Duration,
     seeded_at: Duration,
@@ -328,8 +328,9 @@ impl<A: Actor + ?Sized> Driver<A> {
         let Some(inputs) = self.inputs.take_within(wait) else { return false };
         let now = now();
         for (since, input) in inputs {
-            if let Input::Message { .. } = input {
-                (self.heard_at, self.was_admitted) = (now.uptime, true);
+            if let Input::Message { message, .. } = &input {
+                self.heard_at = now.uptime;
+                self.was_admitted |= message.is_from_a_leader();
             }
             self.actor.handle_queued(now, since, input, &mut self.wire);
         }

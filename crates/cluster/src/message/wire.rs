@@ -185,6 +185,11 @@ pub struct Message {
 }
 
 impl Message {
+    /// Only a group's leader carries out a call, so one keeper alone cannot send this.
+    pub fn is_from_a_leader(&self) -> bool {
+        matches!(self.kind, Kind::Response(_, Response::Done))
+    }
+
     pub fn decode(frame: &Bytes) -> Result<Self, WireError> {
         let ((to, kind), body) = unpack(frame)?;
         Ok(Self { to, kind, body })

@@ -16,6 +16,8 @@ pub(super) const STANDBY_BUILDS: &str = ".standby-builds";
 pub(super) struct CapturingBuilds {
     folder: PathBuf,
     own: Vec<File>,
+    /// The locks of the builds that have captured since before this process did.
+    earlier: Vec<PathBuf>,
 }
 
 impl CapturingBuilds {
@@ -24,7 +26,9 @@ impl CapturingBuilds {
         let folder = spools.join(role).join(folder_name(source));
         make_private_unsynced(&folder)?;
         let own = files::open_lock(&folder.join(folder_name(program::build())))?;
-        Ok(Self { folder, own: vec![own] })
+        let locks = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let earlier = locks.filter(|lock| is_held(lock)).collect();
+        Ok(Self { folder, own: vec![own], earlier })
     }
 
     pub fn also_show_in(&mut self, other: Self) {
@@ -38,8 +42,21 @@ impl CapturingBuilds {
     }
 
     pub fn contains(&self, build: &str) -> bool {
-        File::open(self.folder.join(folder_name(build))).is_ok_and(|file| file.try_lock().is_err())
+        is_held(&self.folder.join(folder_name(build)))
     }
+
+    /// Such a build may be leaving the source to this one.
+    pub fn came_earlier(&self, build: &str) -> bool {
+        self.earlier.contains(&self.folder.join(folder_name(build)))
+    }
+
+    pub fn forget_those_gone(&mut self) {
+        self.earlier.retain(|lock| is_held(lock));
+    }
+}
+
+fn is_held(lock: &Path) -> bool {
+    File::open(lock).is_ok_and(|file| file.try_lock().is_err())
 }
 
 #[test]

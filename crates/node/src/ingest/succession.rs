@@ -70,7 +70,11 @@ impl Watch {
             self.builds.show();
         }
         // One that the cluster has yet to admit is the successor, and waits for the switch.
-        if driver.was_admitted && driver.refused_by().iter().any(|it| self.builds.contains(it)) {
+        self.builds.forget_those_gone();
+        let is_own = |build: &String| signals.successor.lock().iter().any(|it| it.build == *build);
+        let is_heir =
+            |it: &String| self.builds.contains(it) && (is_own(it) || !self.builds.came_earlier(it));
+        if driver.was_admitted && driver.refused_by().iter().any(is_heir) {
             self.has_switched = true;
             driver.actor.hand_over();
         } else if driver.check_build().is_err() {
