@@ -297,6 +297,7 @@ impl Local {
         for node in gone.iter().filter(|node| node.role == Role::Keeper && node.data_dir.exists()) {
             let aside = format!("{}.removed-{:x}", node.name, seine_node::random());
             fs::rename(&node.data_dir, node.data_dir.with_file_name(aside)).at(&node.data_dir)?;
+            fs::create_dir(&node.data_dir).at(&node.data_dir)?;
         }
         self.roster
             .edit(|nodes| nodes.retain(|node| gone.iter().all(|gone| gone.name != node.name)))

@@ -170,8 +170,19 @@ impl Control {
             }
         }
         self.make_room_for(&claims)?;
+        let known = self.map.sources.len();
         let sessions = claims.into_iter().map(|claim| self.open_session(claim, writer)).collect();
+        if self.map.sources.len() > known {
+            self.rank_sources();
+        }
         Ok(Reply::Sessions(sessions))
+    }
+
+    fn rank_sources(&mut self) {
+        let mut by_name = Vec::from_iter(self.map.sources.iter().map(|(&id, it)| (&*it.name, id)));
+        by_name.sort();
+        let (from, ranking) = (self.horizon, by_name.into_iter().map(|(_, id)| id).collect());
+        self.edit_map().rankings.insert(from, ranking);
     }
 
     /// A file would end the tap, and all its frames would be late.
@@ -216,11 +227,7 @@ impl Control {
             joined,
             first_session,
         };
-        if map.sources.insert(source, info).is_none() {
-            let mut ranking: Vec<_> = map.sources.keys().copied().collect();
-            ranking.sort_by_key(|id| &map.sources[id].name);
-            map.rankings.insert(start, ranking);
-        }
+        map.sources.insert(source, info);
         self.progress.entry(source).or_default().open(number, start);
         Session { source, number }
     }
