@@ -5,7 +5,9 @@ Ended sources are never dropped, no command removes one, and no document names t
 three days. In `control` the files have the names of the first round.
 """
 
-from lib.bed import CONTROL, T0, cli, ingest, main, pcap, saved, scan, up
+from lib.base import CONTROL, main
+from lib.clients import T0, ingest, pcap, saved, scan, up
+from lib.local import cli
 
 AT_ONCE = 128
 

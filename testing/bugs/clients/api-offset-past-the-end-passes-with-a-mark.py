@@ -2,7 +2,8 @@
 """docs/alerts.md: the API answers 409 if `from` is past the end of the log. With a sound `mark` it answers 200 and hands the same
 offset back, so the caller misses every alert up to there. With `control` no mark is given."""
 
-from lib.bed import CONTROL, get, ingest, main, pcap, scans, up
+from lib.base import CONTROL, main
+from lib.clients import get, ingest, pcap, scans, up
 
 
 def body():

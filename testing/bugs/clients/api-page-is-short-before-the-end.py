@@ -9,7 +9,9 @@ import socket
 import sys
 import time
 
-from lib.bed import CONTROL, N, get, ingest, main, pcap, saved, scans, up
+from lib.base import CONTROL, main
+from lib.clients import get, ingest, pcap, saved, scans, up
+from lib.local import N
 
 
 def body():

@@ -9,7 +9,9 @@ import subprocess as sp
 import sys
 import time
 
-from lib.bed import CONTROL, D, S, T, detect, ingest, key, log, main, pcap, saved, scans, source, spawn, up
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.clients import detect, ingest, pcap, saved, scans, source, up
+from lib.local import key
 
 
 def body():

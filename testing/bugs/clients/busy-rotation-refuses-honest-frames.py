@@ -8,7 +8,10 @@ With `ticks`, no frame is late at all: stamps are whole seconds, and the rotatio
 
 import sys
 
-from lib.bed import CONTROL, T0, T, detect, frame, ingest, key, main, pcap, saved, scan, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ingest, pcap, saved, scan, source, up
+from lib.frames import frame
+from lib.local import key
 
 
 def body():

@@ -5,7 +5,9 @@ A tcpdump that is killed before its first flush leaves an empty file, and `gzip 
 `control` it stays plain.
 """
 
-from lib.bed import CONTROL, S, T, main, parse, pcap, scans, sh
+from lib.base import CONTROL, S, T, main, sh
+from lib.clients import pcap, scans
+from lib.local import parse
 
 
 def body():

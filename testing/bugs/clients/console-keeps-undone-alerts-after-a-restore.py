@@ -6,7 +6,9 @@ With `control` the cluster is only restarted."""
 import shutil
 import time
 
-from lib.bed import CONTROL, D, S, T, cli, ingest, main, meta, pcap, saved, scans, spawn, until, up
+from lib.base import CONTROL, D, S, T, main, spawn
+from lib.clients import ingest, pcap, saved, scans, until, up
+from lib.local import cli, meta
 from lib.page import Page
 
 

@@ -9,7 +9,9 @@ import os
 import shutil
 import sys
 
-from lib.bed import CONTROL, T0, T, counting_rule, detect, ftp, ingest, key, main, pcap, saved, scans, sh, source, up
+from lib.base import CONTROL, T, main, sh
+from lib.clients import T0, counting_rule, detect, ftp, ingest, pcap, saved, scans, source, up
+from lib.local import key
 
 
 def body():

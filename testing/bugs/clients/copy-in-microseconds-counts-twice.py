@@ -7,7 +7,9 @@ The copy is made by `tcpdump -r a -w b`. A client fails 12 logins in the last se
 import struct
 import subprocess as sp
 
-from lib.bed import CONTROL, T0, T, counting_rule, detect, ftp, ingest, key, main, saved, scans, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, counting_rule, detect, ftp, ingest, saved, scans, source, up
+from lib.local import key
 
 
 def body():

@@ -7,7 +7,9 @@ A capture program that was killed and restarted leaves a cut file behind. The fi
 
 import os
 
-from lib.bed import CONTROL, T, cli, detect, ingest, key, main, pcap, saved, scans, until, up
+from lib.base import CONTROL, T, main
+from lib.clients import detect, ingest, pcap, saved, scans, until, up
+from lib.local import cli, key
 
 
 def body():

@@ -8,7 +8,9 @@ With `joined`, the two are one file, as from `cat`.
 import json
 import sys
 
-from lib.bed import CONTROL, T0, S, T, counting_rule, detect, ftp, ingest, key, main, pcap, saved, scans, sh, source, up
+from lib.base import CONTROL, S, T, main, sh
+from lib.clients import T0, counting_rule, detect, ftp, ingest, pcap, saved, scans, source, up
+from lib.local import key
 
 
 def body():

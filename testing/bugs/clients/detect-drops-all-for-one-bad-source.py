@@ -6,7 +6,10 @@ It must finish the good source and exit with 1, and pass over what is no capture
 
 import os
 
-from lib.bed import CONTROL, HEADER, S, T, detect, main, parse, pcap, scans, sh
+from lib.base import CONTROL, S, T, main, sh
+from lib.clients import detect, pcap, scans
+from lib.frames import HEADER
+from lib.local import parse
 
 
 def body():

@@ -7,7 +7,10 @@ In `control` they come from one port.
 import random
 import struct
 
-from lib.bed import CONTROL, HEADER, T0, D, N, T, cli, ingest, json, main, sh
+from lib.base import CONTROL, D, T, main, sh
+from lib.clients import T0, ingest, json
+from lib.frames import HEADER
+from lib.local import N, cli
 
 LETTERS = bytes(b"bcdfghjklmnpqrst"[n % 16] for n in range(256))
 

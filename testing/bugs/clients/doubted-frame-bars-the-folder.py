@@ -5,7 +5,8 @@
 but is refused each time as "a different file". In `control`, the last frame comes after 30 s.
 """
 
-from lib.bed import CONTROL, T0, D, S, T, ingest, main, pcap, scan, scans, source, spawn, until, up
+from lib.base import CONTROL, D, S, T, main, spawn
+from lib.clients import T0, ingest, pcap, scan, scans, source, until, up
 
 
 def body():

@@ -2,7 +2,9 @@
 """docs/operations.md: `seine rules apply --dry-run` prints the changes. If a template, a definition or a constant outside the rule's
 braces has changed, it prints nothing at all, though the rule will then name other hosts. With `control` the same change is in the rule."""
 
-from lib.bed import CONTROL, T, cli, main, up
+from lib.base import CONTROL, T, main
+from lib.clients import up
+from lib.local import cli
 
 
 def rules(watched):

@@ -4,7 +4,9 @@ another file's constant has, though the rule will then name other hosts. With `c
 
 import os
 
-from lib.bed import CONTROL, T, cli, main, up
+from lib.base import CONTROL, T, main
+from lib.clients import up
+from lib.local import cli
 
 
 def rules(**watched):

@@ -7,7 +7,9 @@ It exits with 0. Every later run exits with 1, and the new frames are neither ac
 
 import time
 
-from lib.bed import CONTROL, T, detect, ingest, key, main, pcap, saved, scans, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import detect, ingest, pcap, saved, scans, source, up
+from lib.local import key
 
 
 def body():

@@ -8,7 +8,9 @@ In `control` all files have one name.
 
 import json
 
-from lib.bed import CONTROL, T0, D, N, cli, main, up
+from lib.base import CONTROL, D, main
+from lib.clients import T0, up
+from lib.local import N, cli
 
 FILES, LIMIT_MIB = 45, 512
 

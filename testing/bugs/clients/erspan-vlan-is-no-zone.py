@@ -7,7 +7,8 @@ ERSPAN II has a VLAN field, and En=2 says that the frame's 802.1Q tag was taken 
 
 import struct
 
-from lib.bed import CONTROL, T0, ingest, main, pcap, saved, scan, up
+from lib.base import CONTROL, main
+from lib.clients import T0, ingest, pcap, saved, scan, up
 
 
 def erspan(n, vlan, inner):

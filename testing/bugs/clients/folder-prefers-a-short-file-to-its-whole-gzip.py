@@ -6,7 +6,9 @@ docs/input.md says that a file is read "at its longest". In `control` the short 
 
 import gzip
 
-from lib.bed import CONTROL, HEADER, T, detect, main, pcap, records, scans
+from lib.base import CONTROL, T, main
+from lib.clients import detect, pcap, scans
+from lib.frames import HEADER, records
 
 
 def body():

@@ -11,7 +11,8 @@ import shutil
 import subprocess as sp
 import time
 
-from lib.bed import CONTROL, T0, T, ingest, main, pcap, saved, scan, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, ingest, pcap, saved, scan, source, up
 
 FILES = 3000
 

@@ -10,7 +10,9 @@ import os
 import socket
 import sys
 
-from lib.bed import CONTROL, D, S, T, ingest, log, main, pcap, saved, scans, sh, spawn, status, until, up
+from lib.base import CONTROL, D, S, T, log, main, sh, spawn
+from lib.clients import ingest, pcap, saved, scans, until, up
+from lib.local import status
 
 
 def accepted():

@@ -4,7 +4,9 @@
 `control` has 100 files.
 """
 
-from lib.bed import CONTROL, T0, T, frame, ingest, main, pcap, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, ingest, pcap, source, up
+from lib.frames import frame
 
 
 def body():

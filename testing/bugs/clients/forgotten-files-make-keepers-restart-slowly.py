@@ -5,7 +5,9 @@ share 4,000 names. It takes some minutes."""
 
 import time
 
-from lib.bed import CONTROL, T0, N, cli, ingest, main, pcap, saved, scan, sig, start, up
+from lib.base import CONTROL, main
+from lib.clients import T0, ingest, pcap, saved, scan, up
+from lib.local import N, cli, sig, start
 
 AT_ONCE, TURNS = 500, 52
 

@@ -9,26 +9,9 @@ import os
 import shutil
 import time
 
-from lib.bed import (
-    CONTROL,
-    EVE,
-    S,
-    T,
-    cli,
-    forwarded,
-    ingest,
-    log,
-    main,
-    parse,
-    pcap,
-    rotate,
-    saved,
-    scans,
-    sh,
-    spawn,
-    until,
-    up,
-)
+from lib.base import CONTROL, S, T, log, main, sh, spawn
+from lib.clients import EVE, forwarded, ingest, pcap, rotate, saved, scans, until, up
+from lib.local import cli, parse
 
 
 def feed(n):

@@ -8,27 +8,9 @@ along. Then logrotate runs, and more alerts are saved: they must reach the file.
 import json
 import time
 
-from lib.bed import (
-    CONTROL,
-    D,
-    N,
-    S,
-    cli,
-    forward,
-    forwarded,
-    get,
-    ingest,
-    log,
-    main,
-    pcap,
-    rotate,
-    saved,
-    scans,
-    spans,
-    spawn,
-    until,
-    up,
-)
+from lib.base import CONTROL, D, S, log, main, spawn
+from lib.clients import forward, forwarded, get, ingest, pcap, rotate, saved, scans, spans, until, up
+from lib.local import N, cli
 
 
 def feed(n):

@@ -8,25 +8,9 @@ through outages, must stop for "another cluster's alerts" (or forward all of the
 import shutil
 import time
 
-from lib.bed import (
-    CONTROL,
-    EVE,
-    D,
-    cli,
-    forward,
-    forwarded,
-    ingest,
-    key,
-    log,
-    main,
-    parse,
-    pcap,
-    saved,
-    scans,
-    spans,
-    until,
-    up,
-)
+from lib.base import CONTROL, D, log, main
+from lib.clients import EVE, forward, forwarded, ingest, pcap, saved, scans, spans, until, up
+from lib.local import cli, key, parse
 
 
 def feed(n, count):

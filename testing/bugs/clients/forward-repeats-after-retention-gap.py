@@ -11,7 +11,8 @@ import collections
 import sys
 import time
 
-from lib.bed import CONTROL, forward, forwarded, ingest, log, main, offset, pcap, rotate, saved, scans, spans, until, up
+from lib.base import CONTROL, log, main
+from lib.clients import forward, forwarded, ingest, offset, pcap, rotate, saved, scans, spans, until, up
 
 OPTIONS = ["compress", "delaycompress"] + ["notifempty"] * CONTROL
 

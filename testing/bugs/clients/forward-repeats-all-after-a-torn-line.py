@@ -8,7 +8,9 @@ import glob
 import shutil
 import sys
 
-from lib.bed import CONTROL, EVE, T, cli, ingest, main, pcap, rotate, saved, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import EVE, ingest, pcap, rotate, saved, scans, up
+from lib.local import cli
 
 
 def body():

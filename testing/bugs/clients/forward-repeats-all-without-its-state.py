@@ -7,7 +7,9 @@ It is stopped, logrotate runs, and the logs move to another disk with `mv old/* 
 
 import os
 
-from lib.bed import CONTROL, EVE, T, cli, forwarded, ingest, main, pcap, rotate, saved, scans, sh, spans, up
+from lib.base import CONTROL, T, main, sh
+from lib.clients import EVE, forwarded, ingest, pcap, rotate, saved, scans, spans, up
+from lib.local import cli
 
 
 def feed_and_forward(n):

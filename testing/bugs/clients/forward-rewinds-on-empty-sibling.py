@@ -11,7 +11,8 @@ import glob
 import os
 import time
 
-from lib.bed import CONTROL, EVE, forward, forwarded, ingest, log, main, pcap, rotate, saved, scans, spans, until, up
+from lib.base import CONTROL, log, main
+from lib.clients import EVE, forward, forwarded, ingest, pcap, rotate, saved, scans, spans, until, up
 
 
 def feed(n):

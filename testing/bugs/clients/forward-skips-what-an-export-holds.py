@@ -8,26 +8,10 @@ must hold each alert. `control` saves the search as port_scans.json.
 import os
 import time
 
-from lib.bed import (
-    CONTROL,
-    EVE,
-    T0,
-    T,
-    cli,
-    forward,
-    forwarded,
-    frame,
-    ingest,
-    log,
-    main,
-    pcap,
-    rotate,
-    saved,
-    scans,
-    spans,
-    until,
-    up,
-)
+from lib.base import CONTROL, T, log, main
+from lib.clients import EVE, T0, forward, forwarded, ingest, pcap, rotate, saved, scans, spans, until, up
+from lib.frames import frame
+from lib.local import cli
 
 
 def feed(n):

@@ -7,7 +7,9 @@ With `second`, that file is instead another forwarder's, `site/eve-2.json`. In `
 import os
 import sys
 
-from lib.bed import CONTROL, EVE, D, S, T, cli, forward, ingest, log, main, pcap, scans, spawn, until, up
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.clients import EVE, forward, ingest, pcap, scans, until, up
+from lib.local import cli
 
 
 def has_all(path):

@@ -7,7 +7,9 @@ import os
 import sys
 import time
 
-from lib.bed import CONTROL, T, detect, ingest, key, main, pcap, saved, scans, source, until, up
+from lib.base import CONTROL, T, main
+from lib.clients import detect, ingest, pcap, saved, scans, source, until, up
+from lib.local import key
 
 
 def body():

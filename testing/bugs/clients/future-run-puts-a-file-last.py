@@ -2,7 +2,8 @@
 """The first file of a folder begins with 30 sound frames, and then has 35 that are stamped a year ahead. All its other frames are sound.
 The sound ones are taken for wild, so the file is read last, and all of it is refused. In `control` it has no wild stamps."""
 
-from lib.bed import CONTROL, T0, T, detect, ingest, main, pcap, saved, scan, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ingest, pcap, saved, scan, scans, up
 
 
 def body():

@@ -8,7 +8,8 @@ files move the source's time. In `control` the partial copy has another name.
 import gzip
 import os
 
-from lib.bed import CONTROL, T, ingest, main, pcap, saved, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import ingest, pcap, saved, scans, up
 
 
 def body():

@@ -7,7 +7,7 @@ and `._site.seine` is binary. A hidden `.old.seine` is applied in silence. In `c
 
 import os
 
-from lib.bed import CONTROL, S, T, main, sh
+from lib.base import CONTROL, S, T, main, sh
 
 
 def body():

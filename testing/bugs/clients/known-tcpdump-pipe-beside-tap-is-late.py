@@ -8,7 +8,9 @@ import signal
 import subprocess as sp
 import time
 
-from lib.bed import CONTROL, D, S, log, main, saved, scan, spawn, up, veth
+from lib.base import CONTROL, D, S, log, main, spawn
+from lib.clients import saved, scan, up
+from lib.taps import veth
 
 
 def body():

@@ -6,7 +6,8 @@ its middle. `detect` refuses those. The cluster accepts them, and refuses all th
 In `control` 1.pcap has no wild stamps.
 """
 
-from lib.bed import CONTROL, T0, T, detect, ingest, main, pcap, saved, scan, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ingest, pcap, saved, scan, scans, up
 
 
 def body():

@@ -5,7 +5,9 @@ The alert's own timestamp shows it, and no cluster can raise it sooner. With `co
 import datetime
 import struct
 
-from lib.bed import CONTROL, T0, T, detect, frame, ftp, main, pcap
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ftp, pcap
+from lib.frames import frame
 
 
 def with_checksum(f):

@@ -6,7 +6,8 @@
 
 import time
 
-from lib.bed import CONTROL, T, detect, main, pcap, scan
+from lib.base import CONTROL, T, main
+from lib.clients import detect, pcap, scan
 
 
 def body():

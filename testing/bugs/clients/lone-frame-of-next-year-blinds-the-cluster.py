@@ -6,7 +6,9 @@ The frame is 194 days ahead (bit 24 of its seconds). Then today's capture is giv
 
 import time
 
-from lib.bed import CONTROL, detect, ingest, key, main, pcap, saved, scan, up
+from lib.base import CONTROL, main
+from lib.clients import detect, ingest, pcap, saved, scan, up
+from lib.local import key
 
 
 def body():

@@ -12,7 +12,10 @@ import sys
 import threading
 import time
 
-from lib.bed import CONTROL, HEADER, D, S, frame, main, records, scan, spawn, up, veth
+from lib.base import CONTROL, D, S, main, spawn
+from lib.clients import scan, up
+from lib.frames import HEADER, frame, records
+from lib.taps import veth
 
 
 def body():

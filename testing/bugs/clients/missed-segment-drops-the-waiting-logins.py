@@ -6,7 +6,10 @@ stream anew and throws the waiting bytes away, uncounted. `seine detect` alone s
 left out, so the same hole hides nothing.
 """
 
-from lib.bed import CONTROL, T0, detect, frame, key, main, pcap
+from lib.base import CONTROL, main
+from lib.clients import T0, detect, pcap
+from lib.frames import frame
+from lib.local import key
 
 REFUSAL = b"-WRONGPASS invalid username-password pair or user is disabled.\r\n"
 

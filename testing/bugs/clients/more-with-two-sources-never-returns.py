@@ -8,7 +8,9 @@ The run must return, or take the new file. `control` has east's next file there 
 
 import time
 
-from lib.bed import CONTROL, T0, D, S, T, log, main, pcap, scans, source, spawn, status, until, up
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.clients import T0, pcap, scans, source, until, up
+from lib.local import status
 
 
 def body():

@@ -7,7 +7,9 @@ with 3). today.pcap grows and is given again: its new frames must count. `contro
 
 import time
 
-from lib.bed import CONTROL, T, cli, detect, ingest, key, main, pcap, saved, scans, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import detect, ingest, pcap, saved, scans, source, up
+from lib.local import cli, key
 
 
 def body():

@@ -3,7 +3,8 @@
 stamp and some old frames. That run must fail and leave the source as it was, but it ends the source. What the second file gains
 in the next second is then refused as `late`. In `control` the first file has gained no wild stamp."""
 
-from lib.bed import CONTROL, T0, ingest, main, pcap, saved, scan, scans, up
+from lib.base import CONTROL, main
+from lib.clients import T0, ingest, pcap, saved, scan, scans, up
 
 
 def body():

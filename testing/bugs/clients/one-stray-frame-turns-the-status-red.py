@@ -7,7 +7,10 @@ its frames refused". With `control` a good frame comes with the stray one."""
 import subprocess as sp
 import time
 
-from lib.bed import CONTROL, HEADER, D, S, main, records, scan, spawn, status, until, up
+from lib.base import CONTROL, D, S, main, spawn
+from lib.clients import scan, until, up
+from lib.frames import HEADER, records
+from lib.local import status
 
 
 def body():

@@ -5,7 +5,8 @@ second file is stamped in January instead. In `control` no stamp is wild."""
 
 import sys
 
-from lib.bed import CONTROL, T0, T, detect, ingest, main, pcap, saved, scan, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ingest, pcap, saved, scan, scans, up
 
 DAY = 86400
 

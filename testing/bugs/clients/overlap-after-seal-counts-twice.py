@@ -10,27 +10,10 @@ import struct
 import subprocess as sp
 import sys
 
-from lib.bed import (
-    CONTROL,
-    HEADER,
-    T0,
-    D,
-    S,
-    cli,
-    counting_rule,
-    frame,
-    ftp,
-    ingest,
-    main,
-    meta,
-    pcap,
-    saved,
-    source,
-    spawn,
-    status,
-    until,
-    up,
-)
+from lib.base import CONTROL, D, S, main, spawn
+from lib.clients import T0, counting_rule, ftp, ingest, pcap, saved, source, until, up
+from lib.frames import HEADER, frame
+from lib.local import cli, meta, status
 
 IS_FILTERED = "filtered" in sys.argv and not CONTROL
 IS_COARSE = not IS_FILTERED and not CONTROL

@@ -8,7 +8,9 @@ With `piece`, the second input is a cut from the middle of a.pcap that ends just
 
 import sys
 
-from lib.bed import CONTROL, T0, T, counting_rule, detect, ftp, ingest, key, main, pcap, saved, scans, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, counting_rule, detect, ftp, ingest, pcap, saved, scans, source, up
+from lib.local import key
 
 
 def body():

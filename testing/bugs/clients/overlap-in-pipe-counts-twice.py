@@ -4,7 +4,9 @@
 A client fails 12 FTP logins in the overlap, and a rule needs 20. `control` gives the same frames as a file.
 """
 
-from lib.bed import CONTROL, T0, counting_rule, ftp, ingest, key, main, pcap, saved, scan, source, up
+from lib.base import CONTROL, main
+from lib.clients import T0, counting_rule, ftp, ingest, pcap, saved, scan, source, up
+from lib.local import key
 
 
 def body():

@@ -6,7 +6,8 @@ With `sparse` it has one such frame, and two sound ones 100 s apart. In `control
 
 import sys
 
-from lib.bed import CONTROL, T0, T, detect, ingest, main, pcap, saved, scan, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ingest, pcap, saved, scan, scans, up
 
 IS_SPARSE = "sparse" in sys.argv
 

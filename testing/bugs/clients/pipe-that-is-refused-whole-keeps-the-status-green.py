@@ -8,7 +8,10 @@ nothing is watched, but the status lists no problem, and the running ingest says
 import subprocess as sp
 import time
 
-from lib.bed import CONTROL, HEADER, D, S, log, main, records, scan, spawn, status, up
+from lib.base import CONTROL, D, S, log, main, spawn
+from lib.clients import scan, up
+from lib.frames import HEADER, records
+from lib.local import status
 
 
 def body():

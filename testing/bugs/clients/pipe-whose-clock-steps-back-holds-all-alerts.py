@@ -10,7 +10,11 @@ import subprocess as sp
 import sys
 import time
 
-from lib.bed import CONTROL, HEADER, D, S, frame, main, records, saved, scan, spawn, status, until, up, veth
+from lib.base import CONTROL, D, S, main, spawn
+from lib.clients import saved, scan, until, up
+from lib.frames import HEADER, frame, records
+from lib.local import status
+from lib.taps import veth
 
 
 def body():

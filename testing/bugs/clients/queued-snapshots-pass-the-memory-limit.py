@@ -7,7 +7,9 @@ log, and all wait in memory until the journal is trimmed. In `control` the first
 
 import json
 
-from lib.bed import CONTROL, T0, D, N, cli, main, sh
+from lib.base import CONTROL, D, main, sh
+from lib.clients import T0
+from lib.local import N, cli
 
 LIMIT_MIB = 256
 

@@ -10,7 +10,10 @@ time never moves again, so all later frames go, though they are 30 s apart.
 
 import sys
 
-from lib.bed import CONTROL, T0, T, detect, frame, ingest, key, main, pcap, saved, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ingest, pcap, saved, source, up
+from lib.frames import frame
+from lib.local import key
 
 ROTATED = "rotated" in sys.argv
 

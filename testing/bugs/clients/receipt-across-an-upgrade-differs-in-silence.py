@@ -5,7 +5,10 @@ among the frames."""
 
 import os
 
-from lib.bed import CONTROL, T0, D, S, T, frame, ftp, ingest, key, main, parse, pcap, saved, scans, sh, up
+from lib.base import CONTROL, D, S, T, main, sh
+from lib.clients import T0, ftp, ingest, pcap, saved, scans, up
+from lib.frames import frame
+from lib.local import key, parse
 
 
 def turned_away(nth):

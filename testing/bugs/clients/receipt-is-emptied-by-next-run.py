@@ -11,7 +11,9 @@ import signal
 import sys
 import time
 
-from lib.bed import CONTROL, T0, D, N, S, T, cli, ingest, key, main, parse, pcap, saved, scan, sh, sig, spawn, up
+from lib.base import CONTROL, D, S, T, main, sh, spawn
+from lib.clients import T0, ingest, pcap, saved, scan, up
+from lib.local import N, cli, key, parse, sig
 
 
 def body():

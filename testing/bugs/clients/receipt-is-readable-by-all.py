@@ -5,7 +5,8 @@ With `control`, the umask forbids that."""
 import os
 import stat
 
-from lib.bed import CONTROL, T, ingest, main, pcap, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import ingest, pcap, scans, up
 
 
 def body():

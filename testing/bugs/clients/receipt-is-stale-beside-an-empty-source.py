@@ -4,7 +4,8 @@
 `control` leaves the empty source out.
 """
 
-from lib.bed import CONTROL, T, ingest, main, pcap, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import ingest, pcap, scans, up
 
 
 def body():

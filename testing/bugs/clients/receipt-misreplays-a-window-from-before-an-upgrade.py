@@ -4,7 +4,9 @@ receipt carries the counts over, names the scanner, and exits with 0. In `contro
 
 import os
 
-from lib.bed import CONTROL, T0, D, S, T, cli, ingest, key, main, parse, pcap, saved, scan, scans, sh, up
+from lib.base import CONTROL, D, S, T, main, sh
+from lib.clients import T0, ingest, pcap, saved, scan, scans, up
+from lib.local import cli, key, parse
 
 
 def body():

@@ -5,7 +5,9 @@ Two files are given one by one, and then their folder, which has gained a third 
 folder and that receipt must give the cluster's alerts. `control` gives the folder each time.
 """
 
-from lib.bed import CONTROL, S, T, ingest, key, main, parse, pcap, saved, scans, sh, up
+from lib.base import CONTROL, S, T, main, sh
+from lib.clients import ingest, pcap, saved, scans, up
+from lib.local import key, parse
 
 
 def body():

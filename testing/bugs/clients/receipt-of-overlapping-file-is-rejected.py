@@ -4,7 +4,9 @@
 `control` leaves the overlap out.
 """
 
-from lib.bed import CONTROL, S, T, ingest, key, main, parse, pcap, saved, scans, sh, up
+from lib.base import CONTROL, S, T, main, sh
+from lib.clients import ingest, pcap, saved, scans, up
+from lib.local import key, parse
 
 
 def body():

@@ -4,7 +4,8 @@
 `control` ingests it only once it is whole.
 """
 
-from lib.bed import CONTROL, S, T, ingest, main, pcap, scans, sh, source, up
+from lib.base import CONTROL, S, T, main, sh
+from lib.clients import ingest, pcap, scans, source, up
 
 
 def body():

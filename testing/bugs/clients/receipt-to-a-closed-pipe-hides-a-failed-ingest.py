@@ -3,7 +3,9 @@
 reader has failed, as with `--receipt >(ssh HOST ...)`, it exits with 0 and prints nothing: not that the receipt is lost, and not that
 the rest of the capture was never inspected. Its standard output and error are open. With `control` the pipe is read."""
 
-from lib.bed import CONTROL, HEADER, D, S, T, main, records, saved, scans, sh, up
+from lib.base import CONTROL, D, S, T, main, sh
+from lib.clients import saved, scans, up
+from lib.frames import HEADER, records
 
 
 def body():

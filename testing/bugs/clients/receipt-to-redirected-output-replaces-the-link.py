@@ -9,7 +9,8 @@ import os
 import subprocess as sp
 import sys
 
-from lib.bed import CONTROL, D, S, T, main, pcap, scans, up
+from lib.base import CONTROL, D, S, T, main
+from lib.clients import pcap, scans, up
 
 
 def body():

@@ -7,7 +7,9 @@ which it does. The first run must go on; it exits with 1, and the source then ho
 
 import time
 
-from lib.bed import CONTROL, D, S, ingest, log, main, pcap, scans, source, spawn, status, up
+from lib.base import CONTROL, D, S, log, main, spawn
+from lib.clients import ingest, pcap, scans, source, up
+from lib.local import status
 
 
 def body():

@@ -8,7 +8,9 @@ In `control` the first two are left out, and the lone one is refused as it shoul
 import subprocess as sp
 import time
 
-from lib.bed import CONTROL, HEADER, T0, D, S, frame, log, main, records, saved, scans, spawn, up
+from lib.base import CONTROL, D, S, log, main, spawn
+from lib.clients import T0, saved, scans, up
+from lib.frames import HEADER, frame, records
 
 DAY = 86_400
 

@@ -9,7 +9,9 @@ import subprocess as sp
 import sys
 import time
 
-from lib.bed import CONTROL, HEADER, D, S, ingest, log, main, pcap, records, scans, source, spawn, until, up
+from lib.base import CONTROL, D, S, log, main, spawn
+from lib.clients import ingest, pcap, scans, source, until, up
+from lib.frames import HEADER, records
 
 
 def body():

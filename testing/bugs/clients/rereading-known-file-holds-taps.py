@@ -12,7 +12,10 @@ import subprocess as sp
 import threading
 import time
 
-from lib.bed import CONTROL, HEADER, T0, D, S, T, ingest, log, main, records, scan, spawn, up, veth
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.clients import T0, ingest, scan, up
+from lib.frames import HEADER, records
+from lib.taps import veth
 
 
 def body():

@@ -5,7 +5,9 @@ accepted within the 15 s of recovery. With `control`, it is killed after 2 s."""
 import gzip
 import time
 
-from lib.bed import CONTROL, HEADER, T0, D, S, T, log, main, records, source, spawn, until, up
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.clients import T0, source, until, up
+from lib.frames import HEADER, records
 
 
 def body():

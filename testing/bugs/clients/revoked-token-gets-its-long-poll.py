@@ -8,7 +8,8 @@ import subprocess as sp
 import sys
 import time
 
-from lib.bed import CONTROL, D, S, T, ingest, main, pcap, scans, spawn, until, up
+from lib.base import CONTROL, D, S, T, main, spawn
+from lib.clients import ingest, pcap, scans, until, up
 
 TOKEN = "0123456789abcdef01234567"
 

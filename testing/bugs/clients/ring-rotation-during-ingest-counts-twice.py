@@ -8,28 +8,9 @@ needs 20. The run may fail, but after one more run each frame must have counted 
 
 import time
 
-from lib.bed import (
-    CONTROL,
-    T0,
-    D,
-    N,
-    S,
-    T,
-    counting_rule,
-    detect,
-    ftp,
-    ingest,
-    key,
-    log,
-    main,
-    pcap,
-    saved,
-    scans,
-    sig,
-    source,
-    spawn,
-    up,
-)
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.clients import T0, counting_rule, detect, ftp, ingest, pcap, saved, scans, source, up
+from lib.local import N, key, sig
 
 
 def body():

@@ -6,7 +6,10 @@ over, and ships nothing of `+PONG`. The workers have a hole there. First seen wi
 these are. In `control` the route moves and stays.
 """
 
-from lib.bed import CONTROL, T0, detect, frame, ingest, key, main, pcap, saved, up
+from lib.base import CONTROL, main
+from lib.clients import T0, detect, ingest, pcap, saved, up
+from lib.frames import frame
+from lib.local import key
 
 REFUSAL = b"-WRONGPASS invalid username-password pair or user is disabled.\r\n"
 

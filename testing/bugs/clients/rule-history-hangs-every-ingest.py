@@ -10,7 +10,9 @@ import glob
 import subprocess as sp
 import time
 
-from lib.bed import CONTROL, T0, D, T, cli, ingest, main, pcap, saved, scan, up
+from lib.base import CONTROL, D, T, main
+from lib.clients import T0, ingest, pcap, saved, scan, up
+from lib.local import cli
 
 
 def body():

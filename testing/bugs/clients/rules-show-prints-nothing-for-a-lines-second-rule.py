@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`rules show b` prints nothing, with exit 0, if b shares a line with the rule before it. In `control` it has its own."""
 
-from lib.bed import CONTROL, S, T, main, sh
+from lib.base import CONTROL, S, T, main, sh
 
 
 def body():

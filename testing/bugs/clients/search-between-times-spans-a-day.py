@@ -4,7 +4,9 @@ minutes covers 24 hours. With `control`, both times have passed."""
 
 import time
 
-from lib.bed import CONTROL, cli, ingest, main, parse, pcap, saved, scan, up
+from lib.base import CONTROL, main
+from lib.clients import ingest, pcap, saved, scan, up
+from lib.local import cli, parse
 
 
 def body():

@@ -2,7 +2,9 @@
 """`--subject` with an alert's own subject finds nothing, and exits with 0, if that name is an address in a URL, quotes or brackets,
 as each Log4Shell probe is. In `control` the URL has a host name."""
 
-from lib.bed import CONTROL, T0, T, cli, ftp, ingest, main, meta, parse, pcap, saved, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, ftp, ingest, pcap, saved, up
+from lib.local import cli, meta, parse
 
 HOST = "evil.example" if CONTROL else "192.0.2.7"
 NAMES = [it.replace("HOST", HOST) for it in ("${jndi:ldap://HOST:1389/a}", "http://HOST/", "[HOST]", "'HOST'")]

@@ -4,7 +4,9 @@
 In `control` the names have none.
 """
 
-from lib.bed import CONTROL, T0, T, cli, ftp, ingest, main, meta, parse, pcap, saved, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, ftp, ingest, pcap, saved, up
+from lib.local import cli, meta, parse
 
 NAMES = ["bob", "a+b"] if CONTROL else ["bob+10.1.2.3", "user:1.2.3.4", "cisco|192.0.2.7", "test#1.0", "123.xxx"]
 

@@ -2,7 +2,9 @@
 """An address that is pasted with the punctuation around it finds no alert, and gives no error.
 With `control`, it is typed alone."""
 
-from lib.bed import CONTROL, cli, ingest, main, pcap, saved, scans, up
+from lib.base import CONTROL, main
+from lib.clients import ingest, pcap, saved, scans, up
+from lib.local import cli
 
 
 def body():

@@ -5,7 +5,9 @@ and its alerts are missing.
 `control` gives both to one ingest.
 """
 
-from lib.bed import CONTROL, T0, detect, ingest, key, main, pcap, saved, scan, up
+from lib.base import CONTROL, main
+from lib.clients import T0, detect, ingest, pcap, saved, scan, up
+from lib.local import key
 
 
 def body():

@@ -6,7 +6,9 @@ Each case must give the clean file's alerts, or fail with a message that names t
 
 import os
 
-from lib.bed import CONTROL, T0, S, T, detect, ftp, key, main, parse, pcap, sh
+from lib.base import CONTROL, S, T, main, sh
+from lib.clients import T0, detect, ftp, pcap
+from lib.local import key, parse
 
 RULE = 'use builtin\nrule watched { on login_failed { if user == "müller" { alert client } } }\n'
 

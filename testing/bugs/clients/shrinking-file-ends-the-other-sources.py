@@ -9,7 +9,10 @@ import os
 import subprocess
 import time
 
-from lib.bed import CONTROL, HEADER, T0, S, T, frame, key, log, main, parse, records, scan, spawn
+from lib.base import CONTROL, S, T, log, main, spawn
+from lib.clients import T0, scan
+from lib.frames import HEADER, frame, records
+from lib.local import key, parse
 
 
 def body():

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 r"""A text setting that is copied from an alert, as `CORP\x5calice`, silently never matches. In `control` it is `CORP\alice`."""
 
-from lib.bed import CONTROL, T0, T, detect, ftp, main, pcap
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ftp, pcap
 
 
 def body():

@@ -5,7 +5,9 @@ A capture has one frame stamped ten years ahead. It must be refused as `future` 
 the end, where nothing refuses it. Every later capture, of any source, is then refused whole. `control` leaves --sort out.
 """
 
-from lib.bed import CONTROL, T0, detect, ingest, key, main, pcap, saved, scans, up
+from lib.base import CONTROL, main
+from lib.clients import T0, detect, ingest, pcap, saved, scans, up
+from lib.local import key
 
 
 def body():

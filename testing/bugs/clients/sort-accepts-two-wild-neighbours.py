@@ -4,7 +4,9 @@
 `control` leaves out --sort.
 """
 
-from lib.bed import CONTROL, T0, frame, ingest, main, pcap, saved, scan, up
+from lib.base import CONTROL, main
+from lib.clients import T0, ingest, pcap, saved, scan, up
+from lib.frames import frame
 
 YEAR = 365 * 86400
 

@@ -6,7 +6,9 @@ last frame, as captures from several queues do. The folder is ingested with --so
 again. `control` leaves --sort out.
 """
 
-from lib.bed import CONTROL, T0, T, counting_rule, detect, ftp, ingest, key, main, pcap, saved, scan, scans, source, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, counting_rule, detect, ftp, ingest, pcap, saved, scan, scans, source, up
+from lib.local import key
 
 
 def body():

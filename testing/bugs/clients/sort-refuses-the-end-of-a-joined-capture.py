@@ -5,7 +5,8 @@ April as `future`. In `control` they are joined the other way round."""
 
 from pathlib import Path
 
-from lib.bed import CONTROL, T, ingest, main, pcap, saved, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import ingest, pcap, saved, scans, up
 
 DAY = 86400
 

@@ -7,7 +7,8 @@ Every later run is refused as "a different file". In `control` the two files do 
 
 import os
 
-from lib.bed import CONTROL, D, S, T, ingest, main, pcap, scans, source, spawn, until, up
+from lib.base import CONTROL, D, S, T, main, spawn
+from lib.clients import ingest, pcap, scans, source, until, up
 
 
 def body():

@@ -8,7 +8,8 @@ In `control` the new file comes alone.
 
 import sys
 
-from lib.bed import CONTROL, T0, T, ingest, main, pcap, saved, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, ingest, pcap, saved, scans, up
 
 
 def body():

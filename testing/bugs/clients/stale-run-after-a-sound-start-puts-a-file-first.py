@@ -3,7 +3,8 @@
 The stale ones give it its place, so it is read first, and both sound files before it are refused whole. In `control` it has no
 stale stamps."""
 
-from lib.bed import CONTROL, T, detect, ingest, main, pcap, saved, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import detect, ingest, pcap, saved, scans, up
 
 
 def body():

@@ -9,7 +9,9 @@ import gzip
 import os
 import time
 
-from lib.bed import CONTROL, HEADER, T0, D, S, T, ingest, log, main, pcap, records, scans, source, spawn, until, up
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.clients import T0, ingest, pcap, scans, source, until, up
+from lib.frames import HEADER, records
 
 
 def body():

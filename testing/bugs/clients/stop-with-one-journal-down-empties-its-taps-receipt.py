@@ -6,7 +6,10 @@ import itertools
 import json
 import time
 
-from lib.bed import CONTROL, D, S, T, main, scan, sig, spawn, status, up, veth
+from lib.base import CONTROL, D, S, T, main, spawn
+from lib.clients import scan, up
+from lib.local import sig, status
+from lib.taps import veth
 
 TAPS = ["east", "west", "north", "south"]
 

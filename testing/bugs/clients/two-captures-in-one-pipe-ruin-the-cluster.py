@@ -10,7 +10,9 @@ import subprocess as sp
 import sys
 import time
 
-from lib.bed import CONTROL, T0, T, cli, detect, ingest, key, main, pcap, procs, saved, scan, scans, sh, source, up
+from lib.base import CONTROL, T, main, procs, sh
+from lib.clients import T0, detect, ingest, pcap, saved, scan, scans, source, up
+from lib.local import cli, key
 
 
 def body():

@@ -4,7 +4,9 @@
 `control` asks for 32 again.
 """
 
-from lib.bed import CONTROL, cli, main, status, up
+from lib.base import CONTROL, main
+from lib.clients import up
+from lib.local import cli, status
 
 
 def body():

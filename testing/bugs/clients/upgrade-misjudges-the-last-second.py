@@ -8,26 +8,9 @@ With `twice`, 0.4.0 read a folder whose last file is short. It is read again, an
 import os
 import sys
 
-from lib.bed import (
-    CONTROL,
-    T0,
-    D,
-    S,
-    T,
-    counting_rule,
-    detect,
-    ftp,
-    ingest,
-    key,
-    main,
-    pcap,
-    saved,
-    scan,
-    scans,
-    sh,
-    source,
-    up,
-)
+from lib.base import CONTROL, D, S, T, main, sh
+from lib.clients import T0, counting_rule, detect, ftp, ingest, pcap, saved, scan, scans, source, up
+from lib.local import key
 
 
 def body():

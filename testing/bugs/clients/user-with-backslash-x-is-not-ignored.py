@@ -4,7 +4,8 @@ r"""`ignore_users = ['CORP\xfeng']` in a config is read as a byte escape, in sil
 `control` takes a name that does not begin with an x and two hex digits.
 """
 
-from lib.bed import CONTROL, T0, T, detect, ftp, main, pcap
+from lib.base import CONTROL, T, main
+from lib.clients import T0, detect, ftp, pcap
 
 
 def body():

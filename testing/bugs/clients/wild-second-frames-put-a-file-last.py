@@ -4,7 +4,8 @@
 In `control` they come one frame later, and only they are refused.
 """
 
-from lib.bed import CONTROL, T0, T, ingest, main, pcap, saved, scan, scans, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, ingest, pcap, saved, scan, scans, up
 
 
 def body():

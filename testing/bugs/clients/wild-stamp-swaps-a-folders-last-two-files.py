@@ -3,7 +3,8 @@
 One frame of that earlier file is stamped an hour ahead. It is refused, but it also has the two files read in reverse, so the
 replies come before the passwords and the guesser is not named. In `control` no stamp is wild."""
 
-from lib.bed import CONTROL, T0, T, counting_rule, ftp, ingest, main, pcap, saved, scan, up
+from lib.base import CONTROL, T, main
+from lib.clients import T0, counting_rule, ftp, ingest, pcap, saved, scan, up
 
 
 def body():

@@ -6,7 +6,9 @@ import glob
 import os
 import time
 
-from lib.core import CONTROL, cli, data, faulty_disk, main, say, sig, start, up, verdict
+from lib.base import CONTROL, main, say
+from lib.core import cli, data, faulty_disk, sig, up, verdict
+from lib.local import start
 
 
 def body():

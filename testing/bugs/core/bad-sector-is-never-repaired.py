@@ -7,7 +7,9 @@ import glob
 import os
 import time
 
-from lib.core import CONTROL, cli, data, faulty_disk, flip, main, parse, say, sig, start, up, verdict
+from lib.base import CONTROL, main, say
+from lib.core import cli, data, faulty_disk, flip, sig, up, verdict
+from lib.local import parse, start
 
 
 def body():

@@ -4,7 +4,9 @@ With `control`, a follower is killed."""
 
 import time
 
-from lib.core import CONTROL, N, cli, leader, main, sig, status, up
+from lib.base import CONTROL, main
+from lib.core import cli, leader, sig, status, up
+from lib.local import N
 
 
 def is_named():

@@ -4,7 +4,8 @@ With `control`, the central group keeps its majority."""
 
 import time
 
-from lib.core import CONTROL, cli, main, sig, status, up
+from lib.base import CONTROL, main
+from lib.core import cli, sig, status, up
 
 
 def totals():

@@ -5,7 +5,9 @@ whole time since the file began as their delay. Argument: `control` kills a foll
 import datetime
 import time
 
-from lib.core import CONTROL, D, N, S, follow, leader, main, say, seen, sig, spawn, status, up
+from lib.base import CONTROL, D, S, main, say, spawn
+from lib.core import leader, sig, status, up
+from lib.local import N, follow, seen
 
 
 def body():

@@ -2,7 +2,9 @@
 """The first `seine up` meets a full disk and says to free some space. After that it refuses the folder, and says to copy
 cluster.json from another folder of a cluster that never was. `control` has room from the start."""
 
-from lib.core import CONTROL, D, cli, main, say, sh, tmpfs
+from lib.base import CONTROL, D, main, say
+from lib.base import sh_or_124 as sh
+from lib.core import cli, tmpfs
 
 
 def body():

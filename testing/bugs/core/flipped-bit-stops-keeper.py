@@ -8,7 +8,9 @@ import glob
 import os
 import time
 
-from lib.core import CONTROL, alive, cli, data, log, main, say, sig, start, up
+from lib.base import CONTROL, main, say
+from lib.core import alive, cli, data, log, sig, up
+from lib.local import start
 
 
 def body():

@@ -5,7 +5,9 @@ checksum, believes it all the same, and refuses to start. Argument: `control` fl
 import collections
 import time
 
-from lib.core import CONTROL, alive, cli, data, log, main, say, sig, start, up
+from lib.base import CONTROL, main, say
+from lib.core import alive, cli, data, log, sig, up
+from lib.local import start
 
 
 def body():

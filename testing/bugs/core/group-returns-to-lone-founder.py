@@ -7,7 +7,9 @@ import sys
 import threading
 import time
 
-from lib.core import CONTROL, cli, leader, main, nodes, parse, say, sig, status, tune, up, verdict
+from lib.base import CONTROL, main, say
+from lib.core import cli, leader, nodes, sig, status, tune, up, verdict
+from lib.local import parse
 
 
 def body():

@@ -7,7 +7,9 @@ import glob
 import shutil
 import time
 
-from lib.core import CONTROL, D, N, S, cli, data, main, say, sig, spawn, start, status, up
+from lib.base import CONTROL, D, S, main, say, spawn
+from lib.core import cli, data, sig, status, up
+from lib.local import N, start
 
 peaks = collections.Counter()
 

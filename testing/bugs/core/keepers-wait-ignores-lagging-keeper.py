@@ -7,27 +7,11 @@ import glob
 import os
 import time
 
-from lib.core import (
-    CONTROL,
-    D,
-    N,
-    S,
-    T,
-    cli,
-    data,
-    follow,
-    key,
-    main,
-    pcap,
-    say,
-    scan,
-    seen,
-    sh,
-    sig,
-    spawn,
-    status,
-    up,
-)
+from lib.base import CONTROL, D, S, T, main, say, spawn
+from lib.base import sh_or_124 as sh
+from lib.core import cli, data, scan, sig, status, up
+from lib.frames import pcap
+from lib.local import N, follow, key, seen
 
 
 def body():

@@ -5,7 +5,11 @@ Argument: `control` uses 32 MiB."""
 
 import os
 
-from lib.core import CONTROL, S, T, cli, compare, frame, main, parse, pcap, say, scan, sh, status, tune, verdict
+from lib.base import CONTROL, S, T, main, say
+from lib.base import sh_or_124 as sh
+from lib.core import cli, compare, scan, status, tune, verdict
+from lib.frames import frame, pcap
+from lib.local import parse
 
 
 def body():

@@ -2,7 +2,10 @@
 """The manual allows `transfer_piece_bytes` up to 64 MiB. With over 16 MiB no replica ever opens, and the setting is fixed for the
 cluster's life. A refusal as wrong usage would be right too. Argument: `control` uses 16 MiB."""
 
-from lib.core import CONTROL, S, cli, compare, log, main, parse, say, sh, tune
+from lib.base import CONTROL, S, main, say
+from lib.base import sh_or_124 as sh
+from lib.core import cli, compare, log, tune
+from lib.local import parse
 
 
 def body():

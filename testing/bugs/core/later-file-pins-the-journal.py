@@ -8,26 +8,11 @@ import os
 import shutil
 import time
 
-from lib.core import (
-    CONTROL,
-    D,
-    S,
-    T,
-    cli,
-    data,
-    main,
-    pcap,
-    say,
-    scan,
-    sh,
-    sig,
-    spawn,
-    start,
-    status,
-    tmpfs,
-    up,
-    verdict,
-)
+from lib.base import CONTROL, D, S, T, main, say, spawn
+from lib.base import sh_or_124 as sh
+from lib.core import cli, data, scan, sig, status, tmpfs, up, verdict
+from lib.frames import pcap
+from lib.local import start
 
 
 def body():

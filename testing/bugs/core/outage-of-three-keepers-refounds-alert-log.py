@@ -6,7 +6,9 @@ Which spares are chosen depends on the hashes of the keepers' names. Argument: `
 
 import time
 
-from lib.core import CONTROL, N, S, T, cli, log, main, parse, say, sig, start, status, up, verdict
+from lib.base import CONTROL, S, T, main, say
+from lib.core import cli, log, sig, status, up, verdict
+from lib.local import N, parse, start
 
 
 def members():

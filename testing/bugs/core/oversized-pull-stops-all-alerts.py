@@ -7,29 +7,11 @@ Argument: `control` ingests 40 captures."""
 import os
 import subprocess as sp
 
-from lib.core import (
-    CONTROL,
-    D,
-    N,
-    S,
-    T,
-    cli,
-    compare,
-    frame,
-    log,
-    main,
-    parse,
-    pcap,
-    say,
-    scan,
-    sh,
-    sig,
-    spawn,
-    start,
-    status,
-    up,
-    verdict,
-)
+from lib.base import CONTROL, D, S, T, main, say, spawn
+from lib.base import sh_or_124 as sh
+from lib.core import cli, compare, log, scan, sig, status, up, verdict
+from lib.frames import frame, pcap
+from lib.local import N, parse, start
 
 
 def upload(n):

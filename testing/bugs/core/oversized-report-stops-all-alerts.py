@@ -8,7 +8,10 @@ import subprocess as sp
 import sys
 import time
 
-from lib.core import CONTROL, D, S, T, cli, compare, log, main, parse, say, sh, sig, spawn, start, status, up, verdict
+from lib.base import CONTROL, D, S, T, main, say, spawn
+from lib.base import sh_or_124 as sh
+from lib.core import cli, compare, log, sig, status, up, verdict
+from lib.local import parse, start
 
 KEYS = [("addr", "client"), ("int", "server_port")]
 MORE = [

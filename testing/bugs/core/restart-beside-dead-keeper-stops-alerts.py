@@ -4,7 +4,10 @@ the third is back. With `control`, the first returns before the second restarts.
 
 import time
 
-from lib.core import CONTROL, T, cli, main, pcap, scan, sig, start, up
+from lib.base import CONTROL, T, main
+from lib.core import cli, scan, sig, up
+from lib.frames import pcap
+from lib.local import start
 
 
 def body():

@@ -5,25 +5,11 @@ With `control` the syncs are not delayed."""
 import socket
 import time
 
-from lib.core import (
-    CONTROL,
-    D,
-    N,
-    S,
-    cli,
-    faulty_disk,
-    follow,
-    frame,
-    main,
-    say,
-    seen,
-    sh,
-    sig,
-    spawn,
-    start,
-    up,
-    verdict,
-)
+from lib.base import CONTROL, D, S, main, say, spawn
+from lib.base import sh_or_124 as sh
+from lib.core import cli, faulty_disk, sig, up, verdict
+from lib.frames import frame
+from lib.local import N, follow, seen, start
 
 
 def body():

@@ -9,7 +9,9 @@ import os
 import sys
 import time
 
-from lib.core import CONTROL, cli, data, faulty_disk, main, say, sig, start, up, verdict
+from lib.base import CONTROL, main, say
+from lib.core import cli, data, faulty_disk, sig, up, verdict
+from lib.local import start
 
 KEEPERS, BLOCK = ["keeper-1", "keeper-2", "keeper-3"], 4096
 

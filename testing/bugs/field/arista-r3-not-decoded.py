@@ -4,8 +4,9 @@
 The last four bits of the version name the hardware. The control has them at 0.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import arista, attacks
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import arista, attacks
 from lib.wire import ethernet
 
 

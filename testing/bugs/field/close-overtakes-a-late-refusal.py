@@ -5,7 +5,8 @@ A client has 24 passwords refused, two in each connection. The first refusal of 
 the tap. No segment is lost, but half of the guesses are, and nobody is named. In the control all are on time.
 """
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

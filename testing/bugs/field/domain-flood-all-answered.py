@@ -5,8 +5,9 @@ First it sends its queries in bursts of 100. Then it sends them one by one, to a
 In the control they go one by one to port 53.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import lookups
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import lookups
 
 
 def is_faulty(folder):

@@ -14,7 +14,8 @@ With `frame`, one socket asks a dead domain and a sound one by turns. The sound 
 import struct
 import sys
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, udp
 
 
@@ -41,7 +42,8 @@ def is_faulty(folder):
         for nth in range(5000):
             ask(capture, 3 + nth / 100, 3000 + nth, "shop.com", 0.001 if IS_CONTROL else -0.002, back)
         east, west = capture.write(folder + "/east.pcap"), back.write(folder + "/west.pcap")
-        from lib.judge import SEINE, parse, run
+        from lib.base import S as SEINE
+        from lib.field import parse, run
 
         alerts = parse(run(SEINE, "detect", "-r", east, "-r", west).stdout)
         print(alerts)

@@ -11,8 +11,9 @@ domain is judged. The control leaves that name out.
 import struct
 import sys
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import chatter
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import chatter
 from lib.wire import Capture, udp
 
 RESOLVER, CONSONANTS = ("198.51.100.53", 53), "bcdfghjklmnpqrstvwxz"

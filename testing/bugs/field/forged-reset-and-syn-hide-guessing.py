@@ -5,7 +5,8 @@ The SYN's number lies behind his real data, so all of that waits as if behind a 
 the server refuses each in the clear. In the control he sends the RST alone.
 """
 
-from lib.judge import IS_CONTROL, detect, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
 from lib.wire import Capture, Connection, tcp
 
 

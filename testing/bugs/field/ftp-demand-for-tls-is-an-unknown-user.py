@@ -5,7 +5,8 @@ vsftpd answers each USER with "530 Non-anonymous sessions must use encryption." 
 RFC 2228's code, 534.
 """
 
-from lib.judge import IS_CONTROL, detect, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
 from lib.wire import Capture, Connection
 
 

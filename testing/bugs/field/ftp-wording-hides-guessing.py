@@ -4,7 +4,8 @@
 A client has 60 passwords refused. In the control the refusal ends after its first sentence.
 """
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

@@ -9,7 +9,8 @@ break-in after 30 guesses is missed instead. In `control` nothing is missed.
 import sys
 from base64 import b64encode
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

@@ -8,8 +8,9 @@ is lost, and the connection stays open for 8 s. In the control the 401 is on tim
 
 import base64
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import basic_guesses
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import basic_guesses
 from lib.wire import Connection
 
 CLIENT, SERVER = "192.0.2.66", "198.51.100.80"

@@ -6,8 +6,9 @@ The control is the anonymous simple bind, which gives none.
 
 from pathlib import Path
 
-from lib.judge import IS_CONTROL, detect, main
-from lib.scenes import bind
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
+from lib.field_scenes import bind
 from lib.wire import Capture, Connection, ber
 
 

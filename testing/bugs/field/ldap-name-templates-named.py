@@ -4,8 +4,9 @@
 All 60 people get in within 0.2 s, with the password that was just refused. In the control the first form fits.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import binds_by_templates
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import binds_by_templates
 
 
 def is_faulty(folder):

@@ -5,8 +5,9 @@ So a sprayer who never gets in is said to have logged in, and its false logins k
 The control sends the same tries in SASL.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import ntlm_binds
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import ntlm_binds
 
 
 def is_faulty(folder):

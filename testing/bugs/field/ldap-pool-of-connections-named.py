@@ -5,8 +5,9 @@
 goes over the other one. In the control the pool has one connection.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import bind
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import bind
 from lib.wire import Capture, Connection, ber
 
 

@@ -8,8 +8,10 @@ With `typos`, 100 honest people log in instead, a third after one typo, and the 
 
 import sys
 
-from lib.judge import IS_CONTROL, SEINE, main, parse, run
-from lib.scenes import bind
+from lib.base import CONTROL as IS_CONTROL
+from lib.base import S as SEINE
+from lib.field import main, parse, run
+from lib.field_scenes import bind
 from lib.wire import Capture, Connection, ber, number
 
 

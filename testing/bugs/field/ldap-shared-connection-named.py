@@ -7,7 +7,8 @@ share one connection. The control has no typos.
 
 import os
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 

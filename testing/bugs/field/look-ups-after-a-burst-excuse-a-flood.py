@@ -8,7 +8,8 @@ asks one for each name. With `unanswered` it gets no answer at all, and only rep
 import struct
 import sys
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, udp
 
 RESOLVER = "198.51.100.53", 53

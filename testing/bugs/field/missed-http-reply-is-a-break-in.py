@@ -8,7 +8,8 @@ In the control the tap misses nothing.
 
 import base64
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

@@ -5,7 +5,8 @@ A client has 12 passwords of root refused, and then logs in as anonymous. The ta
 before. In the control the tap misses nothing.
 """
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

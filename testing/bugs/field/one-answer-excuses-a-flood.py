@@ -10,7 +10,8 @@ With `lossy`, the opposite: 250 honest clients ask a wildcard domain for random 
 import struct
 import sys
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, udp
 
 

@@ -7,7 +7,8 @@ by its resolver. In the control that look-up is left out.
 
 import struct
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, udp
 
 RESOLVER = "198.51.100.53", 53

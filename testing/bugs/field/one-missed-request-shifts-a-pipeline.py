@@ -7,7 +7,8 @@ page with no credentials (200). The page's reply is paired with the next guess: 
 
 from base64 import b64encode
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

@@ -4,8 +4,9 @@
 A service is forgotten ten minutes after its handshake, although its session is heard every 30 s. In the control they are 5 minutes old.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import lasting_sessions
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import lasting_sessions
 
 
 def is_faulty(folder):

@@ -4,7 +4,8 @@
 A flow remembers only so many logins that await a reply, and the later ones get no verdict. The control sends 100.
 """
 
-from lib.judge import IS_CONTROL, detect, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
 from lib.wire import Capture, Connection
 
 

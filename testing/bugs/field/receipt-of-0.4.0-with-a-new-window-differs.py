@@ -7,8 +7,10 @@ the replay carries them over. The control changes the threshold instead.
 
 import os
 
-from lib.judge import IS_CONTROL, SEINE, main, parse, run
-from lib.scenes import chatter
+from lib.base import CONTROL as IS_CONTROL
+from lib.base import S as SEINE
+from lib.field import main, parse, run
+from lib.field_scenes import chatter
 from lib.wire import Capture, tcp
 
 

@@ -4,8 +4,9 @@
 The same password is refused 10 ms after each redirect. In the control the guesser asks for that page at once.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import basic_guesses
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import basic_guesses
 
 
 def is_faulty(folder):

@@ -6,7 +6,8 @@ ann and bob log in, eve is refused, and cat logs in. Seine says that bob was ref
 
 import os
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

@@ -6,8 +6,9 @@ The scanner's own second probe counts as a contact that was made. The control se
 
 import os
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import sctp
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import sctp
 from lib.wire import Capture
 
 HERE = os.path.dirname(os.path.abspath(__file__))

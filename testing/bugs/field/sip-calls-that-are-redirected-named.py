@@ -5,7 +5,8 @@ It asks a redirect server for a route every 10 s, each time in a new TCP connect
 It is challenged, answers, and gets 302. In the control it gets 200.
 """
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, Connection
 
 

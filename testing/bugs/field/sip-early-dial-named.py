@@ -4,8 +4,9 @@
 It makes eight calls in 12 minutes, and all are answered. In the control it sends each number whole.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import dialling
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import dialling
 
 
 def is_faulty(folder):

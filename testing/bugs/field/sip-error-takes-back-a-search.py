@@ -5,8 +5,9 @@ After each probe the client sends the same number with made-up credentials and `
 before it looks at them. That passes for a challenge that was met. The control leaves those requests out.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import sip
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import sip
 from lib.wire import Capture
 
 

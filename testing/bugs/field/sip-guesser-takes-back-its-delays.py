@@ -9,8 +9,9 @@ With `silent` that request gets no response. With `end` the guesses come within 
 
 import sys
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import chatter
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import chatter
 from lib.wire import Capture, udp
 
 

@@ -5,7 +5,8 @@ Each answer comes 50 ms after its challenge, from the same address, and is chall
 that registers again would. In the control each answer comes from the port that fetched its nonce.
 """
 
-from lib.judge import IS_CONTROL, detect, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
 from lib.wire import Capture, udp
 
 

@@ -5,7 +5,8 @@ It watches 24 lines, and renews the subscriptions together every 10 minutes. Eac
 is challenged, answers, and gets 200. In the control it watches 12.
 """
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 from lib.wire import Capture, udp
 
 ENDS = ("192.0.2.70", 5060), ("198.51.100.60", 5060)

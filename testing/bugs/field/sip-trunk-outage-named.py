@@ -4,8 +4,9 @@
 Each call's routine challenge counts as a number that was turned away. In the control the trunk stays up.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import trunk_calls
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import trunk_calls
 
 
 def is_faulty(folder):

@@ -8,7 +8,8 @@ the user with the command.
 
 import struct
 
-from lib.judge import IS_CONTROL, detect, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
 from lib.wire import Capture, Connection
 
 OPENING, ENDING = ">517 <1416 >80 <510 <62 >47 <44 <41 <36 <36 <44 <32", "<40 >32 <68 >28 <31 <24"

@@ -5,8 +5,9 @@ The client polls with a good community every 20 s from one port. After 5 minutes
 In the control they take 2 s.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import snmp
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import snmp
 from lib.wire import Capture, udp
 
 ENDS = ("192.0.2.66", 43000), ("198.51.100.161", 161)

@@ -4,8 +4,9 @@
 The client tries one, waits 2 s in vain, and sends 180 more from the same port within 0.4 s. The control leaves the first out.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import chatter, snmp
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import chatter, snmp
 from lib.wire import Capture, udp
 
 ENDS = ("192.0.2.66", 43000), ("198.51.100.161", 161)

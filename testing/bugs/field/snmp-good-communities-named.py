@@ -5,8 +5,9 @@ First it asks for all at once, and each is answered within 8 ms. Then it asks in
 In the control it asks in turn and the agent stays up.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import snmp_polls
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import snmp_polls
 
 
 def is_faulty(folder):

@@ -4,8 +4,9 @@
 It asks with the stale one, waits 2 s for it, and then asks for all other contexts at once. The control leaves the stale one out.
 """
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import snmp
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import snmp
 from lib.wire import Capture, udp
 
 CLIENT, AGENT = "192.0.2.61", ("198.51.100.161", 161)

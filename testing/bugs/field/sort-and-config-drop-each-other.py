@@ -4,8 +4,10 @@
 In the control both come from the same place.
 """
 
-from lib.judge import IS_CONTROL, SEINE, main, run
-from lib.scenes import attacks
+from lib.base import CONTROL as IS_CONTROL
+from lib.base import S as SEINE
+from lib.field import main, run
+from lib.field_scenes import attacks
 
 
 def is_faulty(folder):

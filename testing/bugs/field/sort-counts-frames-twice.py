@@ -7,8 +7,10 @@
 
 import tempfile
 
-from lib.judge import IS_CONTROL, SEINE, detect, main, parse, run
-from lib.scenes import chatter, vnc_guess
+from lib.base import CONTROL as IS_CONTROL
+from lib.base import S as SEINE
+from lib.field import detect, main, parse, run
+from lib.field_scenes import chatter, vnc_guess
 from lib.wire import Capture
 
 

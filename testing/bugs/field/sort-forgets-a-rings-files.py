@@ -6,8 +6,10 @@ They should be passed over, as they are in the control, which leaves `--sort` ou
 
 import os
 
-from lib.judge import IS_CONTROL, SEINE, main, run
-from lib.scenes import chatter
+from lib.base import CONTROL as IS_CONTROL
+from lib.base import S as SEINE
+from lib.field import main, run
+from lib.field_scenes import chatter
 from lib.wire import Capture
 
 

@@ -4,8 +4,10 @@
 Sorting puts that frame last, where no next frame can show it wrong. The control leaves `--sort` out, and the frame is refused as `future`.
 """
 
-from lib.judge import IS_CONTROL, SEINE, main, parse, run
-from lib.scenes import chatter, ftp_guess
+from lib.base import CONTROL as IS_CONTROL
+from lib.base import S as SEINE
+from lib.field import main, parse, run
+from lib.field_scenes import chatter, ftp_guess
 from lib.wire import Capture, udp
 
 

@@ -9,7 +9,8 @@ it is one segment with another sum.
 import struct
 import sys
 
-from lib.judge import IS_CONTROL, detect, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
 from lib.wire import Capture, Connection, ip
 
 MD5_OPTION = b"\1\1\x13\x12" + bytes(16)

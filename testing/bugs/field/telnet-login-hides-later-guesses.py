@@ -5,7 +5,8 @@ The guesser enters as `guest`, runs `login`, and tries passwords for `root`. In 
 entering first.
 """
 
-from lib.judge import IS_CONTROL, detect, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import detect, main
 from lib.wire import Capture, Connection
 
 

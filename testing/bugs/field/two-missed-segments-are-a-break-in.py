@@ -8,8 +8,9 @@ misses the first AUTH and the second's refusal, and another account then logs in
 import base64
 import sys
 
-from lib.judge import IS_CONTROL, both, main
-from lib.scenes import chatter
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
+from lib.field_scenes import chatter
 from lib.wire import Capture, Connection
 
 IS_SMTP = "smtp" in sys.argv

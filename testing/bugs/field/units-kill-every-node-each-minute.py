@@ -10,7 +10,8 @@ import signal
 import subprocess
 import time
 
-from lib.judge import SEINE, main, run
+from lib.base import S as SEINE
+from lib.field import main, run
 from lib.units import confinement
 
 

@@ -11,7 +11,8 @@ import struct
 import subprocess
 import time
 
-from lib.judge import SEINE, main, parse, run
+from lib.base import S as SEINE
+from lib.field import main, parse, run
 from lib.units import as_its_user, confinement
 
 

@@ -7,7 +7,8 @@ then counts as a refused password. In the control the server has `-UseBlacklist=
 
 import os
 
-from lib.judge import IS_CONTROL, both, main
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import both, main
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 

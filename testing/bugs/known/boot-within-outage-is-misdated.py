@@ -6,7 +6,10 @@ import datetime
 import sys
 import time
 
-from lib.rig import D, N, S, finish, ingest, main, scan, send, sh, sig, spawn, tap, up, wrong_clock
+from lib.base import D, S, main, sh, spawn
+from lib.known import finish, ingest, scan, sig, up, wrong_clock
+from lib.local import N
+from lib.taps import send, tap
 
 
 def body():

@@ -6,7 +6,10 @@ is lost. With `control`, the clocks are right."""
 import sys
 import time
 
-from lib.rig import N, at, finish, follow, ingest, main, seen, sig, spawn, tap, traffic, up, wrong_clock
+from lib.base import main, spawn
+from lib.known import at, finish, ingest, sig, traffic, up, wrong_clock
+from lib.local import N, follow, seen
+from lib.taps import tap
 
 EVERY = 0.2
 

@@ -6,7 +6,9 @@ import signal
 import sys
 import time
 
-from lib.rig import at, finish, ingest, main, scan, send, tap, traffic, up
+from lib.base import main
+from lib.known import at, finish, ingest, scan, traffic, up
+from lib.taps import send, tap
 
 
 def body():

@@ -6,8 +6,11 @@ import signal
 import sys
 import time
 
-from lib import rig
-from lib.rig import N, at, finish, follow, ingest, main, seen, sig, spawn, tap, traffic, up, wrong_clock
+from lib import base
+from lib.base import main, spawn
+from lib.known import at, finish, ingest, sig, traffic, up, wrong_clock
+from lib.local import N, follow, seen
+from lib.taps import tap
 
 
 def body():
@@ -16,7 +19,7 @@ def body():
     ingest("east", "east")
     follow()
     time.sleep(2)
-    standby = spawn("standby", rig.S, "ingest", "--dir", rig.D, "-i", "east", "--ring", "512MiB", "--standby")
+    standby = spawn("standby", base.S, "ingest", "--dir", base.D, "-i", "east", "--ring", "512MiB", "--standby")
     time.sleep(2)
     clocks = wrong_clock("keepers", -1800)
     traffic(every=0.25)

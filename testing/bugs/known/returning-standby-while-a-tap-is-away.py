@@ -6,8 +6,11 @@ import signal
 import sys
 import time
 
-from lib import rig
-from lib.rig import N, at, finish, follow, ingest, main, seen, sig, spawn, tap, traffic, up, wrong_clock
+from lib import base, local
+from lib.base import main, spawn
+from lib.known import at, finish, ingest, sig, traffic, up, wrong_clock
+from lib.local import N, follow, seen
+from lib.taps import tap
 
 
 def body():
@@ -17,7 +20,7 @@ def body():
     west = ingest("west", "west")
     follow()
     time.sleep(2)
-    standby = spawn("standby", rig.S, "ingest", "--dir", rig.D, "-i", "east", "--ring", "512MiB", "--standby")
+    standby = spawn("standby", base.S, "ingest", "--dir", base.D, "-i", "east", "--ring", "512MiB", "--standby")
     time.sleep(2)
     clocks = wrong_clock("keepers", -1800)
     traffic(every=0.25)
@@ -34,7 +37,7 @@ def body():
     at(50)
     standby.send_signal(signal.SIGCONT)
     at(55)
-    print(rig.cli("seal", "west").stderr)
+    print(local.cli("seal", "west").stderr)
     at(60)
     finish()
     named = {a["src_ip"] for _, a in seen}

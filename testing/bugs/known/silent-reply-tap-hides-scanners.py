@@ -5,7 +5,10 @@ With `control`, west stays busy."""
 import sys
 import time
 
-from lib.rig import at, finish, frame, ingest, main, send, stop, tap, traffic, up
+from lib.base import main, stop
+from lib.frames import frame
+from lib.known import at, finish, ingest, traffic, up
+from lib.taps import send, tap
 
 
 def body():

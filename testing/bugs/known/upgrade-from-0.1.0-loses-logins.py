@@ -6,8 +6,10 @@ import os
 import sys
 import time
 
-from lib import rig
-from lib.rig import D, N, S, T, cli, key, main, parse, sh, sig, spawn, up
+from lib import base
+from lib.base import D, S, T, main, sh, spawn
+from lib.known import sig, up
+from lib.local import N, cli, key, parse
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 
@@ -18,14 +20,14 @@ def body():
     old = S if "control" in sys.argv else os.environ["OLD"]
     want = [set(map(key, parse(sh(p, "detect", *taps, "--rules", f"{T}/r.seine").stdout))) for p in (old, S)]
     assert want[0] == want[1] and len(want[0]) == 100, want
-    rig.S = old
+    base.S = old
     up("--rules", f"{T}/r.seine")
     feeder = spawn("ingest", old, "ingest", "--dir", D, *taps, "--pace", "realtime")
     time.sleep(34)
     feeder.kill()
     sig("KILL", *N)
     time.sleep(1)
-    rig.S = S
+    base.S = S
     assert cli("up").returncode == 0 and cli("ingest", *taps, "--wait").returncode == 0
     missing = sorted(want[1] - set(map(key, parse(cli("alerts").stdout))))
     return missing and f"{len(missing)} of 100 are missing: {[k[1] for k in missing]}"

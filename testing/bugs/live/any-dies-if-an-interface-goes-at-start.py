@@ -8,7 +8,9 @@ Idle veth pairs are deleted one after another, as when containers stop. The ingr
 import subprocess as sp
 import time
 
-from lib.rig import CONTROL, ingest, log, main, sh, tap, up
+from lib.base import CONTROL, log, main, sh
+from lib.live import ingest, up
+from lib.taps import tap
 
 
 def body():

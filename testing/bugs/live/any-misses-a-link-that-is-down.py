@@ -8,24 +8,11 @@ The link of rx is down for 3 s. `control` captures the same ports as `-i tx -i r
 import threading
 import time
 
-from lib.rig import (
-    CONTROL,
-    await_sources,
-    cli,
-    frame,
-    ingest,
-    key,
-    link,
-    main,
-    parse,
-    ping,
-    problems,
-    send,
-    status,
-    stop,
-    tap,
-    up,
-)
+from lib.base import CONTROL, main, stop
+from lib.frames import frame, ping
+from lib.live import await_sources, ingest, link, problems, send, up
+from lib.local import cli, key, parse, status
+from lib.taps import tap
 
 
 def honest():

@@ -12,23 +12,10 @@ import socket
 import struct
 import sys
 
-from lib.rig import (
-    CONTROL,
-    at,
-    await_sources,
-    gaps,
-    ingest,
-    lock,
-    main,
-    problems,
-    sent,
-    sh,
-    source,
-    status,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, main, sh
+from lib.live import at, await_sources, gaps, ingest, problems, source, traffic, up
+from lib.local import status
+from lib.taps import lock, sent, tap
 
 
 def bpf(command, attr):

@@ -7,23 +7,10 @@ and they must be counted. `control` adds no interface.
 
 import time
 
-from lib.rig import (
-    CONTROL,
-    at,
-    await_sources,
-    follow,
-    gaps,
-    ingest,
-    main,
-    scans,
-    seen,
-    sh,
-    source,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, main, sh, stop
+from lib.live import at, await_sources, gaps, ingest, scans, source, traffic, up
+from lib.local import follow, seen
+from lib.taps import tap
 
 
 def body():

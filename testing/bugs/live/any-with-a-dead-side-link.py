@@ -12,30 +12,11 @@ import sys
 import threading
 import time
 
-from lib.rig import (
-    CONTROL,
-    at,
-    await_sources,
-    delays,
-    follow,
-    frame,
-    gaps,
-    ingest,
-    link,
-    main,
-    problems,
-    scans,
-    seen,
-    send,
-    sh,
-    source,
-    status,
-    stop,
-    tap,
-    traffic,
-    udp,
-    up,
-)
+from lib.base import CONTROL, main, sh, stop
+from lib.frames import frame, udp
+from lib.live import at, await_sources, delays, gaps, ingest, link, problems, scans, send, source, traffic, up
+from lib.local import follow, seen, status
+from lib.taps import tap
 
 MODE = (sys.argv[1:] + ["reload"])[0].replace("control", "reload")
 

@@ -6,25 +6,10 @@ import sys
 import threading
 import time
 
-from lib.rig import (
-    at,
-    await_sources,
-    follow,
-    gaps,
-    ingest,
-    log,
-    main,
-    problems,
-    scans,
-    seen,
-    sh,
-    source,
-    spawn,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import log, main, sh, spawn, stop
+from lib.live import at, await_sources, gaps, ingest, problems, scans, source, traffic, up
+from lib.local import follow, seen
+from lib.taps import tap
 
 
 def body():

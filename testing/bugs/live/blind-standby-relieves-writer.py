@@ -6,7 +6,9 @@ relieved, throws them away and exits. As under the shipped unit, it is started a
 import signal
 import time
 
-from lib.rig import CONTROL, T, at, await_sources, finish, ingest, link, main, tap, traffic, up
+from lib.base import CONTROL, T, main
+from lib.live import at, await_sources, finish, ingest, link, traffic, up
+from lib.taps import tap
 
 
 def body():

@@ -6,23 +6,10 @@ With `control` the folder is left alone. With `outage` it is emptied in an outag
 import shutil
 import sys
 
-from lib.rig import (
-    CONTROL,
-    D,
-    at,
-    await_sources,
-    delays,
-    follow,
-    ingest,
-    keepers,
-    main,
-    scans,
-    sig,
-    status,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, D, main
+from lib.live import at, await_sources, delays, ingest, keepers, scans, traffic, up
+from lib.local import follow, sig, status
+from lib.taps import tap
 
 
 def body():

@@ -6,7 +6,10 @@ With `control`, the scan comes in such an outage, 2.5 s before the kill."""
 import sys
 import time
 
-from lib.rig import CONTROL, await_sources, finish, ingest, keepers, main, scan, send, sig, start, tap, up
+from lib.base import CONTROL, main
+from lib.live import await_sources, finish, ingest, keepers, scan, send, up
+from lib.local import sig, start
+from lib.taps import tap
 
 
 def body():

@@ -4,7 +4,10 @@ left alone. The next ingress deletes it without a word. With `control` the file 
 
 import os
 
-from lib.rig import CONTROL, D, at, await_sources, finish, ingest, keepers, log, main, sig, tap, traffic, up
+from lib.base import CONTROL, D, log, main
+from lib.live import at, await_sources, finish, ingest, keepers, traffic, up
+from lib.local import sig
+from lib.taps import tap
 
 
 def body():

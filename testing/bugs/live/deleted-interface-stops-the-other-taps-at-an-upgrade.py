@@ -10,25 +10,11 @@ import signal
 import sys
 import time
 
-from lib import rig
-from lib.rig import (
-    CONTROL,
-    S,
-    T,
-    at,
-    await_sources,
-    cli,
-    ingest,
-    log,
-    main,
-    now,
-    parse,
-    scans,
-    sh,
-    tap,
-    traffic,
-    up,
-)
+from lib import base
+from lib.base import CONTROL, S, T, log, main, sh
+from lib.live import at, await_sources, ingest, now, scans, traffic, up
+from lib.local import cli, parse
+from lib.taps import tap
 
 
 def install(program):
@@ -39,7 +25,7 @@ def install(program):
 def body():
     crashes = "crash" in sys.argv
     install(S if crashes else os.environ["SEINE_0_4"])
-    rig.S = T + "/seine"
+    base.S = T + "/seine"
     up()
     tap("east", "west", witness=False)
     process = ingest("ingest", "east", "west")

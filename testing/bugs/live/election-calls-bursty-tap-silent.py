@@ -4,7 +4,11 @@ With `control`, a follower is killed."""
 
 import time
 
-from lib.rig import CONTROL, await_sources, ingest, keepers, main, problems, send, sig, status, tap, udp, up
+from lib.base import CONTROL, main
+from lib.frames import udp
+from lib.live import await_sources, ingest, keepers, problems, send, up
+from lib.local import sig, status
+from lib.taps import tap
 
 
 def body():

@@ -8,7 +8,9 @@ import json
 import signal
 import sys
 
-from lib.rig import CONTROL, WITHOUT_EBPF, D, S, T, at, await_sources, finish, log, main, spawn, tap, traffic, up
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.live import WITHOUT_EBPF, at, await_sources, finish, traffic, up
+from lib.taps import tap
 
 
 def body():

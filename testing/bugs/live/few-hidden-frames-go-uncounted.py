@@ -8,7 +8,10 @@ import socket
 import struct
 import time
 
-from lib.rig import CONTROL, await_sources, cli, flood, ingest, main, problems, scan, send, source, status, tap, up
+from lib.base import CONTROL, main
+from lib.live import await_sources, flood, ingest, problems, scan, send, source, up
+from lib.local import cli, status
+from lib.taps import tap
 
 HIDDEN_LENGTH = 99
 

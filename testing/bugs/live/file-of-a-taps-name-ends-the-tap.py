@@ -7,7 +7,10 @@ import struct
 import subprocess as sp
 import time
 
-from lib.rig import CONTROL, T, at, await_sources, cli, finish, ingest, log, main, scan, tap, traffic, up
+from lib.base import CONTROL, T, log, main
+from lib.live import at, await_sources, finish, ingest, scan, traffic, up
+from lib.local import cli
+from lib.taps import tap
 
 
 def body():

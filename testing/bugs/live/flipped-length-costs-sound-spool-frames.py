@@ -6,7 +6,10 @@ With `control` the bit is in the same chunk's body."""
 import os
 import struct
 
-from lib.rig import CONTROL, D, at, await_sources, finish, ingest, keepers, main, sig, tap, traffic, up
+from lib.base import CONTROL, D, main
+from lib.live import at, await_sources, finish, ingest, keepers, traffic, up
+from lib.local import sig
+from lib.taps import tap
 
 
 def body():

@@ -4,7 +4,10 @@ With `control`, the ring is large enough."""
 
 import signal
 
-from lib.rig import CONTROL, await_sources, finish, flood, ingest, main, scan, send, tap, udp, up
+from lib.base import CONTROL, main
+from lib.frames import udp
+from lib.live import await_sources, finish, flood, ingest, scan, send, up
+from lib.taps import tap
 
 
 def body():

@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
 """An outage fills a tap's spool. A scan after that is refused and never named. With `control`, the spool is large enough."""
 
-from lib.rig import CONTROL, await_sources, finish, flood, ingest, keepers, main, scan, send, sig, tap, up
+from lib.base import CONTROL, main
+from lib.live import await_sources, finish, flood, ingest, keepers, scan, send, up
+from lib.local import sig
+from lib.taps import tap
 
 
 def body():

@@ -9,24 +9,10 @@ import os
 import sys
 import time
 
-from lib.rig import (
-    CONTROL,
-    D,
-    at,
-    await_sources,
-    delays,
-    finish,
-    follow,
-    ingest,
-    keepers,
-    main,
-    now,
-    scans,
-    sig,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, D, main
+from lib.live import at, await_sources, delays, finish, ingest, keepers, now, scans, traffic, up
+from lib.local import follow, sig
+from lib.taps import tap
 
 
 def body():

@@ -4,7 +4,9 @@ It captures nothing until that is over, so a scan is missed. With `control` the 
 
 import time
 
-from lib.rig import CONTROL, T, await_sources, finish, ingest, main, scan, send, sh, tap, up
+from lib.base import CONTROL, T, main, sh
+from lib.live import await_sources, finish, ingest, scan, send, up
+from lib.taps import tap
 
 
 def body():

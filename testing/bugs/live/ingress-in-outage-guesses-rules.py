@@ -4,7 +4,11 @@ the frames are refused and its alert is missing. With `control`, the keepers run
 
 import time
 
-from lib.rig import CONTROL, T, await_sources, finish, ingest, keepers, main, send, sig, tap, udp, up
+from lib.base import CONTROL, T, main
+from lib.frames import udp
+from lib.live import await_sources, finish, ingest, keepers, send, up
+from lib.local import sig
+from lib.taps import tap
 
 
 def body():

@@ -3,7 +3,10 @@
 With no fault, each must come within 2 s. With `control` the same updates go to 1,000 keys.
 It takes four minutes, and needs a machine that does nothing else."""
 
-from lib.rig import CONTROL, T, await_sources, delays, flood, follow, ingest, main, status, tap, traffic, up
+from lib.base import CONTROL, T, main
+from lib.live import await_sources, delays, flood, ingest, traffic, up
+from lib.local import follow, status
+from lib.taps import tap
 
 RULES = f"""use builtin
 rule hoard {{

@@ -5,7 +5,10 @@ standby has the frames at once. With `control`, both copies are in time."""
 import threading
 import time
 
-from lib.rig import CONTROL, await_sources, delays, follow, ingest, main, scan, scans, send, tap, up
+from lib.base import CONTROL, main
+from lib.live import await_sources, delays, ingest, scan, scans, send, up
+from lib.local import follow
+from lib.taps import tap
 
 
 def body():

@@ -4,7 +4,9 @@ and it is never named. With `control`, the link stays up."""
 
 import time
 
-from lib.rig import CONTROL, await_sources, finish, ingest, link, main, scan, send, tap, up
+from lib.base import CONTROL, main
+from lib.live import await_sources, finish, ingest, link, scan, send, up
+from lib.taps import tap
 
 
 def body():

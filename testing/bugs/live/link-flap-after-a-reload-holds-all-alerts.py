@@ -8,7 +8,10 @@ With `control` the ingress is not restarted."""
 
 import sys
 
-from lib.rig import CONTROL, at, await_sources, delays, finish, flood, follow, ingest, link, main, tap, traffic, up
+from lib.base import CONTROL, main
+from lib.live import at, await_sources, delays, finish, flood, ingest, link, traffic, up
+from lib.local import follow
+from lib.taps import tap
 
 
 def body():

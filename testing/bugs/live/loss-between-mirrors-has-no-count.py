@@ -4,7 +4,9 @@ no count. With `control`, it captures the same interface."""
 
 import time
 
-from lib.rig import CONTROL, await_sources, finish, ingest, main, scan, send, tap, up, wires
+from lib.base import CONTROL, main
+from lib.live import await_sources, finish, ingest, scan, send, up
+from lib.taps import tap, wires
 
 
 def body():

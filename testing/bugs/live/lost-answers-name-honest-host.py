@@ -6,7 +6,11 @@ stops while the link stays up. With `control`, west sees the answers."""
 import sys
 import time
 
-from lib.rig import CONTROL, await_sources, cli, frame, ingest, key, main, parse, ping, send, tap, up
+from lib.base import CONTROL, main
+from lib.frames import frame, ping
+from lib.live import await_sources, ingest, send, up
+from lib.local import cli, key, parse
+from lib.taps import tap
 
 
 def body():

@@ -4,7 +4,10 @@ loses nothing. With `control`, the link stays up."""
 
 import time
 
-from lib.rig import CONTROL, await_sources, finish, frame, ingest, link, main, ping, send, tap, udp, up
+from lib.base import CONTROL, main
+from lib.frames import frame, ping, udp
+from lib.live import await_sources, finish, ingest, link, send, up
+from lib.taps import tap
 
 
 def body():

@@ -7,7 +7,10 @@ import struct
 import subprocess as sp
 import time
 
-from lib.rig import CONTROL, D, S, await_sources, cli, log, main, source, spawn, tap, up
+from lib.base import CONTROL, D, S, log, main, spawn
+from lib.live import await_sources, source, up
+from lib.local import cli
+from lib.taps import tap
 
 
 def body():

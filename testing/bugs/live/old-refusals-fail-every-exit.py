@@ -3,7 +3,10 @@
 starting the new one first. Each old one must exit with 0. But the second too exits with 3, though it refused no frame: the exit
 code is taken from the source's totals of all time. With `control` there is no outage."""
 
-from lib.rig import CONTROL, at, await_sources, ingest, keepers, log, main, sig, source, tap, traffic, up
+from lib.base import CONTROL, log, main
+from lib.live import at, await_sources, ingest, keepers, source, traffic, up
+from lib.local import sig
+from lib.taps import tap
 
 
 def body():

@@ -10,7 +10,10 @@ import sys
 import threading
 import time
 
-from lib.rig import CONTROL, at, await_sources, cli, finish, ingest, link, log, main, scans, stop, tap, traffic, up
+from lib.base import CONTROL, log, main, stop
+from lib.live import at, await_sources, finish, ingest, link, scans, traffic, up
+from lib.local import cli
+from lib.taps import tap
 
 
 def body():

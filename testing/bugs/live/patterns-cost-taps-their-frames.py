@@ -11,25 +11,10 @@ import random
 import sys
 import time
 
-from lib.rig import (
-    CONTROL,
-    T,
-    at,
-    await_sources,
-    cli,
-    delays,
-    finish,
-    follow,
-    gaps,
-    ingest,
-    main,
-    source,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, T, main, stop
+from lib.live import at, await_sources, delays, finish, gaps, ingest, source, traffic, up
+from lib.local import cli, follow, status
+from lib.taps import tap
 
 
 def rules(count):

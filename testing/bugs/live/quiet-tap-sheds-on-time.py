@@ -8,29 +8,10 @@ import os
 import threading
 import time
 
-from lib.rig import (
-    CONTROL,
-    MissedSetUp,
-    N,
-    at,
-    await_sources,
-    counts,
-    delays,
-    finish,
-    flood,
-    follow,
-    ingest,
-    main,
-    scan,
-    send,
-    slow_worker,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-    workers,
-)
+from lib.base import CONTROL, MissedSetUp, main, stop
+from lib.live import at, await_sources, delays, finish, flood, ingest, scan, send, slow_worker, traffic, up, workers
+from lib.local import N, follow, status
+from lib.taps import counts, tap
 
 
 def body():

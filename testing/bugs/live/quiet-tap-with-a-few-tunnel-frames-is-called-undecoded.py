@@ -6,7 +6,11 @@ The tunnel's frames include the 1,021st ones, as one sample in ten does by chanc
 import struct
 import time
 
-from lib.rig import CONTROL, await_sources, cli, ingest, main, problems, scan, send, source, tap, udp, up
+from lib.base import CONTROL, main
+from lib.frames import udp
+from lib.live import await_sources, ingest, problems, scan, send, source, up
+from lib.local import cli
+from lib.taps import tap
 
 
 def body():

@@ -10,7 +10,9 @@ import re
 import signal
 import time
 
-from lib.rig import CONTROL, T, at, await_sources, finish, ingest, log, main, now, source, tap, traffic, up
+from lib.base import CONTROL, T, log, main
+from lib.live import at, await_sources, finish, ingest, now, source, traffic, up
+from lib.taps import tap
 
 
 def body():

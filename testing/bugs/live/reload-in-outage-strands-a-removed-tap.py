@@ -6,26 +6,10 @@ nobody reads, so all alerts wait without end. With `control` the reload comes af
 import json
 import signal
 
-from lib.rig import (
-    CONTROL,
-    D,
-    S,
-    T,
-    at,
-    await_sources,
-    delays,
-    follow,
-    keepers,
-    log,
-    main,
-    problems,
-    sig,
-    source,
-    spawn,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.live import at, await_sources, delays, keepers, problems, source, traffic, up
+from lib.local import follow, sig
+from lib.taps import tap
 
 
 def body():

@@ -6,7 +6,11 @@ early. With `control` the config stays as it was."""
 import signal
 import time
 
-from lib.rig import CONTROL, D, S, T, await_sources, cli, log, main, parse, send, spawn, tap, udp, up
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.frames import udp
+from lib.live import await_sources, send, up
+from lib.local import cli, parse
+from lib.taps import tap
 
 RULE = """rule many_packets {
     table sent[addr]: counter within 1m

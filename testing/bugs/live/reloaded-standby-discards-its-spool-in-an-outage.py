@@ -7,21 +7,10 @@ With `control` there is no reload."""
 import signal
 import sys
 
-from lib.rig import (
-    CONTROL,
-    T,
-    at,
-    await_sources,
-    finish,
-    ingest,
-    keepers,
-    log,
-    main,
-    sig,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, T, log, main
+from lib.live import at, await_sources, finish, ingest, keepers, traffic, up
+from lib.local import sig
+from lib.taps import tap
 
 
 def body():

@@ -9,7 +9,9 @@ import signal
 import sys
 import time
 
-from lib.rig import CONTROL, T, at, await_sources, finish, flood, ingest, log, main, tap, traffic, up
+from lib.base import CONTROL, T, log, main
+from lib.live import at, await_sources, finish, flood, ingest, traffic, up
+from lib.taps import tap
 
 
 def body():

@@ -6,7 +6,9 @@ With `control` the new ingress starts 2 s later."""
 
 import time
 
-from lib.rig import CONTROL, at, await_sources, finish, ingest, main, scans, source, tap, traffic, up
+from lib.base import CONTROL, main
+from lib.live import at, await_sources, finish, ingest, scans, source, traffic, up
+from lib.taps import tap
 
 
 def body():

@@ -8,25 +8,11 @@ import sys
 import threading
 import time
 
-from lib.rig import (
-    CONTROL,
-    at,
-    await_sources,
-    cli,
-    frame,
-    gaps,
-    ingest,
-    link,
-    main,
-    parse,
-    send,
-    source,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, main, stop
+from lib.frames import frame
+from lib.live import at, await_sources, gaps, ingest, link, send, source, traffic, up
+from lib.local import cli, parse, status
+from lib.taps import tap
 
 
 def clients():

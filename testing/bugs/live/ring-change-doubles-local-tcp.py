@@ -11,24 +11,11 @@ import sys
 import threading
 import time
 
-from lib.rig import (
-    CONTROL,
-    WITHOUT_EBPF,
-    T,
-    await_sources,
-    finish,
-    ingest,
-    key,
-    log,
-    main,
-    send,
-    sh,
-    source,
-    spawn,
-    tap,
-    udp,
-    up,
-)
+from lib.base import CONTROL, T, log, main, sh, spawn
+from lib.frames import udp
+from lib.live import WITHOUT_EBPF, await_sources, finish, ingest, send, source, up
+from lib.local import key
+from lib.taps import tap
 
 RULE = """use builtin
 rule tally {

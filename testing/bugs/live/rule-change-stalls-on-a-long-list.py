@@ -7,7 +7,10 @@ threshold of an unrelated rule. Every scanner must be named within 2 s, with 0.5
 
 import time
 
-from lib.rig import CONTROL, T, at, await_sources, cli, delays, follow, ingest, main, scans, stop, tap, traffic, up
+from lib.base import CONTROL, T, main, stop
+from lib.live import at, await_sources, delays, ingest, scans, traffic, up
+from lib.local import cli, follow
+from lib.taps import tap
 
 
 def body():

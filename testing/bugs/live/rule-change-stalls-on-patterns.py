@@ -12,26 +12,10 @@ import random
 import sys
 import time
 
-from lib.rig import (
-    CONTROL,
-    T,
-    at,
-    await_sources,
-    cli,
-    delays,
-    finish,
-    follow,
-    ingest,
-    keepers,
-    main,
-    scans,
-    sig,
-    start,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, T, main, stop
+from lib.live import at, await_sources, delays, finish, ingest, keepers, scans, traffic, up
+from lib.local import cli, follow, sig, start
+from lib.taps import tap
 
 
 def rules(count):

@@ -4,7 +4,10 @@ ingress". That works, but the command never sees it: it waits for 15 s, and exit
 
 import time
 
-from lib.rig import CONTROL, T, await_sources, cli, ingest, main, source, tap, traffic, up
+from lib.base import CONTROL, T, main
+from lib.live import await_sources, ingest, source, traffic, up
+from lib.local import cli
+from lib.taps import tap
 
 
 def body():

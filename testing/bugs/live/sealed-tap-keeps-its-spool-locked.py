@@ -5,23 +5,10 @@ All alerts then wait without end. With `control` east and west begin in two proc
 
 import signal
 
-from lib.rig import (
-    CONTROL,
-    at,
-    await_sources,
-    cli,
-    delays,
-    follow,
-    ingest,
-    log,
-    main,
-    now,
-    problems,
-    source,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, log, main
+from lib.live import at, await_sources, delays, ingest, now, problems, source, traffic, up
+from lib.local import cli, follow
+from lib.taps import tap
 
 
 def body():

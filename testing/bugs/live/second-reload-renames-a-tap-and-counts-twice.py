@@ -8,25 +8,11 @@ import json
 import signal
 import time
 
-from lib.rig import (
-    CONTROL,
-    D,
-    S,
-    T,
-    await_sources,
-    cli,
-    link,
-    log,
-    main,
-    parse,
-    send,
-    sent,
-    spawn,
-    status,
-    tap,
-    udp,
-    up,
-)
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.frames import udp
+from lib.live import await_sources, link, send, up
+from lib.local import cli, parse, status
+from lib.taps import sent, tap
 
 RULE = """rule many_packets {
     table sent[addr]: counter within 1m

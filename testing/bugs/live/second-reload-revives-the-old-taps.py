@@ -10,28 +10,10 @@ import signal
 import struct
 import time
 
-from lib.rig import (
-    CONTROL,
-    D,
-    S,
-    T,
-    at,
-    await_sources,
-    delays,
-    follow,
-    log,
-    main,
-    problems,
-    scan,
-    sent,
-    source,
-    spawn,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, D, S, T, log, main, spawn, stop
+from lib.live import at, await_sources, delays, problems, scan, source, traffic, up
+from lib.local import follow, status
+from lib.taps import sent, tap
 
 
 def body():

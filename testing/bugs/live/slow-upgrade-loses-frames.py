@@ -9,8 +9,11 @@ import signal
 import sys
 import time
 
-from lib import rig
-from lib.rig import CONTROL, S, T, at, await_sources, cli, finish, ingest, log, main, now, tap, traffic, up
+from lib import base
+from lib.base import CONTROL, S, T, log, main
+from lib.live import at, await_sources, finish, ingest, now, traffic, up
+from lib.local import cli
+from lib.taps import tap
 
 
 def install(program):
@@ -21,7 +24,7 @@ def install(program):
 def body():
     names = [f"tap{k}" for k in range(next((int(a) for a in sys.argv[1:] if a.isdigit()), 6))]
     install(os.environ["OLD"])
-    rig.S = T + "/seine"
+    base.S = T + "/seine"
     up()
     tap(*names)
     old = ingest("ingest", *names)

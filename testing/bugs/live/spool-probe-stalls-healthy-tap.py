@@ -3,7 +3,10 @@
 or when its disk hangs. East's reader stops, since it tests that disk every 5 s on its own thread. So all taps' alerts wait for 13 s
 and east is left behind, and frames that it holds are refused as `late`. With `control` the file system is not frozen."""
 
-from lib.rig import CONTROL, T, at, await_sources, delays, finish, follow, ingest, main, problems, sh, tap, traffic, up
+from lib.base import CONTROL, T, main, sh
+from lib.live import at, await_sources, delays, finish, ingest, problems, traffic, up
+from lib.local import follow
+from lib.taps import tap
 
 
 def body():

@@ -9,22 +9,10 @@ accepted or counted as `missed`, and no gap may be without a count. It is a race
 import socket
 import time
 
-from lib.rig import (
-    CONTROL,
-    await_sources,
-    counts,
-    gaps,
-    ingest,
-    lock,
-    main,
-    sh,
-    source,
-    status,
-    tap,
-    traffic,
-    up,
-    wires,
-)
+from lib.base import CONTROL, main, sh
+from lib.live import await_sources, gaps, ingest, source, traffic, up
+from lib.local import status
+from lib.taps import counts, lock, tap, wires
 
 TAPS = ["a1", "a2", "a3", "a4"]
 

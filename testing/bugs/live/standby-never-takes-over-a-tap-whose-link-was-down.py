@@ -3,23 +3,11 @@
 dies meanwhile. The links return, and the standby captures again. It never takes over, so the alerts of all taps stop, though the
 writer had said that its link was down. With `control` the writer dies after the links have returned."""
 
-from lib import rig
-from lib.rig import (
-    CONTROL,
-    T,
-    at,
-    await_sources,
-    delays,
-    follow,
-    ingest,
-    link,
-    main,
-    scans,
-    status,
-    tap,
-    traffic,
-    up,
-)
+from lib import live as rig
+from lib.base import CONTROL, T, main
+from lib.live import at, await_sources, delays, ingest, link, scans, traffic, up
+from lib.local import follow, status
+from lib.taps import tap
 
 
 def body():

@@ -5,7 +5,10 @@ captures, so up to 2.25 s of frames that both have captured are given up. With `
 
 import time
 
-from lib.rig import CONTROL, T, at, counts, gaps, ingest, main, source, status, stop, tap, traffic, up
+from lib.base import CONTROL, T, main, stop
+from lib.live import at, gaps, ingest, source, traffic, up
+from lib.local import status
+from lib.taps import counts, tap
 
 
 def await_open(names):

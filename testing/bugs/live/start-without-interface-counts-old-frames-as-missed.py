@@ -7,23 +7,11 @@ import signal
 import sys
 import time
 
-from lib.rig import (
-    CONTROL,
-    await_sources,
-    counts,
-    gaps,
-    ingest,
-    log,
-    main,
-    problems,
-    send,
-    sh,
-    source,
-    status,
-    tap,
-    udp,
-    up,
-)
+from lib.base import CONTROL, log, main, sh
+from lib.frames import udp
+from lib.live import await_sources, gaps, ingest, problems, send, source, up
+from lib.local import status
+from lib.taps import counts, tap
 
 
 def ip(*words):

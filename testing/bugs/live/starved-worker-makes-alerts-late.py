@@ -5,26 +5,10 @@ the scans in the pairs that it refuses are never named. With `control`, the node
 import os
 import time
 
-from lib.rig import (
-    CONTROL,
-    N,
-    await_sources,
-    counts,
-    delays,
-    flood,
-    follow,
-    ingest,
-    main,
-    now,
-    scans,
-    sig,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-    workers,
-)
+from lib.base import CONTROL, main, stop
+from lib.live import await_sources, delays, flood, ingest, now, scans, traffic, up, workers
+from lib.local import N, follow, sig, status
+from lib.taps import counts, tap
 
 
 def body():

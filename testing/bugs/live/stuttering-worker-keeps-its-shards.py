@@ -4,22 +4,10 @@ its shards and alerts stay late beside an idle node. With `control`, it runs fre
 
 import time
 
-from lib.rig import (
-    CONTROL,
-    await_sources,
-    delays,
-    follow,
-    ingest,
-    main,
-    now,
-    sig,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-    workers,
-)
+from lib.base import CONTROL, main, stop
+from lib.live import await_sources, delays, ingest, now, traffic, up, workers
+from lib.local import follow, sig, status
+from lib.taps import tap
 
 
 def body():

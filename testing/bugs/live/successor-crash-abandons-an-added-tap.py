@@ -8,24 +8,10 @@ import os
 import re
 import signal
 
-from lib.rig import (
-    CONTROL,
-    D,
-    S,
-    T,
-    at,
-    await_sources,
-    delays,
-    follow,
-    link,
-    log,
-    main,
-    problems,
-    spawn,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.live import at, await_sources, delays, link, problems, traffic, up
+from lib.local import follow
+from lib.taps import tap
 
 
 def body():

@@ -6,7 +6,10 @@ it. It then passes over 100 others, and lists no gap. With `control`, one frame 
 import sys
 import time
 
-from lib.rig import CONTROL, await_sources, gaps, ingest, main, send, sent, source, tap, udp, up
+from lib.base import CONTROL, main
+from lib.frames import udp
+from lib.live import await_sources, gaps, ingest, send, source, up
+from lib.taps import sent, tap
 
 
 def body():

@@ -9,30 +9,10 @@ import subprocess as sp
 import sys
 import time
 
-from lib.rig import (
-    CONTROL,
-    D,
-    S,
-    T,
-    at,
-    cli,
-    delays,
-    follow,
-    ingest,
-    log,
-    main,
-    problems,
-    scan,
-    scans,
-    sent,
-    source,
-    spawn,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, D, S, T, log, main, spawn, stop
+from lib.live import at, delays, ingest, problems, scan, scans, source, traffic, up
+from lib.local import cli, follow, status
+from lib.taps import sent, tap
 
 
 def body():

@@ -10,7 +10,10 @@ import sys
 import threading
 import time
 
-from lib.rig import CONTROL, await_sources, finish, ingest, keepers, main, scan, send, sig, source, start, stop, tap, up
+from lib.base import CONTROL, main, stop
+from lib.live import await_sources, finish, ingest, keepers, scan, send, source, up
+from lib.local import sig, start
+from lib.taps import tap
 
 
 def body():

@@ -7,7 +7,10 @@ With `control` its path comes back with the others."""
 import sys
 import time
 
-from lib.rig import CONTROL, at, await_sources, finish, ingest, keepers, main, sh, sig, start, tap, traffic, up
+from lib.base import CONTROL, main, sh
+from lib.live import at, await_sources, finish, ingest, keepers, traffic, up
+from lib.local import sig, start
+from lib.taps import tap
 
 
 def body():

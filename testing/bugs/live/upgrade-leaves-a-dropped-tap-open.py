@@ -10,30 +10,11 @@ import signal
 import sys
 import time
 
-from lib import rig
-from lib.rig import (
-    D,
-    S,
-    T,
-    at,
-    await_sources,
-    cli,
-    gaps,
-    log,
-    main,
-    now,
-    parse,
-    problems,
-    scans,
-    sent,
-    sh,
-    spawn,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib import base
+from lib.base import D, S, T, log, main, sh, spawn, stop
+from lib.live import at, await_sources, gaps, now, problems, scans, traffic, up
+from lib.local import cli, parse, status
+from lib.taps import sent, tap
 
 A = sys.argv[1:]
 NAME, WEST = "east", "west" if A else "dc1.west"
@@ -52,7 +33,7 @@ def configure(*names):
 
 def body():
     install(os.environ["SEINE_0_3" if "from3" in A else "SEINE_0_4"])
-    rig.S = T + "/seine"
+    base.S = T + "/seine"
     up()
     tap("east", "west", witness=False)
     configure(NAME + "=east", *[f"{WEST}=west"] * bool(WEST))
@@ -63,7 +44,7 @@ def body():
     old = spawn(
         "ingest",
         *user,
-        rig.S,
+        base.S,
         "ingest",
         "--dir",
         T + "/user/access",

@@ -9,28 +9,12 @@ import shutil
 import signal
 import sys
 
-from lib import rig
-from lib.rig import (
-    CONTROL,
-    D,
-    S,
-    T,
-    at,
-    await_sources,
-    cli,
-    link,
-    log,
-    main,
-    now,
-    parse,
-    problems,
-    scans,
-    source,
-    spawn,
-    tap,
-    traffic,
-    up,
-)
+from lib import base
+from lib import live as rig
+from lib.base import CONTROL, D, S, T, log, main, spawn
+from lib.live import at, await_sources, link, now, problems, scans, source, traffic, up
+from lib.local import cli, parse
+from lib.taps import tap
 
 
 def install(program):
@@ -43,11 +27,11 @@ def body():
         open(T + "/seine.toml", "w").write(f'[ingest]\nring = "96MiB"\ninterface = {json.dumps(names)}\n')
 
     install(os.environ["SEINE_0_4"])
-    rig.S = T + "/seine"
+    base.S = T + "/seine"
     up()
     tap("east", "west", "north", witness=False)
     configure("east", "west")
-    old = spawn("ingest", rig.S, "ingest", "--dir", D, "--config", T + "/seine.toml")
+    old = spawn("ingest", base.S, "ingest", "--dir", D, "--config", T + "/seine.toml")
     await_sources("east", "west")
     traffic("east", "west")
     install(S)

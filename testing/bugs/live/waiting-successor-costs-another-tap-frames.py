@@ -5,7 +5,9 @@ With `control` there is no successor."""
 
 import signal
 
-from lib.rig import CONTROL, T, at, await_sources, flood, ingest, main, source, tap, traffic, up
+from lib.base import CONTROL, T, main
+from lib.live import at, await_sources, flood, ingest, source, traffic, up
+from lib.taps import tap
 
 
 def body():

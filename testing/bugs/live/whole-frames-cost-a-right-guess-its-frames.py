@@ -5,7 +5,11 @@ fit the spool, but whole copies take a quarter of it, so frames are refused. Wit
 import os
 import time
 
-from lib.rig import CONTROL, await_sources, counts, ingest, keepers, main, send, sig, status, tap, udp, up
+from lib.base import CONTROL, main
+from lib.frames import udp
+from lib.live import await_sources, ingest, keepers, send, up
+from lib.local import sig, status
+from lib.taps import counts, tap
 
 FRAMES = int(os.environ.get("FRAMES", 450000))
 

@@ -10,25 +10,10 @@ import re
 import signal
 import time
 
-from lib.rig import (
-    CONTROL,
-    D,
-    S,
-    T,
-    await_sources,
-    keepers,
-    log,
-    main,
-    problems,
-    sig,
-    source,
-    spawn,
-    status,
-    stop,
-    tap,
-    traffic,
-    up,
-)
+from lib.base import CONTROL, D, S, T, log, main, spawn, stop
+from lib.live import await_sources, keepers, problems, source, traffic, up
+from lib.local import sig, status
+from lib.taps import tap
 
 
 def until(condition, seconds):

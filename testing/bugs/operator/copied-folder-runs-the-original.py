@@ -8,7 +8,8 @@ With `control` the new program is tried on a cluster of its own."""
 import os
 import sys
 
-from lib.ops import CONTROL, NEW, OLD, D, T, cli, install, main, must, say, scans_file, sh, show, up
+from lib.base import CONTROL, D, T, must, say
+from lib.operator import NEW, OLD, cli, install, main, scans_file, sh, show, up
 
 MOVED, COPY = "moved" in sys.argv, T + "/copy"
 

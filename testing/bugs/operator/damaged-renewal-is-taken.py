@@ -7,7 +7,8 @@ With `foreign` the file is whole, but of another cluster. With `control` the ren
 import sys
 import time
 
-from lib.ops import CONTROL, D, S, T, cli, end, init, keeper, log, main, must, ready, say, sh, show, verdict, worker
+from lib.base import CONTROL, D, T, log, must, say
+from lib.operator import S, cli, end, init, keeper, main, ready, sh, show, verdict, worker
 
 
 def body():

@@ -7,25 +7,8 @@ import glob
 import os
 import urllib.request
 
-from lib.ops import (
-    CONTROL,
-    D,
-    S,
-    T,
-    cli,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    spawn,
-    tail,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, T, must, say, spawn
+from lib.operator import S, cli, init, keeper, main, ready, scans_file, tail, until, verdict, worker
 
 
 def body():

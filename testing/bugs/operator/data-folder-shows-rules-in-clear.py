@@ -4,7 +4,8 @@
 docs/security.md: such a copy "reveals only the names, sizes and times of its files, the lengths of their records, and whose they are".
 With `control` the settings are not given."""
 
-from lib.ops import CONTROL, D, cli, main, must, sh, up
+from lib.base import CONTROL, D, must
+from lib.operator import cli, main, sh, up
 
 
 def body():

@@ -5,24 +5,8 @@ caught up, the status must not advise giving up a keeper's data. With `control` 
 import json
 import time
 
-from lib.ops import (
-    ADDRESS,
-    CONTROL,
-    D,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    status,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, must, say
+from lib.operator import ADDRESS, cli, end, init, keeper, main, ready, scans_file, status, until, verdict, worker
 
 
 def body():

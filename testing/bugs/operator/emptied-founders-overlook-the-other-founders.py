@@ -8,28 +8,8 @@ An ingest that waits meanwhile must add its 10 alerts to the 10 saved ones. With
 import shutil
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
-    S,
-    T,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    spawn,
-    status,
-    tail,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, P, T, must, say, spawn
+from lib.operator import S, cli, end, init, keeper, main, ready, scans_file, status, tail, until, verdict, worker
 
 
 def body():

@@ -8,24 +8,8 @@ import shutil
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    T,
-    alerts,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    scans_file,
-    show,
-    status,
-    until,
-    worker,
-)
+from lib.base import CONTROL, D, T, must
+from lib.operator import alerts, cli, end, init, keeper, main, ready, scans_file, show, status, until, worker
 
 FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
 

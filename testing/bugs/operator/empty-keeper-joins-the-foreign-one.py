@@ -8,26 +8,8 @@ import shutil
 import signal
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    T,
-    alerts,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    sh,
-    status,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, T, must, say
+from lib.operator import alerts, cli, end, init, keeper, main, ready, scans_file, sh, status, until, verdict, worker
 
 K = ["k1", "k2", "k3"]
 

@@ -7,29 +7,10 @@ import os
 import shutil
 import time
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    D,
-    S,
-    T,
-    alerts,
-    cli,
-    ingest,
-    install,
-    key,
-    main,
-    must,
-    parse,
-    say,
-    sh,
-    spawn,
-    stop,
-    tap,
-    traffic,
-    until,
-    up,
-)
+from lib.base import CONTROL, D, T, must, say, spawn, stop
+from lib.local import key, parse
+from lib.operator import NEW, S, alerts, cli, ingest, install, main, sh, traffic, until, up
+from lib.taps import tap
 
 
 def second_build():

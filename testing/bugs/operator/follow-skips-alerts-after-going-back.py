@@ -6,27 +6,9 @@ With `control` the copy is restored under this release."""
 import os
 import shutil
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    D,
-    S,
-    T,
-    alerts,
-    cli,
-    install,
-    key,
-    main,
-    must,
-    parse,
-    say,
-    scans_file,
-    sh,
-    spawn,
-    tail,
-    until,
-    up,
-)
+from lib.base import CONTROL, D, T, must, say, spawn
+from lib.local import key, parse
+from lib.operator import NEW, S, alerts, cli, install, main, scans_file, sh, tail, until, up
 
 OLD = os.environ["SEINE_0_4"]
 

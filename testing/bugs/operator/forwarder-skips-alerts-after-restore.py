@@ -7,27 +7,9 @@ them, or they must stop with an error. With `control` the cluster restarts witho
 import shutil
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
-    S,
-    T,
-    alerts,
-    cli,
-    end,
-    key,
-    main,
-    must,
-    parse,
-    say,
-    scans_file,
-    sh,
-    show,
-    spawn,
-    tail,
-    up,
-)
+from lib.base import CONTROL, D, P, T, must, say, spawn
+from lib.local import key, parse
+from lib.operator import S, alerts, cli, end, main, scans_file, sh, show, tail, up
 
 
 def feed(n, count):

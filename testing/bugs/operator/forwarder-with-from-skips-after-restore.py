@@ -8,7 +8,8 @@ With `control` it has written one alert before the restore."""
 import shutil
 import time
 
-from lib.ops import CONTROL, D, P, S, T, alerts, cli, main, must, say, scans_file, sh, spawn, tail, until, up
+from lib.base import CONTROL, D, P, T, must, say, spawn
+from lib.operator import S, alerts, cli, main, scans_file, sh, tail, until, up
 
 
 def feed(n, count):

@@ -6,25 +6,8 @@ import os
 import signal
 import time
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    P,
-    T,
-    cli,
-    end,
-    init,
-    install,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    sh,
-    tail,
-    worker,
-)
+from lib.base import CONTROL, P, T, must, say
+from lib.operator import NEW, cli, end, init, install, keeper, main, ready, scans_file, sh, tail, worker
 
 KS = ("k1", "k2", "k3")
 

@@ -7,7 +7,8 @@ import os
 import shutil
 import time
 
-from lib.ops import CONTROL, D, S, T, cli, end, init, keeper, main, must, ready, say, scans_file, sh, show, tail, worker
+from lib.base import CONTROL, D, T, must, say
+from lib.operator import S, cli, end, init, keeper, main, ready, scans_file, sh, show, tail, worker
 
 KS = ("k1", "k2", "k3")
 

@@ -6,26 +6,8 @@ With `control` the disk is just as full, but the keepers restart on the same bui
 import os
 import signal
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    P,
-    T,
-    cli,
-    end,
-    init,
-    install,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    sh,
-    show,
-    tail,
-    worker,
-)
+from lib.base import CONTROL, P, T, must, say
+from lib.operator import NEW, cli, end, init, install, keeper, main, ready, scans_file, sh, show, tail, worker
 
 KS = ("k1", "k2", "k3")
 

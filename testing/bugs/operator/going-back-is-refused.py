@@ -7,7 +7,8 @@ With `control` the cluster restarts under $OLD instead of the upgrade."""
 
 import shutil
 
-from lib.ops import CONTROL, NEW, OLD, D, T, cli, install, main, must, scans_file, sh, show, up
+from lib.base import CONTROL, D, T, must
+from lib.operator import NEW, OLD, cli, install, main, scans_file, sh, show, up
 
 
 def forward():

@@ -11,25 +11,9 @@ import signal
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    S,
-    alerts,
-    cli,
-    key,
-    main,
-    must,
-    nodes,
-    say,
-    scans_file,
-    show,
-    spawn,
-    status,
-    until,
-    up,
-    verdict,
-)
+from lib.base import CONTROL, D, must, say, spawn
+from lib.local import key, nodes
+from lib.operator import S, alerts, cli, main, scans_file, show, status, until, up, verdict
 
 
 def groups():

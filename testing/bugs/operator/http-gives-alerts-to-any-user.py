@@ -4,24 +4,9 @@ With `control`, it has `--http-tokens`."""
 
 import os
 
-from lib.ops import (
-    CONTROL,
-    T,
-    alerts,
-    cli,
-    init,
-    keeper,
-    main,
-    must,
-    parse,
-    ready,
-    scans_file,
-    sh,
-    status,
-    tail,
-    until,
-    worker,
-)
+from lib.base import CONTROL, T, must
+from lib.local import parse
+from lib.operator import alerts, cli, init, keeper, main, ready, scans_file, sh, status, tail, until, worker
 
 
 def body():

@@ -10,30 +10,10 @@ import signal
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
-    T,
-    alerts,
-    end,
-    ingest,
-    init,
-    keeper,
-    key,
-    main,
-    must,
-    ready,
-    say,
-    scanners,
-    sent,
-    sh,
-    status,
-    tap,
-    traffic,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, P, T, must, say
+from lib.local import key
+from lib.operator import alerts, end, ingest, init, keeper, main, ready, scanners, sh, status, traffic, verdict, worker
+from lib.taps import sent, tap
 
 K = ["k1", "k2", "k3"]
 

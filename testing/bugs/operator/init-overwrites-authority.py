@@ -6,7 +6,8 @@ survive that. With `control` the folder has its cluster.json too."""
 
 import os
 
-from lib.ops import CONTROL, D, T, cli, init, main, show
+from lib.base import CONTROL, D, T
+from lib.operator import cli, init, main, show
 
 
 def body():

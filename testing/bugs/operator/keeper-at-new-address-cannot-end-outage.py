@@ -9,23 +9,8 @@ import glob
 import json
 import sys
 
-from lib.ops import (
-    ADDRESS,
-    CONTROL,
-    D,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    show,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, must, say
+from lib.operator import ADDRESS, cli, end, init, keeper, main, ready, scans_file, show, verdict, worker
 
 K = ["k1", "k2"] if "two" in sys.argv else ["k1", "k2", "k3"]
 

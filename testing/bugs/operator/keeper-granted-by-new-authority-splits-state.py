@@ -12,28 +12,9 @@ import signal
 import sys
 import time
 
-from lib.ops import (
-    ADDRESS,
-    CONTROL,
-    D,
-    S,
-    T,
-    cli,
-    end,
-    finish,
-    ingest,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    sh,
-    status,
-    tap,
-    traffic,
-    worker,
-)
+from lib.base import CONTROL, D, T, must, say
+from lib.operator import ADDRESS, S, cli, end, finish, ingest, init, keeper, main, ready, sh, status, traffic, worker
+from lib.taps import tap
 
 K, N, RULES = ["k1", "k2", "k3"], T + "/new", ["--set", "address_scan.threshold=28"]
 

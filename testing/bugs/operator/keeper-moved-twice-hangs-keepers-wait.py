@@ -5,27 +5,8 @@ With `control` the second move comes 12 s later."""
 
 import time
 
-from lib.ops import (
-    ADDRESS,
-    CONTROL,
-    D,
-    P,
-    S,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    spawn,
-    status,
-    tail,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, P, must, say, spawn
+from lib.operator import ADDRESS, S, cli, end, init, keeper, main, ready, status, tail, until, verdict, worker
 
 K = ["k1", "k2", "k3"]
 

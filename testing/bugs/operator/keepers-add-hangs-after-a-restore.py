@@ -5,7 +5,9 @@ All data folders are emptied, as docs/operations.md says. With `control` there i
 
 import shutil
 
-from lib.ops import CONTROL, D, T, cli, main, must, nodes, sh, show, status, until, up
+from lib.base import CONTROL, D, T, must
+from lib.local import nodes
+from lib.operator import cli, main, sh, show, status, until, up
 
 
 def body():

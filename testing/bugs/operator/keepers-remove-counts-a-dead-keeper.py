@@ -5,7 +5,9 @@ With `control` the dead keeper is removed first."""
 
 import os
 
-from lib.ops import CONTROL, cli, main, must, nodes, say, show, status, until, up, verdict
+from lib.base import CONTROL, must, say
+from lib.local import nodes
+from lib.operator import cli, main, show, status, until, up, verdict
 
 
 def held():

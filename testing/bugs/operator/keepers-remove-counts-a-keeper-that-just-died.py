@@ -4,7 +4,9 @@ after the dead one's replicas have been rebuilt (on the keeper that is to go). I
 
 import os
 
-from lib.ops import CONTROL, cli, main, must, nodes, say, show, status, until, up, verdict
+from lib.base import CONTROL, must, say
+from lib.local import nodes
+from lib.operator import cli, main, show, status, until, up, verdict
 
 
 def keepers():

@@ -6,7 +6,8 @@ import shutil
 import signal
 import time
 
-from lib.ops import CONTROL, D, P, S, T, cli, end, init, keeper, main, must, ready, say, sh, spawn, tail, until, worker
+from lib.base import CONTROL, D, P, T, must, say, spawn
+from lib.operator import S, cli, end, init, keeper, main, ready, sh, tail, until, worker
 
 K = ["k1", "k2", "k3"]
 

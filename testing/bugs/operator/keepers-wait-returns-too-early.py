@@ -10,30 +10,10 @@ import subprocess as sp
 import threading
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
-    S,
-    cli,
-    end,
-    ingest,
-    init,
-    keeper,
-    key,
-    main,
-    must,
-    ready,
-    say,
-    scanners,
-    sh,
-    spawn,
-    status,
-    tap,
-    traffic,
-    until,
-    worker,
-)
+from lib.base import CONTROL, D, P, must, say, spawn
+from lib.local import key
+from lib.operator import S, cli, end, ingest, init, keeper, main, ready, scanners, sh, status, traffic, until, worker
+from lib.taps import tap
 
 
 def behind():

@@ -10,30 +10,9 @@ import signal
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
-    T,
-    cli,
-    end,
-    init,
-    keeper,
-    key,
-    log,
-    main,
-    must,
-    parse,
-    ready,
-    say,
-    scans_file,
-    sh,
-    status,
-    tail,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, P, T, log, must, say
+from lib.local import key, parse
+from lib.operator import cli, end, init, keeper, main, ready, scans_file, sh, status, tail, until, verdict, worker
 
 K = ["k1", "k2", "k3"]
 

@@ -6,27 +6,9 @@ starts 13 s before the other four. The restored cluster must run, with the copy'
 import shutil
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    T,
-    alerts,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    parse,
-    ready,
-    say,
-    scans_file,
-    show,
-    status,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, T, must, say
+from lib.local import parse
+from lib.operator import alerts, cli, end, init, keeper, main, ready, scans_file, show, status, until, verdict, worker
 
 FOUNDERS, LATER = ["k1", "k2", "k3", "k4", "k5"], ["k6", "k7"]
 

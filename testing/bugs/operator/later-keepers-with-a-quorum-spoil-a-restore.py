@@ -10,27 +10,9 @@ import shutil
 import signal
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    T,
-    alerts,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    parse,
-    ready,
-    say,
-    scans_file,
-    sh,
-    status,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, T, must, say
+from lib.local import parse
+from lib.operator import alerts, cli, end, init, keeper, main, ready, scans_file, sh, status, until, verdict, worker
 
 K, LATER = ["k1", "k2", "k3"], ["k4", "k5", "k6"]
 

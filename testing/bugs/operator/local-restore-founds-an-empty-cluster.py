@@ -6,7 +6,8 @@ the copy is put back. `seine up` must show the copy's 10 alerts, or fail. With `
 
 import shutil
 
-from lib.ops import CONTROL, D, T, alerts, cli, main, must, say, scans_file, sh, show, up, verdict
+from lib.base import CONTROL, D, T, must, say
+from lib.operator import alerts, cli, main, scans_file, sh, show, up, verdict
 
 
 def replace(number):

@@ -7,7 +7,8 @@ It must show the copy's alerts and name keeper-4, or fail. With `control` keeper
 import os
 import shutil
 
-from lib.ops import CONTROL, D, T, alerts, cli, main, must, say, scans_file, sh, show, up, verdict
+from lib.base import CONTROL, D, T, must, say
+from lib.operator import alerts, cli, main, scans_file, sh, show, up, verdict
 
 
 def feed(n):

@@ -9,7 +9,8 @@ import os
 import shutil
 import sys
 
-from lib.ops import CONTROL, D, T, cli, main, must, scans_file, sh, show, up
+from lib.base import CONTROL, D, T, must
+from lib.operator import cli, main, scans_file, sh, show, up
 
 
 def body():

@@ -8,23 +8,8 @@ import glob
 import json
 import signal
 
-from lib.ops import (
-    ADDRESS,
-    CONTROL,
-    D,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    status,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, must, say
+from lib.operator import ADDRESS, cli, end, init, keeper, main, ready, scans_file, status, verdict, worker
 
 
 def body():

@@ -6,25 +6,8 @@ import json
 import sys
 import time
 
-from lib.ops import (
-    ADDRESS,
-    CONTROL,
-    D,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    show,
-    status,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, must, say
+from lib.operator import ADDRESS, cli, end, init, keeper, main, ready, scans_file, show, status, until, verdict, worker
 
 LATER = ["k4", "k5", "k6"]
 

@@ -10,25 +10,19 @@ import shutil
 import signal
 import time
 
-from lib.ops import (
+from lib.base import CONTROL, D, T, log, must, say, spawn
+from lib.operator import (
     ADDRESS,
-    CONTROL,
-    D,
     S,
-    T,
     alerts,
     cli,
     end,
     init,
     keeper,
-    log,
     main,
-    must,
     ready,
-    say,
     scans_file,
     sh,
-    spawn,
     status,
     until,
     verdict,

@@ -7,7 +7,8 @@ import signal
 import sys
 import time
 
-from lib.ops import CONTROL, NEW, D, S, cli, end, install, main, must, spawn, status, until, up, verdict
+from lib.base import CONTROL, D, must, spawn
+from lib.operator import NEW, S, cli, end, install, main, status, until, up, verdict
 
 
 def body():

@@ -7,7 +7,8 @@ must refuse, as it does with `control`, where no spare has been named yet. (`rep
 import itertools
 import time
 
-from lib.ops import CONTROL, cli, end, init, keeper, main, must, ready, say, show, status, worker
+from lib.base import CONTROL, must, say
+from lib.operator import cli, end, init, keeper, main, ready, show, status, worker
 
 
 def body():

@@ -9,27 +9,9 @@ import signal
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
-    S,
-    alerts,
-    cli,
-    end,
-    init,
-    keeper,
-    key,
-    main,
-    must,
-    ready,
-    say,
-    scans_file,
-    sh,
-    status,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, P, must, say
+from lib.local import key
+from lib.operator import S, alerts, cli, end, init, keeper, main, ready, scans_file, sh, status, verdict, worker
 
 
 def groups():

@@ -8,26 +8,8 @@ import os
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
-    T,
-    cli,
-    end,
-    init,
-    keeper,
-    main,
-    must,
-    ready,
-    say,
-    sh,
-    show,
-    status,
-    until,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, P, T, must, say
+from lib.operator import cli, end, init, keeper, main, ready, sh, show, status, until, verdict, worker
 
 
 def body():

@@ -5,7 +5,9 @@ But keeper-1 stays retired: once keeper-4 is back, it is emptied, and is no spar
 import os
 import time
 
-from lib.ops import CONTROL, cli, main, must, nodes, say, show, status, until, up, verdict
+from lib.base import CONTROL, must, say
+from lib.local import nodes
+from lib.operator import cli, main, show, status, until, up, verdict
 
 
 def keepers():

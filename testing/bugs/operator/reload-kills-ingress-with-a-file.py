@@ -7,7 +7,9 @@ and go on. With `control` the ingress has no file."""
 import signal
 import time
 
-from lib.ops import CONTROL, P, finish, ingest, main, say, scans_file, tap, traffic, up
+from lib.base import CONTROL, P, say
+from lib.operator import finish, ingest, main, scans_file, traffic, up
+from lib.taps import tap
 
 
 def body():

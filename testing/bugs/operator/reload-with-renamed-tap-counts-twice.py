@@ -6,7 +6,9 @@ With `control` the name stays."""
 import signal
 import time
 
-from lib.ops import CONTROL, D, S, T, finish, main, say, scan, send, spawn, tap, until, up
+from lib.base import CONTROL, D, T, say, spawn
+from lib.operator import S, finish, main, scan, until, up
+from lib.taps import send, tap
 
 RULE = """rule many_packets {
     title "Many packets"

@@ -8,24 +8,9 @@ import os
 import signal
 import time
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    P,
-    finish,
-    ingest,
-    init,
-    install,
-    keeper,
-    log,
-    main,
-    ready,
-    say,
-    tap,
-    traffic,
-    until,
-    worker,
-)
+from lib.base import CONTROL, P, log, say
+from lib.operator import NEW, finish, ingest, init, install, keeper, main, ready, traffic, until, worker
+from lib.taps import tap
 
 
 def body():

@@ -9,10 +9,9 @@ import glob
 import json
 import time
 
-from lib.ops import (
+from lib.base import CONTROL, D, must, say
+from lib.operator import (
     ADDRESS,
-    CONTROL,
-    D,
     S,
     cli,
     end,
@@ -20,17 +19,15 @@ from lib.ops import (
     init,
     keeper,
     main,
-    must,
     ready,
-    say,
     sh,
     show,
     status,
-    tap,
     traffic,
     verdict,
     worker,
 )
+from lib.taps import tap
 
 
 def body():

@@ -6,10 +6,9 @@ import os
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
+from lib.base import CONTROL, D, must, say
+from lib.operator import (
     NEW,
-    D,
     S,
     alerts,
     cli,
@@ -18,9 +17,7 @@ from lib.ops import (
     install,
     keeper,
     main,
-    must,
     ready,
-    say,
     scans_file,
     sh,
     show,

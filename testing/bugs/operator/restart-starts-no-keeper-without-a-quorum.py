@@ -7,7 +7,9 @@ import os
 import signal
 import time
 
-from lib.ops import CONTROL, cli, main, nodes, show, up
+from lib.base import CONTROL
+from lib.local import nodes
+from lib.operator import cli, main, show, up
 
 
 def body():

@@ -7,7 +7,8 @@ So some groups go back and others do not. The keepers must go on from the copy, 
 import shutil
 import signal
 
-from lib.ops import CONTROL, P, T, cli, end, init, keeper, main, must, ready, say, scans_file, sh, verdict, worker
+from lib.base import CONTROL, P, T, must, say
+from lib.operator import cli, end, init, keeper, main, ready, scans_file, sh, verdict, worker
 
 K = ["k1", "k2", "k3"]
 

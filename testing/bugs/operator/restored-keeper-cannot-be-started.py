@@ -6,7 +6,8 @@ failed. With `control` a keeper is added instead."""
 
 import time
 
-from lib.ops import CONTROL, cli, main, must, say, show, up, verdict
+from lib.base import CONTROL, must, say
+from lib.operator import cli, main, show, up, verdict
 
 
 def body():

@@ -9,20 +9,16 @@ import shutil
 import signal
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    T,
+from lib.base import CONTROL, D, T, must, say
+from lib.local import parse
+from lib.operator import (
     alerts,
     cli,
     end,
     init,
     keeper,
     main,
-    must,
-    parse,
     ready,
-    say,
     scans_file,
     sh,
     status,

@@ -6,28 +6,9 @@ At the end the founders are emptied again, so that only what k4 and k5 hold is r
 import shutil
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    S,
-    T,
-    alerts,
-    cli,
-    end,
-    init,
-    keeper,
-    key,
-    main,
-    must,
-    parse,
-    ready,
-    say,
-    scans_file,
-    sh,
-    status,
-    verdict,
-    worker,
-)
+from lib.base import CONTROL, D, T, must, say
+from lib.local import key, parse
+from lib.operator import S, alerts, cli, end, init, keeper, main, ready, scans_file, sh, status, verdict, worker
 
 FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
 

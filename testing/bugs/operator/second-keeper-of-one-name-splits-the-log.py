@@ -10,33 +10,25 @@ import os
 import signal
 import time
 
-from lib.ops import (
-    CONTROL,
-    D,
-    P,
+from lib.base import CONTROL, D, P, T, log, must, say, spawn, stop
+from lib.local import parse
+from lib.operator import (
     S,
-    T,
     cli,
     end,
     ingest,
     init,
     keeper,
-    log,
     main,
-    must,
-    parse,
     ready,
-    say,
     scanners,
     small,
-    spawn,
-    stop,
-    tap,
     traffic,
     until,
     verdict,
     worker,
 )
+from lib.taps import tap
 
 
 def moved():

@@ -4,7 +4,8 @@ the second to start exits. With `control`, it has another port."""
 
 import os
 
-from lib.ops import CONTROL, T, init, keeper, log, main, must, sh, status, tail, until, worker
+from lib.base import CONTROL, T, log, must
+from lib.operator import init, keeper, main, sh, status, tail, until, worker
 
 
 def body():

@@ -7,7 +7,9 @@ import random
 import signal
 import time
 
-from lib.ops import CONTROL, P, ingest, init, keeper, main, ready, status, tap, traffic, until, worker
+from lib.base import CONTROL, P
+from lib.operator import ingest, init, keeper, main, ready, status, traffic, until, worker
+from lib.taps import tap
 
 
 def body():

@@ -10,30 +10,9 @@ import signal
 import threading
 import time
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    D,
-    P,
-    cli,
-    end,
-    finish,
-    ingest,
-    init,
-    install,
-    keeper,
-    log,
-    main,
-    must,
-    ready,
-    say,
-    sh,
-    stop,
-    tap,
-    traffic,
-    until,
-    worker,
-)
+from lib.base import CONTROL, D, P, log, must, say, stop
+from lib.operator import NEW, cli, end, finish, ingest, init, install, keeper, main, ready, sh, traffic, until, worker
+from lib.taps import tap
 
 ACCESS = D + "/access/ingress"
 

@@ -12,30 +12,10 @@ import signal
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    D,
-    P,
-    S,
-    T,
-    alerts,
-    cli,
-    end,
-    ingest,
-    install,
-    key,
-    main,
-    must,
-    say,
-    scan,
-    send,
-    sh,
-    tap,
-    until,
-    up,
-    verdict,
-)
+from lib.base import CONTROL, D, P, T, must, say
+from lib.local import key
+from lib.operator import NEW, S, alerts, cli, end, ingest, install, main, scan, sh, until, up, verdict
+from lib.taps import send, tap
 
 KEY = "key" in sys.argv
 

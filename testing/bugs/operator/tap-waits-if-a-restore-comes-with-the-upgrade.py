@@ -10,28 +10,10 @@ import shutil
 import signal
 import time
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    D,
-    T,
-    alerts,
-    cli,
-    end,
-    ingest,
-    install,
-    key,
-    main,
-    must,
-    say,
-    scan,
-    send,
-    sh,
-    tap,
-    until,
-    up,
-    verdict,
-)
+from lib.base import CONTROL, D, T, must, say
+from lib.local import key
+from lib.operator import NEW, alerts, cli, end, ingest, install, main, scan, sh, until, up, verdict
+from lib.taps import send, tap
 
 
 def is_named(scanner):

@@ -7,7 +7,8 @@ a heavier input). With `control` the disks have room."""
 import os
 import sys
 
-from lib.ops import CONTROL, T, cli, init, keeper, main, must, ready, sh, show, worker
+from lib.base import CONTROL, T, must
+from lib.operator import cli, init, keeper, main, ready, sh, show, worker
 
 
 def body():

@@ -8,7 +8,8 @@ import os
 import shutil
 import time
 
-from lib.ops import CONTROL, D, S, T, log, main, must, say, sh, spawn, until, up
+from lib.base import CONTROL, D, T, log, must, say, spawn
+from lib.operator import S, main, sh, until, up
 
 LEAKED, FRESH = "a" * 24, "b" * 24
 

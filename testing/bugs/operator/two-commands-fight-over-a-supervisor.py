@@ -5,7 +5,9 @@ or holds the lock on starts for 40 s, while the node that `restart` has stopped 
 `seine scale 2` changes nothing here, and is repeated during the restarts. In `control` it runs between them.
 """
 
-from lib.ops import CONTROL, D, S, main, nodes, say, spawn, tail, time, up
+from lib.base import CONTROL, D, say, spawn
+from lib.local import nodes
+from lib.operator import S, main, tail, time, up
 
 
 def stopped():

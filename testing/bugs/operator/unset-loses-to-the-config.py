@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """`rules apply --config F --unset NAME` exits with 0 and keeps the setting, if F has it. A flag must beat the file. `control` gives no config."""
 
-from lib.ops import CONTROL, T, alerts, cli, main, must, scans_file, show, up
+from lib.base import CONTROL, T, must
+from lib.operator import alerts, cli, main, scans_file, show, up
 
 
 def body():

@@ -4,7 +4,8 @@
 That is usual in a container that is started again. Each start here has a new process namespace. With `control` each start uses up a different
 number of ids first."""
 
-from lib.ops import CONTROL, D, S, main, say, sh
+from lib.base import CONTROL, D, say
+from lib.operator import S, main, sh
 
 
 def body():

@@ -10,7 +10,9 @@ import shutil
 import signal
 import sys
 
-from lib.ops import CONTROL, D, alerts, cli, main, must, nodes, scans_file, show, up
+from lib.base import CONTROL, D, must
+from lib.local import nodes
+from lib.operator import alerts, cli, main, scans_file, show, up
 
 
 def feed(n):

@@ -10,29 +10,10 @@ import signal
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
-    NEW,
-    D,
-    P,
-    S,
-    alerts,
-    cli,
-    end,
-    ingest,
-    install,
-    key,
-    main,
-    must,
-    say,
-    scanners,
-    spawn,
-    tap,
-    traffic,
-    until,
-    up,
-    verdict,
-)
+from lib.base import CONTROL, D, P, must, say, spawn
+from lib.local import key
+from lib.operator import NEW, S, alerts, cli, end, ingest, install, main, scanners, traffic, until, up, verdict
+from lib.taps import tap
 
 
 def names_a_scanner_after(since):

@@ -6,7 +6,8 @@ A cluster of $SEINE_0_3 runs, and one keeper's key file has gone. The upgrade mu
 import glob
 import os
 
-from lib.ops import CONTROL, NEW, D, cli, install, main, sh, show, up
+from lib.base import CONTROL, D
+from lib.operator import NEW, cli, install, main, sh, show, up
 
 
 def body():

@@ -7,12 +7,10 @@ import os
 import sys
 import time
 
-from lib.ops import (
-    CONTROL,
+from lib.base import CONTROL, D, T, must, say
+from lib.operator import (
     NEW,
-    D,
     S,
-    T,
     alerts,
     cli,
     end,
@@ -20,9 +18,7 @@ from lib.ops import (
     install,
     keeper,
     main,
-    must,
     ready,
-    say,
     scans_file,
     sh,
     show,

@@ -6,27 +6,9 @@ import random
 import sys
 import time
 
-from lib.cluster import (
-    CONTROL,
-    R,
-    cut,
-    done,
-    follow,
-    get,
-    ingest,
-    keepers,
-    leader,
-    links,
-    main,
-    must,
-    say,
-    sig,
-    start,
-    tap,
-    thread,
-    until,
-    up,
-)
+from lib.base import CONTROL, main, say
+from lib.base import stop as done
+from lib.record import R, cut, follow, get, ingest, keepers, leader, links, must, sig, start, tap, thread, until, up
 from lib.small import scanners, source
 
 

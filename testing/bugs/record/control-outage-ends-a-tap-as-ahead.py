@@ -6,7 +6,8 @@ With `control` the outage lasts 25 s."""
 import threading
 import time
 
-from lib.cluster import CONTROL, ingest, leader, main, procs, say, sig, start, status, tap, thread, until, up
+from lib.base import CONTROL, main, say
+from lib.record import ingest, leader, procs, sig, start, status, tap, thread, until, up
 from lib.small import compare, counts, scanners, source
 
 

@@ -4,7 +4,8 @@ An old keeper that does not lead control dies. Either spare could take all its r
 
 import time
 
-from lib.cluster import CONTROL, cut, keeper, leader, links, main, must, port, say, sig, status, until, up
+from lib.base import CONTROL, main, say
+from lib.record import cut, keeper, leader, links, must, port, sig, status, until, up
 
 OLD, NEW = ["k1", "k2", "k3"], ["k4", "k5"]
 

@@ -4,8 +4,9 @@ group's keepers. All four followers reach each other, and every other link is wh
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, links, main, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, links, status, tap, until, up
 from lib.small import scanners, source
 
 

@@ -5,7 +5,8 @@ control. The standby has every frame, and a restart waits 11 s for it, so no sca
 import threading
 import time
 
-from lib.cluster import CONTROL, cut, ingest, leader, links, main, run, sig, start, status, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import cut, ingest, leader, links, run, sig, start, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 

@@ -6,8 +6,9 @@ of the keepers as in docs/operations.md. With `control`, only the ingress dies."
 import sys
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, follow, ingest, keepers, leader, main, must, procs, say, sig, start, tap, until, up
+from lib.record import R, follow, ingest, keepers, leader, must, procs, sig, start, tap, until, up
 from lib.small import scanners, source, verdict
 
 

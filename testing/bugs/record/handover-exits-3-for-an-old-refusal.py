@@ -4,7 +4,8 @@ With `control`, no frame is ever refused."""
 
 import time
 
-from lib.cluster import CONTROL, cut, ingest, links, main, procs, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import cut, ingest, links, procs, tap, until, up
 from lib.small import scanners, source
 
 

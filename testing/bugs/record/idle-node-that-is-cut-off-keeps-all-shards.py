@@ -5,7 +5,8 @@ With `control` that node is cut only once it has loaded the shards."""
 
 import time
 
-from lib.cluster import CONTROL, R, cut, follow, ingest, main, must, say, sig, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import R, cut, follow, ingest, must, sig, status, tap, until, up
 from lib.small import scanners, source
 
 

@@ -7,8 +7,9 @@ import os
 import sys
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, keepers, links, main, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, keepers, links, status, tap, until, up
 from lib.small import scanners, source
 
 

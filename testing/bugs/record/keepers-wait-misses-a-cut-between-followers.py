@@ -4,7 +4,8 @@ name what costs redundancy. If it returns, k1 is stopped as in the documented ro
 
 import time
 
-from lib.cluster import CONTROL, R, cli, cut, follow, ingest, links, main, procs, say, sig, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import R, cli, cut, follow, ingest, links, procs, sig, status, tap, until, up
 from lib.small import scanners, source, verdict
 
 

@@ -5,8 +5,9 @@ With `control` that keeper is cut from all others, which is the worse fault."""
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, keepers, leader, links, main, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, keepers, leader, links, status, tap, until, up
 from lib.small import scanners, source
 
 

@@ -7,7 +7,8 @@ import sys
 import threading
 import time
 
-from lib.cluster import CONTROL, cut, ingest, links, main, procs, run, say, sh, sig, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import cut, ingest, links, procs, run, sh, sig, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 IS_PAIR = "two" in sys.argv[1:]

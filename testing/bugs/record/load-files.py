@@ -12,9 +12,9 @@ import sys
 import threading
 import time
 
+from lib.base import LIB, main, say
 from lib.checker import key, whole
-from lib.cluster import (
-    LIB,
+from lib.record import (
     R,
     alerts,
     cli,
@@ -22,10 +22,8 @@ from lib.cluster import (
     detect,
     follow,
     keepers,
-    main,
     must,
     run,
-    say,
     sent,
     sh,
     sig,

@@ -9,21 +9,18 @@ import time
 import traceback
 
 from lib import checker
-from lib.cluster import (
-    LIB,
+from lib.base import LIB, T, main, say
+from lib.base import stop as done
+from lib.record import (
     T0,
     R,
-    T,
     alerts,
     cli,
     detect,
-    done,
     follow,
-    main,
     must,
     procs,
     run,
-    say,
     sent,
     sh,
     sig,

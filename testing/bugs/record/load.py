@@ -14,25 +14,23 @@ import time
 import traceback
 
 from lib import checker
-from lib.cluster import (
-    LIB,
+from lib.base import LIB, T, main, say
+from lib.base import stop as done
+from lib.record import (
     MEMORY,
     T0,
     R,
-    T,
     alerts,
     cli,
     commands,
     cut,
     detect,
-    done,
     follow,
     ingest,
     keeper,
     keepers,
     leader,
     links,
-    main,
     must,
     poll,
     poll_metrics,
@@ -40,7 +38,6 @@ from lib.cluster import (
     procs,
     read_api,
     run,
-    say,
     sent,
     sh,
     sig,

@@ -6,7 +6,8 @@ With `control` east starts along with west."""
 import threading
 import time
 
-from lib.cluster import CONTROL, cut, ingest, keepers, links, main, procs, sig, start, status, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import cut, ingest, keepers, links, procs, sig, start, status, tap, until, up
 from lib.small import compare, scanners, source
 
 

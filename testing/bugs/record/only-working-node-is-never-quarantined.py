@@ -4,8 +4,9 @@ and still reaches control. It must lose its shards after 4 s, and alerts must co
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, main, must, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, must, status, tap, until, up
 from lib.small import scanners, source
 
 

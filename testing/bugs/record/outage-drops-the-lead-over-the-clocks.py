@@ -7,7 +7,8 @@ import os
 import sys
 import time
 
-from lib.cluster import CONTROL, T, alerts, ingest, keepers, main, must, say, sh, sig, start, status, tap, until, up
+from lib.base import CONTROL, T, main, say
+from lib.record import alerts, ingest, keepers, must, sh, sig, start, status, tap, until, up
 from lib.small import scan, send, source, verdict
 
 SHIM = r"""#define _GNU_SOURCE

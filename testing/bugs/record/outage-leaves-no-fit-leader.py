@@ -4,8 +4,9 @@ while its followers reach everything. It must give way, and alerts must come wit
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, leader, links, main, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, leader, links, status, tap, until, up
 from lib.small import scanners, source
 
 

@@ -6,7 +6,9 @@ import subprocess as sp
 import threading
 import time
 
-from lib.cluster import CONTROL, everything, ingest, main, run, sig, status, tap, until, up
+from lib.base import CONTROL, main
+from lib.base import procs as everything
+from lib.record import ingest, run, sig, status, tap, until, up
 from lib.small import compare, scanners, source
 
 

@@ -4,7 +4,8 @@ With `control`, the keepers are paused for as long instead."""
 
 import time
 
-from lib.cluster import CONTROL, cut, ingest, keepers, links, main, say, sig, status, tap, until, up, wire
+from lib.base import CONTROL, main, say
+from lib.record import cut, ingest, keepers, links, sig, status, tap, until, up, wire
 from lib.small import source
 
 

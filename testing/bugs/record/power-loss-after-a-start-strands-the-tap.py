@@ -11,7 +11,8 @@ import time
 if not os.environ.get("IN_OWN_MOUNTS"):
     os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "IN_OWN_MOUNTS": "1"})
 
-from lib.cluster import CONTROL, alerts, ingest, main, procs, say, sh, sig, status, tap, until, up  # noqa: E402
+from lib.base import CONTROL, main, say
+from lib.record import alerts, ingest, procs, sh, sig, status, tap, until, up
 from lib.small import counts, scan, scanners, send, source  # noqa: E402
 
 SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2

@@ -4,8 +4,9 @@ so it must take the shards at once, and alerts must come within 15 s. With `cont
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, main, say, sig, status, tap, until, up
+from lib.record import R, cut, follow, ingest, sig, status, tap, until, up
 from lib.small import scanners, source, verdict
 
 

@@ -9,8 +9,8 @@ import os
 import threading
 import time
 
-from lib.cluster import (
-    CONTROL,
+from lib.base import CONTROL, main, say
+from lib.record import (
     R,
     alerts,
     follow,
@@ -18,12 +18,10 @@ from lib.cluster import (
     ingest,
     keeper,
     keepers,
-    main,
     must,
     port,
     procs,
     run,
-    say,
     sig,
     status,
     tap,

@@ -6,7 +6,8 @@ import ctypes
 import os
 import time
 
-from lib.cluster import CONTROL, alerts, cli, keeper, main, must, port, say, sh, sig, start, status, until, up
+from lib.base import CONTROL, main, say
+from lib.record import alerts, cli, keeper, must, port, sh, sig, start, status, until, up
 
 assert ctypes.CDLL(None).unshare(0x20000) == 0
 sh("mount --make-rprivate /")  # Mounts of its own.

@@ -5,7 +5,8 @@ k3 dies for good, and `keepers remove k3` must return, since k5 can take everyth
 import os
 import time
 
-from lib.cluster import CONTROL, cli, cut, keeper, keepers, main, must, port, say, sig, status, until, up
+from lib.base import CONTROL, main, say
+from lib.record import cli, cut, keeper, keepers, must, port, sig, status, until, up
 from lib.small import verdict
 
 

@@ -5,7 +5,8 @@ name k4. The move must go to k5. With `control` the port is closed from the star
 import os
 import time
 
-from lib.cluster import CONTROL, keeper, main, must, port, say, sh, status, until, up
+from lib.base import CONTROL, main, say
+from lib.record import keeper, must, port, sh, status, until, up
 from lib.small import verdict
 
 

@@ -6,25 +6,9 @@ None may count as `missed`, since two ingresses captured one interface. With `co
 import os
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import key, whole
-from lib.cluster import (
-    CONTROL,
-    MEMORY,
-    alerts,
-    detect,
-    ingest,
-    main,
-    procs,
-    say,
-    sent,
-    sig,
-    status,
-    stop_dumps,
-    tap,
-    until,
-    up,
-    wire,
-)
+from lib.record import MEMORY, alerts, detect, ingest, procs, sent, sig, status, stop_dumps, tap, until, up, wire
 from lib.small import source
 
 

@@ -6,22 +6,8 @@ on its way. With `control` the operator is not cut off."""
 import threading
 import time
 
-from lib.cluster import (
-    CONTROL,
-    cut,
-    ingest,
-    keepers,
-    leader,
-    links,
-    main,
-    procs,
-    run,
-    say,
-    sig,
-    tap,
-    until,
-    up,
-)
+from lib.base import CONTROL, main, say
+from lib.record import cut, ingest, keepers, leader, links, procs, run, sig, tap, until, up
 from lib.small import compare, scanners, source, verdict
 
 

@@ -5,7 +5,8 @@ A holds the frames of B's gap and returns well within the minute, but is given u
 import threading
 import time
 
-from lib.cluster import CONTROL, cut, links, main, procs, run, say, sig, start, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import cut, links, procs, run, sig, start, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 

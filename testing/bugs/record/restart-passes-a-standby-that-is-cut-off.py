@@ -5,7 +5,8 @@ every frame, and a tap that is cut off is waited for, so no scanner may go unnam
 import threading
 import time
 
-from lib.cluster import CONTROL, cut, ingest, links, main, run, sig, status, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import cut, ingest, links, run, sig, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 

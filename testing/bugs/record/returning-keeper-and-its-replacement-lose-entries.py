@@ -7,7 +7,8 @@ import json
 import threading
 import time
 
-from lib.cluster import CONTROL, R, alerts, follow, ingest, keepers, main, must, run, say, sig, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import R, alerts, follow, ingest, keepers, must, run, sig, status, tap, until, up
 from lib.small import compare, scanners, source, verdict
 
 

@@ -7,8 +7,9 @@ import os
 import threading
 import time
 
+from lib.base import CONTROL, T, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, T, follow, ingest, keepers, main, must, say, sig, start, tap, until, up
+from lib.record import R, follow, ingest, keepers, must, sig, start, tap, until, up
 from lib.small import compare, scanners, source
 
 N, CHANGES = int(os.environ.get("PATTERNS", 30)), int(os.environ.get("CHANGES", 1))

@@ -7,7 +7,8 @@ import sys
 import threading
 import time
 
-from lib.cluster import CONTROL, cli, ingest, main, procs, say, sh, sig, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import cli, ingest, procs, sh, sig, tap, until, up
 from lib.small import compare, scanners, source, verdict
 
 

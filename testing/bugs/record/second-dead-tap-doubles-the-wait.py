@@ -4,8 +4,9 @@ With `control`, only west's dies."""
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, follow, ingest, main, say, sig, status, tap, until, up
+from lib.record import R, follow, ingest, sig, status, tap, until, up
 from lib.small import scanners
 
 

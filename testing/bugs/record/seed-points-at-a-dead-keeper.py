@@ -7,7 +7,8 @@ import json
 import shutil
 import time
 
-from lib.cluster import CONTROL, alerts, cli, keepers, main, must, port, run, say, sig, start, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import alerts, cli, keepers, must, port, run, sig, start, status, tap, until, up
 from lib.small import scan, send, verdict
 
 

@@ -6,8 +6,9 @@ With `control` the clock is 60 s slow at both restarts."""
 import os
 import time
 
+from lib.base import CONTROL, T, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, T, alerts, ingest, keepers, main, must, say, sh, sig, start, tap, until, up
+from lib.record import alerts, ingest, keepers, must, sh, sig, start, tap, until, up
 from lib.small import counts, scan, send, source, verdict
 
 SHIM = r"""#define _GNU_SOURCE

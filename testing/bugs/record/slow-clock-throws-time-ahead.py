@@ -7,27 +7,9 @@ import os
 import sys
 import time
 
+from lib.base import CONTROL, T, main, say
 from lib.checker import when
-from lib.cluster import (
-    CONTROL,
-    T,
-    alerts,
-    detect,
-    ingest,
-    keepers,
-    leader,
-    main,
-    must,
-    say,
-    sh,
-    sig,
-    start,
-    status,
-    stop_dumps,
-    tap,
-    until,
-    up,
-)
+from lib.record import alerts, detect, ingest, keepers, leader, must, sh, sig, start, status, stop_dumps, tap, until, up
 from lib.small import counts, scan, send, source, verdict
 
 SHIM = r"""#define _GNU_SOURCE

@@ -6,32 +6,16 @@ import os
 import threading
 import time
 
+from lib.base import CONTROL, LIB, main, say
 from lib.checker import key, when
-from lib.cluster import (
-    CONTROL,
-    LIB,
-    alerts,
-    detect,
-    ingest,
-    keepers,
-    main,
-    say,
-    sh,
-    sig,
-    start,
-    status,
-    stop_dumps,
-    tap,
-    until,
-    up,
-)
+from lib.record import alerts, detect, ingest, keepers, sh, sig, start, status, stop_dumps, tap, until, up
 from lib.small import counts, scanners, source
 
 
 def body():
     up(rules=None)
     tap("east", "west")
-    sh(f"gcc -O2 -shared -fPIC -o disk.so {LIB}/../../core/lib/faulty_disk.c -ldl; mkdir faults")
+    sh(f"gcc -O2 -shared -fPIC -o disk.so {LIB}/faulty_disk.c -ldl; mkdir faults")
     sig("KILL", *keepers)
     ingest("both", "east", "-i west=west")
     time.sleep(2)

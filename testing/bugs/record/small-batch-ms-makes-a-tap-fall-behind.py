@@ -4,8 +4,9 @@ Alerts must come within 2 s. With `control` it is 10."""
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, follow, ingest, main, say, status, tap, until, up, wire
+from lib.record import R, follow, ingest, status, tap, until, up, wire
 from lib.small import source
 
 

@@ -7,7 +7,8 @@ import sys
 import threading
 import time
 
-from lib.cluster import CONTROL, LIB, cut, ingest, keepers, links, main, must, run, sig, start, status, tap, until, up
+from lib.base import CONTROL, LIB, main
+from lib.record import cut, ingest, keepers, links, must, run, sig, start, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 OUTAGE = "outage" in sys.argv[1:]

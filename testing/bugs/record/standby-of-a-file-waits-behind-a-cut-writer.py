@@ -4,7 +4,8 @@ which must take over, so that packets are accepted again within 15 s. With `cont
 
 import time
 
-from lib.cluster import CONTROL, cut, keepers, main, run, say, status, until, up
+from lib.base import CONTROL, main, say
+from lib.record import cut, keepers, run, status, until, up
 from lib.small import source
 
 

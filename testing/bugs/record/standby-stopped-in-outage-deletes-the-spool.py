@@ -6,7 +6,8 @@ With `control` the standby is left running."""
 import threading
 import time
 
-from lib.cluster import CONTROL, ingest, keepers, main, must, procs, say, sig, start, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import ingest, keepers, must, procs, sig, start, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 

@@ -5,7 +5,8 @@ The writer holds every frame, and a tap that is cut off is waited for, so none m
 import threading
 import time
 
-from lib.cluster import CONTROL, cut, ingest, keepers, links, main, run, sig, start, status, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import cut, ingest, keepers, links, run, sig, start, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 

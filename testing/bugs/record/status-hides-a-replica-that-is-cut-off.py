@@ -4,7 +4,8 @@ Whatever costs redundancy must be a named problem. With `control`, the keeper is
 
 import time
 
-from lib.cluster import CONTROL, cli, cut, ingest, keepers, leader, links, main, say, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import cli, cut, ingest, keepers, leader, links, status, tap, until, up
 from lib.small import scanners, source
 
 

@@ -5,7 +5,8 @@ With `control` the keepers stay up."""
 import json
 import time
 
-from lib.cluster import CONTROL, ingest, keepers, main, procs, say, sig, start, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import ingest, keepers, procs, sig, start, tap, until, up
 from lib.small import scanners, source
 
 

@@ -5,7 +5,8 @@ other tap's alerts are held until `seine seal`. With `near` the two share a spoo
 import sys
 import time
 
-from lib.cluster import CONTROL, ingest, main, procs, run, say, sig, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import ingest, procs, run, sig, status, tap, until, up
 from lib.small import scanners, source, verdict
 
 

@@ -10,24 +10,8 @@ import sys
 import threading
 import time
 
-from lib.cluster import (
-    CONTROL,
-    T,
-    alerts,
-    ingest,
-    keepers,
-    main,
-    must,
-    procs,
-    say,
-    sh,
-    sig,
-    start,
-    status,
-    tap,
-    until,
-    up,
-)
+from lib.base import CONTROL, T, main, say
+from lib.record import alerts, ingest, keepers, must, procs, sh, sig, start, status, tap, until, up
 from lib.small import counts, scanners, source, verdict
 
 SHIM = r"""#define _GNU_SOURCE

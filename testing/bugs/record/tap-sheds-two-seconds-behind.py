@@ -7,8 +7,9 @@ import random
 import threading
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, follow, ingest, main, say, sig, tap, thread, until, up
+from lib.record import R, follow, ingest, sig, tap, thread, until, up
 from lib.small import compare, scanners, source
 
 

@@ -8,7 +8,8 @@ import sys
 import threading
 import time
 
-from lib.cluster import CONTROL, commands, cut, ingest, keepers, main, procs, sig, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import commands, cut, ingest, keepers, procs, sig, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 

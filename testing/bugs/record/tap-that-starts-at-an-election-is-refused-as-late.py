@@ -5,7 +5,8 @@ With `cut` no keeper crashes, but west cannot reach that one. With `control` the
 import sys
 import time
 
-from lib.cluster import CONTROL, cut, ingest, leader, main, must, procs, sig, start, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import cut, ingest, leader, must, procs, sig, start, tap, until, up
 from lib.small import scanners, source
 
 

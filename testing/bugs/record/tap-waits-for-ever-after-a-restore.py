@@ -6,7 +6,8 @@ With `stop` there is no reload: the ingress is stopped with SIGTERM before the r
 import sys
 import time
 
-from lib.cluster import CONTROL, alerts, ingest, keepers, main, must, procs, say, sh, sig, start, status, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import alerts, ingest, keepers, must, procs, sh, sig, start, status, tap, until, up
 from lib.small import counts, scan, scanners, send, source
 
 

@@ -4,8 +4,9 @@ nodes reach everything. The two must lose their shards, and alerts must come wit
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, main, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, status, tap, until, up
 from lib.small import scanners, source
 
 

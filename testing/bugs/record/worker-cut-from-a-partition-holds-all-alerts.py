@@ -4,8 +4,9 @@ nodes reach everything. The node must lose its shards, and alerts must come with
 
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, keepers, main, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, keepers, status, tap, until, up
 from lib.small import scanners, source
 
 

@@ -5,8 +5,9 @@ No frame may be lost, and east's alerts must come within 15 s. With `control` th
 import threading
 import time
 
+from lib.base import CONTROL, main, say
 from lib.checker import when
-from lib.cluster import CONTROL, R, cut, follow, ingest, keepers, main, say, status, tap, until, up
+from lib.record import R, cut, follow, ingest, keepers, status, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 

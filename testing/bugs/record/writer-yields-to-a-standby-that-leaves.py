@@ -5,7 +5,8 @@ finds itself replaced, and exits with 1. The standby ends the source and exits w
 import threading
 import time
 
-from lib.cluster import CONTROL, main, procs, run, say, sig, tap, until, up
+from lib.base import CONTROL, main, say
+from lib.record import procs, run, sig, tap, until, up
 from lib.small import compare, counts, scanners, source, verdict
 
 

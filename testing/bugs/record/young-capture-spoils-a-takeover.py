@@ -6,7 +6,8 @@ With `standby` there is no reload: the standby itself has just started, after th
 import sys
 import time
 
-from lib.cluster import CONTROL, ingest, main, procs, run, sh, sig, status, tap, until, up
+from lib.base import CONTROL, main
+from lib.record import ingest, procs, run, sh, sig, status, tap, until, up
 from lib.small import compare, counts, scan, send, source
 
 YOUNG_STANDBY = "standby" in sys.argv[1:]

@@ -9,11 +9,13 @@ control: the long first segment is a TLS record."""
 
 from resource import RUSAGE_CHILDREN, getrusage
 
-from lib.rig import ACK, CONTROL, URG, Cap, addr, detect, ether, ip, start, tcp, verdict
-from lib.scenes import SERVER
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import ACK, URG, Cap, addr, detect, ether, ip, start, tcp
+from lib.rules_scenes import SERVER
 
 LINES = (b"\x17" + b"\3\n" * 730)[:1460]
-tmp = start(cluster=False)
+tmp = start()
 
 
 def cpu_seconds(opening):

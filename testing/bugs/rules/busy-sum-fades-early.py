@@ -5,10 +5,12 @@ One packet comes every 10 ms for two minutes, and one more 5 ms before the last.
 
 control: the counter is a set of the packets' times."""
 
-from lib.rig import CONTROL, Cap, detect, start, verdict, write
-from lib.scenes import CLIENT, SERVER, named
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, start, write
+from lib.rules_scenes import CLIENT, SERVER, named
 
-cap = Cap(start(cluster=False) + "/tap.pcap")
+cap = Cap(start() + "/tap.pcap")
 rules = f"""
 rule busy {{
     table seen[addr]: {"set<time>" if CONTROL else "counter"} within window

@@ -7,12 +7,13 @@ is not seen by `ssdp`, in `seine detect` and in a cluster. So a choice of source
 
 control: the same traffic, without the unrelated rule."""
 
-from lib import rig
-from lib.rig import addr
+from lib import base
+from lib import rules as rig
+from lib.rules import addr
 
 tmp = rig.start()
 text = 'rule ssdp { on datagram r"M-SEARCH" from client port 1900 { alert client } }\n'
-if not rig.CONTROL:
+if not base.CONTROL:
     text += 'rule chaos { on datagram r"(?i)version.bind" from client port 53 { alert client } }\n'
 rules, cap = rig.write("site.seine", text), rig.Cap(tmp + "/tap.pcap")
 for nth, port in enumerate([40000, 53]):
@@ -24,4 +25,4 @@ named = [
     for alerts in (rig.detect("--rules", rules, "-r", path), cluster.alerts())
 ]
 print(f"expected 10.0.0.1 and 10.0.0.2; the reference names {named[0]}, and the cluster {named[1]}")
-rig.verdict(named != [["10.0.0.1", "10.0.0.2"]] * 2)
+base.verdict_of(named != [["10.0.0.1", "10.0.0.2"]] * 2)

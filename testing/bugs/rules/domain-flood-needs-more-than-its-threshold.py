@@ -9,10 +9,12 @@ import random
 import struct
 from string import ascii_lowercase
 
-from lib.rig import CONTROL, Cap, detect, start, verdict
-from lib.scenes import CLIENT, SERVER, named
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, start
+from lib.rules_scenes import CLIENT, SERVER, named
 
-cap, chance = Cap(start(cluster=False) + "/tap.pcap"), random.Random(1)
+cap, chance = Cap(start() + "/tap.pcap"), random.Random(1)
 for nth in range(300):
     label = "".join(chance.choices("bcdfghjklmnpqrstvwxz" if CONTROL else ascii_lowercase, k=10)).encode()
     query = struct.pack(">6HB", nth, 0x0100, 1, 0, 0, 0, len(label)) + label + b"\7example\3org\0\0\1\0\1"

@@ -3,10 +3,12 @@
 
 control: the amounts are 1."""
 
-from lib.rig import CONTROL, Cap, detect, ether, start, verdict, write
-from lib.scenes import named, sweep
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, ether, start, write
+from lib.rules_scenes import named, sweep
 
-cap = Cap(start(cluster=False) + "/tap.pcap")
+cap = Cap(start() + "/tap.pcap")
 rules = f"""
 rule lasting {{
     table seen[addr]: counter within window

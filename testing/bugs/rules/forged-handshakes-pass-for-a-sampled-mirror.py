@@ -7,8 +7,10 @@ control: those 100 connections have their SYNs."""
 
 from time import sleep
 
-from lib.rig import CONTROL, Cap, Cluster, addr, start, verdict
-from lib.scenes import CLIENT, SCANNER, SERVER, ingested
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, Cluster, addr, start
+from lib.rules_scenes import CLIENT, SCANNER, SERVER, ingested
 
 cap, lines = Cap(start() + "/tap.pcap"), [(True, b"ping"), (False, b"pong")]
 for nth in range(20):

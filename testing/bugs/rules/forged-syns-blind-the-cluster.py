@@ -10,8 +10,10 @@ control: the flood has 500 a second."""
 import struct
 import sys
 
-from lib.rig import CONTROL, SYN, T0, Cap, Cluster, addr, detect, ether, ip, start, tcp, verdict
-from lib.scenes import SERVER, ingested, named, sweep
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import SYN, T0, Cap, Cluster, addr, detect, ether, ip, start, tcp
+from lib.rules_scenes import SERVER, ingested, named, sweep
 
 SECONDS, PER_SECOND = 20, 500 if CONTROL else 50000
 tmp = start()

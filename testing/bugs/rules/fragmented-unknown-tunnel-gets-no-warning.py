@@ -4,11 +4,14 @@ Every frame belongs to that tunnel, and a sweep in it is missed, but there is no
 
 import subprocess
 
-from lib.rig import CONTROL, SEINE, Cap, ether, ip, start, udp, verdict
-from lib.scenes import CLIENT, COLLECTOR, MIRROR, SERVER, sweep, vxlan
+from lib.base import CONTROL
+from lib.base import S as SEINE
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, ether, ip, start, udp
+from lib.rules_scenes import CLIENT, COLLECTOR, MIRROR, SERVER, sweep, vxlan
 
 MORE_FRAGMENTS = 0x2000
-tmp = start(cluster=False)
+tmp = start()
 cap = Cap(tmp + "/tap.pcap")
 full = vxlan(ip(CLIENT, SERVER, 17, udp(CLIENT, SERVER, 50000, 443, bytes(1472))), 4799)
 for nth, packet in enumerate(sweep()):

@@ -5,8 +5,10 @@ control: the rule keeps each flow's ports, which fit."""
 
 from time import sleep
 
-from lib.rig import CONTROL, Cluster, start, verdict, write
-from lib.scenes import ingested
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cluster, start, write
+from lib.rules_scenes import ingested
 
 start()
 rules = f"""

@@ -11,8 +11,9 @@ control: the same rules and transfer, paced, so that the rounds stay short."""
 import struct
 import subprocess
 
-from lib import rig
-from lib.rig import ACK, SYN, T0, addr
+from lib import base
+from lib import rules as rig
+from lib.rules import ACK, SYN, T0, addr
 
 PACKETS, PER_SECOND = 2_000_000, 100_000
 KEYS = dict(
@@ -55,7 +56,7 @@ assert len(expected) > len(KEYS)
 
 cluster = rig.Cluster("--rules", rules)
 ingest = cluster.ingest(
-    "-r", tmp + "/tap.pcap", "--wait", *(["--pace", "realtime"] if rig.CONTROL else []), stderr=subprocess.DEVNULL
+    "-r", tmp + "/tap.pcap", "--wait", *(["--pace", "realtime"] if base.CONTROL else []), stderr=subprocess.DEVNULL
 )
 
 
@@ -73,4 +74,4 @@ if not has_ended(60):
     print("after `seine down` and `seine up`, and 30 s more: ingest has", "ended" if has_ended(30) else "not ended")
 got = rig.canon(cluster.alerts())
 print(f"the reference raises {len(expected)} alerts, and the cluster {len(got)}")
-rig.verdict(got != expected)
+base.verdict_of(got != expected)

@@ -12,11 +12,12 @@ import signal
 import subprocess
 import time
 
-from lib import rig
-from lib.rig import SYN, addr
+from lib import base
+from lib import rules as rig
+from lib.rules import SYN, addr
 
 UPLOADS, NODES = 80, 1
-SOURCES = 10 if rig.CONTROL else UPLOADS
+SOURCES = 10 if base.CONTROL else UPLOADS
 tmp = rig.start()
 mail = [(False, b"220 mx ESMTP\r\n"), (True, b"DATA\r\n"), (False, b"354 go on\r\n")] + [
     (True, (b"x" * 78 + b"\r\n") * 112)
@@ -63,4 +64,4 @@ if not has_ended(60):
     print("after `seine down` and `seine up`, and 30 s more: ingest has", "ended" if has_ended(30) else "not ended")
 got = rig.canon(cluster.alerts())
 print(f"the reference raises {len(expected)} alerts, and the cluster {len(got)}")
-rig.verdict(got != expected)
+base.verdict_of(got != expected)

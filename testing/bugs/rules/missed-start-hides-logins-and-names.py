@@ -9,8 +9,10 @@ control: one tap sees it all."""
 
 import sys
 
-from lib.rig import ACK, CONTROL, PSH, Cap, Cluster, detect, start, verdict, write
-from lib.scenes import CLIENT, ON_FAILURE, ON_HELLO, SERVER, hello, ingested, named
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import ACK, PSH, Cap, Cluster, detect, start, write
+from lib.rules_scenes import CLIENT, ON_FAILURE, ON_HELLO, SERVER, hello, ingested, named
 
 tmp, port = start(), 8181 if "http" in sys.argv else 443
 data, reply = hello(b"bad.example.org", 1800), []

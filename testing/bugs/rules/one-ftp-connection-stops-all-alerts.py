@@ -12,8 +12,9 @@ import itertools
 import os
 import subprocess
 
-from lib import rig
-from lib.rig import SYN, addr
+from lib import base
+from lib import rules as rig
+from lib.rules import SYN, addr
 
 TRIES, PER_SEGMENT = 450_000, 150
 tmp = rig.start()
@@ -26,7 +27,7 @@ for scanner in range(10):
 passwords = itertools.product(range(35, 127), repeat=3)
 lines = [
     (False, b"220 ready\r\n"),
-    (True, b"USER " + b"u" * (4 if rig.CONTROL else 256) + b"\r\n"),
+    (True, b"USER " + b"u" * (4 if base.CONTROL else 256) + b"\r\n"),
     (False, b"331 password\r\n"),
 ]
 for _ in range(TRIES // PER_SEGMENT):
@@ -59,4 +60,4 @@ got = rig.canon(cluster.alerts())
 print(
     f"a capture of {os.path.getsize(path):,} bytes: the reference raises {len(expected)} alerts, and the cluster {len(got)}"
 )
-rig.verdict(got != expected)
+base.verdict_of(got != expected)

@@ -7,8 +7,10 @@ control: 3 changes."""
 
 import os
 
-from lib.rig import CONTROL, Cap, Cluster, detect, start, verdict, write
-from lib.scenes import CLIENT, SERVER, across_changes, named
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, Cluster, detect, start, write
+from lib.rules_scenes import CLIENT, SERVER, across_changes, named
 
 tmp, count = start(), 3 if CONTROL else 70
 os.mkdir(tmp + "/tap")

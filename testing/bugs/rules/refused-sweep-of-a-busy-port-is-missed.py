@@ -7,11 +7,13 @@ control: port 444."""
 
 import struct
 
-from lib.rig import CONTROL, Cap, addr, csum, detect, ether, ip, start, udp, verdict
-from lib.scenes import SCANNER, named
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, addr, csum, detect, ether, ip, start, udp
+from lib.rules_scenes import SCANNER, named
 
 PORT_UNREACHABLE = b"\3\3"
-cap = Cap(start(cluster=False) + "/tap.pcap")
+cap = Cap(start() + "/tap.pcap")
 for nth in range(30000):
     server = addr(f"10.0.{nth // 250}.{nth % 250 + 1}")
     probe = ip(SCANNER, server, 17, udp(SCANNER, server, 40000, 444 if CONTROL else 443))

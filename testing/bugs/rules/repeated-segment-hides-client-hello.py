@@ -7,9 +7,10 @@ that copy for the missing bytes, forgets the direction, and ships nothing of the
 
 control: the same, but no segment is shown twice."""
 
-from lib import rig
-from lib.rig import ACK, PSH, addr
-from lib.scenes import hello
+from lib import base
+from lib import rules as rig
+from lib.rules import ACK, PSH, addr
+from lib.rules_scenes import hello
 
 tmp = rig.start()
 rules = rig.write(
@@ -25,7 +26,7 @@ for nth in range(20):
     cap.talk(t, client, server, 40000, 443, [], close=False)
     segment(0.010, 0)
     segment(0.011, 2)
-    if not rig.CONTROL:
+    if not base.CONTROL:
         segment(0.01101, 2)
     segment(0.012, 3)
     cap.tcp(t + 0.02, server, client, 443, 40000, ACK, 501, 101 + mss)
@@ -37,4 +38,4 @@ assert cluster.run("ingest", "-r", path, "--wait").returncode == 0
 got, expected = cluster.alerts(), rig.detect("--rules", rules, "-r", path)
 assert len(expected) == 20
 print(f"the reference raises {len(expected)} alerts, and the cluster {len(got)}")
-rig.verdict(rig.canon(got) != rig.canon(expected))
+base.verdict_of(rig.canon(got) != rig.canon(expected))

@@ -6,11 +6,13 @@ control: there is no routing header."""
 
 import struct
 
-from lib.rig import CONTROL, SYN, Cap, addr, detect, ether, ip, start, tcp, verdict
-from lib.scenes import named
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import SYN, Cap, addr, detect, ether, ip, start, tcp
+from lib.rules_scenes import named
 
 ROUTING, IPV4 = 43, 4
-cap, home, carrier = Cap(start(cluster=False) + "/tap.pcap"), addr("2001:db8:1::1"), addr("2001:db8:2::100")
+cap, home, carrier = Cap(start() + "/tap.pcap"), addr("2001:db8:1::1"), addr("2001:db8:2::100")
 for nth in range(200):
     host, target = addr(f"10.{nth}.0.2"), addr(f"198.51.100.{nth + 1}")
     packet = ip(host, target, 6, tcp(host, target, 40000, 23, SYN))

@@ -7,8 +7,10 @@ control: the threshold goes from 25 to 30."""
 
 import os
 
-from lib.rig import CONTROL, Cap, Cluster, detect, ether, start, verdict
-from lib.scenes import CLIENT, SERVER, across_changes, sweep
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, Cluster, detect, ether, start
+from lib.rules_scenes import CLIENT, SERVER, across_changes, sweep
 
 tmp, change = start(), ["--set", "address_scan.threshold=30" if CONTROL else "address_scan.window=120s"]
 os.mkdir(tmp + "/tap")

@@ -6,8 +6,10 @@ control: it comes from port 40000."""
 
 import os
 
-from lib.rig import ACK, CONTROL, PSH, Cap, Cluster, detect, start, verdict, write
-from lib.scenes import CLIENT, ON_FAILURE, ON_HELLO, SERVER, across_changes, hello, named
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import ACK, PSH, Cap, Cluster, detect, start, write
+from lib.rules_scenes import CLIENT, ON_FAILURE, ON_HELLO, SERVER, across_changes, hello, named
 
 tmp, port, data = start(), 40000 if CONTROL else 80, hello(b"bad.example.org", 1800)
 os.mkdir(tmp + "/tap")

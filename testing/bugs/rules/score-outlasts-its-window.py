@@ -5,10 +5,12 @@ A client misses 1 server at first, 23 more after 30 s, and 1 more after 60.4 s. 
 
 control: the last comes after 62 s."""
 
-from lib.rig import CONTROL, Cap, detect, ether, start, verdict
-from lib.scenes import named, sweep
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, ether, start
+from lib.rules_scenes import named, sweep
 
-cap = Cap(start(cluster=False) + "/tap.pcap")
+cap = Cap(start() + "/tap.pcap")
 for time, packet in zip([0, *[30] * 23, 62 if CONTROL else 60.4], sweep(count=25), strict=True):
     cap.frame(time, ether(packet))
 alerts = named(detect("-r", cap.close()))

@@ -3,10 +3,12 @@
 
 control: it stays alone for 30 s."""
 
-from lib.rig import CONTROL, Cap, detect, ether, start, verdict
-from lib.scenes import named, sweep
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, ether, start
+from lib.rules_scenes import named, sweep
 
-cap = Cap(start(cluster=False) + "/tap.pcap")
+cap = Cap(start() + "/tap.pcap")
 for nth, packet in enumerate(sweep(count=200)):
     cap.frame(nth and (26 if CONTROL else 62) + nth * 4, ether(packet))
 alerts = named(detect("-r", cap.close()))

@@ -7,11 +7,13 @@ control: the host has a public address."""
 
 import struct
 
-from lib.rig import CONTROL, Cap, addr, detect, ether, ip, start, verdict
-from lib.scenes import named, sweep
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, addr, detect, ether, ip, start
+from lib.rules_scenes import named, sweep
 
 ROUTING, IPV4, SEGMENT_ROUTING = 43, 4, 4
-cap, host = Cap(start(cluster=False) + "/tap.pcap"), "198.51.100.7" if CONTROL else "10.1.2.3"
+cap, host = Cap(start() + "/tap.pcap"), "198.51.100.7" if CONTROL else "10.1.2.3"
 edge, segment = addr("2001:db8:1::1"), addr("2001:db8:2::100")
 header = struct.pack(">6BH", IPV4, 2, SEGMENT_ROUTING, 0, 0, 0, 0) + segment
 for nth, packet in enumerate(sweep(addr(host))):

@@ -5,10 +5,12 @@ Each has one refused password, whose refusal could be a prompt until the next ex
 
 control: he closes them."""
 
-from lib.rig import CONTROL, Cap, detect, start, verdict
-from lib.scenes import CLIENT, SCANNER, SERVER, named, ssh
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, start
+from lib.rules_scenes import CLIENT, SCANNER, SERVER, named, ssh
 
-cap = Cap(start(cluster=False) + "/tap.pcap")
+cap = Cap(start() + "/tap.pcap")
 for nth in range(30):
     lines = ssh("libssh", "OpenSSH_9.2p1", "chacha20", ">52 <52 >68 <68 >100 <68")
     cap.talk(nth, SCANNER, SERVER, 40000 + nth, 22, lines, close=CONTROL)

@@ -9,8 +9,10 @@ control: only the connections that the file does not mark as miscounted."""
 from collections import Counter
 from pathlib import Path
 
-from lib.rig import CONTROL, Cap, detect, start, verdict, write
-from lib.scenes import CLIENT, SERVER, named, ssh
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, start, write
+from lib.rules_scenes import CLIENT, SERVER, named, ssh
 
 RECORDED = Path(__file__).resolve().parents[3] / "crates/protocols/tests/protocols/ssh-sizes.txt"
 RULES = """
@@ -18,7 +20,7 @@ template each { table tries[flow]: counter within 1h }
 define tell() { tries[flow].add()  alert client_port, tries[flow].count }
 rule failed { use each  on login_failed { tell() } }
 rule succeeded { use each  on login_succeeded { tell() } }"""
-cap, logged = Cap(start(cluster=False) + "/tap.pcap"), {}
+cap, logged = Cap(start() + "/tap.pcap"), {}
 for port, line in enumerate(RECORDED.read_text().splitlines(), 10000):
     if line.startswith("#") or CONTROL and " !" in line:
         continue

@@ -9,11 +9,13 @@ control: one tap, and no flood."""
 import struct
 import sys
 
-from lib.rig import CONTROL, Cap, detect, ether, ip, start, verdict
-from lib.scenes import CLIENT, COLLECTOR, MIRROR, SERVER, named, sweep, vxlan
+from lib.base import CONTROL
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, detect, ether, ip, start
+from lib.rules_scenes import CLIENT, COLLECTOR, MIRROR, SERVER, named, sweep, vxlan
 
 MORE_FRAGMENTS = 0x2000
-tmp, is_flooded = start(cluster=False), "flood" in sys.argv
+tmp, is_flooded = start(), "flood" in sys.argv
 first, second = Cap(tmp + "/a.pcap"), Cap(tmp + "/b.pcap")
 for nth, datagram in enumerate(map(vxlan, sweep())):
     first.frame(nth / 1000, ether(ip(MIRROR, COLLECTOR, 17, datagram[:56], ident=nth, frag=MORE_FRAGMENTS)))

@@ -9,8 +9,11 @@ import json
 import subprocess
 import sys
 
-from lib.rig import CONTROL, SEINE, Cap, addr, ether, ip, start, udp, verdict
-from lib.scenes import COLLECTOR, MIRROR, sweep, vxlan
+from lib.base import CONTROL
+from lib.base import S as SEINE
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, addr, ether, ip, start, udp
+from lib.rules_scenes import COLLECTOR, MIRROR, sweep, vxlan
 
 if CONTROL:
     datagrams = [vxlan(packet) for packet in sweep()]
@@ -21,7 +24,7 @@ elif "capwap" in sys.argv:
     datagrams = [udp(MIRROR, COLLECTOR, 50000, 5247, b"\0\x10\2\0\0\0\0\0" + ether(packet)) for packet in sweep()]
 else:
     datagrams = [vxlan(packet, 4799) for packet in sweep()]
-tmp = start(cluster=False)
+tmp = start()
 cap = Cap(tmp + "/tap.pcap")
 for nth, datagram in enumerate(datagrams):
     cap.frame(nth / 10, ether(ip(MIRROR, COLLECTOR, 17, datagram)))

@@ -8,8 +8,11 @@ control: the build does not change."""
 import os
 import sys
 
-from lib.rig import CONTROL, SEINE, Cap, Cluster, detect, start, verdict, write
-from lib.scenes import CLIENT, ON_FAILURE, SERVER, ftp_refusal, ingested, named
+from lib.base import CONTROL
+from lib.base import S as SEINE
+from lib.base import verdict_of as verdict
+from lib.rules import Cap, Cluster, detect, start, write
+from lib.rules_scenes import CLIENT, ON_FAILURE, SERVER, ftp_refusal, ingested, named
 
 TWO_FLOWS = """
 rule two_flows {

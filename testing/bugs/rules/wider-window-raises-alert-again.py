@@ -10,10 +10,11 @@ control: the change and the second scan come after half an hour."""
 import os
 from time import sleep
 
-from lib import rig
-from lib.rig import SYN, addr
+from lib import base
+from lib import rules as rig
+from lib.rules import SYN, addr
 
-tmp, later = rig.start(), 1800 if rig.CONTROL else 7200
+tmp, later = rig.start(), 1800 if base.CONTROL else 7200
 rules = rig.write(
     "site.seine",
     """
@@ -33,7 +34,7 @@ for name, times in ("a", [(1, 23), (later - 5, 80), (later - 4, 80)]), ("b", [(l
 cluster = rig.Cluster("--rules", rules)
 assert cluster.run("ingest", "-r", f"tap={tmp}/tap/a.pcap", "--more").returncode == 0
 apply = rig.spawn(
-    rig.SEINE,
+    base.S,
     "rules",
     "apply",
     "--dir",
@@ -54,4 +55,4 @@ def keys(alerts):
 got, reference = keys(cluster.alerts()), keys(rig.detect("-r", f"tap={tmp}/tap", "--receipt", tmp + "/receipt"))
 print("the cluster:  ", got)
 print("the reference:", reference)
-rig.verdict(got != reference or len(got) != 1)
+base.verdict_of(got != reference or len(got) != 1)

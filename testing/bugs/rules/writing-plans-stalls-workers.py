@@ -11,8 +11,9 @@ import random
 import subprocess
 import time
 
-from lib import rig
-from lib.rig import addr
+from lib import base
+from lib import rules as rig
+from lib.rules import addr
 
 STEPS, SIGNATURES, PACKETS, SECONDS = 120, 100, 20_000, 5
 tmp, draw = rig.start(), random.Random(1)
@@ -41,7 +42,7 @@ rule signatures { on packet {
 )
 cap, client, server = rig.Cap(tmp + "/tap.pcap"), addr("198.51.100.7"), addr("10.0.0.1")
 for nth in range(PACKETS):
-    port, length = (0, 1) if rig.CONTROL else (draw.randrange(SIGNATURES), draw.randrange(SIGNATURES))
+    port, length = (0, 1) if base.CONTROL else (draw.randrange(SIGNATURES), draw.randrange(SIGNATURES))
     cap.udp(nth * SECONDS / PACKETS, client, server, 40000, 1000 + port, b"x" * (100 + length))
 cap.udp(SECONDS, addr("198.51.100.8"), server, 40000, 1000, b"x" * 100)
 path, cluster = cap.close(), rig.Cluster("--rules", rules)
@@ -54,4 +55,4 @@ except subprocess.TimeoutExpired:
 delay = time.time() - began - SECONDS
 named = [a["alert"]["metadata"]["subject"][0] for a in cluster.alerts()]
 print(f"the last packet's alert {'came' if '198.51.100.8' in named else 'had not come'} after {delay:.1f} s")
-rig.verdict(delay > 5 or "198.51.100.8" not in named)
+base.verdict_of(delay > 5 or "198.51.100.8" not in named)

@@ -1,34 +1,25 @@
-"""A cluster of separate processes in a network namespace of its own, and the record of all that its clients get back."""
+"""For the scripts that keep a record: separate nodes, cut links, and all that the clients get back."""
 
 import json
 import os
-import shutil
 import signal
-import socket
 import subprocess as sp
-import sys
-import tempfile
 import threading
 import time
-import traceback
 import urllib.error
 import urllib.request
 
-if not os.environ.get("IN_OWN_NETNS"):  # Needs root. Nothing can leave this namespace.
-    os.execvpe("unshare", ["unshare", "-n", sys.executable, *sys.argv], {**os.environ, "IN_OWN_NETNS": "1"})
-LIB, S = os.path.dirname(os.path.abspath(__file__)), shutil.which(os.environ.get("SEINE", "seine"))
-S = os.path.abspath(S)
-CONTROL = "control" in sys.argv[1:]
-T = tempfile.mkdtemp(prefix="seine-")
+from . import base, taps
+from .base import LIB, S, T
+from .base import procs as everything
+from .base import stop as done
+from .taps import witnesses as dumps
+
 os.chdir(T)
-procs, commands, everything, keepers, done = {}, {}, [], [], threading.Event()
+procs, commands, keepers = {}, {}, []
 R = dict(faults=[], commands=[], polls=[], metrics=[], seen=[], api={}, exits=[], notes=[])
 T0 = time.time()
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-
-def say(*a):
-    print(f"{time.time() - T0:6.1f}", *a, flush=True)
 
 
 def sh(c, **k):
@@ -76,11 +67,9 @@ def alerts(*a):
 
 
 def until(f, seconds, what=None):
-    end = time.time() + seconds
-    while not (x := f()) and time.time() < end:
-        time.sleep(0.2)
-    assert x or not what, "timed out: " + what
-    return x
+    found = base.until(f, seconds, 0.2)
+    assert found or not what, "timed out: " + what
+    return found
 
 
 def gid(name):
@@ -171,23 +160,8 @@ def leader(group):
     )
 
 
-dumps = {}
-
-
 def tap(*names, witness=True):
-    sh("echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6")
-    tap.stamps = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    tap.stamps.setsockopt(socket.SOL_SOCKET, 35, 1)  # One stamp for all readers.
-    for n in names:
-        sh(
-            f"ip link add name {n} mtu 9000 type veth peer name {n}o mtu 9000; ip link set dev {n} arp off up; ip link set dev {n}o arp off up"
-        )
-        if witness:
-            dumps[n] = sp.Popen(
-                f"tcpdump -Z root -i {n} -B 131072 --time-stamp-precision nano -w {n}.pcap".split(),
-                stderr=open(f"dump-{n}.log", "w"),
-            )
-            everything.append(dumps[n])
+    taps.tap(*names, witness=witness, mtu=9000)
     time.sleep(1)
 
 
@@ -324,29 +298,3 @@ def detect(*a):
     r = sp.run([S, "detect", *map(str, a)], capture_output=True, text=True)
     assert r.returncode in (0, 3), r.stderr
     return [json.loads(row) for row in r.stdout.splitlines()]
-
-
-def main(body):
-    """Exits with 1 if `body` returns a fault, with 0 if not, and with 2 if it fails."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    code = 2
-    try:
-        bad = body()
-        code = 1 if bad else 0
-        print("BROKEN:" if bad else "held", bad or "", flush=True)
-    except Exception:
-        traceback.print_exc()
-    finally:
-        done.set()
-        for p in everything:
-            p.kill()
-            p.wait()
-        if os.path.exists("c/nodes.json"):
-            cli("down")
-        if os.environ.get("KEEP") == "1" or os.environ.get("KEEP") == "bad" and code:
-            print("kept", T)
-            sh("rm -rf old-* spool-* data-*")
-        else:
-            shutil.rmtree(T)
-        sys.stdout.flush()
-        os._exit(code)

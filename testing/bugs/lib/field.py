@@ -1,15 +1,13 @@
-"""Runs captures through `seine detect` and through a cluster, in a network namespace of their own. Needs root."""
+"""For the scripts from the field: runs captures through `seine detect` and through a cluster."""
 
 import json
 import os
 import shutil
 import subprocess
-import sys
 import tempfile
-import traceback
 
-SEINE = os.environ.get("SEINE", "seine")
-IS_CONTROL = "control" in sys.argv[1:]
+from . import base
+from .base import S as SEINE
 
 
 def run(*argv, ok=(0,), **more):
@@ -49,16 +47,5 @@ def both(capture, *flags):
 
 
 def main(is_faulty):
-    """`is_faulty` gets a temporary folder. Exits with 1 if it returns true, 0 if false, and 2 if it fails."""
-    if not os.environ.get("IS_ISOLATED"):
-        os.environ["IS_ISOLATED"] = "1"
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
-    try:
-        run("ip", "link", "set", "lo", "up")
-        with tempfile.TemporaryDirectory() as folder:
-            fault = is_faulty(folder)
-    except Exception:
-        traceback.print_exc()
-        sys.exit(2)
-    print("FAULT" if fault else "right")
-    sys.exit(int(bool(fault)))
+    """`is_faulty` gets a temporary folder."""
+    base.main(lambda: is_faulty(base.T))

@@ -1,65 +1,24 @@
-"""What these scripts share: a local cluster in a network namespace of its own, and small captures."""
+"""For the scripts on files, the forwarder and the API."""
 
 import glob
 import gzip
-import json
 import os
-import shutil
-import signal
-import socket
-import struct
-import subprocess as sp
-import sys
-import tempfile
-import time
-import traceback
 import urllib.error
 import urllib.request
 
-if not os.environ.get("IN_OWN_NETNS"):  # Needs root. Nothing can leave this namespace.
-    os.execvpe("unshare", ["unshare", "-n", sys.executable, *sys.argv], {**os.environ, "IN_OWN_NETNS": "1"})
-S, T = os.environ.get("SEINE", "seine"), tempfile.mkdtemp()
-D, procs, N, CONTROL, T0 = T + "/c", [], {}, "control" in sys.argv[1:], 1_790_000_000
+from . import base
+from .base import D, S, T, must, sh, spawn
+from .frames import frame
+from .frames import pcap as write_pcap
+from .local import N, cli, meta, nodes, parse, status
+
+T0 = 1790000000
 EVE = T + "/log/eve.json"
 os.mkdir(T + "/log", 0o755)
 
 
-def sh(*a, t=90, **k):
-    return sp.run([*map(str, a)], capture_output=True, text=True, timeout=t, **k)
-
-
-def cli(*a, t=90, **k):
-    return sh(S, *a, "--dir", D, t=t, **k)
-
-
-def spawn(name, *a, **k):
-    out = open(f"{T}/{name}.log", "a")
-    procs.append(sp.Popen([*map(str, a)], **{"stdout": out, "stderr": out, **k}))
-    return procs[-1]
-
-
-def log(name):
-    return open(f"{T}/{name}.log").read()
-
-
-def parse(text):
-    return [json.loads(line) for line in text.split("\n") if line]
-
-
-def meta(a, field):
-    return a["alert"]["metadata"][field][0]
-
-
-def key(a):
-    return tuple(meta(a, f) for f in ("rule", "subject", "window"))
-
-
 def offset(a):
     return int(meta(a, "log_offset"))
-
-
-def status():
-    return json.loads(cli("status", "--json").stdout or "{}")
 
 
 def source(name):
@@ -77,19 +36,8 @@ def detect(*flags):
 
 
 def up(*flags):
-    sh("ip", "link", "set", "lo", "up")
-    r = cli("up", "--workers", 2, "--memory", "1GiB", *flags)
-    assert r.returncode == 0, r.stderr
-    N.update({n["name"]: n for n in json.load(open(D + "/nodes.json"))})
-
-
-def sig(s, *names):
-    [os.kill(N[n]["pid"], getattr(signal, "SIG" + s)) for n in names]
-
-
-def start(*names):
-    for n in names:
-        N[n]["pid"] = spawn(n, *N[n]["command"]).pid
+    must(cli("up", "--workers", 2, "--memory", "1GiB", *flags))
+    N.update(nodes())
 
 
 def ingest(*flags, quiet=False, **k):
@@ -113,28 +61,7 @@ def get(node, path, t=70):
 
 
 def until(test, seconds=20):
-    end = time.time() + seconds
-    while time.time() < end:
-        if test():
-            return True
-        time.sleep(0.05)
-    return False
-
-
-def frame(src, dst, sport, dport, flags, seq=1, ack=0, data=b""):
-    ip = (
-        struct.pack(">BBHHHBBH", 0x45, 0, 40 + len(data), 0, 0, 64, 6, 0)
-        + socket.inet_aton(src)
-        + socket.inet_aton(dst)
-    )
-    return (
-        b"\2" * 6
-        + b"\4" * 6
-        + b"\x08\0"
-        + ip
-        + struct.pack(">HHIIBBHHH", sport, dport, seq, ack, 0x50, flags, 9999, 0, 0)
-        + data
-    )
+    return bool(base.until(test, seconds, 0.05))
 
 
 def scan(t, n, hosts=30):
@@ -170,18 +97,10 @@ def ftp(t, client, port, user, password, server="10.9.9.9"):
     return out
 
 
-HEADER = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)
-
-
-def records(timed):
-    return b"".join(struct.pack("<IIII", *divmod(round(t * 1e6), 10**6), len(p), len(p)) + p for t, p in timed)
-
-
 def pcap(name, timed):
     path = f"{T}/{name}"
     os.makedirs(os.path.dirname(path), exist_ok=True)
-    open(path, "wb").write(HEADER + records(timed))
-    return path
+    return write_pcap(path, timed)
 
 
 def forward(name="forward", *flags):
@@ -217,40 +136,3 @@ def counting_rule():
         " on login_failed { seen[client].add()\n if seen[client].count >= 20 { alert client } }\n}\n"
     )
     return ["--rules", T + "/mine.seine"]
-
-
-def veth(name):
-    """A quiet interface to capture on, and a socket that sends frames to it."""
-    sh("sh", "-c", "echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6")
-    sh("ip", "link", "add", "name", name, "type", "veth", "peer", "name", name + "o")
-    for end in (name, name + "o"):
-        sh("ip", "link", "set", "dev", end, "arp", "off", "up")
-    wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
-    wire.bind((name + "o", 0))
-    return wire
-
-
-def main(body):
-    """body returns what is wrong, or nothing."""
-    for stop in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(stop, lambda *_: sys.exit(2))  # Children must not inherit an ignored SIGINT.
-    try:
-        bad = body()
-        code = 1 if bad else 0
-        print("BROKEN:" if bad else "held", bad or "")
-    except Exception:
-        traceback.print_exc()
-        code = 2
-    finally:
-        for p in procs:
-            p.kill()
-            p.wait()
-        if N:
-            for n in N.values():
-                try:
-                    os.kill(n["pid"], signal.SIGCONT)
-                except OSError:
-                    pass
-            cli("down")
-        print(T) if os.environ.get("KEEP") else shutil.rmtree(T)
-    sys.exit(code)

@@ -4,7 +4,8 @@ import ctypes
 import os
 import resource
 
-from lib.judge import IS_CONTROL, run
+from lib.base import CONTROL as IS_CONTROL
+from lib.field import run
 
 UNITS = os.environ.get("UNITS", os.path.dirname(__file__) + "/../../../../deploy/systemd")
 KILL_PROCESS, ERRNO, ALLOW = 0x80000000, 0x50000, 0x7FFF0000

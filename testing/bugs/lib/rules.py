@@ -1,60 +1,22 @@
-"""Shared by the scripts here: a capture writer, the reference, and a throwaway cluster in a network
-namespace of its own. $SEINE is the program. Files go under $TMPDIR."""
+"""For the scripts on rules: captures with checksums, the reference, and throwaway clusters."""
 
-import atexit
 import json
 import os
-import shutil
 import signal
 import struct
 import subprocess as sp
-import sys
 import tempfile
-import traceback
 
-SEINE = os.environ.get("SEINE", "seine")
+from .base import S as SEINE
+from .base import T as TMP
+from .base import procs as CHILDREN
+
 T0 = 1799064000
 FIN, SYN, RST, PSH, ACK, URG = 1, 2, 4, 8, 16, 32
-CONTROL = "control" in sys.argv[1:]
-CHILDREN, CLUSTERS, TMP = [], [], None
 
 
-def start(cluster=True):
-    "Moves into a namespace, and makes the temporary folder."
-    global TMP
-    if cluster and not os.environ.get("IN_NAMESPACE"):
-        user = [] if os.geteuid() == 0 else ["-r"]
-        os.execvpe("unshare", ["unshare", "-n", *user, sys.executable, *sys.argv], {**os.environ, "IN_NAMESPACE": "1"})
-    if cluster:
-        sp.run(["ip", "link", "set", "lo", "up"], check=True)
-    TMP = tempfile.mkdtemp(prefix="seine-rules-")
-    atexit.register(clean)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-
-    def failed(*error):
-        traceback.print_exception(*error)
-        clean()
-        os._exit(2)
-
-    sys.excepthook = failed
+def start():
     return TMP
-
-
-def clean():
-    for p in CHILDREN:
-        if p.poll() is None:
-            p.kill()
-    for c in CLUSTERS:
-        c.down()
-    if os.environ.get("STAY"):
-        print("kept", TMP)
-    else:
-        shutil.rmtree(TMP, ignore_errors=True)
-
-
-def verdict(bad):
-    print("FAULT" if bad else "ok")
-    sys.exit(int(bool(bad)))
 
 
 def write(name, text):
@@ -171,7 +133,6 @@ class Cluster:
         s.dir = tempfile.mkdtemp(dir=TMP) + "/c"
         s.program = program or SEINE
         s.is_up = True
-        CLUSTERS.append(s)
         r = s.run("up", "--memory", memory, *flags)
         if r.returncode:
             raise RuntimeError(r.stderr)

@@ -1,49 +1,27 @@
-"""Shared by the scripts here: clusters, a veth tap and a checker, in network and process namespaces of their own. Needs root."""
+"""For the scripts on the operator's tools: an installed program, and clusters as on several machines."""
 
 import collections
 import json
 import os
 import shutil
 import signal
-import socket
-import struct
-import subprocess as sp
-import sys
-import tempfile
 import threading
 import time
-import traceback
 
-if not os.environ.get("IN_OWN_NETNS"):  # Nothing can leave, and every process ends with the script.
-    os.execvpe(
-        "unshare",
-        ["unshare", "-n", "-p", "-f", "--mount-proc", "--kill-child", sys.executable, "-u", *sys.argv],
-        {**os.environ, "IN_OWN_NETNS": "1"},
-    )
+from . import base, taps
+from .base import D, P, T, log, must, say, spawn, stop
+from .frames import frame, pcap
+from .local import headline, key, parse
+from .taps import send, sent, wires
+
 NEW, OLD = os.environ.get("SEINE", "seine"), os.environ.get("OLD")
-CONTROL = "control" in sys.argv[1:]
-T = tempfile.mkdtemp()
-D, S, P, t0 = T + "/c", T + "/bin/seine", {}, time.time()
+S = base.S = T + "/bin/seine"
+t0 = time.time()
 os.environ["XDG_STATE_HOME"] = T + "/state"
 
 
-def say(*a):
-    print(f"[{time.time() - say.began:5.1f}]", *a, flush=True)
-
-
-say.began = time.time()
-
-
 def sh(*a, t=60):
-    try:
-        return sp.run([*map(str, a)], capture_output=True, text=True, timeout=t)
-    except sp.TimeoutExpired as e:
-        return sp.CompletedProcess(a, 124, (e.stdout or b"").decode(), (e.stderr or b"").decode())
-
-
-def must(r):
-    assert r.returncode == 0, (r.args, r.returncode, r.stderr[-900:])
-    return r
+    return base.sh_or_124(*a, t=t)
 
 
 def show(r):
@@ -68,12 +46,6 @@ def cli(*a, t=60, d=None):
     return sh(S, *a, "--dir", d or D, t=t)
 
 
-def spawn(name, *a, **k):
-    out = open(f"{T}/{name}.log", "a")
-    P[name] = sp.Popen([*map(str, a)], **{"stdin": sp.DEVNULL, "stdout": out, "stderr": out, **k})
-    return P[name]
-
-
 def end(*names, sig=signal.SIGKILL):
     for n in names:
         P[n].send_signal(sig)
@@ -81,20 +53,8 @@ def end(*names, sig=signal.SIGKILL):
         P[n].wait(60)
 
 
-def log(name):
-    return open(f"{T}/{name}.log").read()
-
-
 def tail(name, n=4):
     return "\n        ".join(line[:260].replace(T + "/", "") for line in log(name).splitlines()[-n:])
-
-
-def parse(text):
-    return [json.loads(line) for line in text.split("\n") if line]
-
-
-def key(a):
-    return tuple(a["alert"]["metadata"][f][0] for f in ("rule", "subject", "window"))
 
 
 def status(d=None):
@@ -102,25 +62,15 @@ def status(d=None):
 
 
 def verdict(d=None):
-    r = cli("status", d=d)
-    return " | ".join((r.stdout + r.stderr).split("\n\n")[0].split("\n")[:6])[:700]
+    return headline(cli("status", d=d))
 
 
 def alerts(d=None):
     return parse(must(cli("alerts", d=d)).stdout)
 
 
-def nodes(d=None):
-    return {n["name"]: n for n in json.load(open((d or D) + "/nodes.json"))}
-
-
 def until(test, t=30):
-    limit = time.time() + t
-    while time.time() < limit:
-        if test():
-            return True
-        time.sleep(0.2)
-    return False
+    return bool(base.until(test, t, 0.2))
 
 
 def up(*flags, d=None):
@@ -165,32 +115,8 @@ def ready(t=40):
     assert until(lambda: (s := status()).get("settled") and s.get("workers"), t), verdict()
 
 
-def frame(src, dst, sport, dport, flags, seq=1, ack=0, data=b""):
-    ip = (
-        struct.pack(">BBHHHBBH", 0x45, 0, 40 + len(data), 0, 0, 64, 6, 0)
-        + socket.inet_aton(src)
-        + socket.inet_aton(dst)
-    )
-    return (
-        b"\2" * 6
-        + b"\4" * 6
-        + b"\x08\0"
-        + ip
-        + struct.pack(">HHIIBBHHH", sport, dport, seq, ack, 0x50, flags, 9999, 0, 0)
-        + data
-    )
-
-
 def scan(src, n=30, start=0):
     return [frame(src, f"10.200.{i}.9", 40000, 23, 2) for i in range(start, start + n)]
-
-
-def pcap(path, timed):
-    with open(path, "wb") as f:
-        f.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1))
-        for t, p in timed:
-            f.write(struct.pack("<IIII", int(t), int(t % 1 * 1e6), len(p), len(p)) + p)
-    return path
 
 
 def scans_file(name, net, count, start):
@@ -206,44 +132,11 @@ def scans_file(name, net, count, start):
     )
 
 
-wires, sent, stop, lock, scanners = {}, collections.Counter(), threading.Event(), threading.Lock(), []
-
-
-def tap(*names):
-    sh("sh", "-c", "echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6")  # of this namespace only
-    tap.stamps = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    tap.stamps.setsockopt(socket.SOL_SOCKET, 35, 1)
-    for n in names:
-        must(sh("ip", "link", "add", "name", n, "type", "veth", "peer", "name", n + "o"))
-        [sh("ip", "link", "set", "dev", i, "arp", "off", "up") for i in (n, n + "o")]
-        wires[n] = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
-        wires[n].bind((n + "o", 0))
-        spawn(
-            "dump-" + n,
-            "tcpdump",
-            "-Z",
-            "root",
-            "-i",
-            n,
-            "-B",
-            32768,
-            "--time-stamp-precision",
-            "nano",
-            "-w",
-            f"{T}/{n}.pcap",
-        )
-    time.sleep(1)
+scanners = []
 
 
 def ingest(name, n="east", *flags, d=None):
     return spawn(name, S, "ingest", "--dir", d or D, "-i", f"{n}={n}", "--ring", "96MiB", *flags)
-
-
-def send(n, frames):
-    with lock:
-        for f in frames:
-            wires[n].send(f)
-            sent[n] += 1
 
 
 def traffic(n="east", every=0.25, rounds=2000, slow=True):
@@ -280,15 +173,7 @@ def finish(settle=5, reference=None, rules=(), only=None, d=None):
     ref = parse(sh(reference or S, "detect", *rules, *[w for n in wires for w in ("-r", f"{n}={T}/{n}.pcap")]).stdout)
     assert ref
     got, want = (collections.Counter(k for k in map(key, it) if not only or k[0] in only) for it in (saved, ref))
-    count = {
-        s["name"]: dict(
-            sent=sent[s["name"]], **{k: s.get(k, 0) for k in ("accepted", "refused", "kernel_drops", "missed")}
-        )
-        for s in st["sources"]
-        if s["name"] in wires
-    }
-    for c in count.values():
-        c["uncounted"] = c["sent"] - c["accepted"] - c["refused"] - c["kernel_drops"] - c["missed"]
+    count = taps.counts(st, wires)
     missing, extra = sorted(want - got), sorted(got - want)
     finish.saved, finish.status = saved, st
     say(
@@ -298,26 +183,5 @@ def finish(settle=5, reference=None, rules=(), only=None, d=None):
 
 
 def main(body, program=None):
-    """`body` returns what is broken, or nothing. Exits with 1, 0, or 2 if the script itself failed."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        must(sh("ip", "link", "set", "lo", "up"))
-        install(program or NEW)
-        bad = body()
-        code = 1 if bad else 0
-        print("BROKEN:" if bad else "held", bad or "")
-    except BaseException:
-        traceback.print_exc()
-        code = 2
-    for p in P.values():
-        p.kill()
-    if os.getpid() == 1:  # Nodes that `seine up` left behind, in this script's own process namespace.
-        for pid in [int(p) for p in os.listdir("/proc") if p.isdigit() and p != "1"]:
-            try:
-                os.kill(pid, signal.SIGKILL)
-            except ProcessLookupError:
-                pass
-    time.sleep(0.3)
-    print(T) if os.environ.get("KEEP") else shutil.rmtree(T, ignore_errors=True)
-    sys.stdout.flush()
-    os._exit(code)
+    install(program or NEW)
+    base.main(body)

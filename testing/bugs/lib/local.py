@@ -1,0 +1,64 @@
+"""A cluster as `seine up` makes it, and its alerts."""
+
+import json
+import os
+import signal
+import subprocess as sp
+import threading
+import time
+
+from . import base
+from .base import D, sh, spawn
+
+# The nodes by their names, and each alert that the follower has printed, with its time.
+N, seen = {}, []
+
+
+def cli(*a, t=90, **k):
+    return sh(base.S, *a, "--dir", D, t=t, **k)
+
+
+def parse(text):
+    return [json.loads(line) for line in text.split("\n") if line]
+
+
+def meta(a, field):
+    return a["alert"]["metadata"][field][0]
+
+
+def key(a):
+    return tuple(meta(a, f) for f in ("rule", "subject", "window"))
+
+
+def status():
+    return json.loads(cli("status", "--json").stdout or "{}")
+
+
+def headline(r):
+    """The verdict and the first problems in the result of `seine status`."""
+    return " | ".join((r.stdout + r.stderr).split("\n\n")[0].split("\n")[:6])[:700]
+
+
+def nodes(d=None):
+    return {n["name"]: n for n in json.load(open((d or D) + "/nodes.json"))}
+
+
+def sig(s, *names):
+    for n in names:
+        os.kill(N[n]["pid"], getattr(signal, "SIG" + s))
+
+
+def start(*names, **k):
+    for n in names:
+        N[n]["pid"] = spawn(n, *N[n]["command"], **k).pid
+
+
+def follow():
+    p = spawn("follow", base.S, "alerts", "--dir", D, "--follow", stdout=sp.PIPE)
+
+    def read():
+        for line in p.stdout:
+            seen.append((time.time(), json.loads(line)))
+
+    threading.Thread(target=read, daemon=True).start()
+    return p
