@@ -7,7 +7,7 @@ None of them showed a bug once it was tightened.
 
 | Check | What changed | Why | Verdict |
 |---|---|---|---|
-| `checkpoints_are_taken_…` in the simulator | A replay of under 10 s became 12 s, for a period in bytes. | That period is thrice the checkpoints' size, and here they nearly match the journal. The replay is 10.6 s. | Pinned. The trim must lie within 1 s of where those sizes put it. A period in time keeps its 10 s. |
+| `checkpoints_are_taken_…` in the simulator | A replay of under 10 s became 12 s, for a period in bytes. | That period is thrice the checkpoints' size, and here they nearly match the journal. The replay is 10.6 s. | Pinned. The trim must lie within 1 s of where those sizes put it, and the replay be under 11 s, which is still laxer. A period in time keeps its 10 s. |
 | `a_pipe_that_is_quiet_at_first_…` | Alerts could be 2 s behind, not 1 s. | Time waits 1.25 s for what tcpdump holds back. | Pinned at 1.25 s to 2 s, which leaves the rest 0.75 s. |
 | `checkpoints_of_many_pieces_…` | The trim got one more period after the run had converged. | A storm can leave no quorum until it ends. | The period now counts from the storm's end. Where converging takes longer, this is the old check. |
 | `a_slow_shard_is_named_…` | A turn of 60 s became 7 s. | From 8 s on, the shard moves once. | Pinned. It stays at 7.9 s, and `a_shard_that_spins_anywhere_…` has the long turn. |
@@ -21,6 +21,7 @@ None of them showed a bug once it was tightened.
 | `streams_with_no_start_in_view_…` (edb16823) | A first ingress no longer had to thin them. | Any ingress can miss a start, so only ciphertext is left out. | Pinned. Each frame costs under 100 bytes besides what it ships, before and after a restart. |
 | `a_pasted_address_is_found_…` | It compared only the addresses. | The word may be a name too. | It may find no name but itself. |
 | `bench live` and its test | It waited for frames that were not applied after 2 s. | They were called lost. | They are counted as late, and fail the round and the test again. |
+| `live/quiet-tap-sheds-*` (b58eb849) | Its worker was relieved at a lag of 4 s. | A slow machine missed its set-up. | The old workload is back, and `relieved` runs beside it. |
 | The drill's `tap-silent` | No case expected `events_withheld`. | Silence is no loss. | `interface-down` expects it, and `tap-silent` that nothing is withheld. |
 | The outside check's `silent_tap` (64013778) | An honest host could be named at any time, if the reference named it. | The same. | Only during the silence and for 1 s after it. All alerts must equal the reference's, which is new. |
 

@@ -2,9 +2,10 @@
 """A burst on a busy tap puts the cluster about 3 s behind, which it makes up by itself. Meanwhile scanners of 1,000 hosts each appear on
 a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster would need 10 s for the frames that wait. But the
 quiet tap refuses a good part of its frames, and its scanners go unnamed, while the busy tap refuses none.
-With `control` the busy tap has no burst."""
+With `relieved` the worker gets its cores back at a lag of 4 s, so that any machine can judge. With `control` the busy tap has no burst."""
 
 import os
+import sys
 import threading
 import time
 
@@ -38,7 +39,7 @@ def body():
     def poll():
         while not stop.wait(0.2):
             lags.append(status()["lag_ms"] / 1000)
-            if lags[-1] > 4 >= max(lags[:-1]):
+            if "relieved" in sys.argv and lags[-1] > 4 >= max(lags[:-1]):
                 relieve()
 
     def burst():

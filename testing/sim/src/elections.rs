@@ -24,6 +24,8 @@ fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
     let due = at((share.min(1.0) * first_bytes as f64) as u64).horizon_ns;
     let off = Duration::from_nanos(last.trimmed_ns.abs_diff(due));
     assert!(share > 0.5 && off <= ELECTION, "at {share} of the period, the trim is {off:?} off");
+    let replay = Duration::from_nanos(last.horizon_ns - last.trimmed_ns);
+    assert!(replay < Duration::from_secs(11), "a lost worker would replay {replay:?}");
 }
 
 /// So long may a call for checkpoints go unheard.
