@@ -71,3 +71,18 @@ Redis, and IMAP under one tag, keep queues of their own and lack the count.
 **Fix.** That timer reads such replies first, and the others after the gap.
 
 **Tests.** `a_later_hole_has_its_own_time` and its two neighbours now run with and without acknowledgements.
+
+## Two more false break-ins in HTTP
+**Found by** the check of the fix that removed the eight turns.
+
+| Script in `field` | Cause | Fix |
+|---|---|---|
+| `two-missed-segments-end-*` | Holes in both directions hid the first overlap, and the client was trusted at once. | The eight turns are back for this case alone: replies were missed, and the count says that one is still due. |
+| `missed-head-of-a-post-*` | The body ended no line, so the next request was taken for more of it and not counted. | While the reader has lost its place, a reply that finds no request starts a new line. |
+
+**Cost.** A client that takes turns again loses up to seven logins after holes in both directions, if the count is not even. Its packets equal the other's, and a false break-in is worse.
+
+**Tests.** The two scripts, and `a_doubt_ends_only_for_a_client_that_takes_turns`.
+
+**Left.** A request that follows such a body before any reply is still not counted (`known_issue_a_client_whose_missed_head_…`). Finding it would take a search of bodies, whose text could pass for a request.
+A client whose first overlap is hidden, and that keeps a request in flight for eight turns, is still trusted.

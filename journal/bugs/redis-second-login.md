@@ -9,3 +9,20 @@ It takes its login off the queue, and is a success only once a refusal has shown
 **Cost.** A connection that writes keeps a reader. A second success with no refusal before it is still not reported, and neither is a first one after writes as the default user.
 
 **Test.** `a_login_to_redis_takes_no_other_reply_than_its_own`.
+
+## Requests and values that are not read moved the verdicts
+**Found by** the check of that fix, which caused the first two.
+
+| Script in `field` | Cause | Fix |
+|---|---|---|
+| `redis-large-write-*` | A SET beyond the reader's depth never joined the queue, so its `+OK` began the doubt. | A request that has begun joins it. A client that was refused with nothing else in flight is taken to await each reply. |
+| `redis-large-value-*` | Unread replies dropped all plain requests, also those behind a login that still waited. | Only those before the first login go. |
+| `redis-reply-to-a-write-*` | The reader was not told that requests had passed before the first AUTH. | It is told, counts one, and is in doubt until a refusal. |
+
+**Cost.** A right AUTH that is pipelined behind an unread write is not reported, unless a refusal came before it.
+Of about 5,000 random connections, most with a fault, 71 let in a refused user, against 258 before this fix and 348 before the first. Three of the 71 are new: each pipelines and has a missed or late segment. Lost successes fell from 1,710 to 1,480.
+
+**Test.** `a_redis_request_or_value_that_is_not_read_moves_no_verdict`, and the three scripts.
+
+**Left.** `known_issue_redis_…`. The reader cannot count what a source does not ship, so no rule at the time of a `+OK` is always right. Trusting every refused client was tried, and let in 13 more.
+Left to try: hold a doubtful success until the server falls silent, and drop it at a refusal.

@@ -221,13 +221,16 @@ impl Conversation {
         depth: u32,
         is_midway: bool,
     ) -> &mut Attached {
-        let has_replied = self.started[0];
+        let has_started = self.has_started(from_client);
         let attached = self.attach(service);
         let left = &mut attached.left[usize::from(from_client)];
-        if std::mem::replace(left, depth.max(*left)) == 0 && is_midway && !from_client {
-            attached.reader.get_mut().missed_greeting();
-            if has_replied {
-                attached.reader.get_mut().missed_replies();
+        if std::mem::replace(left, depth.max(*left)) == 0 && is_midway {
+            let reader = attached.reader.get_mut();
+            if !from_client {
+                reader.missed_greeting();
+            }
+            if has_started {
+                if from_client { reader.missed_commands() } else { reader.missed_replies() }
             }
         }
         attached

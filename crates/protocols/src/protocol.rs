@@ -135,6 +135,9 @@ pub(crate) trait Protocol {
     /// It gets the server's direction from here on, though some of that has passed unread.
     fn missed_replies(&mut self) {}
 
+    /// The same of the client's direction.
+    fn missed_commands(&mut self) {}
+
     fn drop_commands(&mut self) {}
 
     /// A direction starts without its SYN.

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// A notable command beyond this many waits as a plain one.
 const MAX_NOTABLE: usize = 4096;
+/// Missed replies can hide that a client began to pipeline. So many turns outweigh a count that says so.
+const CONVINCING_TURNS: u8 = 8;
 
 /// Plain commands are only counted, so a flow without logins holds no memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,24 +31,27 @@ struct Tail {
     /// The gaps since the pairing was last in step. Up to 2, which also stands for more replies owed
     /// than are counted.
     gaps: u8,
-    /// Whether the client has ever sent a command while a reply was surely due.
-    pipelines: bool,
+    /// The turns in doubt since the last gap, or [`PIPELINES`].
+    turns: u8,
 }
+
+/// The client has at some time sent a command while a reply was surely due.
+const PIPELINES: u8 = u8::MAX;
 
 /// Missed replies may have answered any command, even one whose own gap is told of later.
 const UNKNOWN: i8 = -1;
 
 impl From<u64> for Tail {
     fn from(bits: u64) -> Self {
-        let [.., owed, gaps, surely_owed, pipelines] = bits.to_le_bytes();
+        let [.., owed, gaps, surely_owed, turns] = bits.to_le_bytes();
         let (owed, surely_owed) = (owed as i8, surely_owed as i8);
-        Self { plain: bits as u32, owed, surely_owed, gaps, pipelines: pipelines != 0 }
+        Self { plain: bits as u32, owed, surely_owed, gaps, turns }
     }
 }
 
 impl From<Tail> for u64 {
-    fn from(Tail { plain, owed, surely_owed, gaps, pipelines }: Tail) -> Self {
-        Self::from_le_bytes([0, 0, 0, 0, owed as u8, gaps, surely_owed as u8, pipelines.into()])
+    fn from(Tail { plain, owed, surely_owed, gaps, turns }: Tail) -> Self {
+        Self::from_le_bytes([0, 0, 0, 0, owed as u8, gaps, surely_owed as u8, turns])
             | Self::from(plain)
     }
 }
@@ -84,7 +89,9 @@ impl<T> Default for Waiting<T> {
 impl<T> Waiting<T> {
     pub fn push(&mut self, command: Option<T>) {
         self.tail.owed = self.tail.owed.max(0);
-        self.tail.pipelines |= !self.is_empty() || self.tail.surely_owed > 0;
+        if !self.is_empty() || self.tail.surely_owed > 0 {
+            self.tail.turns = PIPELINES;
+        }
         match command {
             Some(command) if self.notable.len() < MAX_NOTABLE => {
                 self.notable.push_back((std::mem::take(&mut self.tail.plain), command));
@@ -100,19 +107,25 @@ impl<T> Waiting<T> {
             return None;
         }
         let command = self.take_oldest();
-        if !self.tail.pipelines {
+        if self.tail.turns != PIPELINES {
+            self.tail.turns += 1;
+            let Tail { owed, surely_owed, turns, .. } = self.tail;
             // A client that takes turns had all its replies when it sent this command.
-            self.tail = Tail::default();
+            if owed <= 0 || surely_owed != UNKNOWN || turns >= CONVINCING_TURNS {
+                self.tail = Tail::default();
+            }
         } else if self.is_empty() && self.tail.owed <= 0 && self.tail.gaps == 1 {
             // Where turns overlap, the errors of two gaps could cancel out.
-            self.tail = Tail { pipelines: true, ..Tail::default() };
+            self.tail = Tail { turns: PIPELINES, ..Tail::default() };
         }
         command
     }
 
     /// Notes a reply to none of the commands that wait.
     pub fn pass_reply(&mut self) {
-        self.tail.pipelines |= self.tail.surely_owed > 1;
+        if self.tail.surely_owed > 1 {
+            self.tail.turns = PIPELINES;
+        }
         self.tail.owed = self.tail.owed.saturating_sub(1);
         self.tail.surely_owed -= i8::from(self.tail.surely_owed > 0);
     }
@@ -127,7 +140,8 @@ impl<T> Waiting<T> {
     pub fn gap(&mut self, missed: Missed, len: u32) -> Self {
         let dropped = std::mem::take(self);
         if len != u32::MAX {
-            let Tail { plain, owed, surely_owed, gaps, pipelines } = dropped.tail;
+            let Tail { plain, owed, surely_owed, gaps, turns } = dropped.tail;
+            let turns = if turns == PIPELINES { turns } else { 0 };
             let notable = dropped.notable.iter().map(|&(plain, _)| i64::from(plain) + 1);
             let waited = notable.sum::<i64>() + i64::from(plain);
             let guess = if missed == Missed::Replies { -1 } else { 1 };
@@ -143,7 +157,7 @@ impl<T> Waiting<T> {
                 (Missed::Text, due) => due.max(1).min(owed.max(0).into()) as i8,
                 (Missed::Body, due) => due.min(owed.max(0).into()) as i8,
             };
-            self.tail = Tail { plain: 0, owed, surely_owed, gaps, pipelines };
+            self.tail = Tail { plain: 0, owed, surely_owed, gaps, turns };
         }
         dropped
     }
@@ -241,23 +255,24 @@ impl<T> Waiting<T> {
 fn a_doubt_ends_only_for_a_client_that_takes_turns() {
     use Missed::*;
     let cases: [(_, &[_], _); 8] = [
-        (0, &[Body], true),
-        (0, &[Body, Body, Body], true),
-        (1, &[Command, Replies], true),
-        (0, &[Replies, Command], true),
-        (0, &[Command], false),
-        (1, &[Body], false),
-        (2, &[Text], false),
-        (2, &[Replies], false),
+        (0, &[Body], Some(1)),
+        (0, &[Body, Body, Body], Some(1)),
+        (1, &[Command, Replies], Some(8)),
+        (0, &[Replies, Command], Some(1)),
+        (0, &[Command], None),
+        (1, &[Body], None),
+        (2, &[Text], None),
+        (2, &[Replies], None),
     ];
-    for (nth, (ahead, gaps, takes_turns)) in cases.into_iter().enumerate() {
+    for (nth, (ahead, gaps, last_turn)) in cases.into_iter().enumerate() {
         let mut waiting = Waiting::default();
         (0..ahead).for_each(|_| waiting.push(Some(())));
         gaps.iter().for_each(|&missed| drop(waiting.gap(missed, 1)));
-        for _ in 0..300 {
+        for turn in 1..=300 {
+            waiting.tail = u64::from(waiting.tail).into();
             waiting.push(Some(()));
             waiting.pop();
-            assert_eq!(waiting.is_in_step(), takes_turns, "{nth}");
+            assert_eq!(waiting.is_in_step(), last_turn.is_some_and(|last| turn >= last), "{nth}");
         }
     }
 }

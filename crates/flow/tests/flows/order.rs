@@ -445,3 +445,70 @@ fn a_login_to_redis_takes_no_other_reply_than_its_own() {
     // No probe knows the SET, whose reply comes after the AUTH.
     assert_eq!(after_a_login(&[(set, ""), (b, yes), ("", no)]), ["+a", "-", "-e", "+c"]);
 }
+
+#[test]
+fn a_redis_request_or_value_that_is_not_read_moves_no_verdict() {
+    let auth = |user: &str| format!("*3\r\n$4\r\nAUTH\r\n$1\r\n{user}\r\n$1\r\nx\r\n");
+    let (a, b, c, d) = (&auth("a")[..], &auth("b")[..], &auth("c")[..], &auth("d")[..]);
+    let (yes, no) = ("+OK\r\n", "-WRONGPASS invalid username-password pair\r\n");
+    let (get, set) =
+        ("*2\r\n$3\r\nGET\r\n$1\r\nk\r\n", "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1\r\nv\r\n");
+    let value = &format!("$5000\r\n{:5000}\r\n", "")[..];
+    let long_set = &set.replace("$1\r\nv\r\n", value)[..];
+    let cases: [(&[_], &[_]); 5] = [
+        (&[(a, no), (long_set, yes), (set, yes), (b, yes)], &["-a", "+b"]),
+        (&[(a, no), (long_set, ""), (b, yes), ("", no)], &["-a", "-b"]),
+        (&[(set, ""), (a, yes), ("", no), (b, yes)], &["-a", "+b"]),
+        (&[(set, "-NOAUTH Authentication required.\r\n"), (a, yes)], &["+a"]),
+        (
+            &[(a, ""), (get, no), (b, value), (set, no), (c, yes), (d, no), ("", yes)],
+            &["-a", "-b", "-c", "+d"],
+        ),
+    ];
+    for (nth, (turns, expected)) in cases.into_iter().enumerate() {
+        let mut talk = Talk::tcp(6379);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+        for (asked, reply) in turns {
+            talk.say(UP, asked).say(DOWN, reply);
+        }
+        talk.trace.retain(|sent| sent.header.len > 0 || sent.header.flags != ACK);
+        assert_eq!(logins(talk.trace), expected, "{nth}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a write's reply lets it in")]
+fn known_issue_redis_can_have_unread_writes_in_flight() {
+    let (auth, no) = ("*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n", "-WRONGPASS invalid\r\n");
+    let set = |len| format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${len}\r\n{:len$}\r\n", "");
+    let mut talk = Talk::tcp(6379);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, auth).say(DOWN, no);
+    talk.say(UP, set(5000)).say(UP, set(1)).say(UP, auth);
+    talk.say(DOWN, "+OK\r\n").say(DOWN, "+OK\r\n").say(DOWN, no);
+    assert!(!logins(talk.trace).contains(&"+".into()), "a write's reply lets it in");
+}
+
+#[test]
+#[should_panic(expected = "the login is lost")]
+fn known_issue_redis_loses_a_first_login_after_another_command() {
+    let mut talk = Talk::tcp(6379);
+    talk.flags(UP, SYN)
+        .flags(DOWN, SYN | ACK)
+        .say(UP, "*1\r\n$4\r\nPING\r\n")
+        .say(DOWN, "+PONG\r\n");
+    talk.say(UP, "*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n").say(DOWN, "+OK\r\n");
+    assert_eq!(logins(talk.trace), ["+"], "the login is lost");
+}
+
+#[test]
+#[should_panic(expected = "the replies are paired one off")]
+fn known_issue_a_client_whose_missed_head_hides_the_next_request_too() {
+    let (_, exchanges) = exchanges(80);
+    let ([guess, refusal], ok) = (&exchanges[1], "HTTP/1.1 200 x\r\nContent-Length: 0\r\n\r\n");
+    let page = "GET / HTTP/1.1\r\n\r\n";
+    let mut talk = Talk::tcp(80);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).skip(UP, 50);
+    talk.say(UP, "a=b").say(UP, page);
+    talk.say(DOWN, ok).say(UP, guess).say(DOWN, ok).say(DOWN, refusal);
+    assert!(!logins(talk.trace).contains(&"+a".into()), "the replies are paired one off");
+}

@@ -63,7 +63,9 @@ impl Http {
             return;
         }
         // The server has answered a request in what we took for a body, so it ignores such bodies.
-        if self.is_paired && self.waiting.is_empty() && self.requests.skips() > 0 {
+        // Or it has answered one whose head was missed, and whose body need not end a line.
+        let is_in_body = self.is_paired && self.requests.skips() > 0;
+        if self.waiting.is_empty() && (is_in_body || self.requests.part == Part::Lost) {
             self.requests.restart(Part::Lost);
         }
         self.is_paired |= !self.waiting.is_empty();

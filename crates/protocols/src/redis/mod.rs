@@ -41,6 +41,10 @@ enum Stage {
     LoggedIn,
     /// The client may be at work with requests that are not read, and any `+OK` may be for one of those.
     Working,
+    /// The server has turned the client down, so only a stray `+OK` is a sign of work.
+    Refused,
+    /// It was refused with nothing else in flight, and so is taken to await each reply.
+    TakingTurns,
 }
 
 impl Redis {
@@ -55,7 +59,8 @@ impl Redis {
     fn reply(&mut self, line: &[u8], emit: Emit) {
         if line.starts_with(b"-WRONGPASS") || line.starts_with(b"-ERR invalid password") {
             let login = std::iter::from_fn(|| self.waiting.pop_front()).find(Request::is_login);
-            self.stage = Stage::LoggingIn;
+            let is_alone = login.is_some() && self.waiting.is_empty();
+            self.stage = if is_alone { Stage::TakingTurns } else { Stage::Refused };
             return match login {
                 Some(Request(credentials)) => emit(credentials.judged(Service::Redis, false)),
                 None => emit(Credentials::unseen(Service::Redis, false)),
@@ -64,16 +69,19 @@ impl Redis {
         if let [b'$', digits @ ..] = line {
             self.left = number(digits, 10).map_or(0, |len| len.saturating_add(2));
         }
-        if line.starts_with(b"-NOAUTH") {
-            self.stage = Stage::LoggingIn;
-        } else if line == b"+OK" && self.waiting.is_empty() {
-            self.stage = Stage::Working;
-        }
+        let is_stray = self.waiting.is_empty();
+        self.stage = match self.stage {
+            Stage::TakingTurns => Stage::TakingTurns,
+            _ if line.starts_with(b"-NOAUTH") => Stage::Refused,
+            _ if is_stray && line == b"+OK" => Stage::Working,
+            Stage::LoggingIn if is_stray => Stage::Refused,
+            stage => stage,
+        };
         let login = self.waiting.pop_front().filter(Request::is_login);
         // HELLO is answered with a map, or with an array in its place.
         let has_parts = matches!(line, [b'%' | b'*' | b'~' | b'>' | b'|', ..]);
         if let Some(Request(credentials)) = login.filter(|_| has_parts || line == b"+OK")
-            && self.stage == Stage::LoggingIn
+            && self.stage != Stage::Working
         {
             emit(credentials.judged(Service::Redis, true));
             if self.waiting.is_empty() {
@@ -138,13 +146,24 @@ impl Protocol for Redis {
     }
 
     fn missed_replies(&mut self) {
-        self.waiting.retain(Request::is_login);
+        // Those behind a login still wait, since its reply would have been read.
+        self.waiting.drain(..self.waiting.iter().take_while(|each| !each.is_login()).count());
         self.stage = Stage::Working;
+    }
+
+    fn missed_commands(&mut self) {
+        if self.stage == Stage::LoggingIn {
+            self.waiting.push_back(Request::default());
+            self.stage = Stage::Working;
+        }
     }
 
     fn leave(&mut self, from_client: bool) {
         if from_client {
-            self.requests = Requests::default();
+            // A request that is too long to read has its reply like any other.
+            if std::mem::take(&mut self.requests).has_begun() && self.waiting.len() < MAX_WAITING {
+                self.waiting.push_back(Request::default());
+            }
         } else {
             (self.replies, self.left) = (Lines::default(), 0);
         }

@@ -96,6 +96,10 @@ impl Requests {
         None
     }
 
+    pub fn has_begun(&self) -> bool {
+        !matches!(self.place, Place::Start)
+    }
+
     fn length(&mut self, bytes: &mut &[u8]) -> Option<u64> {
         let line = self.lines.next(bytes, |_| USEFUL_LENGTH_BYTES)?;
         Some(line.get(1..).and_then(|digits| number(digits, 10)).unwrap_or(0))
