@@ -318,7 +318,7 @@ fn exit_code(Ingested { cuts, failures, spooled, has_refused, .. }: &Ingested) -
 #[test]
 fn the_last_spool_dir_counts() {
     use clap::{Args as _, FromArgMatches};
-    let words = "ingest -i eth1 --spool-dir /unit --spool-dir /own".split(' ');
+    let words = "ingest --dir d -i eth1 --spool-dir /unit --spool-dir /own".split(' ');
     let matches = Args::augment_args(clap::Command::new("ingest")).try_get_matches_from(words);
     let args = Args::from_arg_matches(&matches.unwrap()).unwrap();
     assert_eq!(args.spool_dir, Some("/own".into()));
