@@ -103,8 +103,8 @@ impl Session {
     ) -> Option<Wait> {
         // What is held behind a hole could not be read once its stream had started anew.
         if !self.held.is_empty()
-            && (self.has_hole(false) || self.has_hole(true))
             && self.duplex.is_out_of_reach(reading.config.readers(), from_client, packet)
+            && (self.has_hole(false) || self.has_hole(true))
         {
             // Nobody has been waited for in vain.
             let is_silent = self.is_silent;
@@ -487,6 +487,7 @@ impl Session {
     }
 
     fn first_due(&self, readers: &Readers) -> Option<usize> {
+        self.held.iter().find(|each| each.reason == Reason::Early)?;
         let shown = [true, false].map(|other| self.acknowledged_to(readers, other));
         self.held.iter().position(|Segment { header, reason, .. }| {
             *reason == Reason::Early

@@ -4,11 +4,12 @@
 In `control` they come from one port.
 """
 
+import json
 import random
 import struct
 
 from lib.base import CONTROL, D, T, main, sh
-from lib.clients import T0, ingest, json
+from lib.clients import T0, ingest
 from lib.frames import HEADER
 from lib.local import N, cli
 

@@ -41,19 +41,20 @@ impl Unopened {
                 break;
             };
             self.judged += gap;
-            self.frames += gap * Source::peek(frame, zones).map_or(0, |it| self.weigh(&it));
+            self.frames += gap * Source::peek(frame, zones).map_or(0, |it| self.weigh(&it, zones));
         }
         self.seen += frames.len() as u64;
     }
 
     /// Only a first fragment shows a tunnel. It also stands for the last, and those between go by their addresses.
-    fn weigh(&mut self, packet: &Packet) -> u64 {
+    fn weigh(&mut self, packet: &Packet, zones: Zones) -> u64 {
         let ends = (packet.src, packet.dst);
         match packet.fragment {
             Some(Fragment { offset_bytes: 1.., more, .. }) => {
                 u64::from(more && self.fragmenting.contains(&ends))
             }
             _ if !tunnel::is_unopened(packet) => 0,
+            Some(_) if tunnel::opens_once_whole(packet, zones) => 0,
             Some(_) => {
                 self.fragmenting.insert(ends);
                 2

@@ -284,6 +284,8 @@ impl<T> Calls<T> {
                     let relay = Relay { group, way, passed: Vec::new(), verb, call: id };
                     wire::frame(Port::Node, Kind::Relay(relay), body)
                 };
+                let answered_at = self.answered_at.get(&call.group);
+                let is_doubted = answered_at.is_none_or(|at| now.uptime - *at > DOUBT_LEADER_AFTER);
                 if call.sent_to.is_some() {
                     for keeper in candidates.collect::<BTreeSet<_>>() {
                         out.send(Peer::Keeper(keeper.clone()), direct(Verb::Probe, Vec::new()));
@@ -292,7 +294,8 @@ impl<T> Calls<T> {
                         let probe = relayed(Verb::Probe, onward.clone(), Vec::new());
                         out.send(Peer::Keeper(via.clone()), probe);
                     }
-                    if detour.is_some() || call.probes >= RELAY_AFTER_PROBES {
+                    // On a way that is only slow, each change of way would send all calls again.
+                    if is_doubted && (detour.is_some() || call.probes >= RELAY_AFTER_PROBES) {
                         // The way to control is the likeliest to be open.
                         let known = detour.or(self.detours.get(&GroupId::Control));
                         let known = known.map(|it| &it.via).or(self.leaders.get(&GroupId::Control));
@@ -327,10 +330,8 @@ impl<T> Calls<T> {
                             sealed => out.send_sealed(Peer::Keeper(keeper), frame, sealed),
                         }
                     }
-                    let answered_at = self.answered_at.get(&call.group);
-                    let doubted =
-                        answered_at.is_none_or(|at| now.uptime - *at > DOUBT_LEADER_AFTER);
-                    call.due = now.uptime + if doubted { PROBE_DOUBTED_AFTER } else { PROBE_AFTER };
+                    call.due =
+                        now.uptime + if is_doubted { PROBE_DOUBTED_AFTER } else { PROBE_AFTER };
                 }
             }
             next = next.min(call.due);

@@ -135,6 +135,8 @@ pub struct TapIngress {
     refused_frames: u64,
     unsent_frames: u64,
     claims: u16,
+    /// Whether it sent frames of its own capture in an earlier session.
+    has_written: bool,
     /// Whether time was going on without the source when it was last claimed.
     joins: bool,
     session: Option<Session>,
@@ -210,6 +212,7 @@ impl TapIngress {
             refused_frames: 0,
             unsent_frames: 0,
             claims: 0,
+            has_written: false,
             joins: false,
             session: None,
             writer: None,

@@ -279,7 +279,8 @@ impl TapIngress {
 
     /// One that has only sent what a dead one left may have been waiting for this seal.
     fn be_sealed(&mut self) -> Result<(), IngressError> {
-        let is_successor = self.writer.as_ref().is_some_and(|writer| writer.capture() != self.id);
+        let is_successor = !self.has_written
+            && self.writer.as_ref().is_some_and(|writer| writer.capture() != self.id);
         is_successor.then(|| self.drop_session()).ok_or(IngressError::Sealed)
     }
 
@@ -298,6 +299,7 @@ impl TapIngress {
 
     fn drop_session(&mut self) {
         self.calls.cancel(|tag| !matches!(tag, IngressTag::Watch | IngressTag::Ping));
+        self.has_written |= self.writer.as_ref().is_some_and(|writer| writer.capture() == self.id);
         self.ledger =
             self.writer.take().map(|writer| writer.outgoing.into_ledger()).or(self.ledger.take());
         (self.session, self.news.chosen) = (None, false);

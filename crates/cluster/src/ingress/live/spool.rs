@@ -271,7 +271,9 @@ impl Spool {
         self.reserve.push((self.own, chunk.outline.number), std::mem::take(&mut chunk.originals));
         self.memory_bytes += chunk.bytes();
         self.add(self.own, chunk.outline, Place::Memory(chunk.into()));
-        self.reserve.shrink_to(&mut *self.disk, self.limit_bytes.saturating_sub(self.bytes));
+        // Other processes' spools may share the disk, and cannot make this one's give way.
+        let room = self.limit_bytes.saturating_sub(self.bytes).min(self.limit_bytes / 4);
+        self.reserve.shrink_to(&mut *self.disk, room);
     }
 
     fn add(&mut self, capture: CaptureId, outline: Outline, place: Place) {
