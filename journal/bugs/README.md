@@ -41,9 +41,11 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A pipe that had run out of credit passed for idle](blocked-pipe-passed-for-idle.md)
 - [In an upgrade the old ingress and its successor both left](both-ingresses-left-in-an-upgrade.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
+- [Detours made a tap resend its batches until its uplink was clogged](detours-clog-a-narrow-uplink.md)
 - [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
 - [Emptied founders overlooked the founders that had the data](founders-that-hold-no-control.md)
+- [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
 - [A pipe whose clock stepped held all alerts, or was refused under a green status](pipe-whose-clock-steps.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)

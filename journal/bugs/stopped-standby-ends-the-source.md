@@ -25,3 +25,8 @@ A FIN would not tell the two apart, since a killed process with unread data also
 
 **Tests.** `record/leaving-standby-ousts-*`, `record/stopped-standby-*` and `record/writer-yields-*`, and `taps/stops.rs` in the simulator. Its stops were operations, which no run with one fault had, and
 a storm may lose frames. A fifth of the seeds from 500 on now stop an ingress amid a cut.
+
+**The check of the roster** found that a standby which is stopped in an outage cannot say so, and stays on it like a dead machine (`record/standby-stopped-in-an-outage-holds-*`). That is open: to give it up after 11 s, as before, loses the frames of one that is only cut off.
+CI found that a writer which was sealed just as it took its source back passed for a successor, and opened it again (`reload::a_tap_that_is_displaced_…`, once in four runs, cause by reading). One that has written before is now no successor.
+
+**Checks that are laxer.** The simulator's test of a dead machine runs 70 s, not 30, so that the roster's minute passes. `restart_tap` brings a second machine back after a storm. Both follow from the cost above.
