@@ -155,6 +155,21 @@ batches](j16-malformed-batches.md), which were not timed apart here. Live taps w
 | Carrier, journal bytes a packet | 15.9 | 21.4 |
 | Carrier, slowest alert in s | 0.39 to 0.41 | 0.44 to 0.59 |
 
+8f296021, with the fixes to rosters, relays and verdicts, ran in the same way, on a fresh machine of 32 cores. Nothing was refused, and all alerts were equal.
+
+| ns a packet, three runs | 0.4.0 | 8f296021 |
+|---|---|---|
+| Default mix, all | 484, 466, 521 | 586, 612, 567 |
+| Default mix, ingress | 323, 309, 356 | 342, 371, 339 |
+| Default mix, keepers | 75, 72, 75 | 149, 144, 135 |
+| Default mix, workers | 86, 84, 90 | 95, 97, 93 |
+| Default mix, slowest alert in s | 0.30 to 0.31 | 0.30 to 0.32 |
+| Carrier, all | 1,125, 1,030, 1,202 | 1,800, 1,590, 1,461 |
+| Carrier, ingress | 713, 667, 786 | 1,134, 1,001, 901 |
+| Carrier, keepers | 181, 154, 178 | 342, 286, 280 |
+| Carrier, workers | 231, 209, 238 | 323, 304, 281 |
+| Carrier, slowest alert in s | 0.40 to 0.41 | 0.44 to 0.48 |
+
 ## The package under systemd
 systemd 252 ran the Debian package in a container, with the shipped units, copied for six keepers. A live tap carried 2,000 frames a second for 330 s. The
 ingress was reloaded, the cluster grew from three keepers to six, and the alert log's three holders were killed for 90 s. Before [K1](k1-groups-founded-twice.md)'s

@@ -76,7 +76,7 @@ fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_a_quarter_of_the_spool() {
     let text = r#"rule needle { on datagram r"needle" port 53 { alert client } }"#;
     let rules = RuleSet::from_files(vec![("needle.seine".into(), text.into())]);
     for restarts in [false, true] {
-        let refused = [4 << 20, 1 << 20].map(|bytes| guess(rules.clone(), bytes, restarts).0);
+        let refused = [8 << 20, 2 << 20].map(|bytes| guess(rules.clone(), bytes, restarts).0);
         assert!(refused[0] == 0 && refused[1] > 0, "{refused:?}");
     }
 }
