@@ -22,5 +22,5 @@ An honest VPN or the upload of a capture has the same frames, and would turn the
 In four or more fragments that was still under half. Middle fragments now count if a first one between the same addresses was a tunnel, in the same 5 s. The same test covers up to 15 fragments.
 Weighing a first fragment by the length that it claims was rejected, since a few forged ones would then raise the warning. Many pairs of addresses can outnumber the samples, and are then counted as before.
 
-**The check of the last fix** found that a tunnel which is opened once its fragments are joined was called unopened too, under a red status (`rules/opened-tunnel-*`). A first fragment now counts only if its protocol and ports are of no known tunnel.
-So an unknown kind of GRE that comes wholly in fragments raises no warning.
+**The check of the last fix** found that a tunnel which is opened once its fragments are joined was called unopened too, under a red status (`rules/opened-tunnel-*`). A first fragment now counts only if its header or ports are of no known tunnel.
+Going by the protocol alone hid unknown kinds of GRE (`rules/unknown-gre-*`).

@@ -18,3 +18,14 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 
 ## Seeds
 A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed, and just before it none of 4,000 others. Those two, and 711444 on 911d407b, now have [tests made by hand](limits-shown-at-a-small-size.md).
+
+On 5982db29, 6 of 9,000 fresh seeds failed. None is traced yet, and `known_issue_a_few_fresh_seeds_fail` replays them.
+
+| Seed | Checker | What its story shows |
+|---|---|---|
+| 3104975 | `Whole` | A calm run on looping frames. The writer and then its standby are stopped. The standby finds no mark and leaves a gap, and the writer's 150 frames are refused as late. |
+| 3101285 | `RefusalsCounted` | A tap is sealed, and its writer and standby both stop in an outage with 81 frames spooled. Those are in no count. |
+| 3102379 | `RefusalsCounted` | An ingress is restarted twice in an outage, once with a clock 5 s slow. 983 of 1,933 frames are not offered. |
+| 3106625 | `Innocent` | An answered try is reported as failed, in an overload. |
+| 3108644 | `Vigilant` | A probe's alert is withheld. |
+| 3106025 | `OnTime` | An alert is late 3 s before refusals begin. |

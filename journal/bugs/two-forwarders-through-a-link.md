@@ -6,3 +6,5 @@
 **Fix.** It also takes the lock of the name that the link leads to. Locking the file itself was tried first: a reader's `flock` then stopped the forwarder, and a rotation let the second one in.
 
 **Test.** `a_second_forwarder_is_turned_away`.
+
+Chains of links are followed too. A hard link leads to no other name, and still lets a second one in (`clients/two-forwarders-through-*`).

@@ -15,6 +15,9 @@ use crate::record::Record;
 use crate::recovery::{Present, recover};
 use crate::rotated::{self, state_folder};
 
+/// Linux follows no more.
+const MOST_LINKS: usize = 40;
+
 #[derive(Debug, PartialEq)]
 pub enum Written {
     All,
@@ -37,8 +40,11 @@ impl EveFile {
         let folder = state_folder(&path);
         fs::create_dir_all(&folder).at(&folder)?;
         // Another forwarder may know the file by the name that a link leads to.
-        let linked = fs::read_link(&path).ok().map(|to| state_folder(&path.with_file_name(to)));
-        let linked = linked.filter(|folder| fs::create_dir_all(folder).is_ok());
+        let follow = |link: &PathBuf| Some(link.with_file_name(fs::read_link(link).ok()?));
+        let linked = std::iter::successors(follow(&path), follow).take(MOST_LINKS).last();
+        let linked = linked
+            .map(|file| state_folder(&file))
+            .filter(|folder| fs::create_dir_all(folder).is_ok());
         let lock = |folder: &PathBuf| {
             let lock = files::try_lock(&folder.join("lock"))?;
             lock.ok_or_else(|| invalid(&path, "another forwarder writes it"))

@@ -9,6 +9,7 @@ mod supervisor;
 mod upgrade;
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 pub use rustix::process::Signal;
@@ -296,8 +297,11 @@ impl Local {
         // Under its own name, what a keeper leaves behind would pass for a restored copy.
         for node in gone.iter().filter(|node| node.role == Role::Keeper && node.data_dir.exists()) {
             let aside = format!("{}.removed-{:x}", node.name, seine_node::random());
-            fs::rename(&node.data_dir, node.data_dir.with_file_name(aside)).at(&node.data_dir)?;
-            fs::create_dir(&node.data_dir).at(&node.data_dir)?;
+            match fs::rename(&node.data_dir, node.data_dir.with_file_name(aside)) {
+                // A disk of its own cannot be moved.
+                Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
+                moved => moved.and_then(|()| fs::create_dir(&node.data_dir)).at(&node.data_dir)?,
+            }
         }
         self.roster
             .edit(|nodes| nodes.retain(|node| gone.iter().all(|gone| gone.name != node.name)))

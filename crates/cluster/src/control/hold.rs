@@ -112,7 +112,9 @@ impl Hold {
         let passed = |(live, it): (bool, &Progress)| if live { it.promised } else { it.end() };
         let passed = latest.map(passed).fold(control.horizon, Time::max);
         let (end, at) = *self.end.get_or_insert((passed, now));
-        passed.max(end.saturating_add(nanos(now - at).saturating_sub(REGISTERS_WITHIN)))
+        // No tap can register while its leader does not know the time.
+        let open_for = now.saturating_sub(at.max(self.untold_at));
+        passed.max(end.saturating_add(nanos(open_for).saturating_sub(REGISTERS_WITHIN)))
     }
 }
 

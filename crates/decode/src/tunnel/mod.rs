@@ -85,12 +85,17 @@ pub fn is_on_ports(src_port: u16, dst_port: u16, zones: Zones) -> bool {
         | (dst_port == zones.mirror_port)
 }
 
-/// Whether a first fragment has the protocol or the ports of a tunnel that is known.
+/// Whether a first fragment has the header or the ports of a tunnel that is known.
 pub fn opens_once_whole(first: &Packet, zones: Zones) -> bool {
     let has_ports = |udp: &[u8; 4]| is_on_ports(crate::be16(udp, 0), crate::be16(udp, 2), zones);
     match first.proto {
         proto::UDP => Rest::of(first).peek::<4>().is_ok_and(has_ports),
-        _ => is_possible(first),
+        _ => {
+            let mut rest = Rest::of(first);
+            skip_header(first, &mut rest, zones)
+                .and_then(|kind| link_layer::skip_links(kind, &mut rest, zones))
+                .is_ok_and(|kind| matches!(kind, ether::IPV4 | ether::IPV6))
+        }
     }
 }
 
