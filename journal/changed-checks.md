@@ -25,6 +25,13 @@ None of them showed a bug once it was tightened.
 | The drill's `tap-silent` | No case expected `events_withheld`. | Silence is no loss. | `interface-down` expects it, and `tap-silent` that nothing is withheld. |
 | The outside check's `silent_tap` (64013778) | An honest host could be named at any time, if the reference named it. | The same. | Only during the silence and for 1 s after it. All alerts must equal the reference's, which is new. |
 
+## Still laxer
+| Check | What changed | Why |
+|---|---|---|
+| The simulator's dead machine, and `restart_tap` (2c912d05) | 70 s for 30 s, and a second machine returns after a storm. | [The roster](bugs/stopped-standby-ends-the-source.md) waits for a minute. |
+| `a_wrong_guess_loses_no_frame_…` | Its spools are four and two times as large. | Whole frames take a quarter at most. The old case is a known issue. |
+| The simulator's slow shard (db7a0b3c) | A turn is billed to its busiest shard, not its last. Three runs of 20 then keep their cap. | It is nearer the truth, but a light shard that passes for slow has no test now. |
+
 ## Found as strict
 | Check | What changed | Why | Verdict |
 |---|---|---|---|

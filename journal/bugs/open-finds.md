@@ -12,6 +12,7 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - A successor once exited beside a restarted ingress of 0.4.0, while a keeper of that release still answered. Which came earlier goes by the order of their starts.
 - Five keepers that are linked only as a star formed no quorum after all had restarted.
 - By reading, a vote that ends exactly on a block's end leaves the copy of the last block stale.
+- By reading, a former writer that later waits at a gap exits at the seal that the status advises.
 - With one link down, the old process outlives a reload until the link returns.
 - A tap goes by its last view of `memory_is_full` through an outage of control.
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.

@@ -26,3 +26,6 @@ Of about 5,000 random connections, most with a fault, 71 let in a refused user, 
 
 **Left.** `known_issue_redis_…`. The reader cannot count what a source does not ship, so no rule at the time of a `+OK` is always right. Trusting every refused client was tried, and let in 13 more.
 Left to try: hold a doubtful success until the server falls silent, and drop it at a refusal.
+
+**The next check** found that two pipelined requests which are not read count as one, so that a right AUTH is reported as refused (`field/redis-pipelined-read-*`). 0.4.0 gets that right, and it is open.
+The fix stays: in 25,000 random connections it has 71 false logins where there were 348. It also loses more successes of clients that take turns, 440 of 2,500 against 297.

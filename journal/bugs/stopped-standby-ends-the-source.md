@@ -29,4 +29,9 @@ a storm may lose frames. A fifth of the seeds from 500 on now stop an ingress am
 **The check of the roster** found that a standby which is stopped in an outage cannot say so, and stays on it like a dead machine (`record/standby-stopped-in-an-outage-holds-*`). That is open: to give it up after 11 s, as before, loses the frames of one that is only cut off.
 CI found that a writer which was sealed just as it took its source back passed for a successor, and opened it again (`reload::a_tap_that_is_displaced_…`, once in four runs, cause by reading). One that has written before is now no successor.
 
+A crash in an outage passes for a cut too, so a standby that has a gap then waits for a seal (`record/standby-restarted-in-*`, open). The outside check's `spool_and_standby` had been given a seal
+for that. It is as it was again, and is expected to break.
+
 **Checks that are laxer.** The simulator's test of a dead machine runs 70 s, not 30, so that the roster's minute passes. `restart_tap` brings a second machine back after a storm. Both follow from the cost above.
+
+The check of that found the same for a tap that was sealed just after a plain restart (`record/seal-just-after-*`). A successor must now also have seen another on the roster that was away.

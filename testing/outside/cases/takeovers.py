@@ -218,9 +218,6 @@ def spool_and_standby(r: Rig) -> None:
         r.mirror_lags.append((time.time(), 1.8))
         sleep(3)
         r.signal("CONT", "k1", "k2")
-        # The dead writer's spool holds the standby's gap, so all alerts wait for this.
-        sleep(5)
-        r.cli("seal", "east")
 
 
 @case()

@@ -9,7 +9,7 @@ use seine_model::Time;
 
 use super::file::{CaptureFile, Step};
 use super::listing::{Listed, SUFFIXES, list};
-use crate::clock::{MAX_STEP_BACK, is_jump};
+use crate::clock::{MAX_STEP_BACK, is_jump, is_leap};
 use crate::{Fault, ReadError};
 
 const GONE: &str = "it was removed or overwritten before its turn came; run the command again \
@@ -98,7 +98,14 @@ fn outlasts(file: &Listed, start: Time, other: &Listed) -> bool {
     let times = |of| frames(of).map(|(time, ..)| time);
     let is_over = |from: Time, time: Time| time.saturating_sub(from) > MAX_STEP_BACK;
     let end = times(other).try_fold(0, |end, time| (!is_over(start, time)).then(|| end.max(time)));
-    end.is_some_and(|end| times(file).any(|time| is_over(end, time) && !is_jump(end, time)))
+    let Some(end) = end else { return false };
+    // A jump counts if the next frame bears it out.
+    let mut has_jumped = false;
+    times(file).any(|time| {
+        let goes_on = is_over(end, time) && !is_leap(end, time);
+        let is_borne_out = std::mem::replace(&mut has_jumped, goes_on);
+        goes_on && (is_borne_out || !is_jump(end, time))
+    })
 }
 
 /// Of files that begin with all the frames of another, keeps the longest in the place of the first.

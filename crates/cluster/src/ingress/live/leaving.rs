@@ -76,7 +76,7 @@ impl TapIngress {
     }
 
     /// The others on the roster, but for those whose spools it has inherited.
-    fn fellows(&self) -> impl Iterator<Item = Attendance> {
+    pub(super) fn fellows(&self) -> impl Iterator<Item = Attendance> {
         let has_gone = |id| id == self.id || self.spool.dead().any(|dead| dead == id);
         self.news.roster.members.iter().filter(move |(id, _)| !has_gone(**id)).map(|(_, it)| *it)
     }
