@@ -171,6 +171,20 @@ batches](j16-malformed-batches.md), which were not timed apart here. Live taps w
 | Carrier, workers | 231, 209, 238 | 323, 304, 281 |
 | Carrier, slowest alert in s | 0.40 to 0.41 | 0.44 to 0.48 |
 
+5982db29 was timed on a live tap, in turn with b38856c on such a machine: `seine bench live -r gen:seed=N,rate=1M,seconds=10,ipv6=0,uneven=0 --age 3 --rounds 1`, also with `,carrier`.
+No frame was lost or late, and the slowest alert took 0.31 to 0.37 s. So short a run does not age the state, and the causes were not timed apart.
+
+| ns a packet, three runs | 0.4.0 | 5982db29 |
+|---|---|---|
+| Default mix, ingress | 195, 193, 196 | 233, 207, 238 |
+| Default mix, keepers | 99, 83, 87 | 138, 121, 146 |
+| Default mix, workers | 87, 84, 83 | 100, 87, 107 |
+| Default mix, capture, which is a noisy difference | 529, 144, 108 | 409, -76, 216 |
+| Carrier, ingress | 231, 226, 207 | 583, 510, 580 |
+| Carrier, keepers | 165, 158, 147 | 240, 218, 255 |
+| Carrier, workers | 205, 194, 187 | 297, 259, 299 |
+| Carrier, capture | 232, 245, 133 | 257, 97, 371 |
+
 ## The package under systemd
 systemd 252 ran the Debian package in a container, with the shipped units, copied for six keepers. A live tap carried 2,000 frames a second for 330 s. The
 ingress was reloaded, the cluster grew from three keepers to six, and the alert log's three holders were killed for 90 s. Before [K1](k1-groups-founded-twice.md)'s
