@@ -4,6 +4,7 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
 | `operator/tap-waits-if-a-restore-*` | The check of the operator's tools | A restored cluster names a writer that has ended since. The spool's `writers` file proves that, but 0.4.0 wrote none. A saved map with no lock would not do, since a standby leaves the same. |
+| `rules/opened-tunnel-behind-*` | The check of the last fixes | A first fragment's extension header is not skipped before its tunnel is looked for. |
 
 ## Leads that nobody has shown
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.
@@ -13,6 +14,7 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - Five keepers that are linked only as a star formed no quorum after all had restarted.
 - By reading, a vote that ends exactly on a block's end leaves the copy of the last block stale.
 - By reading, a former writer that later waits at a gap exits at the seal that the status advises.
+- `record/load.py` with seed 880134 and `lossy=1` flagged 20 alerts. Four were real failures whose user passed a stopped tap, and the rest are not traced.
 - With one link down, the old process outlives a reload until the link returns.
 - A tap goes by its last view of `memory_is_full` through an outage of control.
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.
