@@ -34,4 +34,4 @@ for that. It is as it was again, and is expected to break.
 
 **Checks that are laxer.** The simulator's test of a dead machine runs 70 s, not 30, so that the roster's minute passes. `restart_tap` brings a second machine back after a storm. Both follow from the cost above.
 
-The check of that found the same for a tap that was sealed just after a plain restart (`record/seal-just-after-*`). A successor must now also have seen another on the roster that was away.
+The check of that found the same for a tap that was sealed just after a plain restart (`record/seal-just-after-*`). A successor must now also have seen another on the roster. Asking that it was away failed, since a new leader lists it as heard for 2 s (`record/prompt-seal-*`).

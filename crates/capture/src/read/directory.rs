@@ -100,10 +100,11 @@ fn outlasts(file: &Listed, start: Time, other: &Listed) -> bool {
     let end = times(other).try_fold(0, |end, time| (!is_over(start, time)).then(|| end.max(time)));
     let Some(end) = end else { return false };
     // A jump counts if the next frame bears it out.
-    let mut has_jumped = false;
+    let mut former = None;
     times(file).any(|time| {
         let goes_on = is_over(end, time) && !is_leap(end, time);
-        let is_borne_out = std::mem::replace(&mut has_jumped, goes_on);
+        let jumped_to = std::mem::replace(&mut former, goes_on.then_some(time));
+        let is_borne_out = jumped_to.is_some_and(|former| !is_jump(time, former));
         goes_on && (is_borne_out || !is_jump(end, time))
     })
 }

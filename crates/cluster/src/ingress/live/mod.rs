@@ -137,8 +137,8 @@ pub struct TapIngress {
     claims: u16,
     /// Whether it sent frames of its own capture in an earlier session.
     has_written: bool,
-    /// Whether the roster has listed another that was away, for whose frames it may have to wait.
-    has_missed_a_fellow: bool,
+    /// Whether the roster has listed another, for whose frames it may have to wait.
+    has_had_a_fellow: bool,
     /// Whether time was going on without the source when it was last claimed.
     joins: bool,
     session: Option<Session>,
@@ -215,7 +215,7 @@ impl TapIngress {
             unsent_frames: 0,
             claims: 0,
             has_written: false,
-            has_missed_a_fellow: false,
+            has_had_a_fellow: false,
             joins: false,
             session: None,
             writer: None,

@@ -15,7 +15,6 @@ use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
-use crate::message::roster::Attendance;
 use crate::message::tap::{
     CaptureId, FAR, NEAR, SourceNote, TAPS_RETURN_WITHIN, TapHealth, TapReport,
 };
@@ -182,8 +181,8 @@ impl TapIngress {
             }
             None => {}
         }
-        let misses_a_fellow = self.fellows().any(|it| it != Attendance::Heard);
-        self.has_missed_a_fellow |= misses_a_fellow;
+        let has_fellow = self.fellows().next().is_some();
+        self.has_had_a_fellow |= has_fellow;
         if self.news.chosen {
             self.gap_at = Some(self.news.settled_until.unwrap_or(0));
         }
@@ -282,7 +281,7 @@ impl TapIngress {
 
     /// One that has only sent what a dead one left may have been waiting for this seal.
     fn be_sealed(&mut self) -> Result<(), IngressError> {
-        let waits = |it: &Writer| it.capture() != self.id && self.has_missed_a_fellow;
+        let waits = |it: &Writer| it.capture() != self.id && self.has_had_a_fellow;
         let is_successor = !self.has_written && self.writer.as_ref().is_some_and(waits);
         is_successor.then(|| self.drop_session()).ok_or(IngressError::Sealed)
     }
