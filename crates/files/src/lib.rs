@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
+use tempfile::NamedTempFile;
+
 const UNFINISHED_PREFIX: &str = ".tmp";
 
 /// The most that a file of rules, settings or credentials may hold.
@@ -31,12 +33,23 @@ pub fn read_text(path: &Path) -> io::Result<String> {
 
 /// Neither a crash nor a concurrent reader sees half of the file, and only its owner can read it.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
-    let mut file = tempfile::NamedTempFile::with_prefix_in(UNFINISHED_PREFIX, dir)?; // mode 0600
-    file.write_all(bytes)?;
+    let file = unfinished(path, bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    File::open(dir)?.sync_all()
+    sync_name(path)
+}
+
+/// The same, except that a power loss can leave the file old or empty.
+pub fn replace_unsynced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    unfinished(path, bytes)?.persist(path)?;
+    Ok(())
+}
+
+fn unfinished(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
+    let mut file = NamedTempFile::with_prefix_in(UNFINISHED_PREFIX, dir)?; // mode 0600
+    file.write_all(bytes)?;
+    Ok(file)
 }
 
 /// Removes the files that crashes in [`replace`] have left in `dir`. Nothing else may be writing there.
