@@ -24,4 +24,4 @@
 | `sort-refuses-the-end-*` | The next capture passed for the return from a leap. | The return must come in the same capture. |
 | `older-file-with-a-wild-*` | A wild stamp let any older file pass for a sorted one. | The frame after it must lie in the source's last second. |
 
-The next check found that a jump which the next frame bears out must count after all (`clients/short-file-costs-*`), unless that frame lies a jump before it (`clients/two-wild-stamps-*`). It left a lead: a file of a few sound frames and 500 of next year now takes its right place, and its run costs the next file.
+The next check found that a jump which the next frame bears out must count after all (`clients/short-file-costs-*`), unless that frame lies a jump before it (`clients/two-wild-stamps-*`). The check of clients then showed that two rising or equal wild stamps still did it (`clients/rising-wild-*`), so a jump now counts by the reader's own rule: fewer than half of the next 4,096 frames come back. A lead is left: a file of a few sound frames and 500 of next year now takes its right place, and its run costs the next file.

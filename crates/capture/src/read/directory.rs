@@ -1,6 +1,6 @@
 //! Puts a directory of rotated files in order, and opens each in its turn.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use seine_model::Time;
 
 use super::file::{CaptureFile, Step};
+use super::jumps::{AHEAD_FRAMES, first_to_return};
 use super::listing::{Listed, SUFFIXES, list};
 use crate::clock::{MAX_STEP_BACK, is_jump, is_leap};
 use crate::{Fault, ReadError};
@@ -99,14 +100,21 @@ fn outlasts(file: &Listed, start: Time, other: &Listed) -> bool {
     let is_over = |from: Time, time: Time| time.saturating_sub(from) > MAX_STEP_BACK;
     let end = times(other).try_fold(0, |end, time| (!is_over(start, time)).then(|| end.max(time)));
     let Some(end) = end else { return false };
-    // A jump counts if the next frame bears it out.
-    let mut former = None;
-    times(file).any(|time| {
-        let goes_on = is_over(end, time) && !is_leap(end, time);
-        let jumped_to = std::mem::replace(&mut former, goes_on.then_some(time));
-        let is_borne_out = jumped_to.is_some_and(|former| !is_jump(time, former));
-        goes_on && (is_borne_out || !is_jump(end, time))
-    })
+    let goes_on = |time| is_over(end, time) && !is_leap(end, time);
+    let mut times = times(file).fuse();
+    let mut ahead = VecDeque::from_iter(times.by_ref().take(AHEAD_FRAMES + 1));
+    // A jump counts if the reader would take it.
+    let is_borne_out = |time, ahead: &VecDeque<Time>| {
+        ahead.front().is_some_and(|&next| goes_on(next) && !is_jump(next, time))
+            && first_to_return(time, ahead.iter().copied()).is_none()
+    };
+    while let Some(time) = ahead.pop_front() {
+        if goes_on(time) && (!is_jump(end, time) || is_borne_out(time, &ahead)) {
+            return true;
+        }
+        ahead.extend(times.next());
+    }
+    false
 }
 
 /// Of files that begin with all the frames of another, keeps the longest in the place of the first.

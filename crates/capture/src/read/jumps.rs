@@ -9,7 +9,7 @@ use crate::clock::{Clock, at_end, is_jump, is_leap};
 use crate::{Borrower, Frame, Frames, Next, Part, ReadError};
 
 /// How far it looks. A run of wild stamps is found out if it is at most half as long.
-const AHEAD_FRAMES: usize = 4_096;
+pub const AHEAD_FRAMES: usize = 4_096;
 const AHEAD_BYTES: usize = 2 * MAX_RECORD_BYTES as usize;
 
 /// Gives a first or jumping frame an earlier `next_time` if the input comes back from there.
@@ -104,10 +104,14 @@ impl<F: Frames> Jumps<F> {
     /// Those up to `latest` are stale either way, and have no say.
     fn return_from(&self, time: Time, latest: Option<Time>) -> Option<Time> {
         let later = self.ahead.iter().skip(1).map(|it| it.head.time);
-        let fresh = later.filter(|&later| Some(later) > latest);
-        let mut back = fresh.clone().filter(|&later| is_jump(later, time));
-        (2 * back.clone().count() >= fresh.count()).then(|| back.next())?
+        first_to_return(time, later.filter(|&later| Some(later) > latest))
     }
+}
+
+/// The first of the later stamps that comes back from this time, if at least half of them do.
+pub fn first_to_return(time: Time, later: impl Iterator<Item = Time> + Clone) -> Option<Time> {
+    let mut back = later.clone().filter(|&later| is_jump(later, time));
+    (2 * back.clone().count() >= later.count()).then(|| back.next())?
 }
 
 impl<F: Frames> Frames for Jumps<F> {
