@@ -47,6 +47,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Emptied founders overlooked the founders that had the data](founders-that-hold-no-control.md)
 - [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
+- [`keepers remove` hung if the keepers that stay had synced slowly](leaver-waits-for-a-fast-heir.md)
 - [A lone tap that was restarted during an election lost its first frames](lone-tap-restarted-at-an-election.md)
 - [A pipe whose clock stepped held all alerts, or was refused under a green status](pipe-whose-clock-steps.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)

@@ -9,7 +9,6 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 ## Leads that nobody has shown
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.
 - A grant from the old authority into a fresh folder, copied over, makes the old storage key the newest.
-- `keepers remove` of a cluster's only other keeper hung once in CI, after a change of authority. It did not in 43 more runs.
 - A successor once exited beside a restarted ingress of 0.4.0, while a keeper of that release still answered. Which came earlier goes by the order of their starts.
 - Five keepers that are linked only as a star formed no quorum after all had restarted.
 - By reading, a vote that ends exactly on a block's end leaves the copy of the last block stale.

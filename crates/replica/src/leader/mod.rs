@@ -242,15 +242,17 @@ impl Leader {
         let own_sync = self.sync_time.max(self.lateness);
         let is_slow = own_sync > config.slow_sync;
         let leaves = !wanted.is_empty() && !wanted.contains(&config.id);
+        // One that leaves must make do with the fastest of those that stay.
+        let staying = wanted.iter().filter_map(|id| self.followers.get(id));
+        let fastest = staying.filter(|it| it.answers(config, now)).map(|it| it.sync_time).min();
+        let bearable = config.slow_sync.max(own_sync).max(fastest.unwrap_or_default());
         let is_better = |id: &MemberId| {
             let Some(follower) = self.followers.get(id) else { return false };
             let is_preferred =
                 wanted.first() == Some(id) && follower.sync_time < config.slow_sync / 2;
             let is_wanted_now = (is_preferred
                 || is_slow && follower.sync_time < own_sync / 2
-                || leaves
-                    && wanted.contains(id)
-                    && follower.sync_time <= config.slow_sync.max(own_sync))
+                || leaves && wanted.contains(id) && follower.sync_time <= bearable)
                 && now
                     >= self
                         .no_handover_until

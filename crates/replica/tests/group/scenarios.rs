@@ -317,6 +317,22 @@ fn a_leader_with_a_slow_disk_hands_over_until_it_is_fast_again() {
 }
 
 #[test]
+fn a_leader_that_must_leave_hands_over_to_a_slow_disk_only_if_there_is_no_other() {
+    for (wanted, slow, heir) in [(&[2][..], &[2][..], 2), (&[2, 3], &[2], 3), (&[2, 3], &[2, 3], 2)]
+    {
+        let mut group = running(3);
+        slow.iter().for_each(|&id| group.member(id).disk.set_sync_time(ms(450)));
+        for _ in 0..50 {
+            group.propose(1, 10);
+            group.run(ms(100));
+        }
+        group.want(wanted);
+        assert!(group.run_until(ms(10_000), |group| group.leader().is_some_and(|id| id != 1)));
+        assert_eq!(group.leader(), Some(heir));
+    }
+}
+
+#[test]
 fn a_leader_with_a_full_disk_hands_over_at_once_and_returns_with_space() {
     let mut group = running(3);
     group.member(1).disk.set_limit(Some(0));
