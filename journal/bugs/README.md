@@ -49,7 +49,9 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [`keepers remove` hung if the keepers that stay had synced slowly](leaver-waits-for-a-fast-heir.md)
 - [A lone tap that was restarted during an election lost its first frames](lone-tap-restarted-at-an-election.md)
+- [One long alert barred the forwarder from its own file](long-alert-barred-the-forwarder.md)
 - [A pipe whose clock stepped held all alerts, or was refused under a green status](pipe-whose-clock-steps.md)
+- [A number that was set for a prefix was ignored where a constant is needed](prefix-setting-was-ignored.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
 - [`-i any` died at its start, and never counted hidden frames](any-start-and-hidden-frames.md)
@@ -115,6 +117,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A seal that was sent again could end the successor](seal-sent-again-ends-the-successor.md)
 - [Slow syncs at the keepers' start misdated a tap](slow-syncs-misdate-a-tap.md)
 - [A worker node that stutters kept its shards](stuttering-worker.md)
+- [`subject` held the record's escapes](subject-was-escaped-twice.md)
 - [A live ingress took an outage of control for wrong clocks](tap-took-an-outage-for-wrong-clocks.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)
 - [A revoked token got its long poll's alerts, and tokens from a pipe ended after a second](tokens-in-a-poll-or-a-pipe.md)

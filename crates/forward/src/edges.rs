@@ -10,8 +10,8 @@ use serde_json::Value;
 
 use crate::record::{FileId, Record};
 
-/// Evidence is bounded, so this holds many lines.
-const EDGE_BYTES: u64 = 1 << 20;
+/// It holds a whole line and a torn one. The most evidence that a rule can give prints as 5 MB.
+const EDGE_BYTES: u64 = 16 << 20;
 /// More than one write holds.
 const UNSYNCED_BYTES: u64 = 32 << 20;
 const LINE_START: &[u8] = br#"{"timestamp":""#;

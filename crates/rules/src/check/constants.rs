@@ -23,11 +23,16 @@ const PREDEFINED: [(&str, u8); 10] = [
 ];
 
 #[derive(Clone)]
-pub struct Constants(Vec<(String, Option<Span>, Constant)>);
+pub struct Constants {
+    known: Vec<(String, Option<Span>, Constant)>,
+    /// The params that have values for named prefixes, and so are no constants after all.
+    pub varying: Vec<String>,
+}
 
 impl Default for Constants {
     fn default() -> Self {
-        Self(PREDEFINED.map(|(name, int)| (name.into(), None, Constant::Int(int.into()))).into())
+        let known = PREDEFINED.map(|(name, int)| (name.into(), None, Constant::Int(int.into())));
+        Self { known: known.into(), varying: Vec::new() }
     }
 }
 
@@ -41,12 +46,12 @@ impl Constants {
 
     pub fn declare(&mut self, name: &Name, value: Constant) -> Checked<()> {
         self.check_unused(name)?;
-        self.0.push((name.text.clone(), Some(name.span), value));
+        self.known.push((name.text.clone(), Some(name.span), value));
         Ok(())
     }
 
     pub fn check_unused(&self, Name { text, span }: &Name) -> Checked<()> {
-        match self.0.iter().find(|known| known.0 == *text) {
+        match self.known.iter().find(|known| known.0 == *text) {
             Some((_, Some(first), _)) => Err(Error::twice("the name", text, *first, *span)),
             Some(_) => Err(Error::new(*span, format!("`{text}` is predefined"))),
             None => Ok(()),
@@ -54,22 +59,26 @@ impl Constants {
     }
 
     pub fn replace(&mut self, name: &str, value: Constant) {
-        if let Some(known) = self.0.iter_mut().find(|known| known.0 == name) {
+        if let Some(known) = self.known.iter_mut().find(|known| known.0 == name) {
             known.2 = value;
         }
     }
 
     pub fn get(&self, name: &str) -> Option<&Constant> {
-        self.0.iter().find(|known| known.0 == name).map(|known| &known.2)
+        self.known.iter().find(|known| known.0 == name).map(|known| &known.2)
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().map(|known| known.0.as_str())
+        self.known.iter().map(|known| known.0.as_str())
     }
 
     pub fn evaluate(&self, expr: &Expr) -> Checked<Constant> {
         match &expr.kind {
             ExprKind::Literal(literal) => Ok(literal.clone()),
+            ExprKind::Name(Name { text, span }) if self.varying.contains(text) => {
+                let message = format!("`{text}` is set for a prefix, but this takes one value");
+                Err(Error::new(*span, message).help("set it for all addresses, or use two params"))
+            }
             ExprKind::Name(Name { text, span }) => self
                 .get(text)
                 .cloned()

@@ -131,6 +131,8 @@ impl Settings {
             }
             param.address = source.address;
         }
+        let varying = self.params.iter().filter(|param| !param.by_prefix.is_empty());
+        self.constants.varying = varying.map(|param| param.name.clone()).collect();
         Ok(())
     }
 

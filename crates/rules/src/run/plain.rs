@@ -11,6 +11,7 @@ use super::state::State;
 use crate::Program;
 use crate::graph::{Access, Action, Entry, Graph, Node, Value, field};
 use crate::table::{self, Spec};
+use crate::types::unescape;
 use crate::wire::{Buffer, Decoder, Word, int};
 
 pub struct Plain {
@@ -31,7 +32,7 @@ impl Plain {
             self.registers.load_event(event);
             self.run(&program, handler);
             while let Some((rule, alert)) = self.raised.pop_front() {
-                let subject = self.registers.texts.add(alert.subject.as_bytes());
+                let subject = self.registers.texts.add(&unescape(&alert.subject));
                 self.registers.set(field::SUBJECT, subject);
                 out.push(alert);
                 program.on_alert[rule].iter().for_each(|&handler| self.run(&program, handler));
