@@ -119,6 +119,8 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A worker node that stutters kept its shards](stuttering-worker.md)
 - [`subject` held the record's escapes](subject-was-escaped-twice.md)
 - [A live ingress took an outage of control for wrong clocks](tap-took-an-outage-for-wrong-clocks.md)
+- [A new leader of control took repeated watches for fresh ones, and set time back](repeated-watches-set-time-back.md)
+- [The simulator did not allow for a gap whose frames are counted later](late-frames-of-an-unprovable-gap.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)
 - [A revoked token got its long poll's alerts, and tokens from a pipe ended after a second](tokens-in-a-poll-or-a-pipe.md)
 - [Bad sectors on two disks stopped a group for good](two-bad-sectors.md)

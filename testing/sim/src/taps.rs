@@ -1,10 +1,12 @@
 //! Faults of live taps that last longer than those of a seed.
 
+mod outages;
 mod stops;
 mod waiting;
 
 use std::time::Duration;
 
+use rayon::prelude::*;
 use seine_capture::Refusal;
 use seine_cluster::status::Standing;
 use seine_cluster::{Bug, Request};
@@ -202,9 +204,9 @@ fn receipt(run: Run) -> (SourceReceipt, bool) {
     (receipt, is_whole)
 }
 
-/// The writer crashes beside a standby, and later takes the source back. The wire repeats one
-/// frame all the time, and keeps each `kept`th of the others.
-fn takeovers(mirror_delays: [Time; 2], kept: usize) -> Run {
+/// A writer and a standby that overlap. The wire repeats one frame all the time, and keeps each
+/// `kept`th of the others.
+fn pair_amid_repeats(mirror_delays: [Time; 2], kept: usize) -> Run {
     let suits =
         |it: &Scenario| it.sources[0].feed == Feed::Live && it.sources[0].files[0].len() > 2_000;
     let (mut scenario, rng) = Scenario::long_and_calm(|it| suits(it) && !it.sources[0].has_repeats);
@@ -221,10 +223,42 @@ fn takeovers(mirror_delays: [Time; 2], kept: usize) -> Run {
     scenario.fault_level = FaultLevel::OneFault;
     let mut run = Run::new(Site::new(scenario, rng));
     run.wait_until(FAULT_AT * 2, |_| None).unwrap();
+    run
+}
+
+/// That writer crashes, and later takes the source back.
+fn takeovers(mirror_delays: [Time; 2], kept: usize) -> Run {
+    let mut run = pair_amid_repeats(mirror_delays, kept);
     let writer = run.site.the(Job::Feeder(0));
     run.site.world.kill(writer);
     run.site.down_until[writer] = FAULT_AT * 3;
     run
+}
+
+/// Control may hear of the writer's stop first. The standby then takes over, finds no mark and ends.
+#[test]
+fn a_writer_that_outlasts_its_standby_refuses_only_the_frames_of_their_gap() {
+    let refuses = |step: &u32| {
+        let mut run = pair_amid_repeats([0, 0], 0);
+        let writer = run.site.the(Job::Feeder(0));
+        for (id, at) in [(writer, 0), (writer + 1, *step)] {
+            run.wait_until(FAULT_AT * 2 + Duration::from_millis(20) * at, |_| None).unwrap();
+            run.site.world.stop(id);
+        }
+        run.site.down_until[writer + 1] = Duration::MAX;
+        run.converge().and_then(|()| run.audit()).unwrap();
+        let (scenario, record) = (&run.site.scenario, &mut run.site.record.lock());
+        check::check(scenario, record).unwrap();
+        let receipt = record.sources[0].tap.receipt.as_mut().unwrap();
+        if receipt.refused == 0 {
+            return false;
+        }
+        assert_eq!(receipt.offered + receipt.missed, scenario.sources[0].files[0].len() as u64);
+        receipt.blind_spans[0].from_ns += SECOND / 2;
+        assert_eq!(check::check(scenario, record).unwrap_err().promise, check::Promise::Whole);
+        true
+    };
+    assert!((0..12).into_par_iter().filter(refuses).count() > 0, "the writer never goes on");
 }
 
 #[test]

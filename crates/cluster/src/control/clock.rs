@@ -42,7 +42,7 @@ pub(super) struct ClusterTime {
 /// What a keeper's clock said, at some moment between two uptimes of this leader's.
 struct Reading {
     time: Time,
-    /// When its watch before was answered, unless that was by another leader.
+    /// When its watch before was answered, if that is known to have been by this leader.
     taken_after: Option<Duration>,
     came_at: Duration,
 }

@@ -205,8 +205,8 @@ impl StateMachine for Control {
                             leader.placer.strangers.hear(stranger, now);
                         }
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
-                        let answered_at = leader.watchers.answered_at.get(&keeper.id()).copied();
-                        leader.clock.hear(keeper.id(), time, answered_at, now);
+                        let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
+                        leader.clock.hear(keeper.id(), time, earliest, now);
                         leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
                         leader.gauge.hear_keeper(keeper.id(), memory);
                         leader.builds.hear(keeper.id(), builds, now);

@@ -52,14 +52,27 @@ struct LongPoll {
     trusted: bool,
 }
 
+/// The first answer to a keeper's call. Its watches are its only calls, so they are numbered in a row.
+struct Answered {
+    call: u64,
+    mark: u64,
+    at: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Watchers {
     polls: Vec<LongPoll>,
-    /// When each keeper was last answered.
-    pub answered_at: BTreeMap<KeeperId, Duration>,
+    last_answered: BTreeMap<KeeperId, Answered>,
 }
 
 impl Watchers {
+    /// When this leader gave the answer that a keeper's watch follows, if it did. Any other watch
+    /// may be as old as an outage, also one that comes again after it has been answered.
+    pub fn prompted_at(&self, keeper: KeeperId, caller: Caller, seen: u64) -> Option<Duration> {
+        let Answered { call, mark, at } = *self.last_answered.get(&keeper)?;
+        (call.wrapping_add(1) == caller.call.number && mark == seen).then_some(at)
+    }
+
     pub fn add(&mut self, caller: Caller, watch: &Watch, now: Duration) {
         let interest = match &watch.who {
             Watcher::Keeper { me, .. } => Interest::Map(Some(me.id())),
@@ -123,8 +136,11 @@ impl Watchers {
                 || !std::mem::replace(&mut poll.is_weighed, true) && is_urgent(poll)
         };
         for poll in self.polls.extract_if(.., is_due) {
-            if let Interest::Map(Some(keeper)) = poll.interest {
-                self.answered_at.insert(keeper, now);
+            let call = poll.caller.call.number;
+            if let Interest::Map(Some(keeper)) = poll.interest
+                && self.last_answered.get(&keeper).is_none_or(|last| last.call != call)
+            {
+                self.last_answered.insert(keeper, Answered { call, mark: map_mark, at: now });
             }
             let sent = time.and_then(|time| match poll.interest {
                 Interest::Saved | Interest::Tap { .. } => Some(time.taps),

@@ -99,7 +99,14 @@ pub(super) fn accepted_frames(
         });
         let is_only_late = receipt.refusals.iter().all(|range| range.reason == Refusal::Late);
         let passed = if tap.was_deserted && scenario.sources.len() > 1 { passed.sum() } else { 0 };
-        let is_excused = is_only_late && *refused <= passed
+        // The writer before such a gap may yet offer its frames, and so count them.
+        let unprovable = blind_spans.iter().filter(|gap| is_unprovable(gap, source, tap));
+        let given_up = unprovable.map(|gap| {
+            due_in(gap.from_ns.saturating_sub(delay + tolerance)..gap.until_ns + tolerance)
+        });
+        let unread = seen.saturating_sub(tap.seen_before + read);
+        let is_excused = is_only_late
+            && *refused <= passed + given_up.sum::<u64>().saturating_sub(unread)
             || receipt.refusals.iter().all(|range| range.reason == Refusal::Overload)
                 && is_shed_in_overload(&receipt, record);
         let wire_end = scenario.trace.start_time() + scenario.trace.duration();

@@ -35,6 +35,9 @@ pub enum LinkFault {
     /// Each frame takes up to `delay` longer, whatever their order. This share of them is lost,
     /// as many come twice or have sealed bytes changed, and a tenth as many break their connection.
     Flaky { delay: Duration, percent: u32 },
+    /// Each frame takes `delay` longer, and comes again a tenth of that later.
+    #[cfg(test)]
+    Echo { delay: Duration },
 }
 
 pub enum Transit {
@@ -80,6 +83,10 @@ impl Links {
             None => Transit::InOrder(arrival),
             Some((.., LinkFault::Cut, _)) => Transit::Lost,
             Some((.., LinkFault::Stall, until)) => Transit::InOrder(arrival.max(*until)),
+            #[cfg(test)]
+            Some(&(.., LinkFault::Echo { delay }, _)) => {
+                Transit::Loose(arrival + delay, Some(arrival + delay + delay / 10))
+            }
             Some(&(.., LinkFault::Flaky { delay, percent }, _)) => match rng.u32(..1_000) {
                 draw if draw < percent => Transit::Reset,
                 draw if draw < 11 * percent => Transit::Lost,

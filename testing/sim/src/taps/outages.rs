@@ -1,0 +1,51 @@
+//! An ingress that starts in an outage dates its spool by the first time that control tells it.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use seine_model::SECOND;
+
+use super::waiting::{after, kill, receipts, taps};
+use super::{FAULT_AT, cut};
+use crate::run::Run;
+use crate::site::Job;
+use crate::world::{LinkFault, Side};
+
+const SECONDS: u64 = 16;
+const OUTAGE: Duration = Duration::from_secs(8);
+
+/// The ingress crashes in the outage. That costs less than a second's frames, which are counted.
+fn assert_keeps_its_spool(mut run: Run) {
+    after(&mut run, 5.0);
+    kill(&mut run, Job::Feeder(0), Duration::ZERO);
+    let frames = run.site.scenario.sources[0].files[0].len() as u64;
+    let receipt = receipts(run).remove(0);
+    let is_kept = receipt.accepted + receipt.missed == frames && receipt.missed < frames / SECONDS;
+    assert!(is_kept, "frames are lost: {receipt:?}");
+}
+
+/// Their watches are as old as the outage, and the search for a new leader can send them twice.
+#[test]
+fn watches_that_reach_a_new_leader_twice_do_not_set_time_back() {
+    (0..12).into_par_iter().for_each(|step| {
+        let mut run = taps(1, SECONDS, |_| {});
+        let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+        let (side, back_at) = (Side::from_iter(keepers.clone()), FAULT_AT + OUTAGE);
+        let echo = LinkFault::Echo { delay: Duration::from_millis(20 + step * 5) };
+        run.site.world.links.add_fault(side, side, echo, back_at + Duration::from_secs(4));
+        keepers.into_iter().for_each(|id| cut(&mut run, [id], back_at));
+        assert_keeps_its_spool(run);
+    });
+}
+
+#[test]
+#[should_panic(expected = "frames are lost")]
+fn known_issue_keepers_that_return_with_slow_clocks_misdate_a_restarted_ingress() {
+    let mut run = taps(1, SECONDS, |_| {});
+    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.world.processes[id].wall_error_ns = -8 * SECOND as i64;
+        let keeper = run.site.jobs[id];
+        kill(&mut run, keeper, FAULT_AT + OUTAGE);
+    }
+    assert_keeps_its_spool(run);
+}
