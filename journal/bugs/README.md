@@ -120,6 +120,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [`subject` held the record's escapes](subject-was-escaped-twice.md)
 - [A live ingress took an outage of control for wrong clocks](tap-took-an-outage-for-wrong-clocks.md)
 - [A new leader of control took repeated watches for fresh ones, and set time back](repeated-watches-set-time-back.md)
+- [An ingress that restarts in an outage loses frames if the keepers' clocks are behind packet time](slow-clocks-and-a-restarted-ingress.md)
 - [The simulator did not allow for a gap whose frames are counted later](late-frames-of-an-unprovable-gap.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)
 - [A revoked token got its long poll's alerts, and tokens from a pipe ended after a second](tokens-in-a-poll-or-a-pipe.md)

@@ -1,5 +1,5 @@
 # A new leader of control took repeated watches for fresh ones, and set time back
-**Found by** the simulator, seed 3101285 on 5982db29. An ingress that had started in an outage passed over 81 spooled frames, which were in no count.
+**Found by** the simulator, seed 3101285 on 5982db29. An ingress that had started in an outage passed over 81 spooled frames, which were in no count. Seed 3108644 had the same cause, and withheld an alert.
 
 **Cause.** A keeper's watch carries its clock, and through an outage it is as old as that. So a new leader trusts only a watch that follows an answer of its own.
 But the search for a leader can send one call by two ways, and the copy came after the answer. With a majority of such readings, the cluster's time was
