@@ -29,9 +29,26 @@ a storm may lose frames. A fifth of the seeds from 500 on now stop an ingress am
 **The check of the roster** found that a standby which is stopped in an outage cannot say so, and stays on it like a dead machine (`record/standby-stopped-in-an-outage-holds-*`). That is open: to give it up after 11 s, as before, loses the frames of one that is only cut off.
 CI found that a writer which was sealed just as it took its source back passed for a successor, and opened it again (`reload::a_tap_that_is_displaced_…`, once in four runs, cause by reading). One that has written before is now no successor.
 
-A crash in an outage passes for a cut too, so a standby that has a gap then waits for a seal (`record/standby-restarted-in-*`, open). The outside check's `spool_and_standby` had been given a seal
+A standby that has a gap waits for a writer that has crashed, until that returns or is sealed (`record/standby-restarted-in-*`, open). The outside check's `spool_and_standby` had been given a seal
 for that. It is as it was again, and is expected to break.
 
 **Checks that are laxer.** The simulator's test of a dead machine runs 70 s, not 30, so that the roster's minute passes. `restart_tap` brings a second machine back after a storm. Both follow from the cost above.
 
 The check of that found the same for a tap that was sealed just after a plain restart (`record/seal-just-after-*`). A successor must now also have seen another on the roster. Asking that it was away failed, since a new leader lists it as heard for 2 s (`record/prompt-seal-*`).
+
+## A last attempt at what is left
+Nothing in the program changed. Two of the three open cases can end their wait only by losing frames.
+
+| Case | What was tried | Why it stays |
+|---|---|---|
+| `standby-restarted-in-*` | The script's writer was started again after 30 s, and all 489 alerts came. With a seal in its place, 208 frames and 19 alerts were lost. | The frames of the standby's gap are on the crashed writer's disk. To know of the crash does not help: it waits as well for a writer that hung up outside an outage. `a_standby_that_restarted_in_an_outage_…` loses 33 frames if the wait is limited. |
+| `standby-stopped-in-an-outage-holds-*` | No way was found for the standby's word to reach control. | No keeper runs between its stop and its exit, and it shares no folder with the writer. So the others see just what they see of one that was cut off then, and holds the restart's frames (`a_new_leader_waits_for_a_standby_that_…`). |
+| `stopped-standby-variants.py reset` | To take only a FIN for a crash. Of 60 killed ingresses, 56 sent control's leader a FIN and 4 a RST. | One plain crash in 15 would pass for a cut, and a stop in the next minute would hold all alerts until a seal. A longer wait than 11 s only moves the limit. |
+
+A fix is left to try for the last: a second connection on which control never sends, so that a crash always closes it with a FIN. It needs changes to the network layer and the protocol.
+
+**A lead that did not hold.** `has_written` never resets, so a former writer that waits at a gap seemed bound to exit at the seal. In the simulator it stayed, and opened the source again.
+A seal ends only the holder of the session, and control lets a holder wait only for frames from before its capture began.
+
+**That rule loses frames,** as the same runs showed. A writer whose link goes down passes the gap after 1.2 s, though one that is away saw those frames (`known_issue_a_link_that_flaps_…`, shown in the simulator only).
+With `has_seen_since` in `may_another_fill_gap`, that test loses none. But a flap within a minute of a standby's death then held all alerts, and the seal that the status advises ended the tap's only ingress. So it was not kept.

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use seine_cluster::status::Standing;
+use seine_model::SECOND;
 
 use super::waiting::{after, kill, receipts, stall, taps};
-use super::{FAULT_AT, cut};
+use super::{FAULT_AT, cut, outcome};
 use crate::run::Run;
 use crate::site::Job;
 use crate::world::ProcessId;
@@ -120,6 +121,34 @@ fn a_displaced_writer_stays_until_the_journal_has_its_frames() {
     run.site.world.cut_power(standby);
     run.site.down_until[standby] = away_for(10.0);
     assert_eq!(lost_frames(run), 0);
+}
+
+#[test]
+fn a_standby_that_restarted_in_an_outage_waits_for_the_spool_of_a_crashed_writer() {
+    let (mut run, [writer, standby]) = pair(45);
+    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.world.processes[id].paused_until = away_for(8.0);
+    }
+    for (id, at, back_at) in [(standby, 3.0, 3.5), (writer, 7.0, 38.0)] {
+        after(&mut run, AWAY_FROM + at);
+        run.site.world.kill(id);
+        run.site.down_until[id] = away_for(back_at);
+    }
+    assert_eq!(lost_frames(run), 0);
+}
+
+#[test]
+#[should_panic(expected = "its frames are given up")]
+fn known_issue_a_link_that_flaps_gives_up_the_frames_of_a_standby_that_is_away() {
+    let (mut run, [writer, standby]) = pair(20);
+    let (record, from) = (run.site.record.clone(), run.site.world.wall() + SECOND);
+    let series = run.site.tap_machine(writer).unwrap().series;
+    record.lock().sources[0].tap.links_down.insert(series, from..from + SECOND);
+    cut(&mut run, [standby], away_for(8.0));
+    let frames = run.site.scenario.sources[0].files[0].len() as u64;
+    outcome(run);
+    let accepted = record.lock().sources[0].tap.receipt.as_ref().unwrap().accepted;
+    assert!(accepted == frames, "its frames are given up");
 }
 
 #[test]
