@@ -52,6 +52,8 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [One long alert barred the forwarder from its own file](long-alert-barred-the-forwarder.md)
 - [A pipe whose clock stepped held all alerts, or was refused under a green status](pipe-whose-clock-steps.md)
 - [A number that was set for a prefix was ignored where a constant is needed](prefix-setting-was-ignored.md)
+- [A ring that had lost its oldest file could not be replayed with its receipt](receipt-of-a-pruned-ring.md)
+- [Small untruths about folders and rules](small-untruths-about-folders-and-rules.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
 - [`-i any` died at its start, and never counted hidden frames](any-start-and-hidden-frames.md)

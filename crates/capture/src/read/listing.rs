@@ -117,9 +117,13 @@ fn is_visible(entry: &DirEntry, real_directory: &Path) -> io::Result<bool> {
         return Ok(false);
     }
     match fs::metadata(path) {
-        Err(error) if is_link && error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) if is_link && leads_nowhere(&error) => Ok(false),
         metadata => metadata.map(|it| it.is_file() && it.len() > 0),
     }
+}
+
+fn leads_nowhere(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP))
 }
 
 /// Notes and checksums may lie beside the captures, but a damaged capture is never passed over.

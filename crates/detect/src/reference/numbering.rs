@@ -23,6 +23,8 @@ pub(super) struct Numbering {
     /// How many frames of the next have been read, and their digest.
     read: (u64, u64),
     number: u64,
+    /// The frames of the receipt's first files, if the input begins behind them.
+    skipped: u64,
     /// Whether the last frame was of one of the receipt's files.
     is_within: bool,
     differs: bool,
@@ -52,6 +54,7 @@ impl Numbering {
             unmet: receipt.files.iter().rev().take(sought).copied().collect(),
             read: (0, 0),
             number: 0,
+            skipped: 0,
             is_within: false,
             differs: false,
             is_resorted,
@@ -63,6 +66,9 @@ impl Numbering {
     /// The number that the next frame has in the receipt, unless it is of another file.
     #[inline]
     pub fn next(&mut self, digest: u64, position: Position) -> Option<u64> {
+        if self.number == 0 && position.is_border && position.accepted == 0 {
+            self.skip_to(digest);
+        }
         if let Some(&file) = self.unmet.last() {
             // An earlier file that overlaps this one has its first frame too.
             let may_begin =
@@ -77,8 +83,18 @@ impl Numbering {
                 self.unmet.pop();
             }
         }
-        self.number += 1;
+        self.number = self.number.saturating_add(1);
         (!self.is_resorted).then_some(self.number)
+    }
+
+    /// A ring may have lost the receipt's first files since.
+    #[cold]
+    fn skip_to(&mut self, digest: u64) {
+        if let Some(at) = self.unmet.iter().rposition(|file| file.first_digest == digest) {
+            let gone = self.unmet.drain(at + 1..).map(|file| file.frames);
+            self.skipped = gone.fold(0, u64::saturating_add);
+            self.number = self.skipped;
+        }
     }
 
     /// At the input's end, with the frames that were accepted of it.
@@ -86,6 +102,8 @@ impl Numbering {
         let in_all = self.accepted.saturating_add(self.accepted_before);
         if self.differs || !self.unmet.is_empty() {
             Some(Mismatch::Files)
+        } else if self.skipped > 0 && accepted <= in_all {
+            Some(Mismatch::Earlier(in_all - accepted))
         } else if accepted == in_all {
             self.is_resorted.then_some(Mismatch::Resorted)
         } else if accepted == self.accepted {
