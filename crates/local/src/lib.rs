@@ -294,14 +294,8 @@ impl Local {
         self.ask_to_stop(gone.iter().filter(|node| node.role == Role::Worker))?;
         let _between_starts = self.lock_starts()?;
         self.signal(&gone, Signal::KILL)?;
-        // Under its own name, what a keeper leaves behind would pass for a restored copy.
         for node in gone.iter().filter(|node| node.role == Role::Keeper && node.data_dir.exists()) {
-            let aside = format!("{}.removed-{:x}", node.name, seine_node::random());
-            match fs::rename(&node.data_dir, node.data_dir.with_file_name(aside)) {
-                // A disk of its own cannot be moved.
-                Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
-                moved => moved.and_then(|()| fs::create_dir(&node.data_dir)).at(&node.data_dir)?,
-            }
+            move_aside(node).at(&node.data_dir)?;
         }
         self.roster
             .edit(|nodes| nodes.retain(|node| gone.iter().all(|gone| gone.name != node.name)))
@@ -319,4 +313,25 @@ impl Local {
 
 fn has_joined(status: &Status, node: &Node) -> bool {
     status.worker_nodes.iter().any(|joined| joined.name == node.name)
+}
+
+/// In its place, what a keeper leaves behind would pass for a restored copy.
+fn move_aside(Node { name, data_dir, .. }: &Node) -> std::io::Result<()> {
+    let aside = format!("{name}.removed-{:x}", seine_node::random());
+    match fs::rename(data_dir, data_dir.with_file_name(&aside)) {
+        // A disk of its own cannot be moved, so its files go into a folder on it.
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            let (left, aside) = (Vec::from_iter(fs::read_dir(data_dir)?), data_dir.join(aside));
+            fs::create_dir(&aside)?;
+            for entry in left {
+                let name = entry?.file_name();
+                // That one is the file system's own.
+                if name != "lost+found" {
+                    fs::rename(data_dir.join(&name), aside.join(name))?;
+                }
+            }
+            Ok(())
+        }
+        moved => moved.and_then(|()| fs::create_dir(data_dir)),
+    }
 }
