@@ -10,6 +10,7 @@ mod model;
 mod order;
 mod random;
 mod readers;
+mod redis;
 mod saved;
 mod streams;
 mod thinning;
