@@ -24,3 +24,6 @@ Weighing a first fragment by the length that it claims was rejected, since a few
 
 **The check of the last fix** found that a tunnel which is opened once its fragments are joined was called unopened too, under a red status (`rules/opened-tunnel-*`). A first fragment now counts only if its header or ports are of no known tunnel.
 Going by the protocol alone hid unknown kinds of GRE (`rules/unknown-gre-*`).
+
+**The next check** found the same behind an extension header (`rules/opened-tunnel-behind-*`), which was skipped only once the datagram was whole. It is now skipped in a first fragment too,
+so a fragmented ICMP error behind one is no tunnel either. The test is `an_extension_header_in_a_first_fragment_changes_no_warning`. It costs nothing.

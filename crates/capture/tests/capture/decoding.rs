@@ -516,6 +516,22 @@ fn a_tunnel_that_is_not_opened_shows_in_its_fragments() {
     }
 }
 
+#[test]
+fn an_extension_header_in_a_first_fragment_changes_no_warning() {
+    let inside = ipv4(17, &udp(1, 2, &[0; 1400]));
+    for (proto, header, is_unopened) in [
+        (47, vec![0, 0, 8, 0], false),
+        (17, join![[0xc3, 0x50, 0x12, 0x92, 5, 0xa0, 0, 0], [0, 0, 8, 0]], false),
+        (1, vec![3, 0, 0, 0, 0, 0, 0, 0], false),
+        (17, vec![0xc3, 0x50, 0x1b, 0x58, 5, 0x9c, 0, 0], true),
+    ] {
+        let authenticated = outer_ipv4(51, &join![[proto, 4], [1; 22], header, inside]);
+        let parts = fragments(&authenticated, 1, 800);
+        let found = unopened(&mut Source::default(), [0, 1], parts.iter().cycle().take(1000));
+        assert_eq!(found > 0, is_unopened, "{proto} {header:?}");
+    }
+}
+
 /// Honest VPNs and uploads of captures look the same.
 #[test]
 #[should_panic(expected = "passes in silence")]

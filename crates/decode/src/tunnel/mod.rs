@@ -85,8 +85,15 @@ pub fn is_on_ports(src_port: u16, dst_port: u16, zones: Zones) -> bool {
         | (dst_port == zones.mirror_port)
 }
 
+/// A first fragment may have further extension headers, which are otherwise skipped once it is whole.
+fn past_extensions<'a>(first: &Packet<'a>) -> Packet<'a> {
+    let whole = ip::skip_extensions(Packet { fragment: None, ..*first });
+    whole.map_or(*first, |whole| Packet { fragment: first.fragment, ..whole })
+}
+
 /// Whether a first fragment has the header or the ports of a tunnel that is known.
 pub fn opens_once_whole(first: &Packet, zones: Zones) -> bool {
+    let first = &past_extensions(first);
     let has_ports = |udp: &[u8; 4]| is_on_ports(crate::be16(udp, 0), crate::be16(udp, 2), zones);
     match first.proto {
         proto::UDP => Rest::of(first).peek::<4>().is_ok_and(has_ports),
@@ -103,6 +110,7 @@ pub fn opens_once_whole(first: &Packet, zones: Zones) -> bool {
 pub fn is_unopened(packet: &Packet) -> bool {
     const MOST_HEADER_BYTES: usize = 96;
     const JUMBO_BYTES: u32 = 9216;
+    let packet = &past_extensions(packet);
     let is_usual = |number| matches!(number, proto::TCP | proto::ICMP | proto::ICMPV6);
     // Offload may leave the checksum unset.
     let fills_as_ipv4 = |rest: Rest| {
