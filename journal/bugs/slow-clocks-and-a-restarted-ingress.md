@@ -6,3 +6,8 @@ over frames that are already sent or spooled, and that much of them is passed ov
 counter then counts them as `missed`, unless the ingress stops before its time has passed the spool's end, as it did in the seed.
 
 **Test.** `known_issue_keepers_that_return_with_slow_clocks_…`.
+
+**Tried.** Telling such an ingress the stored lead, also once the clocks have passed packet time, mended the seed. But where the outage had put the clocks right,
+it threw time 29 minutes ahead, so it was undone. `clocks_that_are_put_right_in_an_outage_…` now guards against that. Control alone cannot tell the two cases apart.
+
+**Not tried.** Within one boot, the new ingress could be a witness by the dates in its spool. It would have to list the spool before it takes a time, and a stale spool must not move the cluster's.

@@ -49,3 +49,21 @@ fn known_issue_keepers_that_return_with_slow_clocks_misdate_a_restarted_ingress(
     }
     assert_keeps_its_spool(run);
 }
+
+/// So the lead over slow clocks cannot simply be kept for an ingress that is no witness.
+#[test]
+fn clocks_that_are_put_right_in_an_outage_throw_no_restarted_ingress_ahead() {
+    let mut run = taps(1, SECONDS, |_| {});
+    for (at, error_s) in [(0, -1_800), (6, 0)] {
+        after(&mut run, at as f64);
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.processes[id].wall_error_ns = error_s * SECOND as i64;
+            let keeper = run.site.jobs[id];
+            kill(&mut run, keeper, FAULT_AT + Duration::from_secs(at + 1));
+        }
+    }
+    kill(&mut run, Job::Feeder(0), Duration::ZERO);
+    after(&mut run, 13.0);
+    let off_by = run.status().sources[0].end_ns.abs_diff(run.site.world.wall());
+    assert!(off_by < 2 * SECOND, "{off_by} ns");
+}
