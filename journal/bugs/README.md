@@ -41,6 +41,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A pipe that had run out of credit passed for idle](blocked-pipe-passed-for-idle.md)
 - [In an upgrade the old ingress and its successor both left](both-ingresses-left-in-an-upgrade.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
+- [A definition with the name of a new field barred the upgrade](definition-barred-the-upgrade.md)
 - [Detours made a tap resend its batches until its uplink was clogged](detours-clog-a-narrow-uplink.md)
 - [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
@@ -53,6 +54,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A pipe whose clock stepped held all alerts, or was refused under a green status](pipe-whose-clock-steps.md)
 - [A number that was set for a prefix was ignored where a constant is needed](prefix-setting-was-ignored.md)
 - [A ring that had lost its oldest file could not be replayed with its receipt](receipt-of-a-pruned-ring.md)
+- [`seine restart` moved the API, the console and the metrics](restart-moved-the-http-ports.md)
 - [Small untruths about folders and rules](small-untruths-about-folders-and-rules.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)
@@ -131,6 +133,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Two histories of one cluster mixed their logs](two-histories-mix.md)
 - [Two keepers of one name committed two histories](two-keepers-of-one-name.md)
 - [Typos in other connections excused guesses in this one](typos-of-other-connections.md)
+- [An upgrade in mid-attack lost alerts that both builds raise](upgrade-swallowed-alerts-in-its-replay.md)
 - [An upgrade waited for a spare that held nothing](upgrade-waits-for-a-spare.md)
 - [An upgrade killed all nodes before it found a key missing](upgrade-without-a-key.md)
 - [Verdicts that were put off never came, or came too soon](verdicts-that-were-put-off.md)

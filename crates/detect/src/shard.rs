@@ -105,6 +105,11 @@ impl Shard {
         self.detector = detector;
     }
 
+    /// Lets keys fire in this shard again, which raises no alert twice.
+    pub fn forget_firings(&mut self) {
+        self.rules.forget_firings();
+    }
+
     /// Skips the frames before `span`, applies those in it, and fires the timers due before its
     /// end. Later frames stay in their slices.
     pub fn run(&mut self, slices: &mut Slices, span: Range<Time>, out: &mut impl Updates) {

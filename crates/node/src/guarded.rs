@@ -11,8 +11,6 @@ use serde::de::DeserializeOwned;
 use crate::error::{At, Error};
 use crate::files;
 
-/// The first that has the checksum.
-const FIRST_FORMAT: u32 = 5;
 const BEFORE_CHECKSUM: &str = "{\n  \"crc32\": \"";
 const HEAD_BYTES: usize = BEFORE_CHECKSUM.len() + "00000000\",".len();
 const CRC32_POLYNOMIAL: u32 = 0xedb8_8320;
@@ -36,12 +34,6 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
         return Err(io::Error::other("it fails its checksum")).at(path);
     }
     Ok(files::unwrap_versioned(path, serde_json::from_slice(&bytes).at(path)?)?.0)
-}
-
-/// It takes two signs, so that no single damaged byte makes it look so.
-pub(crate) fn predates_checksums(path: &Path) -> bool {
-    files::read_with_format::<serde_json::Value>(path)
-        .is_ok_and(|(content, format)| format < FIRST_FORMAT && content.get("crc32").is_none())
 }
 
 /// `None` unless the checksum holds afterwards.

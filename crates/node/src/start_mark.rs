@@ -1,26 +1,33 @@
-//! An empty file in a keeper's folder that gets a new name at each start.
+//! An empty file in a keeper's folder whose name counts the keeper's starts, as its identity does.
 //!
 //! A copy that is unpacked over a later folder leaves the later logs and snapshots in place, so some
-//! groups would go back and others not. It leaves the later mark too.
+//! groups would go back and others not. It leaves the later mark too, but replaces the identity.
+//! Files that are earlier than the copy do no harm, since a crash can leave those as well.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use crate::driver::random;
 use crate::error::{At, Error};
 
 const PREFIX: &str = "start-";
 
-fn marks(data: &Path) -> Vec<PathBuf> {
+fn marks(data: &Path) -> Vec<u64> {
     let files = fs::read_dir(data).into_iter().flatten().flatten();
-    let marks =
-        files.filter(|file| file.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()));
-    marks.map(|file| file.path()).collect()
+    Vec::from_iter(
+        files.filter_map(|file| file.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok()),
+    )
 }
 
-/// A copy from a release that made no marks counts for one.
-pub(crate) fn check(data: &Path, is_of_earlier_release: bool) -> Result<(), Error> {
-    if marks(data).len() + usize::from(is_of_earlier_release) <= 1 {
+fn path(data: &Path, start: u64) -> PathBuf {
+    data.join(format!("{PREFIX}{start}"))
+}
+
+/// `starts` is what the folder's identity says, unless that is damaged.
+pub(crate) fn check(data: &Path, starts: Option<u64>) -> Result<(), Error> {
+    let marks = marks(data);
+    // A copy from a release that made no marks counts for one.
+    let is_mixed = marks.len() + usize::from(starts == Some(0)) > 1;
+    if !is_mixed || marks.iter().max() <= starts.as_ref() {
         return Ok(());
     }
     Err(Error::Other(format!(
@@ -30,12 +37,17 @@ pub(crate) fn check(data: &Path, is_of_earlier_release: bool) -> Result<(), Erro
     )))
 }
 
-pub(crate) fn renew(data: &Path) -> Result<(), Error> {
-    let path = data.join(format!("{PREFIX}{:016x}", random()));
-    match marks(data).pop() {
-        Some(earlier) => fs::rename(earlier, &path),
-        None => File::create(&path).map(drop),
+pub(crate) fn next(data: &Path) -> u64 {
+    marks(data).into_iter().max().unwrap_or(0).saturating_add(1)
+}
+
+/// Only once the identity says so too.
+pub(crate) fn renew(data: &Path, start: u64) -> Result<(), Error> {
+    let (mark, earlier) = (path(data, start), marks(data));
+    match earlier[..] {
+        [] => File::create(&mark).map(drop),
+        _ => earlier.iter().try_for_each(|&earlier| fs::rename(path(data, earlier), &mark)),
     }
-    .and_then(|()| seine_files::sync_name(&path))
-    .at(&path)
+    .and_then(|()| seine_files::sync_name(&mark))
+    .at(&mark)
 }

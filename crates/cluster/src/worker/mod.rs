@@ -261,6 +261,7 @@ impl WorkerNode {
         let after = from.saturating_add(1);
         let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
         let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));
+        let changes = changes.chain(Some(map.upgraded_at).filter(|&at| at > from));
         let to = changes.fold(self.feed.covered(&view.clock), Time::min);
         let to = to.min(from.saturating_add(self.meter.stride));
         if to <= from {
@@ -278,6 +279,7 @@ impl WorkerNode {
             rules: rules.number,
             detector: self.detector(view, rules)?,
             losses: losses.collect(),
+            upgraded_at: map.upgraded_at,
             ranking: map.with_former(ranking).ok_or(WireError::Malformed)?,
         };
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();

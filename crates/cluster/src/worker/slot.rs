@@ -25,6 +25,8 @@ pub(super) struct Round {
     /// Those of missing taps.
     pub losses: Vec<Loss>,
     pub ranking: Ranking,
+    /// Up to this time an earlier release may have reported for the shards.
+    pub upgraded_at: Time,
 }
 
 /// The updates of a shard's last round, by partition.
@@ -58,6 +60,8 @@ pub(super) struct Slot {
     rules: u32,
     /// All before this is applied.
     pub time: Time,
+    /// The time of its checkpoint, until it has forgotten what it fired before an upgrade.
+    fires_since: Option<Time>,
     pub slices: Slices,
     /// Those that came with the slices, until the shard has passed them.
     pub losses: Vec<Loss>,
@@ -94,6 +98,7 @@ impl Slot {
             shard,
             rules,
             time,
+            fires_since: Some(time),
             slices: Slices::default(),
             losses: Vec::new(),
             output: Output {
@@ -116,6 +121,12 @@ impl Slot {
         if self.rules != round.rules {
             self.rules = round.rules;
             self.shard.set_detector(round.detector.clone(), self.time);
+        }
+        // The store passes over what a replay fires, which the earlier release may not have fired.
+        let has_passed_upgrade =
+            |since: &mut Time| (*since..=self.time).contains(&round.upgraded_at);
+        if self.fires_since.take_if(has_passed_upgrade).is_some() {
+            self.shard.forget_firings();
         }
         self.slices.rank_by(&round.ranks);
         self.output.from = self.time;

@@ -79,7 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let mut own = access.clone();
             own.seeds.insert(0, me.address.clone());
             let http = serve(&args, &me.name, Site::keeper(&me.name, own))?;
-            let _listed = enter(&args, &me.name, Role::Keeper, &me.address, &http)?;
+            enter(&args, &me.name, Role::Keeper, &me.address, &http)?;
             run_keeper(&access, me, &listen, data, memory, stop)?;
         }
         Role::Worker => {
@@ -87,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let name = args.name.clone().unwrap_or_else(host);
             let cores = std::thread::available_parallelism()?.get() as u32;
             let http = serve(&args, &name, Site::worker(&name, access.clone()))?;
-            let _listed = enter(&args, &name, Role::Worker, &http, &http)?;
+            enter(&args, &name, Role::Worker, &http, &http)?;
             let capacity = args.workers.map_or(cores, NonZero::get);
             run_worker(&access, name, capacity, memory, stop).map_err(follow_upgrade)?;
         }
@@ -136,14 +136,8 @@ fn serve(args: &Args, name: &str, site: Site) -> anyhow::Result<String> {
 }
 
 /// Keeps a local cluster's nodes.json true, whoever has started this node.
-fn enter(
-    args: &Args,
-    name: &str,
-    role: Role,
-    address: &str,
-    http: &str,
-) -> anyhow::Result<Option<std::fs::File>> {
-    let Some(dir) = &args.local else { return Ok(None) };
+fn enter(args: &Args, name: &str, role: Role, address: &str, http: &str) -> anyhow::Result<()> {
+    let Some(dir) = &args.local else { return Ok(()) };
     let (name, address, data_dir) =
         (name.into(), address.into(), args.data.clone().unwrap_or_default());
     let node = Node {
@@ -156,5 +150,7 @@ fn enter(
         data_dir,
         command: std::env::args().collect(),
     };
-    Ok(Some(Roster::new(dir).enter(node)?))
+    // The lock must last as long as the ports, or a successor would find them taken.
+    std::mem::forget(Roster::new(dir).enter(node)?);
+    Ok(())
 }
