@@ -1,14 +1,17 @@
 //! What must cost a source that cannot wait no frame, and what a lasting overload costs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
+use seine_model::{SECOND, proto, tcp};
 
 use crate::check::{self, LONGEST_DELAY};
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
 use crate::site::{Job, Site};
 use crate::taps::outcome;
+use crate::traffic::{Captured, Repeats, add_repeats};
 use crate::world::ProcessId;
 
 const FAULT_AT: Duration = WARM_UP.saturating_add(Duration::from_secs(2));
@@ -95,11 +98,85 @@ fn a_file_that_sheds_is_whole_while_disks_are_tight() {
     }
 }
 
-fn overloaded_for(seconds: u64, seed: u64) -> Run {
+fn overloaded(seconds: u64, seed: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
     let mut rng = Rng::with_seed(seed);
-    let mut run = Run::new(Site::new(Scenario::draw_overloaded_for(seconds, &mut rng), rng));
+    let mut scenario = Scenario::draw_overloaded_for(seconds, &mut rng);
+    adjust(&mut scenario);
+    Run::new(Site::new(scenario, rng))
+}
+
+fn overloaded_for(seconds: u64, seed: u64) -> Run {
+    let mut run = overloaded(seconds, seed, |_| {});
     run.play().unwrap();
     run
+}
+
+fn decoder() -> seine_capture::Source {
+    seine_capture::Source::new(Default::default())
+}
+
+/// Each SYN is stamped just too far behind the frame before it, so it is taken only if that is shed.
+#[test]
+fn a_try_that_only_a_refusal_lets_in_is_judged_by_the_wire() {
+    let mut run = overloaded(45, 0, |scenario| {
+        for source in &mut scenario.sources {
+            let (mut decoder, mut before) = (decoder(), 0);
+            let misstamp = |it: &Captured| {
+                let packet = decoder.accept(&it.frame(), it.due()).1;
+                let before = std::mem::replace(&mut before, it.due());
+                match packet.is_some_and(|it| (it.proto, it.flags) == (proto::TCP, tcp::SYN)) {
+                    true if before > 0 => it.misstamped(before - SECOND - 1),
+                    _ => it.misstamped(it.due()),
+                }
+            };
+            source.files[0] = source.files[0].iter().map(misstamp).collect();
+            (source.feed, source.has_standby) = (Feed::Shedding, false);
+        }
+    });
+    run.play().unwrap();
+    let verdict = check::check(&run.site.scenario, &run.site.record.lock());
+    assert_eq!(verdict.map_err(|it| it.promise), Ok(()));
+}
+
+/// Light pairs bring 2.5 times what the workers can take, and at first one flow nearly as much again.
+fn delay_at_first_refusal(huge_flow_s: u64) -> Duration {
+    let mut run = overloaded(45, 0, |scenario| {
+        let overload = scenario.overload.as_mut().unwrap();
+        overload.packet_cost = Duration::from_millis(2);
+        let from = overload.span.start;
+        let [start, from, end] =
+            [WARM_UP, from, scenario.traffic_end()].map(|at| scenario.wall(at));
+        scenario.charter.shape.shards = 64;
+        scenario.sources.truncate(1);
+        let (tap, decoder) = (&mut scenario.sources[0], &mut decoder());
+        let mut pairs = BTreeSet::new();
+        let is_new = |it: &&Captured| pairs.insert(decoder.peek_pair(&it.frame()));
+        let mut frames = Vec::from_iter(tap.files[0].iter().filter(is_new).cloned());
+        let light = Repeats { round: frames.len(), apart: SECOND / 2_500, kept: 0 };
+        add_repeats(&mut frames, start..end, light);
+        let huge = Repeats { round: 1, apart: SECOND / 2_000, kept: 1 };
+        add_repeats(&mut frames, from..from + huge_flow_s * SECOND, huge);
+        (tap.feed, tap.files, tap.has_repeats) = (Feed::Live, vec![frames.into()], true);
+    });
+    run.wait_until(FAULT_AT, |_| None).unwrap();
+    let refuses = |run: &Run| (run.status().packets.refused > 0).then_some(());
+    assert!(run.wait_until(run.site.scenario.traffic_end(), refuses).unwrap());
+    Duration::from_millis(run.status().delay_ms)
+}
+
+#[test]
+fn refusals_begin_before_alerts_are_overdue_with_no_huge_flow_or_one_that_lasts() {
+    for delay in [0, 45].map(delay_at_first_refusal) {
+        assert!((Duration::from_secs(10)..LONGEST_DELAY).contains(&delay), "{delay:?}");
+    }
+}
+
+/// Its shard is hot while it is worked off, so only that flow is to pay, and none of it is left.
+#[test]
+#[should_panic(expected = "refusals began")]
+fn known_issue_alerts_are_late_before_any_refusal_if_a_huge_flow_has_ended() {
+    let delay = delay_at_first_refusal(5);
+    assert!(delay < LONGEST_DELAY, "refusals began {delay:?} behind");
 }
 
 #[test]

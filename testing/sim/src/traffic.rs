@@ -38,6 +38,11 @@ impl Captured {
         self.head.next_time.is_none()
     }
 
+    #[cfg(test)]
+    pub fn misstamped(&self, time: Time) -> Self {
+        Self { head: Frame { time, ..self.head }, data: self.data.clone() }
+    }
+
     pub fn at(&self, time: Time) -> Self {
         Self { head: Frame { time, next_time: None, ..self.head }, data: self.data.clone() }
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use seine_capture::Zones;
+use seine_capture::{Refusal, Zones};
 use seine_detect::{Blindness, Grouper, Reach, Receipt, ScheduledRules};
 use seine_model::{Alert, Packet, SECOND, Time, proto, tcp};
 use seine_rules::RuleSet;
@@ -307,6 +307,15 @@ fn no_loss_accuses(
         if scenario.sources.iter().any(|source| source.joins_at.is_some()) {
             all.extend(whole_from(Account::start, Captured::due, late));
         }
+    }
+    // A file's frame that is too far out of order for the whole is taken if those before it are shed.
+    let mut refusals = accounts.iter().flat_map(|account| &account.receipt.refusals);
+    if refusals.any(|it| matches!(it.reason, Refusal::Overload | Refusal::NoMemory)) {
+        let on_wire = |source: &Source| {
+            let frames = source.files.iter().flat_map(|file| file.iter());
+            (source.name.clone(), frames.map(|it| it.at(it.due())).collect())
+        };
+        all.extend(silences(scenario.sources.iter().map(on_wire).collect(), Receipt::default()));
     }
     let mut truth = BTreeMap::<_, BTreeSet<_>>::new();
     for Alert { rule, subject, .. } in all {
