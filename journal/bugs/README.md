@@ -44,6 +44,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A definition with the name of a new field barred the upgrade](definition-barred-the-upgrade.md)
 - [Detours made a tap resend its batches until its uplink was clogged](detours-clog-a-narrow-uplink.md)
 - [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
+- [A huge flow that has ended puts off refusals](ended-flow-puts-off-refusals.md), which is open
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
 - [Emptied founders overlooked the founders that had the data](founders-that-hold-no-control.md)
 - [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
@@ -128,6 +129,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [The simulator did not allow for a gap whose frames are counted later](late-frames-of-an-unprovable-gap.md)
 - [Tight disks refused a file with `--shed`](tight-disks-shed-a-file.md)
 - [A revoked token got its long poll's alerts, and tokens from a pipe ended after a second](tokens-in-a-poll-or-a-pipe.md)
+- [A checker took a true miss for a false one](try-that-a-refusal-lets-in.md)
 - [Bad sectors on two disks stopped a group for good](two-bad-sectors.md)
 - [Two forwarders could write one file through a link](two-forwarders-through-a-link.md)
 - [Two histories of one cluster mixed their logs](two-histories-mix.md)

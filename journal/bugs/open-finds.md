@@ -20,13 +20,12 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 ## Seeds
 A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed, and just before it none of 4,000 others. Those two, and 711444 on 911d407b, now have [tests made by hand](limits-shown-at-a-small-size.md).
 
-On 5982db29, 6 of 9,000 fresh seeds failed. None is traced yet, and `known_issue_a_few_fresh_seeds_fail` replays them.
+On 5982db29, 6 of 9,000 fresh seeds failed. Each is traced, and has a test made by hand.
 
-| Seed | Checker | What its story shows |
+| Seed | Checker | Cause |
 |---|---|---|
-| 3104975 | `Whole` | A calm run on looping frames. The writer and then its standby are stopped. The standby finds no mark and leaves a gap, and the writer's 150 frames are refused as late. |
-| 3101285 | `RefusalsCounted` | A tap is sealed, and its writer and standby both stop in an outage with 81 frames spooled. Those are in no count. |
-| 3102379 | `RefusalsCounted` | An ingress is restarted twice in an outage, once with a clock 5 s slow. 983 of 1,933 frames are not offered. |
-| 3106625 | `Innocent` | An answered try is reported as failed, in an overload. |
-| 3108644 | `Vigilant` | A probe's alert is withheld. |
-| 3106025 | `OnTime` | An alert is late 3 s before refusals begin. |
+| 3101285, 3108644 | `RefusalsCounted`, `Vigilant` | [Repeated watches set time back](repeated-watches-set-time-back.md). Fixed. |
+| 3104975 | `Whole` | [The checker was wrong](late-frames-of-an-unprovable-gap.md). |
+| 3106625 | `Innocent` | [The checker was wrong](try-that-a-refusal-lets-in.md). |
+| 3102379 | `RefusalsCounted` | [Slow clocks misdate a restarted ingress](slow-clocks-and-a-restarted-ingress.md). Open. |
+| 3106025 | `OnTime` | [A huge flow that has ended puts off refusals](ended-flow-puts-off-refusals.md). Open. |

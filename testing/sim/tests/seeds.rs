@@ -145,12 +145,3 @@ fn an_overload_in_which_nothing_is_shed_is_caught() {
 fn a_frame_that_two_captures_both_send_is_caught() {
     assert_caught(Bug::SpliceWithoutOverlap, &[Promise::AppliedOnce]);
 }
-
-/// Their causes are not traced. A change to the cluster redraws them, and then needs others.
-#[test]
-#[should_panic(expected = "fresh seeds still fail")]
-fn known_issue_a_few_fresh_seeds_fail() {
-    let seeds = [3_101_285, 3_102_379, 3_104_975, 3_106_025, 3_106_625, 3_108_644];
-    let broken = seeds.into_par_iter().filter(|&seed| simulate(seed).violation.is_some());
-    assert_eq!(broken.count(), 0, "fresh seeds still fail");
-}
