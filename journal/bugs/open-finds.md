@@ -29,3 +29,6 @@ On 5982db29, 6 of 9,000 fresh seeds failed. Each is traced, and has a test made 
 | 3106625 | `Innocent` | [The checker was wrong](try-that-a-refusal-lets-in.md). |
 | 3102379 | `RefusalsCounted` | [Slow clocks misdate a restarted ingress](slow-clocks-and-a-restarted-ingress.md). Open. |
 | 3106025 | `OnTime` | [A huge flow that has ended puts off refusals](ended-flow-puts-off-refusals.md). Open. |
+
+On 2b2fabf5, 1 of 3,000 more failed. In 3200117 an ingress that was not the writer loses power soon after its start, and stays on the roster although its machine returns.
+The other then stops, and all alerts wait at the gap until a seal. That looks like the README's known issue of a standby whose machine dies, but has no test of its own.
