@@ -19,7 +19,22 @@ in `crates/node/src/ingest`, and `a_harmed_spool_costs_only_its_harmed_frames` i
 
 **The check of this fix** found that one flipped bit in a chunk's length still skips the sound chunks behind it, since the search goes on from that length (`live/flipped-length-*`). That is open.
 
-**A start on a hung disk** captures nothing until the disk is back (`live/hung-spool-*`, open). The lock must exist before the capture, since it tells a stopping ingress that another is coming.
-Reads could go through a thread too, but a limit on their wait would starve a disk that is only slow. Neither was tried.
-
 **The advice for `spool_failing`** could not be followed under the shipped unit, since a second `--spool-dir` was an error. The last one now counts (`the_last_spool_dir_counts`).
+
+## A start on a hung disk
+**It showed** as a scan that was neither captured nor counted, while the spool's file system was frozen.
+
+**Cause.** The spool's lock comes before the capture, since it tells a stopping ingress that another is coming.
+
+**Fix.** After 1 s without it, the capture starts anyway, and frames wait in the ring (`head_start.rs`). That alone made a reload worse: the successor took over at once, and lost up to 700 frames
+that had found its ring full. So a ring that overflowed before its first read now counts as a full spool does, and the running writer stays until it is past that.
+
+**Cost.** One short-lived thread for each tap's start.
+
+**What remains.**
+- Control hears of the tap only once the disk is back. If its source is new or ended and another tap moves time on, the frames are refused as `late` (`beside`). To register without the
+  folder would pass over frames that a dead ingress left in it, which nobody else may know of.
+- A read of spooled frames waits for the disk, with new frames in the ring. A read that fails costs its frames, so a limit on the wait would lose them on a disk that is only slow.
+- An ingress exits only once the disk is back. Its source has ended by then, and Linux does not reap a process while a thread waits for a frozen file system.
+
+**Tests.** `live/hung-spool-*`, and its `reload`, which fails with only the first half of the fix.

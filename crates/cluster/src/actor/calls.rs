@@ -22,6 +22,7 @@ const PROBE_AGAIN_AFTER: Duration = ms(100);
 /// probe, each stage of the path would find a frozen keeper out in turn.
 const DOUBT_LEADER_AFTER: Duration = ms(700);
 const PROBE_DOUBTED_AFTER: Duration = ms(40);
+const HURRIED_PROBE_AFTER: Duration = ms(5);
 /// Unanswered probes after which keepers are asked to relay.
 const RELAY_AFTER_PROBES: u32 = 3;
 /// Each probe then goes through the next so many of all keepers.
@@ -79,6 +80,8 @@ pub(crate) struct Calls<T> {
     pub port: Port,
     /// Goes with each call.
     pub heard: Option<Moment>,
+    /// The wait for control's first answer costs frames, so other ways to it are soon tried.
+    pub is_in_a_hurry: bool,
     /// Other keepers may lead to a history that a restore has replaced.
     asks_only_holders: bool,
     seeds: Vec<Address>,
@@ -97,6 +100,7 @@ impl<T> Calls<T> {
         Self {
             port,
             heard: None,
+            is_in_a_hurry: false,
             asks_only_holders: false,
             seeds,
             map: None,
@@ -332,6 +336,10 @@ impl<T> Calls<T> {
                     }
                     call.due =
                         now.uptime + if is_doubted { PROBE_DOUBTED_AFTER } else { PROBE_AFTER };
+                }
+                let is_first_call = group == GroupId::Control && answered_at.is_none();
+                if self.is_in_a_hurry && is_first_call && call.probes <= RELAY_AFTER_PROBES {
+                    call.due = now.uptime + HURRIED_PROBE_AFTER;
                 }
             }
             next = next.min(call.due);

@@ -13,7 +13,7 @@ use super::{Control, Leader};
 use crate::group::state_machine::Context;
 use crate::message::ledger::Progress;
 use crate::message::map::SourceId;
-use crate::message::tap::{LONGEST_STALL, TAPS_RETURN_WITHIN};
+use crate::message::tap::{LONGEST_STALL, TAPS_RETURN_WITHIN, TapReport};
 
 /// A tap that control has not heard for this long beyond its batch has been through an outage.
 const OUTAGE_FROM: Time = SECOND * 4 / 5;
@@ -30,11 +30,19 @@ pub(super) struct Hold {
     returns: Vec<(Time, Duration)>,
     /// Where the last source ended, and when that was heard.
     end: Option<(Time, Duration)>,
+    /// When each tap that has just started was first heard.
+    starts: BTreeMap<String, Duration>,
     /// When this leader last did not know the time.
     pub untold_at: Duration,
 }
 
 impl Hold {
+    pub fn hear(&mut self, report: &TapReport, now: Duration) {
+        if !report.knows_time && !report.standby {
+            self.starts.entry(report.source.clone()).or_insert(now);
+        }
+    }
+
     /// The latest time to which the horizon may go. `present` is that of a frame captured now.
     pub fn limit(
         &mut self,
@@ -59,7 +67,25 @@ impl Hold {
             outage if outage < RECOVERY_LIMIT => present.saturating_sub(nanos(LONGEST_STALL)),
             _ => 0,
         };
-        after_outage.min(self.after_end(control, sources, now))
+        let after_start = self.after_start(control, sources, present, now);
+        after_outage.min(after_start).min(self.after_end(control, sources, now))
+    }
+
+    /// From its first word, a tap needs several more exchanges to open its source.
+    fn after_start(
+        &mut self,
+        control: &Control,
+        sources: &SourceTracker,
+        present: Time,
+        now: Duration,
+    ) -> Time {
+        let is_open = |(source, _)| !sources.latest(control, source).standing.is_sealed();
+        self.starts.retain(|name, at| {
+            nanos(now - *at) < REGISTERS_WITHIN
+                && !control.map.source_named(name).is_some_and(is_open)
+        });
+        let first = self.starts.values().min();
+        first.map_or(Time::MAX, |at| present.saturating_sub(nanos(now - *at) + REGISTERS_WITHIN))
     }
 
     fn note_returns(

@@ -227,6 +227,7 @@ impl StateMachine for Control {
                         {
                             leader.sources.hear_undecoded(source, report.undecoded_percent, now);
                         }
+                        leader.sources.hold.hear(&report, now);
                         leader.sources.taps.hear(report, caller.connection, now)
                     }
                     Watcher::Reader => {}

@@ -96,6 +96,8 @@ enum IngressTag {
     Watch,
     Register,
     Ledger,
+    /// The ledger of another ingress's session.
+    LastWriter,
     Ping,
     Append(u64),
 }

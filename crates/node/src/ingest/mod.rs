@@ -2,6 +2,7 @@
 
 mod builds;
 mod files;
+mod head_start;
 mod lines;
 mod relief;
 mod spool;
@@ -23,6 +24,7 @@ use seine_detect::Receipt;
 use seine_model::Time;
 use seine_rules::RuleSet;
 
+use self::head_start::HeadStart;
 pub use self::relief::taps_of;
 pub use self::succession::Roster;
 pub use self::tap::Interface;
@@ -111,10 +113,11 @@ pub fn ingest(
     on_event: &mut dyn FnMut(IngestEvent),
 ) -> Result<Ingested, Error> {
     let (count, has_files) = (interfaces.len(), !files.is_empty());
+    let head_starts = Vec::from_iter(interfaces.iter().map(|it| HeadStart::arm(&it.open)));
     let taps = interfaces.into_iter().map(|it| LiveTap::new(it, count, access, options));
     let taps = taps.collect::<Result<Vec<_>, _>>()?;
     let mut threads = Threads::new(access, signals.clone());
-    for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, access)?) {
+    for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, head_starts, access)?) {
         threads.spawn(ingress, Some((tap, watch)))?;
     }
     on_event(IngestEvent::Capturing);

@@ -10,7 +10,7 @@ use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use seine_cluster::SpoolDisk;
 
 /// A tap waits this long, once for each time that the disk hangs. A busy disk answers sooner.
-const HUNG_AFTER: Duration = Duration::from_secs(1);
+pub(super) const HUNG_AFTER: Duration = Duration::from_secs(1);
 
 type Job = Box<dyn FnOnce(&mut dyn SpoolDisk) + Send>;
 

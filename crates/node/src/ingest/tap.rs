@@ -1,6 +1,7 @@
 //! A live tap of this process, which can be started any number of times.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread;
 
 use seine_capture::Frames;
@@ -9,6 +10,7 @@ use seine_encryption::Keyring;
 
 use super::IngestOptions;
 use super::builds::CapturingBuilds;
+use super::head_start::HeadStart;
 use super::relief::Post;
 use super::spool::SpoolFolder;
 use super::spool_place::{MovedSpool, default_root, former_root};
@@ -22,11 +24,11 @@ use crate::{Access, Error};
 pub struct Interface {
     pub source: String,
     pub name: String,
-    pub open: Box<Opener>,
+    pub open: Arc<Opener>,
 }
 
 /// It is told whether the source has been captured from that interface before.
-type Opener = dyn Fn(bool) -> Result<Box<dyn Frames>, String> + Sync;
+pub(super) type Opener = dyn Fn(bool) -> Result<Box<dyn Frames>, String> + Send + Sync;
 
 pub(super) struct LiveTap {
     interface: Interface,
@@ -38,7 +40,7 @@ pub(super) struct LiveTap {
 }
 
 /// What a capture needs of the disk.
-pub(super) struct TapFolders {
+struct TapFolders {
     spool: Box<dyn SpoolDisk>,
     spool_bytes: u64,
     keys: Keyring,
@@ -73,7 +75,12 @@ impl LiveTap {
         &self.interface.source
     }
 
-    pub fn folders(&self, access: &Access) -> Result<TapFolders, Error> {
+    pub fn open_again(&self, access: &Access) -> Result<Opened, Error> {
+        let head_start = HeadStart::arm(&self.interface.open);
+        self.open(self.folders(access)?, head_start, access)
+    }
+
+    fn folders(&self, access: &Access) -> Result<TapFolders, Error> {
         let (source, options) = (self.source(), &self.options);
         let keys = Keyring::load_or_create(&access.dir)
             .map_err(|error| Error::Other(error.to_string()))?;
@@ -96,7 +103,12 @@ impl LiveTap {
     }
 
     /// Starts to capture. The cluster hears of it only once it is driven.
-    pub fn open(&self, folders: TapFolders, access: &Access) -> Result<Opened, Error> {
+    fn open(
+        &self,
+        folders: TapFolders,
+        head_start: HeadStart,
+        access: &Access,
+    ) -> Result<Opened, Error> {
         let TapFolders { spool, spool_bytes, keys, builds } = folders;
         let standby = self.options.standby || self.post.was_relieved;
         let options = TapOptions {
@@ -109,7 +121,10 @@ impl LiveTap {
             machine: machine(),
             threads: tap_threads(),
         };
-        let open = || Ok(((self.interface.open)(self.post.has_captured())?, now()));
+        let open = || match head_start.take() {
+            Some(capture) => Ok(capture),
+            None => Ok(((self.interface.open)(self.post.has_captured())?, now())),
+        };
         let tap = TapIngress::new(options, (spool, keys), open).map_err(Error::Other)?;
         let is_dropped = self.options.dropped_taps.contains(&self.interface.source);
         Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds)))
@@ -117,12 +132,18 @@ impl LiveTap {
 }
 
 /// Opens all or none, so that a process which cannot start takes no source from one that runs.
-pub(super) fn open_all(taps: &[LiveTap], access: &Access) -> Result<Vec<Opened>, Error> {
+pub(super) fn open_all(
+    taps: &[LiveTap],
+    head_starts: Vec<HeadStart>,
+    access: &Access,
+) -> Result<Vec<Opened>, Error> {
     // A slow disk must not start one tap long after another, so all folders come first.
     let folders = taps.iter().map(|tap| tap.folders(access)).collect::<Result<Vec<_>, _>>()?;
     let opened: Vec<_> = thread::scope(|scope| {
-        let taps = taps.iter().zip(folders);
-        let opening = Vec::from_iter(taps.map(|(tap, its)| scope.spawn(|| tap.open(its, access))));
+        let taps = taps.iter().zip(folders).zip(head_starts);
+        let opening = Vec::from_iter(
+            taps.map(|((tap, its), head_start)| scope.spawn(|| tap.open(its, head_start, access))),
+        );
         opening
             .into_iter()
             .map(|thread| thread.join().expect("a panic aborts"))

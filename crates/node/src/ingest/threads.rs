@@ -192,7 +192,7 @@ impl<'a> Threads<'a> {
             return;
         };
         source.ended_at = Some(Instant::now());
-        let opened = tap.folders(self.access).and_then(|folders| tap.open(folders, self.access));
+        let opened = tap.open_again(self.access);
         match opened.and_then(|(ingress, watch)| self.start(ingress, Some((tap, watch)))) {
             Ok(again) => {
                 tracing::warn!("{}: capturing again", again.name);

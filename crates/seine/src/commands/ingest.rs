@@ -1,5 +1,6 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Instant;
@@ -117,7 +118,7 @@ pub fn sources(inputs: &[Input]) -> anyhow::Result<Sources> {
         Interface {
             source,
             name: input.interface_name().unwrap_or_default().into(),
-            open: Box::new(move |is_known| {
+            open: Arc::new(move |is_known| {
                 let frames = if is_known { input.open_again() } else { input.open() };
                 frames.map_err(|error| format!("{error:#}"))
             }),

@@ -14,7 +14,7 @@ use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario};
 use crate::site::{Job, Site};
 use crate::traffic::capture;
-use crate::world::ProcessId;
+use crate::world::{LinkFault, ProcessId, Side};
 
 /// Taps that carry halves of the same conversations for so many seconds, at the fault's start.
 pub(super) fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
@@ -375,6 +375,39 @@ fn a_tap_that_starts_in_an_outage_loses_no_frame_though_it_returns_last() {
         });
         cut_off(&mut run, away, seconds);
         cut_off(&mut run, |job| job == Job::Feeder(1), seconds + 1);
+        receipts(run).iter().for_each(assert_is_whole);
+    }
+}
+
+#[test]
+fn a_tap_that_starts_while_it_is_cut_from_the_leader_loses_no_frame() {
+    for start_ms in [1_000, 1_050, 1_100, 1_150] {
+        let mut run = taps(2, 15, |it| {
+            it.charter.rules = RuleSet::builtin();
+            it.sources[1].joins_at = Some(FAULT_AT + Duration::from_millis(start_ms));
+        });
+        let ends = [run.site.the(Job::Feeder(1)), run.leader_of("control")];
+        let [tap, leader] = ends.map(|end| Side::from_iter([end]));
+        for (from, to) in [(tap, leader), (leader, tap)] {
+            run.site.world.links.add_fault(from, to, LinkFault::Cut, FAULT_AT * 2);
+        }
+        receipts(run).iter().for_each(assert_is_whole);
+    }
+}
+
+#[test]
+fn a_tap_that_takes_long_from_its_first_word_to_its_session_loses_no_frame() {
+    for start_ms in [1_000, 1_050, 1_100, 1_150] {
+        let start = FAULT_AT + Duration::from_millis(start_ms);
+        let mut run = taps(2, 15, |it| {
+            it.charter.rules = RuleSet::builtin();
+            it.sources[1].joins_at = Some(start);
+        });
+        let tap = Side::from_iter([run.site.the(Job::Feeder(1))]);
+        // Its own messages arrive at once.
+        run.wait_until(start, |_| None).unwrap();
+        let until = start + Duration::from_millis(400);
+        run.site.world.links.add_fault(tap.others(), tap, LinkFault::Stall, until);
         receipts(run).iter().for_each(assert_is_whole);
     }
 }

@@ -180,6 +180,8 @@ impl TapIngress {
         let mut known_rules = BTreeMap::from([(0, Arc::new(RuleSet::builtin()))]);
         known_rules.extend(saved.iter().flat_map(Map::all_rules));
         let mut calls = Calls::new(Port::Node, options.seeds.clone(), options.nonce);
+        // Time does not wait for a tap that control has yet to hear of.
+        calls.is_in_a_hurry = true;
         saved.iter().for_each(|map| calls.set_map(map.clone().into()));
         let patience =
             if saved.is_some() { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
@@ -251,6 +253,7 @@ impl TapIngress {
         if let Some(view) = self.control.view.clone() {
             self.tend_session(now, &view)?;
             self.probe_journal(now, &view);
+            self.ask_for_unlisted_writer(&view);
             self.ship(now, &view)?;
         }
         self.tend_leaving(now);

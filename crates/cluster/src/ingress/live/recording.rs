@@ -33,7 +33,10 @@ impl TapIngress {
         if is_short || !is_guess {
             recorder.forgo_originals();
         }
-        if is_short || is_guess && !recorder.keeps_originals() || self.spool.is_full() {
+        // A ring can overflow while the start waits for the disk.
+        let has_overflowed = !recorder.has_read && recorder.losses().counters.kernel_drops > 0;
+        let lacks_originals = is_short || is_guess && !recorder.keeps_originals();
+        if has_overflowed || lacks_originals || self.spool.is_full() {
             self.short_at = Some(now.uptime);
         }
         let everything = Permit::all(recorder.batch_bytes());
