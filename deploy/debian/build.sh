@@ -15,7 +15,9 @@ root=$work/root
 install -Ds "$binary" "$root/usr/bin/seine"
 install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service
 install -Dm644 -t "$root/etc/seine" deploy/seine.toml
-install -Dm644 -t "$root/usr/share/doc/seine" CHANGELOG.md docs/*
+install -Dm644 -t "$root/usr/share/doc/seine" README.md CHANGELOG.md docs/*
+# Those two link to the manual as in the source.
+ln -s . "$root/usr/share/doc/seine/docs"
 install -Dm644 -t "$root/usr/share/doc/seine/examples" examples/rules/*.seine deploy/{prometheus,logrotate}/*
 install -Dm644 LICENSE "$root/usr/share/doc/seine/copyright"
 install -Dm755 -t "$root/DEBIAN" deploy/debian/{postinst,prerm,postrm}

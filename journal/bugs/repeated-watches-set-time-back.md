@@ -9,3 +9,5 @@ But the search for a leader can send one call by two ways, and the copy came aft
 
 **Test.** `watches_that_reach_a_new_leader_twice_…` in the simulator, where every frame between keepers comes twice. Without the fix a quarter of its frames are lost.
 The seeds seldom showed it, since a majority's copies and a new ingress must meet within a round trip.
+
+The check of the operator's tools saw the same signs before the fix, in 3 of about 120 upgrades on a starved machine. A successor's clock began 0.6 s early, and 40 to 60 alerts were withheld. It could not force them, so that cause is not proved.
