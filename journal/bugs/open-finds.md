@@ -3,11 +3,7 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
-<<<<<<< HEAD
-=======
-| `operator/tap-waits-if-a-restore-*` | The check of the operator's tools | A restored cluster names a writer that has ended since. The spool's `writers` file proves that, but 0.4.0 wrote none. A saved map with no lock would not do, since a standby leaves the same. |
 | `record/lost-standby-is-no-problem.py` | The check of records | The problems never look at the roster. |
->>>>>>> ccd56a97 (Let no stale founder keep an empty keeper in doubt)
 
 ## Leads that nobody has shown
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.
