@@ -120,6 +120,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [An ingress that was stopped in an outage emptied the receipt](stop-in-an-outage-emptied-the-receipt.md)
 - [A worker node that stopped just after it had joined kept a shard](stopping-worker-keeps-a-shard.md)
 - [A standby that was stopped while the writer was cut off ended the source](stopped-standby-ends-the-source.md)
+- [A writer whose link was down passed frames that its standby held](link-down-passes-a-standby.md)
 - [A seal that was sent again could end the successor](seal-sent-again-ends-the-successor.md)
 - [Slow syncs at the keepers' start misdated a tap](slow-syncs-misdate-a-tap.md)
 - [A worker node that stutters kept its shards](stuttering-worker.md)

@@ -37,7 +37,7 @@ for that. It is as it was again, and is expected to break.
 The check of that found the same for a tap that was sealed just after a plain restart (`record/seal-just-after-*`). A successor must now also have seen another on the roster. Asking that it was away failed, since a new leader lists it as heard for 2 s (`record/prompt-seal-*`).
 
 ## A last attempt at what is left
-Nothing in the program changed. Two of the three open cases can end their wait only by losing frames.
+Two of the three open cases can end their wait only by losing frames.
 
 | Case | What was tried | Why it stays |
 |---|---|---|
@@ -48,7 +48,9 @@ Nothing in the program changed. Two of the three open cases can end their wait o
 A fix is left to try for the last: a second connection on which control never sends, so that a crash always closes it with a FIN. It needs changes to the network layer and the protocol.
 
 **A lead that did not hold.** `has_written` never resets, so a former writer that waits at a gap seemed bound to exit at the seal. In the simulator it stayed, and opened the source again.
-A seal ends only the holder of the session, and control lets a holder wait only for frames from before its capture began.
+A seal ends only the holder of the session, and the status advises one only if the holder lacks frames from before its capture began.
 
-**That rule loses frames,** as the same runs showed. A writer whose link goes down passes the gap after 1.2 s, though one that is away saw those frames (`known_issue_a_link_that_flaps_…`, shown in the simulator only).
-With `has_seen_since` in `may_another_fill_gap`, that test loses none. But a flap within a minute of a standby's death then held all alerts, and the seal that the status advises ended the tap's only ingress. So it was not kept.
+**A sealed ingress went back on the roster.** The check of the roster found it (`record/sealed-ingress-stays-*`). The next roll call listed it again by its last report. In a process with five taps its
+connection is shared and stays open, so it passed for one that is cut off, and a later stop held all alerts. One whose report names a session that is sealed or over no longer joins.
+
+**Not traced to its end.** In seed 4101788 a standby loses power, and its next process does not name the old capture as dead. After the writer's power loss, all wait for that capture.

@@ -272,7 +272,9 @@ impl SourceTracker {
         self.roll_call_at = now + ROLL_CALL_EVERY;
         let changes = Vec::from_iter(control.map.sources.keys().filter_map(|&source| {
             let (progress, roster) = (self.latest(control, source), control.roster(source));
-            let members = self.candidates(control, source)?.members(progress, roster, since, now);
+            let info = &control.map.sources[&source];
+            let members =
+                self.candidates(control, source)?.members(info, progress, roster, since, now);
             (members != roster.members).then_some((source, members))
         }));
         if !changes.is_empty() {

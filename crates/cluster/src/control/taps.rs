@@ -9,6 +9,7 @@ use std::time::Duration;
 use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::{Progress, Standing};
+use crate::message::map::SourceInfo;
 use crate::message::roster::{Attendance, Members, Roster};
 use crate::message::tap::{
     CaptureId, FAR, JournalReach, NEAR, OVERLAP, Successor, TapHealth, TapNews, TapReport,
@@ -269,6 +270,7 @@ impl Candidates {
     /// Who should now be on the roster. `led_since` is when this leader began.
     pub fn members(
         &self,
+        info: &SourceInfo,
         source: &Progress,
         roster: &Roster,
         led_since: Duration,
@@ -301,9 +303,12 @@ impl Candidates {
         let kept = roster.members.iter().filter(|(id, _)| !(is_restored || has_gone(id)));
         let mut members: Members =
             kept.filter_map(|(id, was)| Some((*id, attendance(id, *was)?))).collect();
-        for TapReport { capture, knows_time, .. } in self.present(now).map(|it| &it.report) {
-            let has_room = members.len() < MAX_INGRESSES_OF_A_SOURCE || roster.has(*capture);
-            if has_room && *knows_time && !has_gone(capture) {
+        for TapReport { capture, knows_time, session, .. } in self.present(now).map(|it| &it.report)
+        {
+            // A seal ends its ingress without a word. One that goes on reports again with no session.
+            let may_be_sealed = session.is_some_and(|it| info.abandoned || it < info.session);
+            let may_join = members.len() < MAX_INGRESSES_OF_A_SOURCE && !may_be_sealed;
+            if (may_join || roster.has(*capture)) && *knows_time && !has_gone(capture) {
                 members.insert(*capture, Attendance::Heard);
             }
         }
@@ -313,12 +318,16 @@ impl Candidates {
     /// Whether the source stands, and an ingress that is away may hold its next frames.
     fn may_another_fill_gap(&self, source: &Progress, roster: &Roster, now: Duration) -> bool {
         let settled = source.observed();
+        self.writer(source, now).is_none_or(|writer| !writer.is_capturing_at(settled))
+            && self.may_absent_one_hold(settled, roster, now)
+    }
+
+    fn may_absent_one_hold(&self, settled: Time, roster: &Roster, now: Duration) -> bool {
         let may_fill = |id: &CaptureId| {
             self.present(now).all(|it| it.report.capture != *id)
                 && self.by_capture.get(id).is_none_or(|it| !it.lacks_next_frames(settled))
         };
-        self.writer(source, now).is_none_or(|writer| !writer.is_capturing_at(settled))
-            && roster.members.keys().any(may_fill)
+        roster.members.keys().any(may_fill)
     }
 
     fn choose(
@@ -387,10 +396,14 @@ impl Candidates {
         // After a cut of both, the writer may only be a little slower to return.
         let is_long_gone =
             last_writer.is_none() && best.unsettled_for(settled) >= GAP_PAST_SILENT_WRITER_AFTER;
+        // A writer whose link went down waits only so long, since a seal would end it.
+        let has_time =
+            !best.report.leaving && best.unsettled_for(settled) < GAP_PAST_SILENT_WRITER_AFTER;
         if has_gap
             && patience == Patience::Endless
             && !best.report.health.is_pressed
-            && self.may_another_fill_gap(source, roster, now)
+            && (self.may_another_fill_gap(source, roster, now)
+                || has_time && self.may_absent_one_hold(settled, roster, now))
         {
             return None;
         }

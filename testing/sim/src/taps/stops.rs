@@ -137,18 +137,36 @@ fn a_standby_that_restarted_in_an_outage_waits_for_the_spool_of_a_crashed_writer
     assert_eq!(lost_frames(run), 0);
 }
 
+/// The standby is cut off for so long, and 1 s into that the writer's link goes down.
+fn link_down_beside_a_cut(down_seconds: u64, cut_seconds: f64) -> Run {
+    let (mut run, [writer, standby]) = pair(25);
+    let (series, from) = (run.site.tap_machine(writer).unwrap().series, run.site.world.wall());
+    let down = from + SECOND..from + (1 + down_seconds) * SECOND;
+    run.site.record.lock().sources[0].tap.links_down.insert(series, down);
+    cut(&mut run, [standby], away_for(cut_seconds));
+    run
+}
+
+#[test]
+fn a_writer_whose_link_goes_down_waits_for_a_standby_but_keeps_the_delay() {
+    for down_seconds in [1, 4, 15] {
+        for cut_seconds in [3.0, 6.0, 10.0] {
+            assert_eq!(lost_frames(link_down_beside_a_cut(down_seconds, cut_seconds)), 0);
+        }
+        let mut run = link_down_beside_a_cut(down_seconds, 30.0);
+        after(&mut run, AWAY_FROM + 15.0);
+        assert_eq!(stall(&run), 0, "{down_seconds}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "its frames are given up")]
-fn known_issue_a_link_that_flaps_gives_up_the_frames_of_a_standby_that_is_away() {
-    let (mut run, [writer, standby]) = pair(20);
-    let (record, from) = (run.site.record.clone(), run.site.world.wall() + SECOND);
-    let series = run.site.tap_machine(writer).unwrap().series;
-    record.lock().sources[0].tap.links_down.insert(series, from..from + SECOND);
-    cut(&mut run, [standby], away_for(8.0));
-    let frames = run.site.scenario.sources[0].files[0].len() as u64;
+fn known_issue_a_link_that_flaps_gives_up_a_standby_that_stays_away() {
+    let run = link_down_beside_a_cut(1, 16.0);
+    let (record, frames) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].len());
     outcome(run);
     let accepted = record.lock().sources[0].tap.receipt.as_ref().unwrap().accepted;
-    assert!(accepted == frames, "its frames are given up");
+    assert!(accepted == frames as u64, "its frames are given up");
 }
 
 #[test]

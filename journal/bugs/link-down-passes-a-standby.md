@@ -1,0 +1,19 @@
+# A writer whose link was down passed frames that its standby held
+**Found by** the check of the roster. A standby was cut off for 8 s, and the writer's link was down for 4 s of those. 52 of 160 alerts were lost, and their frames were in no count. 0.4.0 has it too.
+
+**Cause.** A sitting writer waited for nobody on [the roster](stopped-standby-ends-the-source.md), and passed its gap after 1.2 s. The simulator took links down only beside a standby that was heard.
+
+**Fix.** It waits until its oldest unsent frames are 11 s old, as long as one that is away may hold the gap's. It does not wait if it is leaving, or its spool is half full.
+
+**Tests.** `record/link-down-passes-*`, and `a_writer_whose_link_goes_down_…` in the simulator.
+
+**Cost.** If the link goes down within a minute of a standby's death, all alerts are 11 s late.
+
+**Left.**
+- A standby that stays away for longer is given up (`known_issue_a_link_that_flaps_…`). A wait without end was tried, and lost no frame. But a flap after a standby's death then held all alerts, and the seal that the status advises ended the tap's only ingress.
+- A report says only since when a link has been up. So a standby whose own link flapped later in one outage seems to lack the frames too (`record/link-down-passes-* outage`). The report would have to list each time that the link was down. That was not tried.
+
+## A change of rules beside a standby that is cut off
+The same check found that such a standby's frames are refused as `late` once the writer crashes, since they lack bytes that the new rules read (`record/rule-change-spoils-*`). 0.4.0 has it too. It is open, and two ways were weighed but not built.
+- New rules could wait for all on the roster. Its attendance is not enough, since a cut shows only after 2 s. Control would have to commit each one's version of the rules, and a dead standby would hold new rules back for a minute.
+- An ingress could keep whole frames whenever it is out of touch. That slows capture in every outage, and a cut shows too late there as well.
