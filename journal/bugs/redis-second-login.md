@@ -24,20 +24,21 @@ Of about 5,000 random connections, most with a fault, 71 let in a refused user, 
 
 **Test.** `a_redis_request_or_value_that_is_not_read_moves_no_verdict`, and the three scripts.
 
-The reader cannot count what a source does not ship, so no rule at the time of a `+OK` is always right. Trusting every refused client was tried, and let in 13 more.
+**Left.** `known_issue_redis_…`. The reader cannot count what a source does not ship, so no rule at the time of a `+OK` is always right. Trusting every refused client was tried, and let in 13 more.
+Left to try: hold a doubtful success until the server falls silent, and drop it at a refusal.
 
-**The next check** found that two pipelined requests which are not read count as one, so that a right AUTH is reported as refused (`field/redis-pipelined-read-*`). 0.4.0 gets that right.
-In 25,000 random connections that fix had 71 false logins where there were 348. It also lost more successes of clients that take turns, 440 of 2,500 against 297.
+**The next check** found that two pipelined requests which are not read count as one, so that a right AUTH is reported as refused (`field/redis-pipelined-read-*`). 0.4.0 gets that right, and it is open.
+The fix stays: in 25,000 random connections it has 71 false logins where there were 348. It also loses more successes of clients that take turns, 440 of 2,500 against 297.
 
-## Replies are paired from the end
+## Tried and undone: pairing replies from the end (2865f8e5)
 **Cause.** Each fix so far counted from the start, where the count is unknown. But once the server has said all, its last reply is for the last request.
 
-**Fix.** In doubt, verdicts are held (`redis/doubt.rs`). A reply that no waiting request can get moves those before it back by one. What is held is reported at the close or after silence, if the count is then even.
+**The change.** In doubt, verdicts are held (`redis/doubt.rs`). A reply that no waiting request can get moves those before it back by one. What is held is reported at the close or after silence, if the count is then even.
 A gap, a reply with parts, and unread requests behind one that waits now begin the doubt too. Probes and what ingress ships are the same.
 
 3,000 connections to redis-server, a third each taking turns, pipelining, and sending batches, with nothing missed. A cluster gave the same alerts as `seine detect`.
 
-| Connections with | 0.4.0 | Before | Now |
+| Connections with | 0.4.0 | Before | With it |
 |---|---|---|---|
 | A false login | 118 | 14 | 0 |
 | A refusal of the wrong user | 206 | 18 | 20 |
@@ -49,7 +50,9 @@ Of 36,000 written connections, two thirds with a missed or late segment, 352 hav
 **Cost.** A success in doubt is late by up to `flow.tcp_idle`, and so is a refusal that is held with it. About 100 of the 352 are new. In most, a write is in flight and the tap misses the last refusal, as would fool 0.4.0 too.
 About 900 connections lose a success that was reported, and nine in ten of them pipeline. In all, fewer lose one than before.
 
-**Test.** `flows/redis.rs`, and `field/redis-pipelined-read-*`.
+Reporting a held success after one or two further turns let in refused clients that keep more requests in flight. So did ending the doubt at any refusal.
 
-**Left.** `known_issue_redis_…`. Reporting a held success after one or two further turns saves most of those that a long reply now loses. It was rejected, since it lets in refused clients that keep more requests in flight, with nothing missed.
-Ending the doubt at any refusal was rejected for the same reason, and since it lets in clients that take turns after one missed reply.
+**Why it was undone.** The check of that fix had a guesser send batches of 70 passwords to a plain server, with nothing lost. His success was held and then dropped, or came only at his close, 20 s late.
+The code before it and 0.4.0 name him at once, and a missed break-in is worse than what the change mended. `field/redis-guesser-in-batches-*` now guards that.
+
+That check also found that replies which are stamped before their commands hide the user, if a command that is not read comes first (`field/redis-replies-stamped-early-*`). 0.4.0 has it too, and it is open.

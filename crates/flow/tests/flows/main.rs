@@ -10,7 +10,6 @@ mod model;
 mod order;
 mod random;
 mod readers;
-mod redis;
 mod saved;
 mod streams;
 mod thinning;

@@ -223,7 +223,7 @@ fn dialogues() -> Vec<Vec<Sent>> {
 }
 
 /// Each as `-user` or `+user`.
-pub fn logins(trace: Vec<Sent>) -> Vec<String> {
+fn logins(trace: Vec<Sent>) -> Vec<String> {
     let mut talk = Talk::tcp(0);
     talk.trace = trace;
     let sign = |seen: &Seen| if seen.kind == LoginFailed { '-' } else { '+' };
@@ -474,6 +474,30 @@ fn a_redis_request_or_value_that_is_not_read_moves_no_verdict() {
         talk.trace.retain(|sent| sent.header.len > 0 || sent.header.flags != ACK);
         assert_eq!(logins(talk.trace), expected, "{nth}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a write's reply lets it in")]
+fn known_issue_redis_can_have_unread_writes_in_flight() {
+    let (auth, no) = ("*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n", "-WRONGPASS invalid\r\n");
+    let set = |len| format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${len}\r\n{:len$}\r\n", "");
+    let mut talk = Talk::tcp(6379);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, auth).say(DOWN, no);
+    talk.say(UP, set(5000)).say(UP, set(1)).say(UP, auth);
+    talk.say(DOWN, "+OK\r\n").say(DOWN, "+OK\r\n").say(DOWN, no);
+    assert!(!logins(talk.trace).contains(&"+".into()), "a write's reply lets it in");
+}
+
+#[test]
+#[should_panic(expected = "the login is lost")]
+fn known_issue_redis_loses_a_first_login_after_another_command() {
+    let mut talk = Talk::tcp(6379);
+    talk.flags(UP, SYN)
+        .flags(DOWN, SYN | ACK)
+        .say(UP, "*1\r\n$4\r\nPING\r\n")
+        .say(DOWN, "+PONG\r\n");
+    talk.say(UP, "*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n").say(DOWN, "+OK\r\n");
+    assert_eq!(logins(talk.trace), ["+"], "the login is lost");
 }
 
 #[test]

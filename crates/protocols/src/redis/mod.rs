@@ -2,21 +2,18 @@
 //!
 //! Only requests that log in and their replies are probed for, so the data is never shipped.
 
-mod doubt;
-mod reply;
 mod requests;
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use self::doubt::Doubt;
-use self::reply::Reply;
 use self::requests::{Request, Requests};
-use crate::Probe;
+use crate::credentials::Credentials;
 use crate::lines::{Lines, number, split_word};
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp, take};
 use crate::sasl::is_mechanism;
+use crate::{Probe, Service};
 
 /// A login beyond this many unanswered ones is judged without its user.
 const MAX_WAITING: usize = 1024;
@@ -37,17 +34,17 @@ pub(crate) struct Redis {
 }
 
 /// Earlier formats hold the first two as a `bool`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Stage {
-    /// The next reply is for the first request that waits.
     #[default]
-    InStep,
+    LoggingIn,
     LoggedIn,
-    /// Its requests that are not read have had other replies than `+OK`, so they pass for no writes.
-    Unserved,
+    /// The client may be at work with requests that are not read, and any `+OK` may be for one of those.
+    Working,
+    /// The server has turned the client down, so only a stray `+OK` is a sign of work.
+    Refused,
     /// It was refused with nothing else in flight, and so is taken to await each reply.
     TakingTurns,
-    InDoubt(Box<Doubt>),
 }
 
 impl Redis {
@@ -58,59 +55,43 @@ impl Redis {
         udp: None,
     };
 
-    /// Begins the doubt, if there is none.
-    fn doubt(&mut self) -> &mut Doubt {
-        if !matches!(self.stage, Stage::InDoubt(_)) {
-            self.stage = Stage::InDoubt(Box::new(Doubt::new(self.waiting.len() > 1)));
-        }
-        let Stage::InDoubt(doubt) = &mut self.stage else { unreachable!() };
-        doubt
-    }
-
-    fn request(&mut self, request: Request) {
-        let overlaps = !self.waiting.is_empty();
-        match &mut self.stage {
-            Stage::Unserved | Stage::TakingTurns if overlaps => self.stage = Stage::InStep,
-            Stage::InDoubt(doubt) => {
-                doubt.has_overlap |= overlaps;
-                if request.is_login() && !self.waiting.iter().rev().any(Request::is_login) {
-                    doubt.is_broken = false;
-                }
-            }
-            _ => {}
-        }
-        if self.waiting.len() < MAX_WAITING {
-            self.waiting.push_back(request);
-        }
-    }
-
     /// Replies answer requests in order.
-    fn reply(&mut self, reply: Reply, emit: Emit) {
-        if let Stage::InDoubt(doubt) = &mut self.stage
-            && doubt.takes(reply, &mut self.waiting, emit)
+    fn reply(&mut self, line: &[u8], emit: Emit) {
+        if line.starts_with(b"-WRONGPASS") || line.starts_with(b"-ERR invalid password") {
+            let login = std::iter::from_fn(|| self.waiting.pop_front()).find(Request::is_login);
+            let is_alone = login.is_some() && self.waiting.is_empty();
+            self.stage = if is_alone { Stage::TakingTurns } else { Stage::Refused };
+            return match login {
+                Some(Request(credentials)) => emit(credentials.judged(Service::Redis, false)),
+                None => emit(Credentials::unseen(Service::Redis, false)),
+            };
+        }
+        if let [b'$', digits @ ..] = line {
+            self.left = number(digits, 10).map_or(0, |len| len.saturating_add(2));
+        }
+        let is_stray = self.waiting.is_empty();
+        self.stage = match self.stage {
+            Stage::TakingTurns => Stage::TakingTurns,
+            _ if line.starts_with(b"-NOAUTH") => Stage::Refused,
+            _ if is_stray && line == b"+OK" => Stage::Working,
+            Stage::LoggingIn if is_stray => Stage::Refused,
+            stage => stage,
+        };
+        let login = self.waiting.pop_front().filter(Request::is_login);
+        // HELLO is answered with a map, or with an array in its place.
+        let has_parts = matches!(line, [b'%' | b'*' | b'~' | b'>' | b'|', ..]);
+        if let Some(Request(credentials)) = login.filter(|_| has_parts || line == b"+OK")
+            && self.stage != Stage::Working
         {
-            return;
+            emit(credentials.judged(Service::Redis, true));
+            if self.waiting.is_empty() {
+                self.stage = Stage::LoggedIn;
+            }
         }
-        if reply == Reply::Refusal {
-            self.drop_until_login();
+        // A part could pass for the next reply, so from here on only refusals count.
+        if has_parts {
+            self.waiting = VecDeque::new();
         }
-        let request = self.waiting.pop_front_if(|request| reply.can_answer(request));
-        let (is_stray, is_last) = (request.is_none(), self.waiting.is_empty());
-        let has_succeeded = reply.judge(request, emit);
-        match reply {
-            _ if has_succeeded && is_last => self.stage = Stage::LoggedIn,
-            _ if is_last && matches!(self.stage, Stage::TakingTurns) => {}
-            Reply::Refusal if is_last && !is_stray => self.stage = Stage::TakingTurns,
-            Reply::Locked if !is_last => self.stage = Stage::InStep,
-            Reply::Locked => self.stage = Stage::Unserved,
-            Reply::Value | Reply::Other if is_last && is_stray => self.stage = Stage::Unserved,
-            _ if is_stray || reply == Reply::Parts && !is_last => _ = self.doubt(),
-            _ => {}
-        }
-    }
-
-    fn drop_until_login(&mut self) {
-        while self.waiting.pop_front_if(|request| !request.is_login()).is_some() {}
     }
 }
 
@@ -143,24 +124,14 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
 
 impl Protocol for Redis {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
-        // What is held waits neither for a count that is lost, nor for a guesser who goes on.
-        if let Stage::InDoubt(doubt) = &mut self.stage
-            && (doubt.is_broken || from_client && doubt.holds_refusal && self.waiting.is_empty())
-        {
-            doubt.settle(false, emit);
-        }
         while !bytes.is_empty() && !self.is_done() {
             if from_client {
-                if let Some(request) = self.requests.next(&mut bytes, context.key) {
-                    self.request(request);
-                }
+                let request = self.requests.next(&mut bytes, context.key);
+                self.waiting.extend(request.filter(|_| self.waiting.len() < MAX_WAITING));
             } else if self.left > 0 {
                 take(&mut bytes, &mut self.left);
             } else if let Some(line) = self.replies.next(&mut bytes, |_| USEFUL_REPLY_BYTES) {
-                if let [b'$', digits @ ..] = &line[..] {
-                    self.left = number(digits, 10).map_or(0, |len| len.saturating_add(2));
-                }
-                self.reply(Reply::of(&line), emit);
+                self.reply(&line, emit);
             }
         }
     }
@@ -171,61 +142,40 @@ impl Protocol for Redis {
     }
 
     fn drop_commands(&mut self) {
-        if !matches!(self.stage, Stage::TakingTurns) {
-            self.doubt().is_broken = true;
-        }
         self.waiting = VecDeque::new();
     }
 
     fn missed_replies(&mut self) {
         // Those behind a login still wait, since its reply would have been read.
-        self.drop_until_login();
-        self.doubt().has_overlap = self.waiting.len() > 1;
+        self.waiting.drain(..self.waiting.iter().take_while(|each| !each.is_login()).count());
+        self.stage = Stage::Working;
     }
 
     fn missed_commands(&mut self) {
-        match (&self.stage, self.waiting.is_empty()) {
-            (Stage::Unserved | Stage::TakingTurns, true) => return,
-            // One of them is taken to wait, unless replies turn out to have passed too.
-            (Stage::InStep, true) => self.waiting.push_back(Request::default()),
-            _ => {}
+        if self.stage == Stage::LoggingIn {
+            self.waiting.push_back(Request::default());
+            self.stage = Stage::Working;
         }
-        self.doubt().is_broken = true;
     }
 
     fn leave(&mut self, from_client: bool) {
         if from_client {
             // A request that is too long to read has its reply like any other.
-            if std::mem::take(&mut self.requests).has_begun() {
-                self.request(Request::default());
+            if std::mem::take(&mut self.requests).has_begun() && self.waiting.len() < MAX_WAITING {
+                self.waiting.push_back(Request::default());
             }
         } else {
             (self.replies, self.left) = (Lines::default(), 0);
         }
-        if let Stage::InDoubt(doubt) = &mut self.stage {
-            doubt.is_broken = true;
-        }
-    }
-
-    fn end(&mut self, _context: Context, emit: Emit) {
-        if let Stage::InDoubt(doubt) = &mut self.stage {
-            doubt.settle(self.waiting.is_empty(), emit);
-            // No end may follow a reply that comes late, so that must not be held.
-            doubt.is_broken = true;
-        }
-    }
-
-    fn holds_back(&self) -> bool {
-        matches!(&self.stage, Stage::InDoubt(doubt) if !doubt.answered.is_empty())
     }
 
     fn is_done(&self) -> bool {
-        matches!(self.stage, Stage::LoggedIn)
+        self.stage == Stage::LoggedIn
     }
 
     fn heap_bytes(&self) -> usize {
-        let held = if let Stage::InDoubt(doubt) = &self.stage { doubt.memory_bytes() } else { 0 };
-        let waiting = self.waiting.iter().map(Request::memory_bytes).sum::<usize>();
-        self.requests.heap_bytes() + self.replies.heap_bytes() + waiting + held
+        let waiting =
+            self.waiting.iter().map(|request| size_of::<Request>() + request.0.user.len());
+        self.requests.heap_bytes() + self.replies.heap_bytes() + waiting.sum::<usize>()
     }
 }

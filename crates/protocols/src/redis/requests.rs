@@ -20,10 +20,6 @@ impl Request {
     pub fn is_login(&self) -> bool {
         !self.0.user.is_empty() || self.0.password != Digest::UNKNOWN
     }
-
-    pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.0.user.len()
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
