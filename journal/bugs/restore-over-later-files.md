@@ -11,7 +11,7 @@ the `identity.json` of an earlier release. Nothing says which files are the copy
 **Cost.** One file. A copy of a running keeper that is put back before its next start is not noticed, and the manual does not allow one.
 
 **A later check** refreshed a backup in place, as `cp -a` does each night. It then had two marks, and could not be restored (`operator/refreshed-backup-*`, which fails without the following).
-The mark's name and `identity.json` now both count the starts, and only a mark that is later than the identity is refused. Earlier logs beside later ones do no harm: a log opens at its newest snapshot.
-A backup that is refreshed across a restore mixes two histories. That is refused only until the restored keeper has started as often as the other, so the manual asks for an empty folder.
+`identity.json` now lists the last 1,000 marks, and only one that it lacks is refused. Earlier logs beside later ones do no harm: a log opens at its newest snapshot.
+A count of the starts was tried first. Its check put a second copy over a restored folder, which had the same count (`operator/second-restore-over-*`).
 
 **Tests.** `a_copy_that_is_put_over_a_later_folder_is_refused` and `a_copy_from_an_earlier_release_is_refused_only_over_a_later_folder`.

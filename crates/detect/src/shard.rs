@@ -30,6 +30,7 @@ pub struct Shard {
     applied: Sum,
     /// The packet time in which a burst lately came together. It changes speed only.
     pace: Time,
+    forgets_until: Time,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +80,7 @@ impl Shard {
             rules,
             applied: Sum::default(),
             pace: Time::MAX,
+            forgets_until: 0,
         }
     }
 
@@ -105,9 +107,9 @@ impl Shard {
         self.detector = detector;
     }
 
-    /// Lets keys fire in this shard again, which raises no alert twice.
-    pub fn forget_firings(&mut self) {
-        self.rules.forget_firings();
+    /// A key that fires before this time can fire here again, which raises no alert twice.
+    pub fn forget_firings_until(&mut self, time: Time) {
+        self.forgets_until = time;
     }
 
     /// Skips the frames before `span`, applies those in it, and fires the timers due before its
@@ -118,14 +120,17 @@ impl Shard {
         self.flows.prefetch_roots();
         slices.prepare();
         self.flows.prefetch_timers();
-        let Self { detector, flows, blind, rules, applied, pace } = self;
+        let Self { detector, flows, blind, rules, applied, pace, forgets_until } = self;
         let (config, limits) = (&detector.config, &detector.needs().limits);
-        let emit = &mut |event: &Event| blind.pass(limits, event, |event| rules.queue(event, out));
+        let mut pass = |rules: &mut Local, out: &mut _, event: &Event| {
+            blind.pass(limits, event, |event| rules.queue(event, out));
+        };
         let mut start = span.start;
         while let Some(first) = slices.skip_to(start).filter(|&first| first < span.end) {
             let until = span.end.min(first.saturating_add(config.longest_burst().min(*pace)));
             let packets = UNPACKED.with_borrow_mut(|unpacked| {
                 let sum = slices.read(first..until, unpacked);
+                let emit = &mut |event: &Event| pass(rules, out, event);
                 *applied += sum;
                 flows.burst(config, (&mut unpacked.burst, &unpacked.bodies), first..until, emit);
                 unpacked.clear();
@@ -134,10 +139,17 @@ impl Shard {
             if packets > BURST_PACKETS || until < span.end {
                 *pace = ((until - first) * BURST_PACKETS / packets.max(1)).max(1);
             }
+            if start < *forgets_until {
+                rules.flush(out);
+                rules.forget_firings();
+            }
             start = until;
         }
-        flows.advance(config, span.end, emit);
+        flows.advance(config, span.end, &mut |event: &Event| pass(rules, out, event));
         self.rules.flush(out);
+        if start < self.forgets_until {
+            self.rules.forget_firings();
+        }
         self.blind.advance(span.end);
         self.rules.expire(span.end);
     }
@@ -240,7 +252,7 @@ impl Shard {
         let mut flows = Flows::load(take_part(&mut bytes)?, &detector.needs().limits)?;
         flows.load_layers(layers)?;
         let rules = Local::load(detector.program().clone(), secret, bytes)?;
-        Ok(Self { detector, flows, blind, rules, applied, pace: Time::MAX })
+        Ok(Self { detector, flows, blind, rules, applied, pace: Time::MAX, forgets_until: 0 })
     }
 }
 

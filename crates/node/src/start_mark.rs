@@ -1,33 +1,32 @@
-//! An empty file in a keeper's folder whose name counts the keeper's starts, as its identity does.
+//! An empty file in a keeper's folder that gets a new name at each start. The folder's identity
+//! lists the names that it has had.
 //!
 //! A copy that is unpacked over a later folder leaves the later logs and snapshots in place, so some
-//! groups would go back and others not. It leaves the later mark too, but replaces the identity.
+//! groups would go back and others not. It leaves the later mark too, which its identity lacks.
 //! Files that are earlier than the copy do no harm, since a crash can leave those as well.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use crate::driver::random;
 use crate::error::{At, Error};
 
 const PREFIX: &str = "start-";
+/// A backup that is refreshed in place can be restored if it began within so many starts.
+const REMEMBERED: usize = 1_000;
 
-fn marks(data: &Path) -> Vec<u64> {
+fn marks(data: &Path) -> Vec<String> {
     let files = fs::read_dir(data).into_iter().flatten().flatten();
-    Vec::from_iter(
-        files.filter_map(|file| file.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok()),
-    )
+    let names = files.filter_map(|file| file.file_name().into_string().ok());
+    names.filter(|name| name.starts_with(PREFIX)).collect()
 }
 
-fn path(data: &Path, start: u64) -> PathBuf {
-    data.join(format!("{PREFIX}{start}"))
-}
-
-/// `starts` is what the folder's identity says, unless that is damaged.
-pub(crate) fn check(data: &Path, starts: Option<u64>) -> Result<(), Error> {
+/// `starts` is what the folder's identity lists, unless that is damaged.
+pub(crate) fn check(data: &Path, starts: Option<&[String]>) -> Result<(), Error> {
     let marks = marks(data);
     // A copy from a release that made no marks counts for one.
-    let is_mixed = marks.len() + usize::from(starts == Some(0)) > 1;
-    if !is_mixed || marks.iter().max() <= starts.as_ref() {
+    let is_mixed = marks.len() + usize::from(starts == Some(&[])) > 1;
+    if !is_mixed || starts.is_some_and(|starts| marks.iter().all(|mark| starts.contains(mark))) {
         return Ok(());
     }
     Err(Error::Other(format!(
@@ -37,17 +36,21 @@ pub(crate) fn check(data: &Path, starts: Option<u64>) -> Result<(), Error> {
     )))
 }
 
-pub(crate) fn next(data: &Path) -> u64 {
-    marks(data).into_iter().max().unwrap_or(0).saturating_add(1)
+/// Adds this start's mark to the list, and returns it.
+pub(crate) fn add(starts: &mut Vec<String>) -> String {
+    let mark = format!("{PREFIX}{:016x}", random());
+    starts.push(mark.clone());
+    starts.drain(..starts.len().saturating_sub(REMEMBERED));
+    mark
 }
 
-/// Only once the identity says so too.
-pub(crate) fn renew(data: &Path, start: u64) -> Result<(), Error> {
-    let (mark, earlier) = (path(data, start), marks(data));
+/// Only once the identity lists it.
+pub(crate) fn renew(data: &Path, mark: &str) -> Result<(), Error> {
+    let (path, earlier) = (data.join(mark), marks(data));
     match earlier[..] {
-        [] => File::create(&mark).map(drop),
-        _ => earlier.iter().try_for_each(|&earlier| fs::rename(path(data, earlier), &mark)),
+        [] => File::create(&path).map(drop),
+        _ => earlier.iter().try_for_each(|earlier| fs::rename(data.join(earlier), &path)),
     }
-    .and_then(|()| seine_files::sync_name(&mark))
-    .at(&mark)
+    .and_then(|()| seine_files::sync_name(&path))
+    .at(&path)
 }

@@ -43,8 +43,9 @@ pub struct RuleSet {
     /// 0.1.0 stored, whose tables and updates must keep their layout.
     #[serde(default = "stored_without_this_field")]
     pub zoneless_keys: bool,
-    /// Whether a param keeps the default of another that it names, and `*` in a domain is a letter.
-    /// That is so only for rules stored up to 0.4.0, whose layout and alerts must not change.
+    /// Whether a param keeps the default of another that it names, `*` in a domain is a letter, and
+    /// `subject` is escaped. That is so only for rules stored up to 0.4.0, whose layout and alerts
+    /// must not change.
     #[serde(default = "stored_without_this_field")]
     pub literal_settings: bool,
 }

@@ -261,7 +261,6 @@ impl WorkerNode {
         let after = from.saturating_add(1);
         let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
         let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));
-        let changes = changes.chain(Some(map.upgraded_at).filter(|&at| at > from));
         let to = changes.fold(self.feed.covered(&view.clock), Time::min);
         let to = to.min(from.saturating_add(self.meter.stride));
         if to <= from {

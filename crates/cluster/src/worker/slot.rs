@@ -60,8 +60,6 @@ pub(super) struct Slot {
     rules: u32,
     /// All before this is applied.
     pub time: Time,
-    /// The time of its checkpoint, until it has forgotten what it fired before an upgrade.
-    fires_since: Option<Time>,
     pub slices: Slices,
     /// Those that came with the slices, until the shard has passed them.
     pub losses: Vec<Loss>,
@@ -98,7 +96,6 @@ impl Slot {
             shard,
             rules,
             time,
-            fires_since: Some(time),
             slices: Slices::default(),
             losses: Vec::new(),
             output: Output {
@@ -123,11 +120,7 @@ impl Slot {
             self.shard.set_detector(round.detector.clone(), self.time);
         }
         // The store passes over what a replay fires, which the earlier release may not have fired.
-        let has_passed_upgrade =
-            |since: &mut Time| (*since..=self.time).contains(&round.upgraded_at);
-        if self.fires_since.take_if(has_passed_upgrade).is_some() {
-            self.shard.forget_firings();
-        }
+        self.shard.forget_firings_until(round.upgraded_at);
         self.slices.rank_by(&round.ranks);
         self.output.from = self.time;
         let span = self.time..round.to;

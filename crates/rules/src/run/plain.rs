@@ -11,7 +11,6 @@ use super::state::State;
 use crate::Program;
 use crate::graph::{Access, Action, Entry, Graph, Node, Value, field};
 use crate::table::{self, Spec};
-use crate::types::unescape;
 use crate::wire::{Buffer, Decoder, Word, int};
 
 pub struct Plain {
@@ -32,7 +31,7 @@ impl Plain {
             self.registers.load_event(event);
             self.run(&program, handler);
             while let Some((rule, alert)) = self.raised.pop_front() {
-                let subject = self.registers.texts.add(&unescape(&alert.subject));
+                let subject = self.registers.texts.add(&program.subject_of(&alert));
                 self.registers.set(field::SUBJECT, subject);
                 out.push(alert);
                 program.on_alert[rule].iter().for_each(|&handler| self.run(&program, handler));

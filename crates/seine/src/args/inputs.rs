@@ -238,8 +238,5 @@ fn split_name(argument: &Path) -> Option<(&str, &Path)> {
 }
 
 fn base_name(path: &Path) -> String {
-    // `.` and `..` have no name of their own.
-    let real = path.file_name().is_none().then(|| path.canonicalize().ok()).flatten();
-    let path = real.as_deref().unwrap_or(path);
     path.file_name().unwrap_or(path.as_os_str()).to_string_lossy().into_owned()
 }
