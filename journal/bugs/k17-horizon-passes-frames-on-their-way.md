@@ -58,3 +58,5 @@ Quicker probes alone still lost a scan in half of the runs on a crowded machine.
 
 **Tests.** `a_tap_that_starts_while_it_is_cut_from_the_leader_loses_no_frame`, `a_tap_that_takes_long_from_its_first_word_to_its_session_loses_no_frame` and `record/tap-that-starts-* cut`.
 The simulator's checker excuses frames that come before a joining source's session, so random runs could not show it.
+
+The case `cut` held in 18 of 18 runs, but is still a race of about 0.1 s. So it stays in `open.txt`, and the simulator's tests guard the fix.
