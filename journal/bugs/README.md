@@ -202,6 +202,56 @@ No frame was lost or late, and the slowest alert took 0.31 to 0.37 s. So short a
 | Carrier, workers | 205, 194, 187 | 297, 259, 299 |
 | Carrier, capture | 232, 245, 133 | 257, 97, 371 |
 
+1e7ec119 gave [the figures of 0.5.0](../../docs/performance.md); the few fixes after it were not timed. It ran in turn with b38856c, three rounds each with no warm-up, on a fresh machine: 32 cores of an AMD EPYC, 125 GiB, Linux 6.18.44 and ext4.
+Each was built with `cargo build --release --locked -p seine`. A round was these five runs, and all 30 are below. None lost or refused a frame, was late, or differed from the reference.
+
+    seine bench live -r gen:seed=N,rate=1M,seconds=30,ipv6=0,uneven=0 --age 20 --rounds 1    # then with ,carrier
+    seine bench -r gen:seed=N,rate=2M,seconds=10,taps=4                                      # then with ,carrier
+    seine bench -r gen:seed=N,rate=2M,seconds=15,taps=4 --pace max
+
+The machine's CPUs waited 0.14 to 0.22 s a round for the host's, but 16 s in 1e7ec119's third. That round's last three runs are the worst, the reference's cost included, and they are in the published ranges.
+Costs are ns a packet. The live runs were sent at 0.996 to 1.000 Mpps.
+
+| Live | Commit | Seed | Machine | All | Capture | Ingress | Keepers | Workers | Alerts | Median, slowest in s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Default | 0.4.0 | 3000046629 | 598 | 530 | 131 | 221 | 90 | 88 | 675 | 0.14, 0.33 |
+| Default | 1e7ec119 | 956755470 | 873 | 750 | 282 | 246 | 125 | 97 | 674 | 0.15, 0.34 |
+| Default | 0.4.0 | 1652624507 | 758 | 687 | 331 | 199 | 79 | 78 | 676 | 0.15, 0.33 |
+| Default | 1e7ec119 | 2299520959 | 1,159 | 876 | 426 | 224 | 130 | 96 | 677 | 0.15, 0.31 |
+| Default | 0.4.0 | 543493436 | 775 | 703 | 362 | 189 | 73 | 79 | 675 | 0.14, 0.33 |
+| Default | 1e7ec119 | 3894127548 | 713 | 610 | 167 | 228 | 124 | 91 | 673 | 0.15, 0.33 |
+| Carrier | 0.4.0 | 1453960257 | 1,109 | 999 | 391 | 242 | 166 | 200 | 674 | 0.17, 0.36 |
+| Carrier | 1e7ec119 | 1688375501 | 1,579 | 1,418 | 428 | 517 | 211 | 262 | 673 | 0.18, 0.33 |
+| Carrier | 0.4.0 | 2077455446 | 963 | 879 | 292 | 237 | 158 | 192 | 678 | 0.17, 0.29 |
+| Carrier | 1e7ec119 | 1870336909 | 1,241 | 1,123 | 223 | 447 | 204 | 249 | 677 | 0.18, 0.35 |
+| Carrier | 0.4.0 | 952081751 | 747 | 700 | 177 | 217 | 136 | 170 | 674 | 0.17, 0.33 |
+| Carrier | 1e7ec119 | 3995701903 | 1,511 | 1,330 | 321 | 505 | 228 | 275 | 674 | 0.18, 0.31 |
+
+| Generated | Commit | Seed | Mpps | All | Ingress | Keepers | Workers | Reference | Journal bytes a packet | Bytes a flow | Alerts | Median, slowest in s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Default | 0.4.0 | 2505752405 | 2.0 | 495.3 | 324.8 | 79.3 | 91.2 | 294.0 | 6.5 | 208 | 282 | 0.180, 0.294 |
+| Default | 1e7ec119 | 2901607464 | 1.9 | 593.9 | 354.8 | 144.4 | 94.6 | 341.2 | 6.6 | 210 | 282 | 0.183, 0.319 |
+| Default | 0.4.0 | 2424477079 | 2.0 | 497.5 | 330.1 | 77.4 | 89.9 | 323.7 | 6.7 | 207 | 283 | 0.186, 0.298 |
+| Default | 1e7ec119 | 1172319086 | 2.0 | 506.9 | 301.3 | 123.4 | 82.3 | 304.7 | 6.6 | 213 | 284 | 0.163, 0.293 |
+| Default | 0.4.0 | 2673614636 | 2.0 | 452.8 | 300.5 | 68.9 | 83.4 | 283.5 | 6.5 | 193 | 284 | 0.172, 0.286 |
+| Default | 1e7ec119 | 3490155992 | 1.9 | 663.6 | 380.0 | 176.0 | 107.6 | 509.4 | 6.6 | 233 | 283 | 0.204, 0.393 |
+| Carrier | 0.4.0 | 4067042595 | 1.9 | 1,090.8 | 691.0 | 169.1 | 230.7 | 842.4 | 15.9 | 146 | 286 | 0.254, 0.401 |
+| Carrier | 1e7ec119 | 3165497077 | 1.9 | 1,541.8 | 948.7 | 289.1 | 304.0 | 838.9 | 21.7 | 153 | 285 | 0.309, 0.486 |
+| Carrier | 0.4.0 | 23519647 | 1.9 | 1,067.3 | 683.8 | 160.0 | 223.6 | 864.0 | 15.9 | 143 | 285 | 0.265, 0.404 |
+| Carrier | 1e7ec119 | 3493165448 | 1.9 | 1,291.7 | 777.5 | 249.4 | 264.8 | 773.4 | 21.8 | 152 | 285 | 0.265, 0.457 |
+| Carrier | 0.4.0 | 3980563405 | 2.0 | 1,014.4 | 643.0 | 159.9 | 211.5 | 829.2 | 15.9 | 143 | 285 | 0.234, 0.375 |
+| Carrier | 1e7ec119 | 2374121291 | 1.9 | 1,991.9 | 1,187.0 | 417.3 | 387.6 | 1,419.3 | 21.8 | 150 | 283 | 0.375, 0.511 |
+| Full speed | 0.4.0 | 2496164944 | 12.4 | 387.1 | 267.3 | 46.3 | 73.5 | 326.4 | 6.2 | 178 | 383 | |
+| Full speed | 1e7ec119 | 1268597250 | 12.4 | 441.8 | 271.5 | 90.5 | 79.8 | 322.8 | 6.7 | 199 | 381 | |
+| Full speed | 0.4.0 | 135155227 | 12.0 | 413.6 | 285.0 | 51.0 | 77.6 | 277.3 | 6.2 | 183 | 381 | |
+| Full speed | 1e7ec119 | 2412143175 | 12.9 | 447.4 | 271.7 | 93.0 | 82.7 | 322.6 | 6.4 | 197 | 383 | |
+| Full speed | 0.4.0 | 2400682980 | 14.7 | 377.9 | 245.5 | 52.6 | 79.9 | 393.4 | 6.2 | 182 | 386 | |
+| Full speed | 1e7ec119 | 117244111 | 8.7 | 621.2 | 401.4 | 122.9 | 96.9 | 500.6 | 6.4 | 191 | 381 | |
+
+By the medians, ingress, keepers and workers together take 26% more on a live tap, and 69% more on the carrier's mix. Paced, they take 20% and 44% more, and at full speed 16%. The causes were not timed apart.
+Suricata, files, the real mix, 0.3 Mpps, an age of 300 s, the keepers' writes and one interface's top rate were not measured again, so the manual no longer gives them. [0.4.0's runs](../roofline-command.md#the-runs-behind-040s-figures) remain,
+and `git show b38856c:docs/performance.md` is its page.
+
 ## The package under systemd
 systemd 252 ran the Debian package in a container, with the shipped units, copied for six keepers. A live tap carried 2,000 frames a second for 330 s. The
 ingress was reloaded, the cluster grew from three keepers to six, and the alert log's three holders were killed for 90 s. Before [K1](k1-groups-founded-twice.md)'s
