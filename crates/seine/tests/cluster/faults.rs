@@ -27,11 +27,16 @@ const SHARES: usize = 6;
 
 #[test]
 fn every_promise_is_kept_through_every_fault_and_a_doctored_record_fails() {
-    let dirs = std::thread::scope(|scope| {
-        let replicas: [_; SHARES] = [3, 5, 3, 3, 5, 3];
-        let drills = (0..SHARES).map(|share| scope.spawn(move || drill(share, replicas[share])));
-        drills.collect::<Vec<_>>().into_iter().map(|d| d.join().unwrap()).collect::<Vec<_>>()
-    });
+    let (replicas, mut dirs): ([_; SHARES], _) = ([3, 5, 3, 3, 5, 3], Vec::new());
+    // A drill's load ends by the clock, so with under a core it would end before the last fault.
+    let cores = std::thread::available_parallelism().unwrap().get();
+    for shares in Vec::from_iter(0..SHARES).chunks(cores) {
+        std::thread::scope(|scope| {
+            let start = |&share| scope.spawn(move || drill(share, replicas[share]));
+            let drills = Vec::from_iter(shares.iter().map(start));
+            dirs.extend(drills.into_iter().map(|drill| drill.join().unwrap()));
+        });
+    }
 
     let (dir, lenient) = (&dirs[0], "check record --healthy 600 --recovery 600");
     dir.seine(lenient).exits(0);
