@@ -11,6 +11,7 @@
 
 **Left.**
 - A standby that stays away for longer is given up (`known_issue_a_link_that_flaps_…`). A wait without end was tried, and lost no frame. But a flap after a standby's death then held all alerts, and the seal that the status advises ended the tap's only ingress.
+- A writer that is stopped during the wait gives the frames up (`record/stop-after-a-link-*`, from the check of this fix). Letting it wait too still lost them in one of two runs, and was undone.
 - A report says only since when a link has been up. So a standby whose own link flapped later in one outage seems to lack the frames too (`record/link-down-passes-* outage`). The report would have to list each time that the link was down. That was not tried.
 
 ## A change of rules beside a standby that is cut off

@@ -26,13 +26,10 @@ because its sources never change their kind, and its restores have no reload bef
 **Found by** the check of the operator's tools. The copy named a writer of 0.4.0 that had since ended in good order. That release kept neither list nor note, so all alerts waited for it.
 A later check showed the same with no restore: an ingress of 0.4.0 that restarts in an outage deletes the lock of the one that crashed.
 
-**Fix.** An ingress whose folder has an earlier release's saved map asks the journal for the source's mark. If that was made on this very interface, its capture had this folder, and without a lock there it has ended.
+**Tried and undone** (ff1f00c5). An ingress whose folder had an earlier release's saved map asked the journal for the source's mark. If that was made on this very interface, it took its capture for ended.
+That mended both cases within one boot. But its check gave a writer and a standby of 0.4.0 a folder each on one interface, and the writer's spooled frames were lost (`operator/upgrade-passes-over-*`). A wait that the status names is the lesser harm.
 
-**Tried.** The saved map alone is no proof: the tap may have moved to another machine, whose ingress is yet to be upgraded and holds frames. That lost them in `elsewhere`, and so would 0.4.0's limit of 11 s for any writer of that release. The folder's
+The saved map alone is no proof either: the tap may have moved to another machine, whose ingress is yet to be upgraded and holds frames. 0.4.0's limit of 11 s would lose those too. The folder's
 time of change would outlast a reboot, but a failed start or a fast clock would forge it.
 
-**Cost.** One query at each start, until new rules replace the saved map.
-
-**What remains.** A mark of 0.4.0 names its interface only within one boot, so after a reboot the tap still needs `seine seal` (`remade`).
-
-**Tests.** `operator/tap-waits-if-*`, with `elsewhere`.
+**Open.** `operator/tap-waits-if-*`.

@@ -96,8 +96,6 @@ enum IngressTag {
     Watch,
     Register,
     Ledger,
-    /// The ledger of another ingress's session.
-    LastWriter,
     Ping,
     Append(u64),
 }

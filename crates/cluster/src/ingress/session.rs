@@ -33,13 +33,7 @@ impl Ingress {
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
                 Verdict::Fenced => return Err(IngressError::Fenced),
             },
-            (
-                IngressTag::Append(_)
-                | IngressTag::Register
-                | IngressTag::LastWriter
-                | IngressTag::Ping,
-                _,
-            ) => {}
+            (IngressTag::Append(_) | IngressTag::Register | IngressTag::Ping, _) => {}
         }
         Ok(())
     }

@@ -253,7 +253,6 @@ impl TapIngress {
         if let Some(view) = self.control.view.clone() {
             self.tend_session(now, &view)?;
             self.probe_journal(now, &view);
-            self.ask_for_unlisted_writer(&view);
             self.ship(now, &view)?;
         }
         self.tend_leaving(now);

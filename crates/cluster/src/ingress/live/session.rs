@@ -16,7 +16,7 @@ use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Standing, Verdict};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
 use crate::message::tap::{
-    CaptureId, FAR, NEAR, SourceNote, TAPS_RETURN_WITHIN, TapHealth, TapMark, TapReport,
+    CaptureId, FAR, NEAR, SourceNote, TAPS_RETURN_WITHIN, TapHealth, TapReport,
 };
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
@@ -109,9 +109,6 @@ impl TapIngress {
                 _ => {}
             },
             (IngressTag::Ledger, _) => self.open(now, answer.value()?),
-            (IngressTag::LastWriter, _) => {
-                answer.value().into_iter().for_each(|ledger| self.note_unlisted_writer(ledger))
-            }
             (IngressTag::Ping, _) => self.journal_probe.hear(now.uptime),
             (IngressTag::Append(_), None) => {}
             (IngressTag::Append(number), Some(writer)) => match answer.value()? {
@@ -249,25 +246,6 @@ impl TapIngress {
             && self.journal_probe.ask(now.uptime)
         {
             self.calls.query(GroupId::Journal(info.journal), pack(&Query::Ping), IngressTag::Ping);
-        }
-    }
-
-    /// A restored cluster may name a writer of a release that kept no list of those in the spool.
-    pub(super) fn ask_for_unlisted_writer(&mut self, view: &View) {
-        if std::mem::take(&mut self.spool.is_of_earlier_release)
-            && let Some((source, info)) = self.source_in(view)
-        {
-            let query = pack(&Query::Ledger { source, session: info.session });
-            self.calls.query(GroupId::Journal(info.journal), query, IngressTag::LastWriter);
-        }
-    }
-
-    /// One that captured this very interface had this folder, so its lock would show if it ran.
-    fn note_unlisted_writer(&mut self, ledger: Ledger) {
-        let series = self.recorder.as_ref().map(|recorder| recorder.losses().counters.series);
-        let is_from_here = |it: &TapMark| it.port.is_none() && Some(it.count.series) == series;
-        if let Some(mark) = ledger.tap.filter(is_from_here) {
-            self.spool.add_writer(mark.capture);
         }
     }
 

@@ -22,7 +22,7 @@ use super::segment::{self, Appender, CHUNKS, Extent, Segment, SpoolDisk};
 use crate::message::map::Map;
 use crate::message::stored;
 use crate::message::tap::{CaptureId, SourceNote, TapMark};
-use crate::message::wire::{FORMAT, pack, unpack};
+use crate::message::wire::{pack, unpack};
 
 /// The last map that an ingress of this source heard, which says how to encode.
 const MAP_FILE: &str = "map";
@@ -111,8 +111,6 @@ pub(super) struct Spool {
     unlisted: Vec<String>,
     /// Earlier writers whose locks had gone when this process began. A restored cluster may name one.
     ended_writers: Vec<CaptureId>,
-    /// Whether the saved map shows that a release which listed no writers has used the folder.
-    pub is_of_earlier_release: bool,
     pub noted: SourceNote,
     file: Appender,
     reserve: Reserve,
@@ -145,7 +143,6 @@ impl Spool {
             adopted: BTreeSet::new(),
             dead_locks: BTreeSet::new(),
             ended_writers: Vec::new(),
-            is_of_earlier_release: false,
             noted: SourceNote::default(),
             unlisted: Vec::new(),
             file: Appender::new(own, CHUNKS, limit_bytes),
@@ -175,7 +172,6 @@ impl Spool {
 
     pub fn saved_map(&mut self) -> Option<Map> {
         let packed = segment::read_small(&mut *self.disk, &self.keys, MAP_FILE)?;
-        self.is_of_earlier_release = packed.first().is_some_and(|format| *format < FORMAT);
         stored::load(&packed).ok().map(|(map, _)| map).filter(Map::is_sound)
     }
 
@@ -186,13 +182,6 @@ impl Spool {
     fn writers(&mut self) -> Vec<CaptureId> {
         let bytes = segment::read_small(&mut *self.disk, &self.keys, WRITERS_FILE);
         bytes.unwrap_or_default().as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
-    }
-
-    /// Takes one that wrote from this folder before this process began. Without a lock, it has ended.
-    pub fn add_writer(&mut self, capture: CaptureId) {
-        if !self.siblings.contains(&capture) && self.dead().all(|dead| dead != capture) {
-            self.ended_writers.push(capture);
-        }
     }
 
     /// Notes that this capture is about to claim the source.
