@@ -55,7 +55,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A pipe whose clock stepped held all alerts, or was refused under a green status](pipe-whose-clock-steps.md)
 - [A number that was set for a prefix was ignored where a constant is needed](prefix-setting-was-ignored.md)
 - [A ring that had lost its oldest file could not be replayed with its receipt](receipt-of-a-pruned-ring.md)
-- [A removed founder misled a keeper with an empty disk](removed-founder-misled-an-empty-keeper.md)
+- [A removed founder misleads a keeper with an empty disk](removed-founder-misled-an-empty-keeper.md), which is open
 - [`seine restart` moved the API, the console and the metrics](restart-moved-the-http-ports.md)
 - [Small untruths about folders and rules](small-untruths-about-folders-and-rules.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)

@@ -1,6 +1,6 @@
-# A removed founder misled a keeper with an empty disk
+# A removed founder misleads a keeper with an empty disk
 - **Found by** the check of records. After a power loss a keeper came back empty, beside a founder that had been removed while it was dead. The cluster stayed down until an operator acted. 0.4.0 resumes.
 - **Cause.** With no map, it believed the founder's stale one, in which it holds data. It then took the present keepers for leftovers of a restore, for as long as the founder kept speaking.
-- **Fix.** A keeper that began with no map has no copy that could show a restore. So others' talk does not prolong its 10 s of doubt. The later map must still need it, and outlive a restore.
-- **Cost.** Such a recovery takes 10 s more than in 0.4.0. If that keeper restarts within them, it has saved the stale map, and waits until the founder is stopped.
-- **Test.** `operator/removed-founder-misleads-an-empty-keeper.py`, which fails without the fix.
+- **Tried and undone** (39d6b257). A keeper that began with no map believed the later one after 10 s, whoever else spoke. That mended it, but its check then undid a restore in silence:
+  the empty keeper cannot tell a stale founder from a restored one (`operator/empty-keeper-undoes-*`). A wait that the status names is the lesser harm.
+- **Open.** `operator/removed-founder-misleads-*`. Stopping the removed founder ends the wait, and nothing is lost.

@@ -28,15 +28,13 @@ pub(super) struct Doubt {
     /// When another keeper that holds data in its map last spoke with no later one.
     peer_heard_at: Duration,
     lost: BTreeSet<KeeperId>,
-    /// Then its map is only another's word, and shows no restore.
-    began_empty: bool,
 }
 
 impl Doubt {
     pub fn new(me: KeeperId, later: Vec<KeeperInfo>) -> Self {
         let later = later.into_iter().map(|keeper| (keeper.id(), keeper)).collect();
-        let (since, peer_heard_at, lost, began_empty) = Default::default();
-        Self { me, later, since, peer_heard_at, lost, began_empty }
+        let (since, peer_heard_at, lost) = Default::default();
+        Self { me, later, since, peer_heard_at, lost }
     }
 
     /// Notes what the sender's introduction shows, with or without a map.
@@ -59,12 +57,10 @@ impl Doubt {
     ) -> bool {
         let (mine, since) = (&*view.map, *self.since.get_or_insert(now));
         let has_waited = now >= since.max(self.peer_heard_at) + BELIEVE_NEWCOMER_AFTER;
-        self.began_empty |= mine.version == 0;
         let is_believed = if view.clock.index > 0 || mine.is_holder(sender.keeper.id()) {
             true
         } else if mine.has_data_on(self.me) {
             let is_excused = self.fellows(mine).all(|fellow| self.lost.contains(&fellow));
-            let has_waited = has_waited || self.began_empty && self.is_lasting(now);
             is_excused && !self.lost.is_empty() || has_waited && self.may_be_only_old(mine, theirs)
         } else {
             sender.hears_control || has_waited
