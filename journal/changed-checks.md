@@ -48,3 +48,11 @@ None of them showed a bug once it was tightened.
 | The lists of cases (48c29331, d41e470c, 4d6e0afb, 7282b01b, c7711f8b) | Cases were added, sorted, or moved to `fixed.txt`. | They hold. | None left `fixed.txt`, and none was dropped. |
 
 7fbd59f8, 448d594f and 0d2ea154 changed no check that existed.
+
+## Changed for the release
+| Check | What changed | Why | Verdict |
+|---|---|---|---|
+| `Whole` in the simulator (3027ebd1) | It excuses late refusals up to the frames that were due in a gap which nobody can prove. | [Those were already excused as lost](bugs/late-frames-of-an-unprovable-gap.md). | Slightly laxer. It compares counts, and not where the refusals lie. |
+| `Innocent` (c3d72caa) | Where frames were shed, a try may also fail with every frame at its true time. | [The old truth refused a frame that the cluster rightly took](bugs/try-that-a-refusal-lets-in.md). | Wider, but no answered try was found that it excuses. |
+| `known_issue_a_few_fresh_seeds_fail` (cec3f394) | It is deleted. | Each of its six seeds has a test made by hand. | |
+| `every_promise_is_kept_through_every_fault_and_…` | No more of its six drills run at once than there are cores. | On two cores the load ended before the last fault. | The same on six cores or more. |

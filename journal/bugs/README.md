@@ -41,6 +41,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A pipe that had run out of credit passed for idle](blocked-pipe-passed-for-idle.md)
 - [In an upgrade the old ingress and its successor both left](both-ingresses-left-in-an-upgrade.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
+- [A crash in an outage withheld a scan of seconds before](crash-dated-its-blind-spot-early.md)
 - [A definition with the name of a new field barred the upgrade](definition-barred-the-upgrade.md)
 - [Detours made a tap resend its batches until its uplink was clogged](detours-clog-a-narrow-uplink.md)
 - [`rules apply --dry-run` showed no change in a template](dry-run-hid-shared-parts.md)
@@ -57,6 +58,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A ring that had lost its oldest file could not be replayed with its receipt](receipt-of-a-pruned-ring.md)
 - [A removed founder misleads a keeper with an empty disk](removed-founder-misled-an-empty-keeper.md), which is open
 - [`seine restart` moved the API, the console and the metrics](restart-moved-the-http-ports.md)
+- [Taps that were started again in turn held all alerts](restarted-taps-passed-for-an-outage.md)
 - [Small untruths about folders and rules](small-untruths-about-folders-and-rules.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)

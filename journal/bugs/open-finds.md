@@ -4,9 +4,7 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
 | `record/lost-standby-is-no-problem.py` | The check of records | The problems never look at the roster. |
-| `live/taps-that-start-in-turn-*` | The check of taps' starts | By reading, a source that had ended reopens at the horizon, and waits 1.2 s there for another ingress that may hold its gap. The next one opens at the same horizon. 0.4.0 did not wait. Skipping that wait could lose the frames of an ingress that is slower to return from an outage. |
-| `live/restart-on-a-hung-*` | The same | A successor whose disk hangs has no lock and does not report, so the old ingress ends the source. |
-| `live/crash-in-an-outage-*` | The same | Out of touch, an idle tap records its silence only every 5 s, so a crash dates the blind spot too early. One quiet chunk a second after the last frame should mend it. |
+| `live/restart-on-a-hung-*` | The check of taps' starts | A successor whose disk hangs has no lock and does not report, so the old ingress ends the source. |
 
 ## Leads that nobody has shown
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.

@@ -99,8 +99,11 @@ impl Hold {
         // A new leader has missed every tap, though it may have heard some again by now.
         let (is_first_look, away) = (self.away.is_none(), self.away.get_or_insert_default());
         for (&source, known) in &control.progress {
-            let is_open_tap = control.map.sources[&source].live && !known.standing.is_sealed();
-            let is_missed = is_first_look || sources.is_away(control, source, now);
+            let info = &control.map.sources[&source];
+            let is_open_tap = info.live && !known.standing.is_sealed();
+            // Time has gone on since such a tap's end, so its new start tells of no outage.
+            let starts_anew = known.observed() < info.start;
+            let is_missed = is_first_look || !starts_anew && sources.is_away(control, source, now);
             if is_open_tap && known.next_batch > 0 && is_missed {
                 away.entry(source).or_insert(known.observed());
             }

@@ -260,6 +260,7 @@ impl TapIngress {
         // Before the read, which may wait: the clock is set by when a watch was sent.
         let due = self.calls.drive(now, out);
         self.record(now);
+        self.note_link();
         Ok(match &self.recorder {
             Some(recorder) if recorder.has_read => now.uptime,
             _ => due.min(now.uptime + LOOK_AGAIN_AFTER),

@@ -12,8 +12,9 @@ use crate::ingress::admission::{Applicant, Manner, Permit, Spooled};
 
 /// A ring that is this full is read at once, on whatever settings there are.
 const FILLING_FROM_PERCENT: u8 = 10;
-/// While control is out of reach, a silent tap gets a chunk this often.
-const QUIET_CHUNK: Time = 5 * SECOND;
+/// While control is out of reach, a silent tap gets a chunk this often. A crash makes a blind
+/// spot of the time since the last.
+const QUIET_CHUNK: Time = SECOND;
 /// A writer says this much later that it ships what new rules need, so that its standbys do too.
 const STANDBYS_FOLLOW_RULES_IN: Time = SECOND;
 

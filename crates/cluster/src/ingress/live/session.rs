@@ -34,15 +34,18 @@ fn has_claimed(capture: CaptureId, nonce: u64) -> bool {
 }
 
 impl TapIngress {
-    pub(super) fn watch(&mut self, now: Now) {
-        let recorder = self.recorder.as_deref();
-        let losses = recorder.map(|recorder| recorder.losses());
-        let link_up_since = losses.map_or(0, |losses| losses.link_up_since());
-        // Control has chosen without knowing that the link went down.
+    /// Takes back what control has chosen without knowing that the link went down.
+    pub(super) fn note_link(&mut self) {
+        let link_up_since = self.recorder.as_ref().map_or(0, |it| it.losses().link_up_since());
         if std::mem::replace(&mut self.link_up_since, link_up_since) < link_up_since {
             self.calls.cancel(|tag| *tag == IngressTag::Watch);
             self.gap_at = None;
         }
+    }
+
+    pub(super) fn watch(&mut self, now: Now) {
+        let (recorder, link_up_since) = (self.recorder.as_deref(), self.link_up_since);
+        let losses = recorder.map(|recorder| recorder.losses());
         if self.calls.any(|tag| *tag == IngressTag::Watch) {
             return;
         }
