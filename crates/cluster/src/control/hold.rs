@@ -101,9 +101,12 @@ impl Hold {
         for (&source, known) in &control.progress {
             let info = &control.map.sources[&source];
             let is_open_tap = info.live && !known.standing.is_sealed();
-            // Time has gone on since such a tap's end, so its new start tells of no outage.
-            let starts_anew = known.observed() < info.start;
-            let is_missed = is_first_look || !starts_anew && sources.is_away(control, source, now);
+            // Time has gone on since such a tap's end, so the gap at its new start tells of no outage.
+            let is_missed = is_first_look
+                || match known.observed() < info.start {
+                    true => !sources.is_heard(control, source, now),
+                    false => sources.is_away(control, source, now),
+                };
             if is_open_tap && known.next_batch > 0 && is_missed {
                 away.entry(source).or_insert(known.observed());
             }

@@ -85,6 +85,22 @@ fn the_last_ingress_ends_the_source_after_the_others_crash() {
 }
 
 #[test]
+#[should_panic(expected = "left open")]
+fn known_issue_a_standby_that_returns_only_to_be_stopped_leaves_the_source_open() {
+    let is_left_open = |&runs_for_ms: &u32| {
+        let (mut run, [writer, standby]) = pair(26);
+        run.site.world.cut_power(standby);
+        run.site.down_until[standby] = away_for(0.9);
+        stop_for_good(&mut run, standby, 1.0 + f64::from(runs_for_ms) / 1e3);
+        stop_for_good(&mut run, writer, 2.2);
+        after(&mut run, AWAY_FROM + 17.0);
+        standing(&run) != Standing::Ended
+    };
+    let left_open = Vec::from_iter([0, 50, 100, 200, 400, 800].into_iter().filter(is_left_open));
+    assert!(left_open.is_empty(), "left open after {left_open:?} ms");
+}
+
+#[test]
 fn two_that_are_stopped_just_before_the_keepers_wake_end_the_source() {
     (0..40).into_par_iter().for_each(|seed| {
         let mut rng = fastrand::Rng::with_seed(seed);
