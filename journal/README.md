@@ -125,5 +125,6 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Reading the code against what it relies on](spec-review.md)
 - [The final check of 8c2d6f8](first-final-check.md), which the next replaces
 - [The final check of 0.4.0](final-check.md)
+- [The final check of 0.5.0](final-check-0.5.0.md)
 - [What the checks of 0.4.0 still find](open-faults.md)
 - [Checks that the fixes of 0.4.0 changed](changed-checks.md)

@@ -17,6 +17,12 @@ Each repeated on real processes, and its control held. No fix was tried yet. Wha
 - With one link down, the old process outlives a reload until the link returns.
 - A tap goes by its last view of `memory_is_full` through an outage of control.
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.
+- A healthy `seine upgrade` advises `seine seal` for a moment.
+- `alerts --from` and `forward --from` past the log's end stay silent, where the API answers 409.
+- Reordering a rule's tables seemed to empty one.
+- A keeper whose layouts cannot be renewed lists a new start at each try, and so can forget those that a refreshed backup needs.
+- The time of an upgrade is noted only when it is from 0.4.0 or earlier. A later release that judges otherwise must note it again.
+- redis-py and ioredis lost the success of a HELLO when the replies' tap was 5 ms behind.
 
 ## Seeds
 A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed, and just before it none of 4,000 others. Those two, and 711444 on 911d407b, now have [tests made by hand](limits-shown-at-a-small-size.md).
@@ -31,5 +37,4 @@ On 5982db29, 6 of 9,000 fresh seeds failed. Each is traced, and has a test made 
 | 3102379 | `RefusalsCounted` | [Slow clocks misdate a restarted ingress](slow-clocks-and-a-restarted-ingress.md). Open. |
 | 3106025 | `OnTime` | [A huge flow that has ended puts off refusals](ended-flow-puts-off-refusals.md). Open. |
 
-On 2b2fabf5, 1 of 3,000 more failed. In 3200117 an ingress that was not the writer loses power soon after its start, and stays on the roster although its machine returns.
-The other then stops, and all alerts wait at the gap until a seal. That looks like the README's known issue of a standby whose machine dies, but has no test of its own.
+[The final check](../final-check-0.5.0.md) has the seeds that fail now. Before it, 7301443 (`Converges`, after a wiped keeper) and 7401180 (`OnTime`) failed on 2f0a2489, and were not traced.

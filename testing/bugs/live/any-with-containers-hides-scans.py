@@ -39,7 +39,7 @@ def body():
             "-n",
             "sh",
             "-c",
-            f"sleep .4; ip addr add 172.30.0.{i + 2}/24 dev eth0; ip link set eth0 up; sleep .6; for i in 1 2 3; do bash -c 'exec 3<>/dev/tcp/172.30.0.1/8000; echo hi >&3; cat <&3'; sleep .3; done",
+            f"sleep .4; until ip link show eth0 >/dev/null; do sleep .05; done; ip addr add 172.30.0.{i + 2}/24 dev eth0; ip link set eth0 up; sleep .6; for i in 1 2 3; do bash -c 'exec 3<>/dev/tcp/172.30.0.1/8000; echo hi >&3; cat <&3'; sleep .3; done",
         )
         time.sleep(0.2)
         sh("sh", "-c", f"ip link add v{i} type veth peer name eth0 netns {p.pid}; ip link set v{i} master br0 up")

@@ -23,6 +23,7 @@ from lib.operator import (
     ready,
     scanners,
     small,
+    status,
     traffic,
     until,
     verdict,
@@ -66,6 +67,7 @@ def body():
     ingest("in")
     spawn("reader", S, "alerts", "--dir", D, "--follow", stdout=open(T + "/read", "w"))
     time.sleep(2)
+    assert until(lambda: status().get("sources")), "the tap has not begun"
     traffic(every=0.1, slow=False)
     time.sleep(1)
     end("k1")

@@ -1,0 +1,31 @@
+# The final check of 0.5.0
+**No saved alert was lost or doubled, and no accepted packet was applied twice. Six of 25,000 fresh seeds fail, and five of 70 outside cases broke.** [The README](../README.md#known-issues) lists what is open.
+
+All ran on one shared machine of 32 cores, with nodes in namespaces. The figures are of 66fd3f4a. One condition in control's hold changed afterwards.
+
+| Check | Result |
+|---|---|
+| Five records of random faults under load, by somebody who wrote no fix | Every promise held. Before the last fixes, 26 of 30 held, two showed documented behaviour, and two timed out in the harness. |
+| `seine drill`, each fault once at 100 kpps | Every promise held, and the slowest alert took 5.5 s. |
+| 60 to 120 workers and back, at 2 Mpps with 1.5M held flows and a scanner of 50,000 a second, once with a worker node killed in the move | 1,761 alerts were equal, within 1.6 s. None of 162M frames was refused. |
+| `seine bench` at 2 Mpps with that scanner, for 30 s | 685 alerts were equal, within 0.35 s. |
+| The outside check, with upgrades from 0.1.0 and 0.3.0 | 65 of 70 held. Those from 0.2.0 were not run, but its saved samples open. |
+| The README's test command on two cores | It passed on 6fdc1a90, in about 23 minutes. |
+| The long tap drill, `aged`, real systemd, and several machines | Not run |
+
+| Outside case | What broke |
+|---|---|
+| `starved_worker`, `crowd_overload` | Alerts took 28 s and 32 s [at the overload's onset](bugs/j39-late-at-the-onset-of-an-overload.md). |
+| `spool_and_standby` | All alerts [waited for a writer that may hold frames](bugs/stopped-standby-ends-the-source.md). |
+| `fresh_standby` | Alerts took 15 to 21 s in 2 of 4 runs that ended, and in 1 of 4 on bd38f9b3. It is not traced. |
+| `standby_reordered` | One of five runs listed a gap with no frame lost, and lacked 7 of 296 alerts. Another had two alerts at 2.0 s on a busy machine. It is not traced. |
+
+The seeds ran from 77990000.
+
+| Seed | Checker | What its story shows |
+|---|---|---|
+| 77998777 | `Converges` | A standby loses power, and its next process is stopped before it has told control that the first is dead. The source stays open. `known_issue_a_standby_that_returns_…` shows that by hand. |
+| 78008538, 78014244 | `Converges` | The same wait for an ingress, not traced |
+| 77999113 | `RefusalsCounted` | Both of a tap's ingresses restart, and 459 of 926 frames are not offered. Not traced |
+| 78009699 | `Innocent` | An answered try is reported as failed, beside a tiny full spool, a crash and a change of rules in an outage. Not traced |
+| 78010198 | `OnTime` | A writer and its standby restart a second apart on looping frames, and an alert takes 4.4 s. Not traced |
