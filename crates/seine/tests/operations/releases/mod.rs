@@ -49,6 +49,7 @@ const V4: Release = Release {
            -r centre=captures/centre-2.pcap",
     frames: (29_938, 1),
 };
+const V5: Release = Release { format: 5, ..V2 };
 
 struct Sample {
     release: &'static Release,
@@ -68,7 +69,7 @@ impl Sample {
             }
         };
         let lab = Lab::new(Dir::new());
-        (1..=release.format)
+        (1..=release.format.min(V4.format))
             .for_each(|format| extract(&format!("v{format}/captures"), lab.dir.path()));
         extract(&archive, lab.dir.path());
         renew_credentials_that_expire(&lab);
@@ -179,8 +180,9 @@ fn finish_the_attack_after_a_kill(release: &'static Release, flags: &str, rules_
     let is_refused = |file: &str| {
         sample.lab.dir.json(&format!("cluster/{file}"))["format"].as_u64() > Some(release.format)
     };
-    assert!(is_refused("data/keeper-1/identity.json"));
-    assert!(is_refused(&format!("data/keeper-1/layouts/{rules_version}.json")));
+    let is_earlier = release.format < V5.format;
+    assert_eq!(is_refused("data/keeper-1/identity.json"), is_earlier);
+    assert_eq!(is_refused(&format!("data/keeper-1/layouts/{rules_version}.json")), is_earlier);
     assert!(!is_refused("local.json") && !is_refused("cluster.json"));
     sample.assert_no_node_logged_an_error();
 }
@@ -234,6 +236,11 @@ fn a_killed_cluster_of_0_4_0_finishes_the_attack() {
 }
 
 #[test]
+fn a_killed_cluster_of_0_5_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V5, "--set guess_succeeded.threshold=2", 1);
+}
+
+#[test]
 fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V1);
 }
@@ -246,6 +253,11 @@ fn a_stopped_cluster_of_0_2_0_finishes_the_attack_and_keeps_its_rules() {
 #[test]
 fn a_grown_cluster_of_0_4_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V4);
+}
+
+#[test]
+fn a_grown_cluster_of_0_5_0_finishes_the_attack_and_keeps_its_rules() {
+    finish_the_attack_after_a_stop_and_keep_the_rules(&V5);
 }
 
 fn send_the_spool(release: &'static Release, frames: u64, from_replies: usize) {
@@ -275,4 +287,10 @@ fn the_spool_of_0_3_0_is_sent_whole() {
 #[ignore = "needs root"]
 fn the_spool_of_0_4_0_is_sent_whole() {
     in_own_network(|| send_the_spool(&V4, 22_133, 0));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_spool_of_0_5_0_is_sent_whole() {
+    in_own_network(|| send_the_spool(&V5, 9_565, 0));
 }
