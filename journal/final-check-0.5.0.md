@@ -17,7 +17,7 @@ All ran on one shared machine of 32 cores, with nodes in namespaces. The figures
 |---|---|
 | `starved_worker`, `crowd_overload` | Alerts took 28 s and 32 s [at the overload's onset](bugs/j39-late-at-the-onset-of-an-overload.md). |
 | `spool_and_standby` | All alerts [waited for a writer that may hold frames](bugs/stopped-standby-ends-the-source.md). |
-| `fresh_standby` | Alerts took 15 to 21 s in 2 of 4 runs that ended, and in 1 of 4 on bd38f9b3. It is not traced. |
+| `fresh_standby` | Of five runs, two had alerts after 15 to 21 s, and in one all waited for a seal, which the status asked for. On bd38f9b3 one of four was late. It is not traced. |
 | `standby_reordered` | One of five runs listed a gap with no frame lost, and lacked 7 of 296 alerts. Another had two alerts at 2.0 s on a busy machine. It is not traced. |
 
 The seeds ran from 77990000.
