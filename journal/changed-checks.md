@@ -56,5 +56,5 @@ None of them showed a bug once it was tightened.
 | `Innocent` (c3d72caa) | Where frames were shed, a try may also fail with every frame at its true time. | [The old truth refused a frame that the cluster rightly took](bugs/try-that-a-refusal-lets-in.md). | Wider, but no answered try was found that it excuses. |
 | `known_issue_a_few_fresh_seeds_fail` (cec3f394) | It pins other seeds. | Each of its first six has a test made by hand. | As strict. It passes while any one fails. |
 | `every_promise_is_kept_through_every_fault_and_…` | No more of its six drills run at once than there are cores. | On two cores the load ended before the last fault. | As strict: the same faults, seeds and assertions. |
-| `second-keeper-of-one-name-*`, `any-with-containers-*` | Each waits until its tap or its container's link is there. | On a busy machine each once began before that. | Only the set-up changed. |
-| `.ci/run` | 16 fixed cases run at once on 32 cores, not 20. | Those that judge delays need spare cores. | The cases are the same. |
+| `second-keeper-of-one-name-*`, `any-with-containers-*` | Each waits until its tap or its container's link is there. | On a busy machine each once began before that. | As strict: only the set-up changed. |
+| `.ci/run` | 16 fixed cases run at once on 32 cores, not 20. | Those that judge delays need spare cores. | As strict: the cases are the same. |

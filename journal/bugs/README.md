@@ -58,7 +58,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A ring that had lost its oldest file could not be replayed with its receipt](receipt-of-a-pruned-ring.md)
 - [A removed founder misleads a keeper with an empty disk](removed-founder-misled-an-empty-keeper.md), which is open
 - [`seine restart` moved the API, the console and the metrics](restart-moved-the-http-ports.md)
-- [Taps that were started again in turn held all alerts](restarted-taps-passed-for-an-outage.md)
+- [Taps that were started again in turn hold all alerts](restarted-taps-passed-for-an-outage.md), which is open
 - [Small untruths about folders and rules](small-untruths-about-folders-and-rules.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)
 - [One interface passed for another mirror, and `any` was never down](an-interface-passed-for-another-mirror.md)

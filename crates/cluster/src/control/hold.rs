@@ -99,14 +99,8 @@ impl Hold {
         // A new leader has missed every tap, though it may have heard some again by now.
         let (is_first_look, away) = (self.away.is_none(), self.away.get_or_insert_default());
         for (&source, known) in &control.progress {
-            let info = &control.map.sources[&source];
-            let is_open_tap = info.live && !known.standing.is_sealed();
-            // Time has gone on since such a tap's end, so the gap at its new start tells of no outage.
-            let is_missed = is_first_look
-                || match known.observed() < info.start {
-                    true => !sources.is_heard(control, source, now),
-                    false => sources.is_away(control, source, now),
-                };
+            let is_open_tap = control.map.sources[&source].live && !known.standing.is_sealed();
+            let is_missed = is_first_look || sources.is_away(control, source, now);
             if is_open_tap && known.next_batch > 0 && is_missed {
                 away.entry(source).or_insert(known.observed());
             }
