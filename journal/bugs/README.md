@@ -49,6 +49,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A follower with a relative `--since` skipped alerts at an upgrade](follower-reads-its-start-anew.md)
 - [Emptied founders overlooked the founders that had the data](founders-that-hold-no-control.md)
 - [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
+- [A keeper without its key changed its data folder](keyless-keeper-tidied-its-folder.md)
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [`keepers remove` hung if the keepers that stay had synced slowly](leaver-waits-for-a-fast-heir.md)
 - [A lone tap that was restarted during an election lost its first frames](lone-tap-restarted-at-an-election.md)

@@ -90,6 +90,9 @@ fn a_keeper_without_its_key_changes_nothing_and_a_new_grant_gives_it_back() {
     let first_run = lab.spawn(&keeper("cluster/access/k"));
     lab.seine("ingest -r scan --wait").exits(0);
     drop(first_run);
+    // As a kill in the middle of a write leaves it.
+    let unfinished = lab.path("data/.tmpAb12Cd");
+    fs::write(&unfinished, "half of a map").unwrap();
 
     let before = files_under(&lab.path("data"));
     let [key] = &keys(&lab.path("cluster/access/k"))[..] else { panic!("not one key") };
@@ -105,6 +108,7 @@ fn a_keeper_without_its_key_changes_nothing_and_a_new_grant_gives_it_back() {
     let _second_run = lab.spawn(&keeper("renewed"));
     lab.status_when("the replay", |status| status["packets"]["applied"] == 30);
     assert_eq!(lab.equals_reference("-r scan"), 1);
+    assert!(!unfinished.exists());
     for role in ["worker", "reader"] {
         assert!(keys(&lab.path("cluster/access").join(role)).is_empty());
     }
