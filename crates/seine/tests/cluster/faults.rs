@@ -4,6 +4,7 @@ use std::fs;
 
 use seine_drill::FAULTS;
 
+use crate::fixture::network::keep_ports_apart;
 use crate::offline::Dir;
 
 const LIGHT: &str = "--load rate=5k --hold 2 --every 5 --healthy 600 --recovery 600";
@@ -13,6 +14,7 @@ const POOL: &str = "--workers 3 --worker-nodes 3 --shards 64 \
 
 /// Runs one of `SHARES` shares of the faults. The shares mostly sleep, so they run side by side.
 fn drill(share: usize, replicas: usize) -> Dir {
+    keep_ports_apart();
     let faults: Vec<_> = FAULTS.iter().skip(share).step_by(SHARES).map(|kind| kind.name).collect();
     let (dir, names) = (Dir::new(), faults.join(","));
     let flags = format!("--fault {names} --seed {share} --replicas {replicas} {LIGHT}");
