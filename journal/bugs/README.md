@@ -40,6 +40,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [With a `mark`, the API took a `from` past the log's end](api-checked-one-of-two.md)
 - [A pipe that had run out of credit passed for idle](blocked-pipe-passed-for-idle.md)
 - [In an upgrade the old ingress and its successor both left](both-ingresses-left-in-an-upgrade.md)
+- [Cases of live taps failed beside others](cases-that-delay-each-other.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
 - [A crash in an outage withheld a scan of seconds before](crash-dated-its-blind-spot-early.md)
 - [A definition with the name of a new field barred the upgrade](definition-barred-the-upgrade.md)

@@ -20,17 +20,25 @@ EXPECTED = {"fixed": "holds", "open": "broken"}
 VERDICTS = {0: "holds", 1: "broken", 77: "missed"}
 # Nothing that a script starts outlives it.
 CONFINED = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "timeout", "-k", "30", "600"]
+# The cases after this line of a list run one at a time, when the others are done.
+ALONE = "# Alone\n"
 
 
 @dataclass
 class Case:
     words: list[str]
     expected: str
+    is_alone: bool
 
 
 def listed(name: str) -> list[Case]:
-    lines = (HERE / f"{name}.txt").read_text().splitlines()
-    return [Case(line.split(), EXPECTED[name]) for line in lines if line and not line.startswith("#")]
+    together, _, alone = (HERE / f"{name}.txt").read_text().partition(ALONE)
+    return [
+        Case(line.split(), EXPECTED[name], is_alone)
+        for part, is_alone in ((together, False), (alone, True))
+        for line in part.splitlines()
+        if line and not line.startswith("#")
+    ]
 
 
 def play(case: Case) -> str:
@@ -62,11 +70,11 @@ def main() -> int:
     cases = [case for name in EXPECTED if asked.only in (None, name) for case in listed(name)]
     cases = [case for case in cases if not asked.words or any(word in " ".join(case.words) for word in asked.words)]
     if asked.control:
-        cases = [Case([*case.words, "control"], "holds") for case in cases if len(case.words) == 1]
-    results = [
-        (case.expected, verdict)
-        for case, verdict in zip(cases, ThreadPoolExecutor(asked.j).map(play, cases), strict=True)
-    ]
+        cases = [Case([*case.words, "control"], "holds", case.is_alone) for case in cases if len(case.words) == 1]
+    results: list[tuple[str, str]] = []
+    for is_alone, at_once in ((False, asked.j), (True, 1)):
+        part = [case for case in cases if case.is_alone == is_alone]
+        results += zip([case.expected for case in part], ThreadPoolExecutor(at_once).map(play, part), strict=True)
     held, still_broken = results.count(("holds", "holds")), results.count(("broken", "broken"))
     missed = results.count(("holds", "missed"))
     failed = sum(expected == "holds" for expected, _ in results) - held - missed

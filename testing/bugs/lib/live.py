@@ -51,6 +51,14 @@ def link(n, state):
     sh("ip", "link", "set", "dev", n + "o", state)
 
 
+def container(name, *command):
+    """Returns once it has a network of its own, since a link that is sent there earlier stays in this one."""
+    p = spawn(name, "unshare", "-n", *command)
+    while os.readlink(f"/proc/{p.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+        time.sleep(0.01)
+    return p
+
+
 def ingest(name, *taps, flags=(), ring="96MiB", pre=(), program=None, **k):
     named = [w for n in taps for w in ("-i", n if "=" in n else f"{n}={n}")]
     return spawn(

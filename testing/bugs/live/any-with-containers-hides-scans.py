@@ -6,8 +6,8 @@ import sys
 import threading
 import time
 
-from lib.base import log, main, sh, spawn, stop
-from lib.live import at, await_sources, gaps, ingest, problems, scans, source, traffic, up
+from lib.base import log, main, sh, stop
+from lib.live import at, await_sources, container, gaps, ingest, problems, scans, source, traffic, up
 from lib.local import follow, seen
 from lib.taps import tap
 
@@ -33,10 +33,8 @@ def body():
     traffic("east", every=0.2)
     at(2)
     for i in range(6):
-        p = spawn(
+        p = container(
             "box",
-            "unshare",
-            "-n",
             "sh",
             "-c",
             f"sleep .4; until ip link show eth0 >/dev/null; do sleep .05; done; ip addr add 172.30.0.{i + 2}/24 dev eth0; ip link set eth0 up; sleep .6; for i in 1 2 3; do bash -c 'exec 3<>/dev/tcp/172.30.0.1/8000; echo hi >&3; cat <&3'; sleep .3; done",

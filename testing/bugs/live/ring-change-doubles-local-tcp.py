@@ -13,7 +13,7 @@ import time
 
 from lib.base import CONTROL, T, log, main, sh, spawn
 from lib.frames import udp
-from lib.live import WITHOUT_EBPF, await_sources, finish, ingest, send, source, up
+from lib.live import WITHOUT_EBPF, await_sources, container, finish, ingest, send, source, up
 from lib.local import key
 from lib.taps import tap
 
@@ -38,8 +38,7 @@ def body():
     open(T + "/tally.seine", "w").write(RULE)
     up("--rules", T + "/tally.seine")
     tap("east")
-    far = spawn("far", "unshare", "-n", "sleep", 170)
-    time.sleep(0.5)
+    far = container("far", "sleep", 170)
     there = f"nsenter -t {far.pid} -n"
     r = sh(
         "sh",
