@@ -61,3 +61,4 @@ None of them showed a bug once it was tightened.
 | Eight cases of `fixed.txt` | They run one at a time, after the others. | [Other cases delayed them](bugs/cases-that-delay-each-other.md). | Not yet judged. The scripts are the same. |
 | `any-with-containers-*`, `ring-change-*` | Each waits until its container has a network of its own. | The first hung once without it. | Not yet judged. Only the set-up changed. |
 | Every test with a `Lab`, and the drills of `every_promise_…` | With root, each has a loopback of its own. | [They could take each other's ports](bugs/tests-took-each-others-ports.md). | As strict: only the set-up changed. |
+| `known_issue_a_few_fresh_seeds_fail` | It pins three more seeds. | [They fail too](bugs/failing-seeds-of-0.5.0.md). | It still needs only one to fail. |

@@ -17,15 +17,7 @@ All ran on one shared machine of 32 cores, with nodes in namespaces. The figures
 |---|---|
 | `starved_worker`, `crowd_overload` | Alerts took 28 s and 32 s [at the overload's onset](bugs/j39-late-at-the-onset-of-an-overload.md). |
 | `spool_and_standby` | All alerts [waited for a writer that may hold frames](bugs/stopped-standby-ends-the-source.md). |
-| `fresh_standby` | Of five runs, two had alerts after 15 to 21 s, and in one all waited for a seal, which the status asked for. On bd38f9b3 one of four was late. It is not traced. |
+| `fresh_standby` | Of five runs, two had alerts after 15 to 21 s, and in one all waited for a seal, which the status asked for. On bd38f9b3 one of four was late. |
 | `standby_reordered` | One of five runs listed a gap with no frame lost, and lacked 7 of 296 alerts. Another had two alerts at 2.0 s on a busy machine. It is not traced. |
 
-The seeds ran from 77990000.
-
-| Seed | Checker | What its story shows |
-|---|---|---|
-| 77998777 | `Converges` | A standby loses power, and its next process is stopped before it has told control that the first is dead. The source stays open. `known_issue_a_standby_that_returns_…` shows that by hand. |
-| 78008538, 78014244 | `Converges` | The same wait for an ingress, not traced |
-| 77999113 | `RefusalsCounted` | Both of a tap's ingresses restart, and 459 of 926 frames are not offered. Not traced |
-| 78009699 | `Innocent` | An answered try is reported as failed, beside a tiny full spool, a crash and a change of rules in an outage. Not traced |
-| 78010198 | `OnTime` | A writer and its standby restart a second apart on looping frames, and an alert takes 4.4 s. Not traced |
+The seeds ran from 77990000. [The six, and `fresh_standby`, were traced afterwards](bugs/failing-seeds-of-0.5.0.md).

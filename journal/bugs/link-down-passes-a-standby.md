@@ -16,9 +16,12 @@ In a later one the writer learned of the flap only after the link was back. The 
 **Left.**
 - A standby that stays away for longer is given up (`known_issue_a_link_that_flaps_…`). A wait without end was tried, and lost no frame. But a flap after a standby's death then held all alerts, and the seal that the status advises ended the tap's only ingress.
 - A writer that is stopped during the wait gives the frames up (`record/stop-after-a-link-*`, from the check of this fix). Letting it wait too still lost them in one of two runs, and was undone.
-- A report says only since when a link has been up. So a standby whose own link flapped later in one outage seems to lack the frames too (`record/link-down-passes-* outage`). The report would have to list each time that the link was down. That was not tried.
+- A report says only since when a link has been up. So a standby whose own link flapped later in one outage seems to lack the frames too (`record/link-down-passes-* outage`). A report that lists each time that the link was down passed the script, but has had no independent check.
 
 ## A change of rules beside a standby that is cut off
 The same check found that such a standby's frames are refused as `late` once the writer crashes, since they lack bytes that the new rules read (`record/rule-change-spoils-*`). 0.4.0 has it too. It is open, and two ways were weighed but not built.
 - New rules could wait for all on the roster. Its attendance is not enough, since a cut shows only after 2 s. Control would have to commit each one's version of the rules, and a dead standby would hold new rules back for a minute.
 - An ingress could keep whole frames whenever it is out of touch. That slows capture in every outage, and a cut shows too late there as well.
+
+The second way was then built for standbys alone, with a writer that waits 2 s before new rules start, so that a cut has shown. That passed the script, but has had no independent check and no run at a high rate.
+A writer that is cut off while its standby takes over has the same fault (`known_issue_a_writer_that_is_cut_…`).

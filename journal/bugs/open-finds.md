@@ -1,10 +1,10 @@
 # Later finds that are open
-Each repeated on real processes, and its control held. No fix was tried yet. What the check of a fix found and left open is in that fix's file.
+Each repeated on real processes, and its control held. What the check of a fix found and left open is in that fix's file.
 
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
-| `record/lost-standby-is-no-problem.py` | The check of records | The problems never look at the roster. |
-| `live/restart-on-a-hung-*` | The check of taps' starts | A successor whose disk hangs has no lock and does not report, so the old ingress ends the source. |
+| `record/lost-standby-is-no-problem.py` | The check of records | The problems never look at the roster. No fix was tried. |
+| `live/restart-on-a-hung-*` | The check of taps' starts | A successor whose disk hangs has no lock and does not report, so the old ingress ends the source. A lock on the folder itself needs no write. That passed the script, but has had no independent check. |
 
 ## Leads that nobody has shown
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.
@@ -37,4 +37,4 @@ On 5982db29, 6 of 9,000 fresh seeds failed. Each is traced, and has a test made 
 | 3102379 | `RefusalsCounted` | [Slow clocks misdate a restarted ingress](slow-clocks-and-a-restarted-ingress.md). Open. |
 | 3106025 | `OnTime` | [A huge flow that has ended puts off refusals](ended-flow-puts-off-refusals.md). Open. |
 
-[The final check](../final-check-0.5.0.md) has the seeds that fail now. Before it, 7301443 (`Converges`, after a wiped keeper) and 7401180 (`OnTime`) failed on 2f0a2489, and were not traced.
+[The seeds that fail now](failing-seeds-of-0.5.0.md) have a file of their own.

@@ -45,7 +45,8 @@ Two of the three open cases can end their wait only by losing frames.
 | `standby-stopped-in-an-outage-holds-*` | No way was found for the standby's word to reach control. | No keeper runs between its stop and its exit, and it shares no folder with the writer. So the others see just what they see of one that was cut off then, and holds the restart's frames (`a_new_leader_waits_for_a_standby_that_…`). |
 | `stopped-standby-variants.py reset` | To take only a FIN for a crash. Of 60 killed ingresses, 56 sent control's leader a FIN and 4 a RST. | One plain crash in 15 would pass for a cut, and a stop in the next minute would hold all alerts until a seal. A longer wait than 11 s only moves the limit. |
 
-A fix is left to try for the last: a second connection on which control never sends, so that a crash always closes it with a FIN. It needs changes to the network layer and the protocol.
+A fix is left to try for the last: a second connection on which control never sends, so that a crash always closes it with a FIN. It needs changes to the network layer and the protocol, and was not built.
+No choice of waits can do instead. The script has the stopped standby exit within 12 s and lose nothing, so it must leave the source open. A crash that sends a RST looks the same, and there it must end the source.
 
 **A lead that did not hold.** `has_written` never resets, so a former writer that waits at a gap seemed bound to exit at the seal. In the simulator it stayed, and opened the source again.
 A seal ends only the holder of the session, and the status advises one only if the holder lacks frames from before its capture began.

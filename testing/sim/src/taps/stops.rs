@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
+use seine_cluster::Request;
 use seine_cluster::status::Standing;
 use seine_model::SECOND;
+use seine_rules::RuleSet;
 
 use super::waiting::{after, kill, receipts, stall, taps};
 use super::{FAULT_AT, cut, outcome};
@@ -173,6 +175,29 @@ fn a_writer_whose_link_goes_down_waits_for_a_standby_but_keeps_the_delay() {
         after(&mut run, AWAY_FROM + 15.0);
         assert_eq!(stall(&run), 0, "{down_seconds}");
     }
+}
+
+/// One ingress is cut off for 10 s. So long into that a rule comes to read more, and then the
+/// other crashes.
+fn lost_to_a_new_rule(away: usize, applied_at: f64) -> u64 {
+    let (mut run, both) = pair(25);
+    cut(&mut run, [both[away]], away_for(10.0));
+    after(&mut run, AWAY_FROM + applied_at);
+    let text = r#"rule needle { on datagram r"needle" port 53 { alert client } }"#;
+    let rules = RuleSet::from_files(vec![("needle.seine".into(), text.into())]);
+    run.site.record.lock().requests.push_back(Request::SetRules(rules));
+    after(&mut run, AWAY_FROM + 7.0);
+    run.site.world.kill(both[1 - away]);
+    run.site.down_until[both[1 - away]] = away_for(16.0);
+    let (record, frames) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].len());
+    outcome(run);
+    frames as u64 - record.lock().sources[0].tap.receipt.as_ref().unwrap().accepted
+}
+
+#[test]
+#[should_panic(expected = "its frames are refused")]
+fn known_issue_a_writer_that_is_cut_off_lacks_what_new_rules_read() {
+    assert!(lost_to_a_new_rule(0, 3.0) == 0, "its frames are refused");
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# The seeds that failed in the final check of 0.5.0
+Each was traced by its frames on 3786a780, and `known_issue_a_few_fresh_seeds_fail` pins them. None loses a saved alert or applies a packet twice.
+
+| Seed | Checker | Cause | Test made by hand |
+|---|---|---|---|
+| 77998777, 78014244 | `Converges` | [A dead standby goes back on the roster](dead-standby-rejoins-the-roster.md). | `known_issue_a_standby_that_returns_…` |
+| 78008538 | `Converges` | A standby is killed 0.1 s after its start, while control cannot commit its place on the roster. Its successor sees a roster without it, removes its lock, and is stopped in a cut. The entry is then committed, and nobody can say that it is dead. | None |
+| 77999113 | `RefusalsCounted` | [The keepers return with clocks behind packet time](slow-clocks-and-a-restarted-ingress.md), by 5 s, and all ingresses have restarted. After a reboot no counter shows the loss, and the new frames pass for old ones, so no gap is listed either. | `known_issue_keepers_that_return_…` |
+| 7401180 | `OnTime` | The only tap is started again 1 s after its end. That [passes for an outage](restarted-taps-passed-for-an-outage.md), so time stands for 2 s. The alert's 1.8 s keep the promise, but not the checker's 1 s. | `live/taps-that-start-in-turn-*` |
+| 78010198 | `OnTime` | A writer and its standby are both restarted, and the new standby is heard just after the writer's capture has ended. It waits 1.2 s at the gap and 1 s for its seam, and then time stands for the same 2 s. No frame is lost. | None |
+| 7301443 | `Converges` | A founder is destroyed before the cluster has ever run, and its replacement has another charter. Before a founding nothing tells two charters apart, so `presume-lost` goes by the wrong one, and does not reach one of control's replicas. There is no data yet. | None |
+| 78009699 | `Innocent` | The checker is wrong. The scenario has dropped the client's frames after its SYN, and a SYN that is never followed up fails whatever other taps lose. The checker finds such SYNs in the whole trace, but there coarse stamps put this one's answer before it. | None |
+
+For 78008538, each ingress could list itself in its folder's `writers` when it first hears control, and not only when it claims the source. That was not built.
+
+## The outside check
+**`fresh_standby`.** A standby that has only just started on another mirror gives a dead writer 11 s. If it is killed before it has taken over, the next one has a gap, and waits for an ingress in the dead one's
+spool folder or for a seal. The waits add up, and to cut either short would give up frames. `record/young-standbys-that-die-*` shows 18 s.
+
+**`standby_reordered`** held in one more run. It is not traced, and has no other test.
