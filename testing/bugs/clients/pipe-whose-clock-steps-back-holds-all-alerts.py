@@ -6,6 +6,7 @@ A pipe from another sensor is ingested beside a live tap, and that sensor's cloc
 refused as `future`. With `control` the pipe's frames stop instead.
 """
 
+import contextlib
 import subprocess as sp
 import sys
 import time
@@ -29,7 +30,8 @@ def body():
         end = time.time() + seconds
         while time.time() < end:
             if pipe.poll() is None and not (CONTROL and back):
-                pipe.stdin.write(records([(time.time() - back, frame("10.7.0.1", "10.7.0.2", 40000, 443, 16))]))
+                with contextlib.suppress(BrokenPipeError):  # An ingest that is ended closes its pipe before it is gone.
+                    pipe.stdin.write(records([(time.time() - back, frame("10.7.0.1", "10.7.0.2", 40000, 443, 16))]))
             time.sleep(0.05)
 
     [wire.send(f) for _, f in scan(0, 0)]

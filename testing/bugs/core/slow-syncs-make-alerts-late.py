@@ -7,12 +7,13 @@ import time
 
 from lib.base import CONTROL, D, S, main, say, spawn
 from lib.base import sh_or_124 as sh
-from lib.core import cli, faulty_disk, sig, up, verdict
+from lib.core import cli, faulty_disk, sig, tmpfs, up, verdict
 from lib.frames import frame
 from lib.local import N, follow, seen, start
 
 
 def body():
+    tmpfs(D, "8g")  # A real sync would add to the 80 ms, and waits for what other cases write.
     up("--workers", 2)
     keepers, folders, sent = [n for n in N if "keeper" in n], [], {}
     sig("KILL", *keepers)

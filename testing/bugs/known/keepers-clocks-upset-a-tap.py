@@ -6,7 +6,8 @@ is lost. With `control`, the clocks are right."""
 import sys
 import time
 
-from lib.base import main, spawn
+from lib.base import D, main, spawn
+from lib.core import tmpfs
 from lib.known import at, finish, ingest, sig, traffic, up, wrong_clock
 from lib.local import N, follow, seen
 from lib.taps import tap
@@ -15,6 +16,7 @@ EVERY = 0.2
 
 
 def body():
+    tmpfs(D, "8g")  # A real sync waits for what other cases write.
     up("--memory", "512MiB")
     tap("east")
     ingest("east", "east")

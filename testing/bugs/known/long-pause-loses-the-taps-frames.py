@@ -8,6 +8,7 @@ import time
 
 from lib.base import main
 from lib.known import at, finish, ingest, scan, traffic, up
+from lib.local import wait_for_taps
 from lib.taps import send, tap
 
 
@@ -18,6 +19,7 @@ def body():
     ingest("east", "east")
     west = ingest("west", "west")
     time.sleep(2)
+    wait_for_taps("east", "west")
     traffic("west", "west", more=lambda i: send("east", scan(f"10.3.{i % 250}.{1 + i // 250}")))
     at(6)
     west.send_signal(signal.SIGSTOP)

@@ -8,6 +8,7 @@ import time
 from lib.base import main, stop
 from lib.frames import frame
 from lib.known import at, finish, ingest, traffic, up
+from lib.local import wait_for_taps
 from lib.taps import send, tap
 
 
@@ -17,6 +18,7 @@ def body():
     ingest("east", "east")
     ingest("west", "west")
     time.sleep(2)
+    wait_for_taps("east", "west")
     traffic("east", "west", every=0.2)
     at(6)
     if "control" not in sys.argv:

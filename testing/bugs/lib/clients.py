@@ -10,7 +10,7 @@ from . import base
 from .base import D, S, T, must, sh, spawn
 from .frames import frame
 from .frames import pcap as write_pcap
-from .local import N, cli, meta, nodes, parse, status
+from .local import N, cli, meta, nodes, parse, parse_growing, status
 
 T0 = 1790000000
 EVE = T + "/log/eve.json"
@@ -120,7 +120,9 @@ def forwarded():
     """The offsets in each of the forwarded files, oldest file first."""
     names = sorted(glob.glob(EVE + "*"), key=lambda f: -int((f[len(EVE) + 1 :].split(".")[0]) or 0))
     return {
-        os.path.basename(f): [offset(a) for a in parse((gzip.open if f.endswith(".gz") else open)(f, "rt").read())]
+        os.path.basename(f): [
+            offset(a) for a in (parse(gzip.open(f, "rt").read()) if f.endswith(".gz") else parse_growing(f))
+        ]
         for f in names
     }
 

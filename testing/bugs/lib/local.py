@@ -8,7 +8,7 @@ import threading
 import time
 
 from . import base
-from .base import D, sh, spawn
+from .base import D, sh, spawn, until
 
 # The nodes by their names, and each alert that the follower has printed, with its time.
 N, seen = {}, []
@@ -22,6 +22,14 @@ def parse(text):
     return [json.loads(line) for line in text.split("\n") if line]
 
 
+def parse_growing(path):
+    """A file that is being appended to can be seen in the middle of a write. A line that stays torn is an error."""
+    end = time.time() + 5
+    while (text := open(path).read()) and not text.endswith("\n") and time.time() < end:
+        time.sleep(0.01)
+    return parse(text)
+
+
 def meta(a, field):
     return a["alert"]["metadata"][field][0]
 
@@ -32,6 +40,11 @@ def key(a):
 
 def status():
     return json.loads(cli("status", "--json").stdout or "{}")
+
+
+def wait_for_taps(*names):
+    """What is sent before an ingress captures reaches only tcpdump."""
+    assert until(lambda: {*names} <= {s["name"] for s in status().get("sources", [])}, 30, 0.1), "a tap has not begun"
 
 
 def headline(r):

@@ -17,6 +17,8 @@ def body():
     ready()
     must(cli("ingest", "-r", "a=" + scans_file("a", 1, 20, 1.7e9), "--wait"))
     end("k3")
+    # While k3 passes for up, balancing may give k4 its place in a group, which then has nobody to replace k1.
+    assert until(lambda: any(k["name"] == "k3" and not k["up"] for k in status().get("keepers", [])))
     keeper("k4")
     assert until(lambda: len(status().get("keepers", [])) == 4)
     must(cli("keepers", "remove", "k1"))

@@ -8,7 +8,7 @@ import shutil
 import time
 
 from lib.base import CONTROL, D, T, must, say, spawn, stop
-from lib.local import key, parse
+from lib.local import key, parse_growing
 from lib.operator import NEW, S, alerts, cli, ingest, install, main, sh, traffic, until, up
 from lib.taps import tap
 
@@ -22,7 +22,7 @@ def second_build():
 
 
 def printed():
-    return set(map(key, parse(open(T + "/out").read())))
+    return set(map(key, parse_growing(T + "/out")))
 
 
 def body():

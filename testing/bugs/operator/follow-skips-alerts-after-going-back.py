@@ -7,7 +7,7 @@ import os
 import shutil
 
 from lib.base import CONTROL, D, T, must, say, spawn
-from lib.local import key, parse
+from lib.local import key, parse_growing
 from lib.operator import NEW, S, alerts, cli, install, main, scans_file, sh, tail, until, up
 
 OLD = os.environ["SEINE_0_4"]
@@ -18,7 +18,7 @@ def feed(n, count):
 
 
 def printed():
-    return set(map(key, parse(open(T + "/out").read())))
+    return set(map(key, parse_growing(T + "/out")))
 
 
 def body():

@@ -13,6 +13,7 @@ import sys
 import time
 
 from lib.base import CONTROL, D, T, must, say
+from lib.local import wait_for_taps
 from lib.operator import ADDRESS, S, cli, end, finish, ingest, init, keeper, main, ready, sh, status, traffic, worker
 from lib.taps import tap
 
@@ -47,6 +48,7 @@ def body():
     tap("east")
     ingest("in", d=D + "/access/ingress")
     time.sleep(2)
+    wait_for_taps("east")
     traffic()
     must(
         sh(

@@ -31,7 +31,7 @@ def body():
     for _ in range(15):
         time.sleep(4)
         placed, earlier = groups(), placed
-        if placed == earlier:
+        if placed == earlier and not any("moving" in members for members in placed.values()):
             break
     must(cli("keepers", "wait"))
     before, rack = alerts(), placed["alert-log"]

@@ -8,6 +8,7 @@ import signal
 import time
 
 from lib.base import CONTROL, P, say
+from lib.local import wait_for_taps
 from lib.operator import finish, ingest, main, scans_file, traffic, up
 from lib.taps import tap
 
@@ -17,6 +18,7 @@ def body():
     tap("east")
     ingest("in", "east", *([] if CONTROL else ["-r", "old=" + scans_file("old", 7, 1, time.time() - 300)]))
     time.sleep(2)
+    wait_for_taps("east")
     traffic(slow=False)
     time.sleep(3)
     P["in"].send_signal(signal.SIGHUP)

@@ -7,6 +7,7 @@ import signal
 import time
 
 from lib.base import CONTROL, D, T, say, spawn
+from lib.local import wait_for_taps
 from lib.operator import S, finish, main, scan, until, up
 from lib.taps import send, tap
 
@@ -34,6 +35,7 @@ def body():
     write("east")
     old = spawn("in", S, "ingest", "--dir", D, "--config", config)
     time.sleep(2)
+    wait_for_taps("east")
     write("east" if CONTROL else "core=east")
     old.send_signal(signal.SIGHUP)
     until(lambda: old.poll() is not None, 10)

@@ -9,6 +9,7 @@ import signal
 import time
 
 from lib.base import CONTROL, P, log, say
+from lib.local import wait_for_taps
 from lib.operator import NEW, finish, ingest, init, install, keeper, main, ready, traffic, until, worker
 from lib.taps import tap
 
@@ -24,6 +25,7 @@ def body():
     old = ingest("east")
     ingest("west", "west")
     time.sleep(2)
+    wait_for_taps("east", "west")
     traffic(slow=False)
     time.sleep(1)
     install(os.environ["SEINE_0_3"])

@@ -11,7 +11,7 @@ import signal
 import time
 
 from lib.base import CONTROL, D, P, T, log, must, say, spawn, stop
-from lib.local import parse
+from lib.local import parse, wait_for_taps
 from lib.operator import (
     S,
     cli,
@@ -23,7 +23,6 @@ from lib.operator import (
     ready,
     scanners,
     small,
-    status,
     traffic,
     until,
     verdict,
@@ -67,7 +66,7 @@ def body():
     ingest("in")
     spawn("reader", S, "alerts", "--dir", D, "--follow", stdout=open(T + "/read", "w"))
     time.sleep(2)
-    assert until(lambda: status().get("sources")), "the tap has not begun"
+    wait_for_taps("east")
     traffic(every=0.1, slow=False)
     time.sleep(1)
     end("k1")

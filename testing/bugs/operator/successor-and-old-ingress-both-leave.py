@@ -11,6 +11,7 @@ import threading
 import time
 
 from lib.base import CONTROL, D, P, log, must, say, stop
+from lib.local import wait_for_taps
 from lib.operator import NEW, cli, end, finish, ingest, init, install, keeper, main, ready, sh, traffic, until, worker
 from lib.taps import tap
 
@@ -34,6 +35,7 @@ def body():
     ready()
     ingest("ingress", d=ACCESS)
     time.sleep(2)
+    wait_for_taps("east")
     threading.Thread(target=unit, daemon=True).start()
     traffic(every=0.1, slow=False)
     install(NEW)
