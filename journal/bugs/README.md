@@ -53,6 +53,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A keeper without its key changed its data folder](keyless-keeper-tidied-its-folder.md)
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)
+- [Scripts that show bugs raced with their own set-up](scripts-raced-with-their-set-up.md)
 - [`keepers remove` hung if the keepers that stay had synced slowly](leaver-waits-for-a-fast-heir.md)
 - [A lone tap that was restarted during an election lost its first frames](lone-tap-restarted-at-an-election.md)
 - [One long alert barred the forwarder from its own file](long-alert-barred-the-forwarder.md)
