@@ -63,5 +63,6 @@ None of them showed a bug once it was tightened.
 | Every test with a `Lab`, and the drills of `every_promise_…` | With root, each has a loopback of its own. | [They could take each other's ports](bugs/tests-took-each-others-ports.md). | As strict: only the set-up changed. |
 | `known_issue_a_few_fresh_seeds_fail` | It pins three more seeds. | [They fail too](bugs/failing-seeds-of-0.5.0.md). | It still needs only one to fail. |
 | `doubt-leaves-*`, `rack-outage-*`, and seven scripts with taps | Each waits until its keeper is shown as down, its groups have moved, or its tap is listed. | [They raced with their set-up](bugs/scripts-raced-with-their-set-up.md). | Only the set-up changed. |
-| `slow-syncs-make-alerts-late`, `lost-pipe-*`, `keepers-clocks-*` | Their clusters lie on a tmpfs. | Other cases' writes added to the delays that they judge. | The same limits, but a real sync's time no longer counts. The last two still fail on 0.4.0. |
+| `slow-syncs-make-alerts-late`, `lost-pipe-*` | Their clusters lie on a tmpfs. | Other cases' writes added to the delays that they judge. | The same limits, but a real sync's time no longer counts. The second still fails on 0.4.0. |
+| `keepers-clocks-*` | Delays count from the traffic's start. | They included a run of the compiler. | The same limit. It still fails on 0.4.0. |
 | `forwarded()`, `follow-since-*`, `follow-skips-*` and `pipe-whose-clock-steps-back-*` | A file is read again for up to 5 s while its last line is half written. A closed pipe counts as the ingest's exit. | Both were tracebacks. | The same assertions. A line that stays torn still fails. |

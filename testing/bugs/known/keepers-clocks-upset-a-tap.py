@@ -6,8 +6,7 @@ is lost. With `control`, the clocks are right."""
 import sys
 import time
 
-from lib.base import D, main, spawn
-from lib.core import tmpfs
+from lib.base import main, spawn
 from lib.known import at, finish, ingest, sig, traffic, up, wrong_clock
 from lib.local import N, follow, seen
 from lib.taps import tap
@@ -16,14 +15,14 @@ EVERY = 0.2
 
 
 def body():
-    tmpfs(D, "8g")  # A real sync waits for what other cases write.
     up("--memory", "512MiB")
     tap("east")
     ingest("east", "east")
     follow()
     time.sleep(2)
-    began, is_forward = time.time(), "forward" in sys.argv
+    is_forward = "forward" in sys.argv
     clocks = wrong_clock("keepers", 0 if "control" in sys.argv else 5 if is_forward else -1800)
+    began = time.time()
     traffic(every=EVERY)
     at(2)
     keepers = [n for n in N if "keeper" in n]
