@@ -52,6 +52,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
 - [A keeper without its key changed its data folder](keyless-keeper-tidied-its-folder.md)
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
+- [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md), which is open
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)
 - [Scripts that show bugs raced with their own set-up](scripts-raced-with-their-set-up.md)
 - [`keepers remove` hung if the keepers that stay had synced slowly](leaver-waits-for-a-fast-heir.md)

@@ -16,6 +16,8 @@ pub use alerts::{Comparison, Seen, compare, unix_now};
 pub use check::{Limits, Promise, Report, check};
 pub use delay::{Delays, delay_s};
 pub use error::Error;
-pub use outside::{Cluster, Ended, Node, Process, Signal, another_build, process_cpu, wait_for};
+pub use outside::{
+    Cluster, Ended, Node, Process, Signal, another_build, process_cpu, wait_for, within,
+};
 pub use record::Record;
 pub use run::{FAULTS, Kind, Plan, drill};

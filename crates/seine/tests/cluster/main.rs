@@ -11,7 +11,6 @@ mod bench;
 mod elastic;
 mod encryption;
 mod exact;
-mod faults;
 mod file_model;
 mod http;
 mod identity;

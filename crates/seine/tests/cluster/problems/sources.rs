@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::process::Command;
 
-use super::{all_is_well, shows};
+use super::{all_is_well, named, shows};
 use crate::fixture::{Lab, finish};
 use crate::offline::{Capture, Dir, SECOND_US};
 
@@ -86,10 +86,24 @@ fn a_cluster_and_its_receipt_open_mirrors_on_the_port_that_it_was_given() {
     assert_eq!(lab.dir.seine("detect -r a --receipt r.json").exits(0).alerts().len(), 1);
 }
 
-#[test]
-fn a_tunnel_that_is_not_opened_is_named() {
+fn with_an_unopened_tunnel_named() -> Lab {
     let wrapped = Capture::scan(250).syn(5 * SECOND_US, 1).mirrored(7000);
     let lab = Lab::up(Dir::new().with("wrapped", wrapped.0), "--workers 1");
     lab.seine("ingest -r wrapped --more --wait").exits(0);
     shows(&lab, "frames_undecoded", "wrapped");
+    lab
+}
+
+#[test]
+fn a_tunnel_that_is_not_opened_is_named() {
+    with_an_unopened_tunnel_named();
+}
+
+#[test]
+#[should_panic(expected = "the next leader does not know")]
+fn known_issue_an_election_ends_the_warning_about_a_file() {
+    let lab = with_an_unopened_tunnel_named();
+    lab.seine("down").exits(0);
+    lab.seine("up").exits(0);
+    assert!(named(&lab.status(), "frames_undecoded").is_some(), "the next leader does not know");
 }
