@@ -130,6 +130,8 @@ impl Window {
     }
 
     fn on_one_interface(&self, mark: &TapMark, skew: i64) -> Result<Seam, SliceError> {
+        // A mark can be a nanosecond after its last frame, and no boot is dated that exactly.
+        let skew = if skew.unsigned_abs() > SAME_CLOCK { skew } else { 0 };
         let ours = |time: Time| time.saturating_add_signed(skew);
         let until = ours(mark.until);
         if self.grows && self.span.end < until.saturating_add(NEAR) {
@@ -147,7 +149,7 @@ impl Window {
         // A corrected clock is less exact than the count, but some cards update that late.
         let near = self.frames_before(until.saturating_sub(NEAR))?
             ..=self.frames_before(until.saturating_add(NEAR))?;
-        let finer = by_count.filter(|end| skew.unsigned_abs() > SAME_CLOCK && near.contains(end));
+        let finer = by_count.filter(|end| skew != 0 && near.contains(end));
         let mut ends = [finer, by_time, by_count].into_iter().flatten();
         let is_lossy = self.has_losses_since(mark, mark.tail_time.saturating_sub(FAR), NEAR);
         // With nothing lost, each frame of the tail is here, though either may have held it up.

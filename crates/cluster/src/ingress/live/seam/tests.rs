@@ -184,6 +184,24 @@ fn one_interface_is_whole_even_if_all_its_frames_are_alike() {
     assert_whole(&wire, &wire, 0);
 }
 
+/// A capture that ends puts its mark a nanosecond after its last frame.
+#[test]
+fn one_interface_is_whole_though_its_captures_date_the_boot_a_little_apart() {
+    for period in [1, 16, 17] {
+        let wire = Wire::from_iter((0..200).map(|n| (Time::from(n) * 1_000 + 7, n % period)));
+        let mut mark = capture(&wire[..100].to_vec(), 0, 0..SECOND).pop().unwrap().tap.mark;
+        mark.until = mark.tail_time + 1;
+        let chunks = capture(&wire, 0, 0..SECOND);
+        let window = Window { chunks, span: EPOCH..EPOCH + SECOND, grows: true };
+        for error in [-3_000, -40, 0, 40, 3_000] {
+            let boot = mark.boot.map(|boot| Boot { at: boot.at + error, ..boot });
+            let (seam, _) = window.seam(&TapMark { boot, ..mark.clone() }).unwrap();
+            let settled = Settled { end: 100, swapped: Vec::new() };
+            assert_eq!(seam, Seam::Whole(settled), "{period} kinds of frame, {error} ns");
+        }
+    }
+}
+
 #[test]
 fn one_interface_is_whole_though_its_captures_stamp_apart_or_hold_a_frame_up() {
     let theirs = wire(MS / 5, |n| n);
