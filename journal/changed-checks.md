@@ -67,4 +67,5 @@ None of them showed a bug once it was tightened.
 | `keepers-clocks-*` | Delays count from the traffic's start. | They included a run of the compiler. | The same limit. It still fails on 0.4.0. |
 | `forwarded()`, `follow-since-*`, `follow-skips-*` and `pipe-whose-clock-steps-back-*` | A file is read again for up to 5 s while its last line is half written. A closed pipe counts as the ingest's exit. | Both were tracebacks. | The same assertions. A line that stays torn still fails. |
 | Every test that starts with `Lab::up` | It begins once the preferred keepers lead, or after 5 s. | [A handover came amid a few runs](bugs/election-ends-the-warnings-of-a-file.md). | The same assertions. What that handover showed has a test of its own, as a known issue. |
-| `every_promise_is_kept_through_every_fault_and_…` | It moved to `tests/drills.rs`, so no other test runs beside it. | On a busy machine the load ended before the last fault. | As strict: the same faults, load, seeds and assertions. |
+| `every_promise_is_kept_through_every_fault_and_…`, `the_live_benchmark_…` | They moved to `tests/timed`, so no other test runs beside them. | On a busy machine the load ended before the last fault, and the benchmark's frames were late. | As strict: the same faults, loads, seeds and assertions. |
+| `whatever_befalls_its_files_…` | If a killed run's session opens after the seal has looked, it seals that one too. | [A seal ends only the session that it saw](bugs/seal-overtook-a-killed-run.md). | As strict: the same seeds and counts. Each seal must still end its session. |

@@ -54,6 +54,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md), which is open
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)
+- [The model of files waited for ever for a seal](seal-overtook-a-killed-run.md)
 - [Scripts that show bugs raced with their own set-up](scripts-raced-with-their-set-up.md)
 - [`keepers remove` hung if the keepers that stay had synced slowly](leaver-waits-for-a-fast-heir.md)
 - [A lone tap that was restarted during an election lost its first frames](lone-tap-restarted-at-an-election.md)

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use fastrand::Rng;
+use serde_json::Value;
 
 use crate::fixture::Lab;
 use crate::offline::{Capture, Dir, SECOND_US};
@@ -80,6 +81,20 @@ impl Model {
         fs::write(self.lab.path("joined"), files.concat()).unwrap();
     }
 
+    /// Returns whether there was a source to seal.
+    fn seal(&self) -> bool {
+        let session = self.lab.status()["sources"][1]["session"].take();
+        if self.lab.seine("seal tap").code != 0 {
+            return false;
+        }
+        // A seal ends only the session that it saw, and a killed run's may still be on its way.
+        let has_ended = |source: &Value| source["standing"] == "ended";
+        let status = self.lab.status_when("the seal", |status| {
+            has_ended(&status["sources"][1]) || status["sources"][1]["session"] != session
+        });
+        has_ended(&status["sources"][1]) || self.seal()
+    }
+
     fn step(&mut self, input: &str) {
         let is_killed = self.rng.u8(..3) == 0;
         self.lose_old_files();
@@ -92,8 +107,7 @@ impl Model {
             std::thread::sleep(Duration::from_millis(self.rng.u64(..150)));
             drop(killed);
             self.history.push("killed".into());
-            if self.rng.u8(..3) == 0 && self.lab.seine("seal tap").code == 0 {
-                self.lab.status_when("the seal", |it| it["sources"][1]["standing"] == "ended");
+            if self.rng.u8(..3) == 0 && self.seal() {
                 self.history.push("sealed".into());
             }
             if self.rng.bool() {

@@ -7,7 +7,6 @@ mod offline;
 
 mod access;
 mod alerts_out;
-mod bench;
 mod elastic;
 mod encryption;
 mod exact;

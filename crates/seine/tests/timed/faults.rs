@@ -1,8 +1,4 @@
 //! Every fault of `seine drill`, under a light load. Delays are for a drill at full size to judge.
-//! A drill's load ends by the clock, so this is a program of its own, with no other test beside it.
-
-mod fixture;
-mod offline;
 
 use std::fs;
 
@@ -34,7 +30,7 @@ const SHARES: usize = 6;
 #[test]
 fn every_promise_is_kept_through_every_fault_and_a_doctored_record_fails() {
     let (replicas, mut dirs): ([_; SHARES], _) = ([3, 5, 3, 3, 5, 3], Vec::new());
-    // With under a core, a drill's load would end before the last fault.
+    // A drill's load ends by the clock, so with under a core it would end before the last fault.
     let cores = std::thread::available_parallelism().unwrap().get();
     for shares in Vec::from_iter(0..SHARES).chunks(cores) {
         std::thread::scope(|scope| {
