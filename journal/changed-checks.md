@@ -69,3 +69,5 @@ None of them showed a bug once it was tightened.
 | Every test that starts with `Lab::up` | It begins once the preferred keepers lead, or after 5 s. | [A handover came amid a few runs](bugs/election-ends-the-warnings-of-a-file.md). | The same assertions. What that handover showed has a test of its own, as a known issue. |
 | `every_promise_is_kept_through_every_fault_and_…`, `the_live_benchmark_…` | They moved to `tests/timed`, so no other test runs beside them. | On a busy machine the load ended before the last fault, and the benchmark's frames were late. | As strict: the same faults, loads, seeds and assertions. |
 | `whatever_befalls_its_files_…` | If a killed run's session opens after the seal has looked, it seals that one too. | [A seal ends only the session that it saw](bugs/seal-overtook-a-killed-run.md). | As strict: the same seeds and counts. Each seal must still end its session. |
+| `every_promise_is_kept_through_every_fault_and_…` | It moved to `tests/drills.rs`, so no other test runs beside it. | On a busy machine the load ended before the last fault. | As strict: the same faults, load, seeds and assertions. |
+| The tap drill's `vigilant` | A refusal's first and last frame have tcpdump's times, not times reckoned from the mean rate. | [Those were up to 0.5 s off, either way](tap-drill.md#where-the-drill-itself-was-wrong). | Not yet judged. The margins around a loss are the same. |

@@ -69,6 +69,8 @@ crash with a standby. Unit tests damage sound evidence in each way, and require 
 - **The benign monitors were half-open checks,** which the reworked rules accuse with both taps in view. Nothing failed, since
   the reference accused them too. A run on real machines against the planned subjects showed it, and a test now holds the rounds to their claim.
 - **The generator's scan "seen one way" leaked the server's ACK** 4 µs after the data, so a clock error of 5 µs changed its verdict.
+- **`vigilant` dated a refusal as if its tap's rate were even.** With seed 2245353100 that put the end of `source-late`'s 0.5 s early, so a
+  scanner whose tries fell within the loss counted as hidden. tcpdump's stamps now date it.
 - **Eight short cases at once filled two slow cores,** and one's start took another's alerts past 1 s in 5 of 9 runs. With five,
   started 2 s apart, 8 of 8 runs passed, and the slowest healthy alert took 0.81 s.
 

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use seine_capture::Next;
+
 use super::network::Cable;
 use super::traffic::Load;
 use crate::{Error, Process, wait_for};
@@ -32,6 +34,21 @@ pub fn wait_until_listening(tcpdump: &mut Process) -> Result<(), Error> {
         true => Ok(tcpdump.stderr().contains("listening on").then_some(())),
         false => Err(Error::Other(tcpdump.stderr())),
     })
+}
+
+fn path_of(cable: &Cable, dir: &Path) -> PathBuf {
+    dir.join(format!("{}.pcap", cable.name))
+}
+
+/// When each of a tap's frames passed, in Unix seconds. The capture must be finished, and no pipe.
+pub fn times(cable: &Cable, dir: &Path) -> Result<Vec<f64>, Error> {
+    let unread = |why: seine_capture::ReadError| Error::Other(why.to_string());
+    let (mut frames, mut times) =
+        (seine_capture::open(&path_of(cable, dir)).map_err(unread)?, Vec::new());
+    while let Next::Frame(frame) = frames.next().map_err(unread)? {
+        times.push(frame.time as f64 / 1e9);
+    }
+    Ok(times)
 }
 
 /// Removes the captures from a case's folder.
@@ -63,7 +80,7 @@ impl Capture {
         let (mut tcpdumps, mut detect) = (Vec::new(), Command::new(program));
         detect.arg("detect");
         for cable in taps {
-            let path: PathBuf = dir.join(format!("{}.pcap", cable.name));
+            let path = path_of(cable, dir);
             if piped {
                 make_pipe(&path)?;
             }

@@ -65,7 +65,8 @@ pub struct Tap {
     pub accounts: [Account; 3],
     /// By the receipt, counted from 1.
     pub first_refused: Option<u64>,
-    pub last_refused: Option<u64>,
+    /// When the first and the last refused frame passed, by tcpdump.
+    pub refused_during: Option<Range<f64>>,
 }
 
 const ACCOUNTS: [&str; 3] = ["the status", "the receipt", "the metrics"];
@@ -104,11 +105,8 @@ pub fn judge(evidence: &Evidence, expected: &Expected, limits: Limits) -> Vec<Fi
 
 /// The reference trusts the receipt's blind spots, so this holds them against the real losses.
 fn vigilance(evidence: &Evidence, expected: &Expected, unexcused: &[Seen]) -> Finding {
-    let Sent { began_s, ended_s, .. } = evidence.sent;
-    let refused = evidence.taps.iter().filter_map(|tap| {
-        let sent_at = |frame: u64| began_s + (ended_s - began_s) * frame as f64 / tap.seen as f64;
-        Some(sent_at(tap.first_refused?)..sent_at(tap.last_refused?))
-    });
+    let ended_s = evidence.sent.ended_s;
+    let refused = evidence.taps.iter().filter_map(|tap| tap.refused_during.clone());
     let mut losses: Vec<_> = refused.collect();
     if let Expected::Interrupted { link_down } = expected {
         losses.extend(link_down.clone());

@@ -23,7 +23,7 @@ fn sound() -> Evidence {
         captured: 100,
         accounts,
         first_refused: None,
-        last_refused: None,
+        refused_during: None,
     };
     let alerts = vec![alert("a", 5.0, 0.3), alert("b", 22.0, 9.0), alert("c", 50.0, 0.4)];
     let fault =
@@ -61,7 +61,7 @@ fn refuse(evidence: &mut Evidence, reason: &str, first: u64) {
     recount(evidence, |counts| &mut counts.refused);
     evidence.refused_by_reason.insert(reason.into(), 10);
     evidence.taps[0].first_refused = Some(first);
-    evidence.taps[0].last_refused = Some(first + 9);
+    evidence.taps[0].refused_during = Some(0.6 * first as f64..0.6 * (first + 9) as f64);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::outside::within;
 use crate::record;
 use crate::taps::judge::{Account, Counts, Evidence, Expected, Tap, judge};
 use crate::taps::metrics::Metrics;
-use crate::taps::{Finding, Form};
+use crate::taps::{Finding, Form, capture};
 use crate::{Limits, Seen, Signal, unix_now};
 
 /// tcpdump's ring hands over a block that is not full after a second.
@@ -134,12 +134,17 @@ impl Rig<'_> {
                 |run: &Value, end, of_share| run[end].as_u64().or(run["among"][of_share].as_u64());
             let first_refused = runs().next().and_then(|run| end(run, "first", 0));
             let last_refused = runs().next_back().and_then(|run| end(run, "last", 1));
-            Tap { name, seen, captured, accounts, first_refused, last_refused }
+            let times = if needs_receipt { capture::times(cable, self.dir)? } else { Vec::new() };
+            let passed_at = |frame: Option<u64>| times.get(frame?.checked_sub(1)? as usize);
+            let refused_during = passed_at(first_refused)
+                .zip(passed_at(last_refused))
+                .map(|(first, last)| *first..*last);
+            Ok(Tap { name, seen, captured, accounts, first_refused, refused_during })
         });
         let packets = &status["packets"];
         let evidence = Evidence {
             sent,
-            taps: taps.collect(),
+            taps: taps.collect::<Result<_, Error>>()?,
             applied: packets["applied"].as_u64().unwrap_or(0),
             refused_by_reason: Deserialize::deserialize(&packets["refused_by_reason"])
                 .unwrap_or_default(),
