@@ -71,3 +71,4 @@ None of them showed a bug once it was tightened.
 | `whatever_befalls_its_files_…` | If a killed run's session opens after the seal has looked, it seals that one too. | [A seal ends only the session that it saw](bugs/seal-overtook-a-killed-run.md). | As strict: the same seeds and counts. Each seal must still end its session. |
 | `every_promise_is_kept_through_every_fault_and_…` | It moved to `tests/drills.rs`, so no other test runs beside it. | On a busy machine the load ended before the last fault. | As strict: the same faults, load, seeds and assertions. |
 | The tap drill's `vigilant` | A refusal's first and last frame have tcpdump's times, not times reckoned from the mean rate. | [Those were up to 0.5 s off, either way](tap-drill.md#where-the-drill-itself-was-wrong). | Not yet judged. The margins around a loss are the same. |
+| Five more cases of `fixed.txt` | They run alone too. | [They missed deadlines on a crowded machine](bugs/scripts-raced-with-their-set-up.md). | The same scripts and limits. |

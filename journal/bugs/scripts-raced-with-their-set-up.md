@@ -11,4 +11,7 @@
 | Those that poll a forwarder's or a follower's file | Only a probe saw it. | A reader can see a part of one `write`, and so half a line. | It reads again until the last line is whole. |
 | Seven that need a tap's every frame | Only a probe saw it. | They sent 2 s after starting the ingress, which took up to 2.2 s on an overloaded machine. | They wait until the cluster lists the tap. |
 
+`oversized-report-* restart`, `oversized-pull-*` and `queued-snapshots-*` move gigabytes against a deadline, which they missed on a crowded machine. They now run alone,
+as do `slow-syncs-make-alerts-late` and `lost-pipe-*`.
+
 **Left.** `outage-calls-the-restored-keepers-foreign` fails if k2 takes over a second to start, since `keepers wait` then reports one keeper against one. Only forced pauses have shown that.
