@@ -33,16 +33,20 @@ impl Disks {
     }
 
     /// Goes by each group's majority, since one full disk is a fault like any other.
-    pub fn room(&self, map: &Map, checkpoint_bytes: u64) -> Room {
+    pub fn least_free_bytes(&self, map: &Map) -> Option<u64> {
         let majorities = map.groups.values().filter_map(|placement| {
             let free = |&keeper| self.free_bytes(keeper).unwrap_or(u64::MAX);
             let mut free: Vec<_> = placement.wanted.iter().map(free).collect();
             free.sort_unstable();
             free.get(free.len().saturating_sub(1) / 2).copied()
         });
+        majorities.min()
+    }
+
+    pub fn room(&self, map: &Map, checkpoint_bytes: u64) -> Room {
         // A vault holds its old checkpoints until all the new ones are in.
         let reserve = RESERVE_BYTES.saturating_add(checkpoint_bytes / map.separate_vaults());
-        match majorities.min().unwrap_or(u64::MAX) / reserve {
+        match self.least_free_bytes(map).unwrap_or(u64::MAX) / reserve {
             0 => Room::Full,
             1 | 2 => Room::Tight,
             _ => Room::Plenty,

@@ -16,8 +16,6 @@ use crate::message::map::View;
 use crate::message::tap::FAR;
 use crate::message::tuning::ms;
 
-/// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
-const STATE_PER_JOURNAL_BYTE: u64 = 16;
 const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
@@ -234,7 +232,7 @@ impl Admission {
 }
 
 /// How much may be accepted ahead of the saved alerts. What is accepted must be applied, so it is
-/// no more than memory has room for.
+/// no more than memory and the disks have room for.
 fn credit_bytes(view: &View, paced: bool) -> u64 {
     let credits = if paced { PACED_CREDITS } else { 1 };
     let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
@@ -242,8 +240,7 @@ fn credit_bytes(view: &View, paced: bool) -> u64 {
 }
 
 fn room_bytes(view: &View) -> u64 {
-    let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX);
-    (room / STATE_PER_JOURNAL_BYTE).max(LEAST_CREDIT_BYTES)
+    view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES)
 }
 
 /// Whether a live tap's next chunk may leave its spool.
