@@ -209,6 +209,13 @@ fn needs_name_only_what_enabled_rules_read() {
 }
 
 #[test]
+fn a_byte_in_a_patterns_text_stands_for_itself() {
+    let rules = r#"rule a { param p = "\xffé[\x80-\xfe]" on stream p port 445 { alert client } }"#;
+    assert_eq!(compile(rules, &[]).needs().patterns[0].regex, r"\xffé[\x80-\xfe]");
+    assert_eq!(compile(rules, &[r"a.p=\xfeSMB"]).needs().patterns[0].regex, r"\xfeSMB");
+}
+
+#[test]
 fn handlers_for_some_ports_run_beside_those_for_all() {
     let rules = "
         rule a { param ports = [21] on attempt_failed { if server_port in ports { alert server_port } } }

@@ -1,6 +1,7 @@
 //! Names whose values are known at compile time, and expressions made of them.
 
 use std::ops::RangeInclusive;
+use std::str::Utf8Chunk;
 
 use seine_model::{proto, tcp};
 
@@ -114,8 +115,19 @@ impl Constants {
     }
 
     pub fn text(&self, expr: &Expr) -> Checked<String> {
+        Ok(String::from_utf8_lossy(&self.bytes(expr)?).into_owned())
+    }
+
+    /// A regular expression is UTF-8, so other bytes are written as its escapes.
+    pub fn pattern(&self, expr: &Expr) -> Checked<String> {
+        let escaped =
+            |part: Utf8Chunk| format!("{}{}", part.valid(), part.invalid().escape_ascii());
+        Ok(self.bytes(expr)?.utf8_chunks().map(escaped).collect())
+    }
+
+    fn bytes(&self, expr: &Expr) -> Checked<Vec<u8>> {
         match self.evaluate(expr)? {
-            Constant::Text(text) => Ok(String::from_utf8_lossy(&text).into_owned()),
+            Constant::Text(text) => Ok(text.to_vec()),
             _ => Err(Error::new(expr.span, "expected text in double quotes")),
         }
     }

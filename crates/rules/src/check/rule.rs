@@ -241,7 +241,7 @@ impl Trigger {
                 let port = |port| in_range(port, 1..=65_535, ports.span).map(|port| port as u16);
                 let listed = constants.evaluate(ports)?;
                 let server_ports = listed.members().iter().map(port).collect::<Checked<_>>()?;
-                let regex = check_regex(constants.text(regex)?, regex.span)?;
+                let regex = check_regex(constants.pattern(regex)?, regex.span)?;
                 Ok(Self::Pattern(Pattern {
                     proto: *proto,
                     regex,
