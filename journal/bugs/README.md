@@ -51,6 +51,9 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Emptied founders overlooked the founders that had the data](founders-that-hold-no-control.md)
 - [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
 - [A keeper without its key changed its data folder](keyless-keeper-tidied-its-folder.md)
+- [Taps that waited for an absent one filled the keepers' disks](waiting-taps-fill-the-disks.md)
+- [A connection on the ports of a half-closed one went unread](reused-ports-went-unread.md)
+- [A pattern with a high byte in plain quotes never matched](high-byte-in-a-pattern.md)
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md), which is open
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)
