@@ -58,7 +58,8 @@ None of them showed a bug once it was tightened.
 | `every_promise_is_kept_through_every_fault_and_…` | No more of its six drills run at once than there are cores. | On two cores the load ended before the last fault. | As strict: the same faults, seeds and assertions. |
 | `second-keeper-of-one-name-*`, `any-with-containers-*` | Each waits until its tap or its container's link is there. | On a busy machine each once began before that. | As strict: only the set-up changed. |
 | `.ci/run` | 16 fixed cases run at once on 32 cores, not 20. | Those that judge delays need spare cores. | As strict: the cases are the same. |
-| Eight cases of `fixed.txt` | They run one at a time, after the others. | [Other cases delayed them](bugs/cases-that-delay-each-other.md). | Not yet judged. The scripts are the same. |
+| Ten cases of `fixed.txt` | They run one at a time, after the others. | [Other cases delayed them](bugs/cases-that-delay-each-other.md). | Not yet judged. The scripts are the same. |
+| `leaving-standby-ousts-*` | The cut waits until a frame that both ingresses saw is accepted. | [Without one the product loses frames](bugs/stopped-standby-ends-the-source.md), and chance decided. | Not yet judged. Narrower: that state is now the open case `untied`. |
 | `any-with-containers-*`, `ring-change-*` | Each waits until its container has a network of its own. | The first hung once without it. | Not yet judged. Only the set-up changed. |
 | Every test with a `Lab`, and the drills of `every_promise_…` | With root, each has a loopback of its own. | [They could take each other's ports](bugs/tests-took-each-others-ports.md). | As strict: only the set-up changed. |
 | `known_issue_a_few_fresh_seeds_fail` | It pins three more seeds. | [They fail too](bugs/failing-seeds-of-0.5.0.md). | It still needs only one to fail. |

@@ -55,3 +55,13 @@ A seal ends only the holder of the session, and the status advises one only if t
 connection is shared and stays open, so it passed for one that is cut off, and a later stop held all alerts. One whose report names a session that is sealed or over no longer joins.
 
 **Not traced to its end.** In seed 4101788 a standby loses power, and its next process does not name the old capture as dead. After the writer's power loss, all wait for that capture.
+
+## A stopped standby that shares no frame with the journal
+**Found by** repeating `record/leaving-standby-ousts-* two`, which lost 572 frames in 1 of 27 runs. It is open.
+
+**Cause.** A standby that is not sure of its place waits for a silent writer, unless it is leaving. If the cut comes before any frame that both saw is in the journal, nothing ties the two mirrors,
+and the takeover gives up 2.25 s that the writer still holds. The script cut the writer as soon as the standby showed, so chance decided whether a scan had passed.
+
+**Test.** With `untied` no frame passes in that time, and it failed 5 of 5 runs. So did one run without the stop, since the standby takes over after 11 s anyway. The other cases now wait for a frame that both have seen.
+
+**Not tried.** Such a standby could leave its frames in its spool and not take over. If the writer has in fact died, that would strand them and hold all alerts, so it needs a check of its own.

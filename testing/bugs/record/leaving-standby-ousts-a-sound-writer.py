@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A standby has just started on another copy of the mirror. The writer is cut off for 8 s, and in that time the standby is told to stop.
 The writer holds every frame, so none may be lost. With `control` the standby is not stopped. With `old` it has run for 7 s.
-With `two`, a second tap carries time on, and the cut lasts 18 s."""
+With `two`, a second tap carries time on, and the cut lasts 18 s. With `untied`, no frame passes between the standby's start and the cut."""
 
 import sys
 import threading
@@ -9,9 +9,9 @@ import time
 
 from lib.base import CONTROL, main, say
 from lib.record import cut, ingest, links, procs, run, sh, sig, status, tap, until, up
-from lib.small import compare, counts, scanners, source
+from lib.small import compare, count, counts, lock, scanners, source
 
-IS_PAIR = "two" in sys.argv[1:]
+IS_PAIR, IS_UNTIED = "two" in sys.argv[1:], "untied" in sys.argv[1:]
 
 
 def body():
@@ -29,10 +29,15 @@ def body():
     stop = threading.Event()
     scanners("east", 1, every=0.1, stop=stop)
     time.sleep(2)
+    IS_UNTIED and lock.acquire()
     run("standby", "ingest --dir c/access/ingress -i east=copy --ring 96MiB --spool-dir spool-other --standby")
     until(lambda: source("east").get("standbys"), 20, "the standby")
+    if not IS_UNTIED:
+        seen_by_one = count["east"]
+        until(lambda: source("east")["accepted"] > seen_by_one, 20, "a frame that both have seen")
     time.sleep(7 * ("old" in sys.argv))
     cure = cut(links("writer"))
+    IS_UNTIED and lock.release()
     time.sleep(1)
     CONTROL or sig("TERM", "standby")
     time.sleep(17 if IS_PAIR else 7)
