@@ -7,4 +7,4 @@ The check of clients found these, all of which 0.4.0 has. The scripts are in `te
 | A link that loops, or leads through a file, kept a folder from being read. | Only a missing target counted as dangling. | Those count too. | `stray-entry-*` |
 | So does a file that cannot be opened or unpacked. | It may be a capture. | It stays an error that names the file, and the manual says so. That case left the finder's script. | |
 | A constant cannot name a param. | Constants are evaluated first. | The error is clear, and the manual was wrong. | |
-| `tcp_overlap` alone names nobody. | Sources ship only the bytes that a reader wants, and it has no reader. | Open. Giving it the readers of logins passed the script, but has had no independent check. | `overlap-rule-alone-*` |
+| `tcp_overlap` alone names nobody. | Sources ship only the bytes that a reader wants, and it has no reader. | It now needs the readers of logins, and costs what they cost. | `overlap-rule-alone-*`, `junk_that_wins_is_named` |

@@ -2,12 +2,14 @@ use std::collections::BTreeSet;
 
 use crate::{EventKind, Limits};
 
-/// The history of a pair needs all events of a group to judge any of them.
-const GROUPS: [&[EventKind]; 2] = {
+/// Each event on the left needs all on the right. The history of a pair judges a group of events
+/// together, and copies of bytes are compared only where a login could hide in them.
+const NEEDED_WITH: [(&[EventKind], &[EventKind]); 2] = {
     use EventKind::*;
+    let contacts = &[ContactMade, ContactMissed, ContactLost, PortAnnounced, PortClosed];
     [
-        &[ContactMade, ContactMissed, ContactLost, PortAnnounced, PortClosed],
-        &[LoginFailed, LoginSucceeded],
+        (contacts, contacts),
+        (&[LoginFailed, LoginSucceeded, OverlapConflict], &[LoginFailed, LoginSucceeded]),
     ]
 };
 
@@ -26,8 +28,9 @@ pub struct Needs {
 impl Needs {
     /// Its events, and those that bear on them. Some may come twice.
     pub fn tracked_events(&self) -> impl Iterator<Item = EventKind> {
-        let is_needed = |group: &&[EventKind]| group.iter().any(|kind| self.events.contains(kind));
-        self.events.iter().chain(GROUPS.into_iter().filter(is_needed).flatten()).copied()
+        let has_any = |kinds: &[EventKind]| kinds.iter().any(|kind| self.events.contains(kind));
+        let groups = NEEDED_WITH.into_iter().filter(move |(kinds, _)| has_any(kinds));
+        self.events.iter().chain(groups.flat_map(|(_, needed)| needed)).copied()
     }
 
     /// Whether what is shipped for these needs holds all that the others can read.

@@ -116,11 +116,12 @@ fn junk_that_wins_is_named() {
 fn conflicts(mut talk: Talk, request: &[(&str, Quality)]) -> usize {
     copies(&mut talk, UP, request);
     copies(&mut talk, DOWN, &[(REFUSAL, SOUND)]);
-    talk.run(&config(&[LoginFailed, OverlapConflict]))
-        .0
-        .iter()
-        .filter(|seen| seen.kind == OverlapConflict)
-        .count()
+    let [alone, beside_logins] =
+        [&[OverlapConflict][..], &[LoginFailed, OverlapConflict]].map(|kinds| {
+            talk.run(&config(kinds)).0.iter().filter(|it| it.kind == OverlapConflict).count()
+        });
+    assert_eq!(alone, beside_logins, "other rules make no difference");
+    alone
 }
 
 #[test]
