@@ -69,7 +69,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [`seine restart` moved the API, the console and the metrics](restart-moved-the-http-ports.md)
 - [Taps that were started again in turn hold all alerts](restarted-taps-passed-for-an-outage.md), which is open
 - [The seeds that failed in the final check of 0.5.0](failing-seeds-of-0.5.0.md), which are open
-- [A dead standby went back on the roster](dead-standby-rejoins-the-roster.md), which is open
+- [A dead standby went back on the roster](dead-standby-rejoins-the-roster.md)
 - [The last frame of an ingress that had ended counted twice](last-frame-of-a-capture-counted-twice.md)
 - [Small untruths about folders and rules](small-untruths-about-folders-and-rules.md)
 - [Under `--sort`, a leap that its capture came back from moved time](sorted-leap-moves-time.md)

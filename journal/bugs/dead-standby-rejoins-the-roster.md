@@ -4,4 +4,6 @@
 **Cause.** A successor names a dead ingress only while the roster lists it. If control has not seen its connection close, it counts as heard for 2 s, so each second roll call lists it again.
 A successor that ends between two of those takes the dead one's lock with it, and the entry stays for a minute.
 
-**Open.** Control could remember what the successor said. That passed `known_issue_a_standby_that_returns_…` and both seeds, but has had no independent check.
+**Fix.** Control's leader remembers what the successor said, until it hears the dead one again.
+
+**Test.** `a_standby_that_returns_only_to_be_stopped_…`, which was a known issue. Both seeds now hold.

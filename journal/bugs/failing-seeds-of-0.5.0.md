@@ -1,9 +1,9 @@
 # The seeds that failed in the final check of 0.5.0
-Each was traced by its frames on 3786a780, and `known_issue_a_few_fresh_seeds_fail` pins them. None loses a saved alert or applies a packet twice.
+Each was traced by its frames on 3786a780, and `known_issue_a_few_fresh_seeds_fail` pins those that still fail. None loses a saved alert or applies a packet twice.
 
 | Seed | Checker | Cause | Test made by hand |
 |---|---|---|---|
-| 77998777, 78014244 | `Converges` | [A dead standby goes back on the roster](dead-standby-rejoins-the-roster.md). | `known_issue_a_standby_that_returns_…` |
+| 77998777, 78014244 | `Converges` | [A dead standby goes back on the roster](dead-standby-rejoins-the-roster.md). Fixed. | `a_standby_that_returns_only_…` |
 | 78008538 | `Converges` | A standby is killed 0.1 s after its start, while control cannot commit its place on the roster. Its successor sees a roster without it, removes its lock, and is stopped in a cut. The entry is then committed, and nobody can say that it is dead. | None |
 | 77999113 | `RefusalsCounted` | [The keepers return with clocks behind packet time](slow-clocks-and-a-restarted-ingress.md), by 5 s, and all ingresses have restarted. After a reboot no counter shows the loss, and the new frames pass for old ones, so no gap is listed either. | `known_issue_keepers_that_return_…` |
 | 7401180 | `OnTime` | The only tap is started again 1 s after its end. That [passes for an outage](restarted-taps-passed-for-an-outage.md), so time stands for 2 s. The alert's 1.8 s keep the promise, but not the checker's 1 s. | `live/taps-that-start-in-turn-*` |

@@ -150,10 +150,7 @@ fn a_frame_that_two_captures_both_send_is_caught() {
 #[test]
 #[should_panic(expected = "fresh seeds still fail")]
 fn known_issue_a_few_fresh_seeds_fail() {
-    let seeds = [
-        7_301_443, 7_401_180, 77_998_777, 77_999_113, 78_008_538, 78_009_699, 78_010_198,
-        78_014_244,
-    ];
+    let seeds = [7_301_443, 7_401_180, 77_999_113, 78_008_538, 78_009_699, 78_010_198];
     let broken = seeds.into_par_iter().filter(|&seed| simulate(seed).violation.is_some());
     assert_eq!(broken.count(), 0, "fresh seeds still fail");
 }

@@ -49,6 +49,8 @@ pub(super) struct Candidate {
     heard_at: Duration,
     /// Its connection closed while it was heard, as at the end of a process.
     has_hung_up: bool,
+    /// Another has inherited its spool since it was last heard.
+    has_heir: bool,
     /// Since when it has been heard without a break.
     heard_since: Duration,
     /// The largest recent error of its clock, and when that was reported.
@@ -140,6 +142,10 @@ impl Taps {
 impl Candidates {
     fn hear(&mut self, mut report: TapReport, connection: ConnectionId, now: Duration) {
         self.dead_session = self.dead_session.max(report.dead_session);
+        // The heir says so only while the roster lists the dead one.
+        for (id, it) in &mut self.by_capture {
+            it.has_heir |= report.dead_captures.contains(id);
+        }
         let known = self.by_capture.remove(&report.capture);
         // A capture that has ended no longer names its interface.
         report.port = report.port.or(known.as_ref().and_then(|known| known.report.port));
@@ -159,6 +165,7 @@ impl Candidates {
             connection: Some(connection),
             heard_at: now,
             has_hung_up: false,
+            has_heir: false,
             heard_since,
             worst_offset,
         };
@@ -281,7 +288,7 @@ impl Candidates {
             noted.session > source.session || noted.roster_shrank_at > roster.shrank_at
         });
         let has_gone = |id: &CaptureId| {
-            self.by_capture.get(id).is_some_and(|it| it.report.leaving)
+            self.by_capture.get(id).is_some_and(|it| it.report.leaving || it.has_heir)
                 || self.by_capture.values().any(|it| it.report.dead_captures.contains(id))
         };
         let attendance = |id: &CaptureId, was: Attendance| {

@@ -87,8 +87,7 @@ fn the_last_ingress_ends_the_source_after_the_others_crash() {
 }
 
 #[test]
-#[should_panic(expected = "left open")]
-fn known_issue_a_standby_that_returns_only_to_be_stopped_leaves_the_source_open() {
+fn a_standby_that_returns_only_to_be_stopped_takes_its_predecessor_off_the_roster() {
     let is_left_open = |&runs_for_ms: &u32| {
         let (mut run, [writer, standby]) = pair(26);
         run.site.world.cut_power(standby);
