@@ -6,3 +6,14 @@
 **Fix.** A limit outside 1 to 10,000 gets 400. A read, and the page's search too, ends at its next step once the request has been dropped.
 
 **Tests.** Both cases of `clients/api-page-is-short-*`.
+
+## A deposed leader ended the page
+**Found by** the check of the core: for up to 1.6 s after a cut, the old leader of the alert log gave a short page that lacked saved alerts. 0.4.0 has it.
+
+**Cause.** The API read as a follower does, which never asks a quorum where the log ends.
+
+**Fix.** It first reads as `seine alerts` does, and follows only if it found nothing and is to wait.
+
+**Cost.** Each request is one small replicated write, so it gets 503 while the alert log can take none.
+
+**Test.** `record/cut-keeper-ends-the-api-page-early.py`, which fails without the fix.
