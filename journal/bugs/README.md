@@ -54,6 +54,8 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Taps that waited for an absent one filled the keepers' disks](waiting-taps-fill-the-disks.md)
 - [A connection on the ports of a half-closed one went unread](reused-ports-went-unread.md)
 - [A pattern with a high byte in plain quotes never matched](high-byte-in-a-pattern.md)
+- [A restore of wider rules refuses a tap's spool](restore-of-wider-rules.md), which is open
+- [`seine restart` waits for the hung keeper that it is to restart](restart-of-a-hung-keeper.md), which is open
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md), which is open
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)
