@@ -52,7 +52,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
 - [A keeper without its key changed its data folder](keyless-keeper-tidied-its-folder.md)
 - [Taps that waited for an absent one filled the keepers' disks](waiting-taps-fill-the-disks.md)
-- [A connection on the ports of a half-closed one went unread](reused-ports-went-unread.md)
+- [A connection on the ports of a half-closed one goes unread](reused-ports-went-unread.md), which is open
 - [A pattern with a high byte in plain quotes never matched](high-byte-in-a-pattern.md)
 - [A restore of wider rules refuses a tap's spool](restore-of-wider-rules.md), which is open
 - [`seine restart` waits for the hung keeper that it is to restart](restart-of-a-hung-keeper.md), which is open

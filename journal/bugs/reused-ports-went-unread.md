@@ -1,7 +1,8 @@
-# A connection on the ports of a half-closed one went unread
+# A connection on the ports of a half-closed one goes unread
 - **Found by** the check of clients. A tap missed one FIN, and 30 FTP guesses on the same ports, with lower sequence numbers, named nobody. 0.4.0 has it.
-- **Cause.** Only a RST or both FINs let a handshake replace a flow, so the new bytes passed for old ones.
-- **Fix.** After either FIN, a SYN-ACK from a server that has spoken before starts a new flow. The tests' model of flows has the same rule.
-- **Tried first.** A SYN from a side that has finished. A client could then hide a login behind a forged FIN and SYN, which `a_syn_that_the_flow_ignores_…` caught.
-- **Not covered.** A tap that sees only the client, and an earlier connection that showed no FIN at all. Telling those from a forged SYN needs the sequence numbers, which a flow's life does not see.
-- **Test.** `field/reused-ports-*` and `after_one_fin_only_the_servers_…`. Its argument `silent` shows what is left.
+- **Cause.** Only a RST or both FINs let a handshake replace a flow, so the new bytes pass for old ones.
+- **Tried first.** A SYN from a side that has finished started a new flow. A client could then hide a login behind a forged FIN and SYN, which `a_syn_that_the_flow_ignores_…` caught.
+- **Tried and undone** (f234f904). After either FIN, the server's second SYN-ACK started a new flow. Its check found that a mirror which doubles frames then hid all short connections, and that a client can make the server repeat its SYN-ACK.
+  `field/doubled-syn-ack-*` and `field/forged-fin-before-*` guard that now. With a RST in the FIN's place, the second of them fails on 0.4.0 too, and is open.
+- **What is left to try.** Only a SYN-ACK with another number should start a flow. A flow's life sees no numbers, and a flow with no session keeps none.
+- **Test.** `field/reused-ports-*`, which is expected to fail.

@@ -296,10 +296,6 @@ fn restarts(flow: &Flow, segment: Option<Segment>, sender: Side) -> bool {
     match segment {
         _ if flow.has_failed() => true,
         Some(Segment::Syn | Segment::SynAck) if flow.has(bit::CLOSED) => true,
-        // The other FIN may have been missed. A client could forge a FIN and a SYN, but not this.
-        Some(Segment::SynAck) if sender != flow.client() && flow.has(of(sender, bit::SENT)) => {
-            flow.has(of(sender, bit::FINISHED) | of(!sender, bit::FINISHED))
-        }
         Some(Segment::Syn) if flow.has(bit::BEGAN_WITH_SYN_ACK) => sender != flow.client(),
         Some(Segment::Syn) => !flow.has(bit::BEGAN_WITH_SYN),
         _ => false,

@@ -76,21 +76,6 @@ fn a_syn_takes_the_place_of_a_flow_that_it_cannot_belong_to() {
 }
 
 #[test]
-fn after_one_fin_only_the_servers_next_syn_ack_starts_a_new_flow() {
-    for finisher in [UP, DOWN] {
-        for (sender, flags, starts) in [(DOWN, SYN | ACK, 2), (UP, SYN, 1), (UP, SYN | ACK, 1)] {
-            let mut talk = Talk::tcp(445);
-            talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK).flags(finisher, FIN | ACK);
-            talk.at(1).flags(sender, flags);
-            assert_eq!(talk.starts().len(), starts, "{finisher} {sender} {flags}");
-        }
-    }
-    let mut through_a_slower_tap = Talk::tcp(445);
-    through_a_slower_tap.flags(UP, SYN).flags(UP, FIN | ACK).at(1).flags(DOWN, SYN | ACK);
-    assert_eq!(through_a_slower_tap.starts().len(), 1);
-}
-
-#[test]
 fn without_a_handshake_the_lower_port_serves_or_else_the_receiver() {
     for (port, first_up, server) in
         [(80, DOWN, SERVER), (50_000, UP, CLIENT), (40_000, DOWN, CLIENT)]

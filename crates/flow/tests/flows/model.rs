@@ -31,7 +31,6 @@ struct Flow {
     pending: Option<(Moment, bool)>,
     acked: bool,
     heard_client: bool,
-    heard_server: bool,
     finished: [bool; 2],
     closed: bool,
     end: Moment,
@@ -150,9 +149,7 @@ impl<'a> Model<'a> {
         self.flows.retain(|flow| {
             let belongs = flow.first_flags == Some(SYN)
                 || (flow.first_flags == Some(SYN | ACK) && flow.ends == sent);
-            let reopens = flow.ends != sent && flow.heard_server && flow.finished.contains(&true);
-            let replaced =
-                if flow.closed { syn || syn_ack } else { syn && !belongs || syn_ack && reopens };
+            let replaced = if flow.closed { syn || syn_ack } else { syn && !belongs };
             !(replaced && [sent, reversed(sent)].contains(&flow.ends))
         });
         let found = self.flows.iter().position(|flow| [sent, reversed(sent)].contains(&flow.ends));
@@ -183,7 +180,6 @@ impl<'a> Model<'a> {
         let flow = &mut self.flows[index];
         let up = flow.ends == sent;
         flow.heard_client |= up;
-        flow.heard_server |= !up;
         let idle = if control.is_some() { self.limits.tcp_idle } else { self.limits.other_idle };
         if !flow.closed {
             flow.end = after(stamp, idle);
