@@ -161,6 +161,23 @@ fn a_table_keeps_what_its_comparisons_need() {
 }
 
 #[test]
+fn a_comparison_that_an_alert_only_shows_keeps_more_and_never_less() {
+    for (condition, shown, keeps) in [
+        ("t.count >= 3", r#"saying if t.count >= 10 { "a" } else { "b" }"#, Some(10)),
+        ("t.count >= 3", "with { heavy: t.count > 10 }", Some(11)),
+        ("t.count >= 30", "with { heavy: t.count > 10 }", Some(30)),
+        ("server_port == 1", "with { n: t.count, heavy: t.count > 10 }", None),
+    ] {
+        let handler = format!("t.add(server_port) if {condition} {{ alert 1 {shown} }}");
+        let program = compile(
+            &format!("rule r {{ table t: set<int> within 1s on packet {{ {handler} }} }}"),
+            &[],
+        );
+        assert_eq!(program.explain()[0].keeps, keeps, "{shown}");
+    }
+}
+
+#[test]
 fn only_what_the_store_uses_is_sent() {
     let rule = "rule r { table t[addr]: counter within 1s on login_failed {
         if user != \"root\" { t[client].add(user.length) } } }";

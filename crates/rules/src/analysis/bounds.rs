@@ -20,13 +20,13 @@ pub fn keeps(rule: &Rule) -> Vec<Option<u64>> {
         if !matches!(rule.tables[table].kind, Kind::Set | Kind::Counter) {
             return None;
         }
+        let counts =
+            uses(rule, table).filter(|used| matches!(used.how, Access::Add | Access::Count));
+        let limits = counts.flat_map(|used| {
+            let compared = &facts[used.at].compared;
+            used.effect.results.iter().map(|&count| compared[usize::from(count)])
+        });
         if let Some(declared) = rule.tables[table].keep {
-            let counts =
-                uses(rule, table).filter(|used| matches!(used.how, Access::Add | Access::Count));
-            let limits = counts.flat_map(|used| {
-                let compared = &facts[used.at].compared;
-                used.effect.results.iter().map(|&count| compared[usize::from(count)])
-            });
             return Some(limits.fold(declared, u64::max));
         }
         let (mut most, mut only_samples) = (None, true);
@@ -47,7 +47,8 @@ pub fn keeps(rule: &Rule) -> Vec<Option<u64>> {
                 (_, None) => {}
             }
         }
-        most.or(only_samples.then_some(MAX_SAMPLES as u64)).map(|most| most.max(1))
+        most.or(only_samples.then_some(MAX_SAMPLES as u64))
+            .map(|most| limits.fold(most.max(1), u64::max))
     };
     (0..rule.tables.len()).map(keep).collect()
 }
@@ -85,7 +86,7 @@ struct Facts {
     decides: Vec<bool>,
     /// A number above which no decision can tell its values apart.
     needed: Vec<Option<u64>>,
-    /// The same, for the comparisons with known numbers alone.
+    /// The same, for the comparisons with known numbers alone, also in sentences and evidence.
     compared: Vec<u64>,
 }
 
@@ -94,25 +95,32 @@ impl Facts {
         let graph = &handler.graph;
         let changes = handler.effects.iter().filter(|effect| !effect.is_read());
         let decides = feeding(handler, changes.flat_map(deciding_inputs));
-        let most = upper_bounds(graph);
+        let (most, live) = (upper_bounds(graph), live(handler));
         let mut needed = vec![Some(0); decides.len()];
         let mut compared = vec![0; decides.len()];
-        let mut need = |value: Value, bound: Option<i64>, extra: u64| {
+        let mut need = |value: Value, bound: Option<i64>, extra: u64, is_decision: bool| {
             let (at, bound) = (usize::from(value), bound.map(|bound| bound.max(0) as u64 + extra));
-            needed[at] = needed[at].zip(bound).map(|(a, b)| a.max(b));
+            if is_decision {
+                needed[at] = needed[at].zip(bound).map(|(a, b)| a.max(b));
+            }
             compared[at] = compared[at].max(bound.unwrap_or(0));
         };
-        for value in graph.values().filter(|&value| decides[usize::from(value)]) {
+        for value in graph.values().filter(|&value| live[usize::from(value)]) {
+            let is_decision = decides[usize::from(value)];
             match *graph.node(value) {
                 Node::Binary(operator @ (Binary::Less | Binary::Equal), a, b) => {
-                    need(a, most[usize::from(b)], (operator == Binary::Equal).into());
-                    need(b, most[usize::from(a)], 1);
+                    need(a, most[usize::from(b)], (operator == Binary::Equal).into(), is_decision);
+                    need(b, most[usize::from(a)], 1, is_decision);
                 }
-                ref node => node.operands().for_each(|operand| need(operand, None, 0)),
+                ref node => node.operands().for_each(|operand| need(operand, None, 0, is_decision)),
             }
         }
-        handler.effects.iter().flat_map(deciding_inputs).for_each(|input| need(input, None, 0));
-        Self { live: live(handler), decides, needed, compared }
+        handler
+            .effects
+            .iter()
+            .flat_map(deciding_inputs)
+            .for_each(|input| need(input, None, 0, true));
+        Self { live, decides, needed, compared }
     }
 }
 
