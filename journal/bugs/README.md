@@ -129,6 +129,8 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Any error took back a search for SIP extensions](sip-error-took-back-a-search.md)
 - [An exchange whose calls were redirected was named](sip-redirected-calls-named.md)
 - [A phone that renewed its subscriptions together was named](sip-renewals-named.md)
+- [A spool's note outlived the restore that it told of](note-outlives-its-restore.md)
+- [The cluster's time leapt at an election](time-leaps-at-an-election.md)
 - [A slow clock threw the cluster's time ahead](slow-clock-throws-time-ahead.md)
 - [`slow_scan` forgets a miss that stays alone for a minute (left)](slow-scan-forgets-a-lone-miss.md)
 - [A slow disk's syncs counted twice](slow-syncs-count-twice.md)

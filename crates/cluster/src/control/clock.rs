@@ -23,7 +23,8 @@ const LEAST_READINGS: usize = 2;
 /// How long a new leader waits for all keepers before a majority will do.
 const ALL_HEARD_WITHIN: Duration = ms(1_200);
 /// This near the median, the leader's own clock is the better one, since it needs no message.
-const OWN_CLOCK_WITHIN: Time = SECOND / 4;
+/// Two leaders can differ by twice as much, which a tap must not take for a leap.
+const OWN_CLOCK_WITHIN: Time = SECOND / 8;
 /// A lead over the clocks shrinks by one part in this many. Taps can slow down by more.
 const LEAD_SHRINKS: Time = 25;
 /// A lead under this passes by itself. So no live source can start one.

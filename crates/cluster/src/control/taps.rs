@@ -12,7 +12,8 @@ use crate::message::ledger::{Progress, Standing};
 use crate::message::map::SourceInfo;
 use crate::message::roster::{Attendance, Members, Roster};
 use crate::message::tap::{
-    CaptureId, FAR, JournalReach, NEAR, OVERLAP, Successor, TapHealth, TapNews, TapReport,
+    CaptureId, FAR, JournalReach, NEAR, OVERLAP, SourceNote, Successor, TapHealth, TapNews,
+    TapReport,
 };
 use crate::message::tuning::ms;
 
@@ -216,7 +217,12 @@ impl Candidates {
         self.writer(source, now).is_none()
             && !self.last_writer(source).is_some_and(has_left)
             && self.dead_session != Some(source.session)
-            && self.present(now).all(|it| it.report.noted.session <= source.session)
+            && self.notes(source, now).all(|noted| noted.session <= source.session)
+    }
+
+    /// The notes that the source has not outlived. Another's indexes may be of a log that was lost.
+    fn notes(&self, source: &Progress, now: Duration) -> impl Iterator<Item = SourceNote> {
+        self.present(now).map(|it| it.report.noted).filter(|it| source.observed() <= it.since)
     }
 
     /// Whether none is heard, or only ones that lack frames which another may hold.
@@ -287,8 +293,7 @@ impl Candidates {
         led_since: Duration,
         now: Duration,
     ) -> Members {
-        let is_restored = self.present(now).any(|it| {
-            let noted = it.report.noted;
+        let is_restored = self.notes(source, now).any(|noted| {
             noted.session > source.session || noted.roster_shrank_at > roster.shrank_at
         });
         let has_gone = |id: &CaptureId| {

@@ -214,6 +214,8 @@ pub(crate) struct SourceNote {
     pub session: u64,
     /// The same for [`Roster::shrank_at`], and those who are on that roster.
     pub roster_shrank_at: u64,
+    /// When it first said so. A source that has gone beyond that has had a writer since.
+    pub since: Time,
 }
 
 /// How an ingress's questions to its source's journal have fared of late.

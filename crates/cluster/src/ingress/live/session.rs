@@ -173,9 +173,10 @@ impl TapIngress {
         self.spool.unlock_dead(|id| roster.has(id) || writer.is_some_and(|it| has_claimed(id, it)));
         if let Some((_, info)) = self.source_in(&view)
             && (self.session.is_some() || self.news.relieved_by.is_some())
+            && self.clock.is_calibrated()
         {
-            let roster_shrank_at = roster.shrank_at;
-            self.spool.note(SourceNote { session: info.session, roster_shrank_at });
+            let (roster_shrank_at, since) = (roster.shrank_at, self.clock.time_at(now.uptime));
+            self.spool.note(SourceNote { session: info.session, roster_shrank_at, since });
         }
         match self.news.settled_until {
             Some(until) => self.settle(now, until),

@@ -197,7 +197,8 @@ impl Spool {
     }
 
     pub fn note(&mut self, note: SourceNote) {
-        if std::mem::replace(&mut self.noted, note) != note {
+        if note != (SourceNote { since: note.since, ..self.noted }) {
+            self.noted = note;
             self.save_small(NOTE_FILE, &pack(&note));
         }
     }
