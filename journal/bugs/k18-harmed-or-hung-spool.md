@@ -38,14 +38,3 @@ that had found its ring full. So a ring that overflowed before its first read no
 - An ingress exits only once the disk is back. Its source has ended by then, and Linux does not reap a process while a thread waits for a frozen file system.
 
 **Tests.** `live/hung-spool-*`, and its `reload`, which fails with only the first half of the fix.
-
-## A restart on a hung disk
-**Found by** the check of taps' starts. The old ingress ended the source, and the timers passed the frames in its successor's ring.
-
-**Cause.** A successor showed only by its lock file or its report, and both wait for the disk.
-
-**Fix.** While it starts, it holds a shared lock on the folder itself, which needs no write. An ingress that is stopped takes that for a successor, and leaves the source open. A reload still waits for the lock file.
-
-**Cost.** All alerts then wait until the disk is back, or for a seal. An ingress of 0.4.0 does not look for that lock.
-
-**Tests.** `live/restart-on-a-hung-*`, and `a_newcomer_shows_until_it_has_started`.

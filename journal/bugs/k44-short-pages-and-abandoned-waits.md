@@ -7,13 +7,11 @@
 
 **Tests.** Both cases of `clients/api-page-is-short-*`.
 
-## A deposed leader ended the page
-**Found by** the check of the core: for up to 1.6 s after a cut, the old leader of the alert log gave a short page that lacked saved alerts. 0.4.0 has it.
+## A deposed leader ends the page, which is open
+**Found by** the check of the core: for up to 1.6 s after a cut, the old leader of the alert log gave a short page that lacked saved alerts. The next page has them. 0.4.0 has it.
 
-**Cause.** The API read as a follower does, which never asks a quorum where the log ends.
+**Cause.** The API reads as a follower does, which never asks a quorum where the log ends.
 
-**Fix.** It first reads as `seine alerts` does, and follows only if it found nothing and is to wait.
+**Tried and undone** (d24eed47). Each request first asked a quorum, which is a write. Its check found that on full disks 40 requests then stopped all reading of the log (`record/api-reads-on-full-*`), and that polls grew the log. It needs a read that a quorum confirms with no write.
 
-**Cost.** Each request is one small replicated write, so it gets 503 while the alert log can take none.
-
-**Test.** `record/cut-keeper-ends-the-api-page-early.py`, which fails without the fix.
+**Test.** `record/cut-keeper-ends-the-api-page-early.py`, which is expected to fail.

@@ -16,11 +16,7 @@ In a later one the writer learned of the flap only after the link was back. The 
 **Left.**
 - A standby that stays away for longer is given up (`known_issue_a_link_that_flaps_…`). A wait without end was tried, and lost no frame. But a flap after a standby's death then held all alerts, and the seal that the status advises ended the tap's only ingress.
 - A writer that is stopped during the wait gives the frames up (`record/stop-after-a-link-*`, from the check of this fix). Letting it wait too still lost them in one of two runs, and was undone.
-
-## Two links that are down in turn in one outage
-A report said only since when a link had been up, so a standby whose own link flapped later seemed to lack the writer's gap too. It now lists each time that the link was down.
-Where the writer's link was down, a standby on another interface goes on if its own stayed up for 2.25 s more, which is how far two mirrors can differ. A shorter time is left (`known_issue_links_that_…`).
-The tests are `record/link-down-passes-* outage` and `two_links_that_are_down_in_turn_…`.
+- A report says only since when a link has been up. So a standby whose own link flapped later in one outage seems to lack the frames too (`record/link-down-passes-* outage`). A report that lists each time that the link was down passed the script, and was undone (6993afa9). Its check found that a standby whose link was down then ousted the writer (`record/standby-whose-link-is-down-*`), and that one wrote on past its own, longer gap (`record/standby-that-fills-*`). Both lost more.
 
 ## A change of rules beside a standby that is cut off
 The same check found that such a standby's frames are refused as `late` once the writer crashes, since they lack bytes that the new rules read (`record/rule-change-spoils-*`). 0.4.0 has it too. It is open, and two ways were weighed but not built.

@@ -4,6 +4,7 @@ Each repeated on real processes, and its control held. What the check of a fix f
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
 | `record/lost-standby-is-no-problem.py` | The check of records | The problems never look at the roster. No fix was tried. |
+| `live/restart-on-a-hung-*` | The check of taps' starts | A successor whose disk hangs has no lock and does not report, so the old ingress ends the source. A lock on the folder itself needs no write. That passed the script, and was undone (0d2029c6): a successor that then failed or was killed left all alerts waiting for a seal (`live/successor-that-fails-on-*`), and so could one on a sound disk. |
 
 ## Leads that nobody has shown
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.

@@ -68,10 +68,6 @@ impl Candidate {
         self.is_capturing_at(time) && self.report.link_up_since <= time
     }
 
-    fn was_link_up_in(&self, from: Time, until: Time) -> bool {
-        self.report.link_downs.iter().all(|down| down.end <= from || until < down.start)
-    }
-
     /// The first time, from this one on, whose frames it holds.
     fn resumes_at(&self, time: Time) -> Option<Time> {
         let held = self.report.spans.iter().filter(|span| time < span.end).map(|span| span.start);
@@ -388,19 +384,11 @@ impl Candidates {
             let goes_on = is_writer(candidate) && candidate.is_capturing_at(settled + NEAR);
             let resumes_at = if goes_on { settled } else { candidate.resumes_at(settled)? };
             let is_cut = is_journal_there && reach == JournalReach::Cut;
-            let is_able = !(leaving || yields || is_cut) && is_sure(candidate);
-            let is_fit = is_able && link_up_since <= settled;
-            // In a backlog, a link that went down only later can still fill the writer's gap.
-            let saw_next = match is_writer(candidate) {
-                true => candidate.was_link_up_in(settled, settled),
-                false => {
-                    is_able && beside.is_none() && candidate.was_link_up_in(settled, settled + FAR)
-                }
-            };
+            let is_fit =
+                !(leaving || yields || is_cut) && link_up_since <= settled && is_sure(candidate);
             let is_ready = is_fit && candidate.is_capturing_at(settled);
             let newest = candidate.report.capturing_since.filter(|_| is_ready && !standby);
-            let fitness = (is_fit, is_fit || saw_next);
-            Some((std::cmp::Reverse(resumes_at), newest, fitness, is_writer(candidate), !standby))
+            Some((std::cmp::Reverse(resumes_at), newest, is_fit, is_writer(candidate), !standby))
         };
         // It would give up the frames that follow the end, and hold time back while it looked.
         let is_too_soon = |candidate: &Candidate| {

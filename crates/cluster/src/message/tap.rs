@@ -189,8 +189,6 @@ pub(crate) struct TapReport {
     pub capturing_since: Option<Time>,
     /// Since when its link has been up without a break. The end of time while it is down.
     pub link_up_since: Time,
-    /// When its link was down, each from the start of a chunk. The oldest are joined.
-    pub link_downs: Vec<Range<Time>>,
     /// Before this time it may have refused frames, or left out what the rules read.
     pub whole_since: Time,
     pub noted: SourceNote,

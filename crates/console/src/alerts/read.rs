@@ -55,40 +55,31 @@ impl Read {
         }
         let mark = Some(&self.mark).filter(|mark| !mark.is_empty());
         let seen = mark.map(|mark| mark.parse()).transpose().map_err(SearchError::WrongMark)?;
-        let mut search = Search {
+        let search = Search {
             filter: filter.clone(),
             seen: seen.or(LogMark::before(self.from)),
             ..Search::all_from(self.from)
         };
+        let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
         let (began, mut lines, mut found) = (Instant::now(), Lines::default(), 0);
-        // Only a search that does not follow asks a quorum where the log ends.
-        for follows in [false, true] {
-            let patience = Patience::silent(ANSWER_WITHIN);
-            let mut results = Results::open(access, search.clone(), follows, patience)?;
-            let is_over = |found| found > 0 || began.elapsed() >= wait;
-            while let Some(page) = results.next_page()? {
-                asked()?;
-                // A search checks one mark, and this one has passed.
-                if seen.is_some() && page.kept.end < self.from {
-                    return Self { mark: String::new(), ..*self }.run(access, filter, asked);
-                }
-                (lines.next, lines.oldest, lines.mark) =
-                    (page.rest.start, page.kept.start, page.newest);
-                for saved in &page.alerts {
-                    lines.eve += &saved.eve_line();
-                    found += 1;
-                    if found == limit {
-                        return Ok(Lines { next: saved.offset + 1, ..lines });
-                    }
-                }
-                if follows && page.rest.is_empty() && is_over(found) {
-                    break;
+        while let Some(page) = results.next_page()? {
+            asked()?;
+            // A search checks one mark, and this one has passed.
+            if seen.is_some() && page.kept.end < self.from {
+                return Self { mark: String::new(), ..*self }.run(access, filter, asked);
+            }
+            (lines.next, lines.oldest, lines.mark) =
+                (page.rest.start, page.kept.start, page.newest);
+            for saved in &page.alerts {
+                lines.eve += &saved.eve_line();
+                found += 1;
+                if found == limit {
+                    return Ok(Lines { next: saved.offset + 1, ..lines });
                 }
             }
-            if is_over(found) {
+            if page.rest.is_empty() && (found > 0 || began.elapsed() >= wait) {
                 break;
             }
-            (search.offsets.start, search.seen) = (lines.next, search.seen.max(lines.mark));
         }
         Ok(lines)
     }

@@ -114,13 +114,10 @@ pub fn ingest(
 ) -> Result<Ingested, Error> {
     let (count, has_files) = (interfaces.len(), !files.is_empty());
     let head_starts = Vec::from_iter(interfaces.iter().map(|it| HeadStart::arm(&it.open)));
-    let newcomers = Vec::from_iter(interfaces.iter().map(|it| it.announce(access, options)));
     let taps = interfaces.into_iter().map(|it| LiveTap::new(it, count, access, options));
     let taps = taps.collect::<Result<Vec<_>, _>>()?;
     let mut threads = Threads::new(access, signals.clone());
-    let opened = tap::open_all(&taps, head_starts, access)?;
-    drop(newcomers);
-    for (tap, (ingress, watch)) in taps.iter().zip(opened) {
+    for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, head_starts, access)?) {
         threads.spawn(ingress, Some((tap, watch)))?;
     }
     on_event(IngestEvent::Capturing);

@@ -20,23 +20,8 @@ const SYNC_EVERY: Duration = Duration::from_millis(500);
 const DEFAULT_BYTES: u64 = 64 << 30;
 const LEAST_DEFAULT_BYTES: u64 = 64 << 20;
 
-/// A starting ingress's shared lock on the folder itself, which needs no write to the disk.
-pub(super) struct Newcomer {
-    _folder: File,
-}
-
-impl Newcomer {
-    /// With no folder there is nobody to tell.
-    pub fn show(root: &Path, source: &str) -> Option<Self> {
-        let folder = File::open(root.join(folder_name(source))).ok()?;
-        folder.lock_shared().is_ok().then_some(Self { _folder: folder })
-    }
-}
-
 pub(crate) struct SpoolFolder {
     path: PathBuf,
-    /// Kept open, so that a look for a [`Newcomer`] never waits for the disk.
-    handle: Option<File>,
     locks: HashMap<String, File>,
     /// How long the files that this process appends to must be.
     lengths: HashMap<String, u64>,
@@ -47,12 +32,11 @@ pub(crate) struct SpoolFolder {
 impl SpoolFolder {
     pub fn open(root: &Path, source: &str) -> Result<Self, Error> {
         let path = root.join(folder_name(source));
-        let (handle, locks, lengths) = Default::default();
-        let mut folder = Self { path: path.clone(), handle, locks, lengths, syncer: None };
+        let (locks, lengths) = Default::default();
+        let mut folder = Self { path: path.clone(), locks, lengths, syncer: None };
         for made in make_private_unsynced(&path)? {
             folder.sync_soon(made.into()).at(made)?;
         }
-        folder.handle = File::open(&path).ok();
         Ok(folder)
     }
 
@@ -179,13 +163,6 @@ impl SpoolDisk for SpoolFolder {
         removed
     }
 
-    fn has_newcomer(&mut self) -> bool {
-        self.handle.as_ref().is_some_and(|folder| {
-            let tried = folder.try_lock().map(|()| folder.unlock());
-            matches!(tried, Err(TryLockError::WouldBlock))
-        })
-    }
-
     fn free_locks(&mut self) {
         self.locks.clear();
     }
@@ -241,17 +218,6 @@ mod tests {
             }
             assert!(starts.join().unwrap());
         });
-    }
-
-    #[test]
-    fn a_newcomer_shows_until_it_has_started() {
-        let root = tempfile::tempdir().unwrap();
-        let mut running = SpoolFolder::open(root.path(), "eth1").unwrap();
-        assert!(!running.has_newcomer());
-        let newcomer = Newcomer::show(root.path(), "eth1");
-        assert!(running.has_newcomer());
-        drop(newcomer);
-        assert!(!running.has_newcomer());
     }
 
     #[test]

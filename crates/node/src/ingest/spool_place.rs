@@ -76,10 +76,6 @@ impl SpoolDisk for MovedSpool {
         if is_absent(&present) { former } else { present }
     }
 
-    fn has_newcomer(&mut self) -> bool {
-        self.present.has_newcomer()
-    }
-
     fn try_lock(&mut self, name: &str) -> io::Result<bool> {
         let in_former = self.former.try_lock(name);
         if !is_absent(&in_former) && !in_former? {

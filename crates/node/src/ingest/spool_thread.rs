@@ -105,10 +105,6 @@ impl SpoolDisk for SpoolThread {
         self.ask(move |disk| disk.try_lock(&name))
     }
 
-    fn has_newcomer(&mut self) -> bool {
-        self.reader.has_newcomer()
-    }
-
     fn free_locks(&mut self) {
         self.queue(|disk| {
             disk.free_locks();

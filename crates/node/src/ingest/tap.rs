@@ -12,7 +12,7 @@ use super::IngestOptions;
 use super::builds::CapturingBuilds;
 use super::head_start::HeadStart;
 use super::relief::Post;
-use super::spool::{Newcomer, SpoolFolder};
+use super::spool::SpoolFolder;
 use super::spool_place::{MovedSpool, default_root, former_root};
 use super::spool_thread::SpoolThread;
 use super::succession::Watch;
@@ -53,17 +53,6 @@ fn advise(error: Error) -> Error {
     Error::Other(format!("{error}; give the spool another place with --spool-dir"))
 }
 
-fn spool_root(access: &Access, options: &IngestOptions) -> Result<PathBuf, Error> {
-    options.spool_dir.clone().map_or_else(|| default_root(access), Ok).map_err(advise)
-}
-
-impl Interface {
-    /// Tells an ingress that is stopped meanwhile not to end the source.
-    pub(super) fn announce(&self, access: &Access, options: &IngestOptions) -> Option<Newcomer> {
-        Newcomer::show(&spool_root(access, options).ok()?, &self.source)
-    }
-}
-
 impl LiveTap {
     pub fn new(
         interface: Interface,
@@ -71,7 +60,8 @@ impl LiveTap {
         access: &Access,
         options: &IngestOptions,
     ) -> Result<Self, Error> {
-        let (root, Interface { source, name, .. }) = (spool_root(access, options)?, &interface);
+        let root = options.spool_dir.clone().map_or_else(|| default_root(access), Ok);
+        let (root, Interface { source, name, .. }) = (root.map_err(advise)?, &interface);
         let post = Post::take(&root, source, name).map_err(advise)?;
         if post.was_relieved {
             tracing::warn!(

@@ -1,6 +1,5 @@
 //! One ingress of a tap is told to stop while another is away.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -175,35 +174,6 @@ fn a_writer_whose_link_goes_down_waits_for_a_standby_but_keeps_the_delay() {
         after(&mut run, AWAY_FROM + 15.0);
         assert_eq!(stall(&run), 0, "{down_seconds}");
     }
-}
-
-/// The frames lost in an outage of 14 s, in which the writer's link and the standby's are down
-/// for these seconds of it.
-fn lost_to_links_in_an_outage(downs: [Range<u64>; 2]) -> u64 {
-    let (mut run, both) = pair(30);
-    for (id, Range { start, end }) in both.into_iter().zip(downs) {
-        let (series, now) = (run.site.tap_machine(id).unwrap().series, run.site.world.wall());
-        let down = now + start * SECOND..now + end * SECOND;
-        run.site.record.lock().sources[0].tap.links_down.insert(series, down);
-    }
-    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
-        run.site.world.processes[id].paused_until = away_for(14.0);
-    }
-    let (record, frames) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].len());
-    outcome(run);
-    frames as u64 - record.lock().sources[0].tap.receipt.as_ref().unwrap().accepted
-}
-
-#[test]
-fn two_links_that_are_down_in_turn_in_one_outage_lose_no_frame() {
-    let downs = [[2..6, 7..8], [2..3, 9..12], [1..4, 10..20], [9..12, 2..3]];
-    assert_eq!(downs.map(lost_to_links_in_an_outage), [0; 4]);
-}
-
-#[test]
-#[should_panic(expected = "its frames are given up")]
-fn known_issue_links_that_go_down_close_together_in_an_outage_lose_frames() {
-    assert!(lost_to_links_in_an_outage([2..3, 4..5]) == 0, "its frames are given up");
 }
 
 /// One ingress is cut off for 10 s. So long into that a rule comes to read more, and then the

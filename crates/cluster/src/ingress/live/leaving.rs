@@ -93,9 +93,7 @@ impl TapIngress {
     pub(super) fn tend_leaving(&mut self, now: Now) {
         let Some(leaving) = self.leaving else { return };
         let time_now = self.clock.time_at(now.uptime);
-        let has_successor = self.spool.has_sibling
-            || self.spool.has_newcomer
-            || self.is_in_touch(now) && self.news.others > 0;
+        let has_successor = self.spool.has_sibling || self.is_in_touch(now) && self.news.others > 0;
         let told_at = if let Leaving::Stopped { at } = leaving { at } else { Duration::ZERO };
         let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
         let gives_up = is_stuck && !self.is_retiring && (has_successor || !self.options.patient);

@@ -1,14 +1,10 @@
 //! Turns the readings of an interface's counters into the spans in which frames were lost.
 
-use std::ops::Range;
-
 use seine_capture::Counters;
 use seine_detect::{BlindSpan, BlindSpot, Blindness};
 use seine_model::Time;
 
 use crate::message::tap::{InterfaceCount, LONGEST_ABSENCE, TapMark};
-
-const LISTED_LINK_DOWNS: usize = 16;
 
 pub(super) struct Losses {
     pub counters: Counters,
@@ -21,23 +17,13 @@ pub(super) struct Losses {
     /// The last time in which the link was down, from the reading before to the one after.
     down: Option<[Time; 2]>,
     pub link_spots: Vec<BlindSpot>,
-    pub link_downs: Vec<Range<Time>>,
 }
 
 impl Losses {
     pub fn new(since: Time) -> Self {
         let counters = Counters { is_up: true, ..Counters::default() };
-        let (unlisted, unseen, link_spots, link_downs) = Default::default();
-        Self {
-            counters,
-            read_at: since,
-            unlisted,
-            listed_drops: 0,
-            unseen,
-            down: None,
-            link_spots,
-            link_downs,
-        }
+        let (unlisted, unseen, link_spots) = Default::default();
+        Self { counters, read_at: since, unlisted, listed_drops: 0, unseen, down: None, link_spots }
     }
 
     /// The reading may have ended as late as `done_at`, if the process stalled after `time_now`.
@@ -65,19 +51,6 @@ impl Losses {
         self.unseen.extend(span(Blindness::CardDrops, |it| it.card_drops, [card_from, time_now]));
     }
 
-    /// Follows each reading. A writer stops before the first chunk in which its link was down.
-    pub fn note_link(&mut self, chunk_from: Time) {
-        let (end, downs) = (self.link_up_since(), &mut self.link_downs);
-        match downs.last_mut() {
-            Some(last) if last.end == Time::MAX => last.end = end,
-            _ if end == Time::MAX => downs.push(chunk_from..end),
-            _ => {}
-        }
-        if downs.len() > LISTED_LINK_DOWNS {
-            downs[0].start = downs.remove(0).start;
-        }
-    }
-
     pub fn link_up_since(&self) -> Time {
         if self.counters.is_up { self.down.map_or(0, |[_, until]| until) } else { Time::MAX }
     }
@@ -91,9 +64,7 @@ impl Losses {
         let spans = self.unlisted.iter_mut().chain(&mut self.unseen);
         let spans = spans.flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
         let spots = self.link_spots.iter_mut().flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
-        let downs = self.link_downs.iter_mut().flat_map(|it| [&mut it.start, &mut it.end]);
-        let downs = downs.filter(|time| **time < Time::MAX);
-        let times = spans.chain(spots).chain(downs).chain(self.down.iter_mut().flatten());
+        let times = spans.chain(spots).chain(self.down.iter_mut().flatten());
         times.chain([&mut self.read_at]).for_each(|time| *time = time.saturating_add_signed(shift));
     }
 

@@ -53,11 +53,6 @@ pub trait SpoolDisk: Send {
     /// Frees every lock and leaves its file, as the end of this process would.
     fn free_locks(&mut self) {}
 
-    /// Whether another ingress is starting here. It shows before its lock, and while the disk hangs.
-    fn has_newcomer(&mut self) -> bool {
-        false
-    }
-
     /// While a tap is being read, anything but a read fails rather than wait for a disk that hangs.
     fn set_urgent(&mut self, _is_urgent: bool) {}
 }

@@ -72,7 +72,6 @@ impl TapIngress {
             dead_captures: self.spool.dead().filter(is_listed).collect(),
             capturing_since: recorder.filter(|_| offers).map(|recorder| recorder.since() + NEAR),
             link_up_since,
-            link_downs: losses.map_or(Vec::new(), |losses| losses.link_downs.clone()),
             whole_since: self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND),
             noted: self.spool.noted,
             port: losses.map(|losses| losses.counters.port),

@@ -124,8 +124,6 @@ pub(super) struct Spool {
     pub has_sibling: bool,
     /// All that have done so, unless they were adopted since.
     siblings: BTreeSet<CaptureId>,
-    /// Whether another is starting here, and may have frames in its ring.
-    pub has_newcomer: bool,
 }
 
 impl Spool {
@@ -155,7 +153,6 @@ impl Spool {
             write_error: None,
             has_sibling: false,
             siblings: BTreeSet::new(),
-            has_newcomer: false,
         };
         // Before the listing, since a writer has its lock before it is listed here.
         spool.ended_writers = spool.writers();
@@ -214,8 +211,7 @@ impl Spool {
         let captures = |names: &[String]| -> BTreeSet<_> {
             names.iter().filter_map(|name| segment::capture_of(name)).collect()
         };
-        // Before the listing, since a newcomer shows until it has its lock.
-        (self.has_newcomer, self.has_sibling) = (self.disk.has_newcomer(), false);
+        self.has_sibling = false;
         for capture in captures(&self.disk.list()?) {
             if capture == self.own || self.adopted.contains(&capture) {
                 continue;
