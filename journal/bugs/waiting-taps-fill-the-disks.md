@@ -1,7 +1,9 @@
 # Taps that waited for an absent one filled the keepers' disks
 - **Found by** the check of the core. With 600 MiB free and one tap paused for 11 s, three busy taps filled every keeper's disk, and all alerts stopped for good. 0.4.0 has it.
 - **Cause.** A source's credit was bounded by memory alone. The disks stopped sources only while checkpoints were under way, and none is taken while time stands.
-- **Fix.** The sources' credits together are at most half of what is free on the disks, so they take a third of it at most. It is the bound that memory already used.
-- **Cost.** With less disk than twice the credits, taps spool sooner and files read less far ahead.
+- **Fix.** A source that waits for another stops writing, as on full disks, once it has used its even share of half of what is free.
+- **Tried first** (a41c978e). That share bounded every credit. Its check found that 80 quiet taps then capped a busy one's rate with no fault (`core/quiet-taps-starve-*`), and that a pipe with `--shed` still filled the disks (`core/shedding-pipe-beside-*`).
+- **Cost.** With little disk, taps that wait spool sooner, and files read less far ahead.
+- **Not covered.** What the sources write in the first 2.25 s must fit the reserve.
 - **Why the simulator missed it.** Its disks report a set amount of room, which writes do not use up. That is still so.
-- **Test.** `core/absent-tap-fills-the-keepers-disks.py`, which fails without the fix. The disks now peak at 177 MiB.
+- **Test.** `core/absent-tap-fills-the-keepers-disks.py`, which fails without the fix.

@@ -20,8 +20,6 @@ const READ_EVERY: Duration = ms(50);
 pub(super) const SATURATED: f32 = 0.7;
 /// A quiet source brings this many times less than an even share of what the workers get through.
 const QUIET: u64 = 8;
-/// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
-const STATE_PER_JOURNAL_BYTE: u64 = 16;
 /// Once full, memory must fall to this share, so that frames are accepted in long runs.
 const RESUME_AT: f64 = 0.9;
 /// A hot shard has this many times the packets of the median one.
@@ -76,10 +74,7 @@ impl PressureGauge {
             (memory.state_limit_bytes.saturating_sub(memory.state_bytes) as f64 / share) as u64
         });
         let open = latest().filter(|source| !source.standing.is_sealed()).count().max(1) as u64;
-        let room = room.map(|state_bytes| state_bytes / STATE_PER_JOURNAL_BYTE);
-        // No checkpoint trims what lies ahead of the horizon, so half stays free for the next ones.
-        let on_disk = self.disks.least_free_bytes(&control.map).map(|free| free / 2);
-        let room_bytes_per_source = room.chain(on_disk).min().map(|room| room / open);
+        let room_bytes_per_source = room.min().map(|room| room / open);
         let fills = fills.into_iter().map(|(memory, _)| memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         let full_from = if self.pressure.memory_is_full { RESUME_AT } else { 1.0 };
@@ -94,6 +89,9 @@ impl PressureGauge {
                 .any(|(info, progress)| info.live && !progress.standing.is_sealed()),
             memory_is_full: self.fullest.as_ref().is_some_and(|node| node.share() >= full_from),
             room_bytes_per_source,
+            // Half stays free for the checkpoints that will trim it.
+            disk_bytes_per_source: (self.disks.least_free_bytes(&control.map))
+                .map(|free| free / 2 / open),
             // With no checkpoints under way there is nothing to wait for.
             disks_are_full: self.disk_room == Room::Full && control.trim < sources.checkpoint_from,
         };

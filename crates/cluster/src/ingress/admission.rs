@@ -16,6 +16,8 @@ use crate::message::map::View;
 use crate::message::tap::FAR;
 use crate::message::tuning::ms;
 
+/// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
+const STATE_PER_JOURNAL_BYTE: u64 = 16;
 const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
@@ -179,7 +181,8 @@ impl Admission {
             if let Manner::Sheds { can_wait, spool_bytes } = manner {
                 let held = outgoing.unsaved_bytes();
                 if held >= spool_bytes.min(tuning.live_credit_bytes) {
-                    let waits = pressure.disks_are_full || self.shedder.awaits_recovery(now.uptime);
+                    let waits =
+                        lacks_disk(view, outgoing) || self.shedder.awaits_recovery(now.uptime);
                     return (!(can_wait && waits && held < spool_bytes)).then_some(permit);
                 }
             }
@@ -202,7 +205,7 @@ impl Admission {
             }
             if outgoing.unsaved_bytes() < credit
                 && (paced || outgoing.keeps_up())
-                && !pressure.disks_are_full
+                && !lacks_disk(view, outgoing)
             {
                 permit.taken = Taken::All;
             } else if manner != Manner::ShedsUnpaced
@@ -232,7 +235,7 @@ impl Admission {
 }
 
 /// How much may be accepted ahead of the saved alerts. What is accepted must be applied, so it is
-/// no more than memory and the disks have room for.
+/// no more than memory has room for.
 fn credit_bytes(view: &View, paced: bool) -> u64 {
     let credits = if paced { PACED_CREDITS } else { 1 };
     let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
@@ -240,7 +243,19 @@ fn credit_bytes(view: &View, paced: bool) -> u64 {
 }
 
 fn room_bytes(view: &View) -> u64 {
-    view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES)
+    let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX);
+    (room / STATE_PER_JOURNAL_BYTE).max(LEAST_CREDIT_BYTES)
+}
+
+fn awaits_another(view: &View, outgoing: &Outgoing) -> bool {
+    outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(FAR)
+}
+
+/// No checkpoint trims what lies beyond the horizon, so that has only a share of the disks.
+pub(super) fn lacks_disk(view: &View, outgoing: &Outgoing) -> bool {
+    let pressure = &view.clock.pressure;
+    let is_spent = pressure.disk_bytes_per_source.is_some_and(|it| outgoing.unsaved_bytes() >= it);
+    pressure.disks_are_full || is_spent && awaits_another(view, outgoing)
 }
 
 /// Whether a live tap's next chunk may leave its spool.
@@ -251,15 +266,14 @@ pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
     outgoing.keeps_up()
         && !(is_ahead && view.clock.pressure.memory_is_full)
         && outgoing.unsaved_bytes() < credit
-        && !(outgoing.is_closed() || view.clock.pressure.disks_are_full)
+        && !(outgoing.is_closed() || lacks_disk(view, outgoing))
 }
 
 fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
     let Applicant { intake, outgoing, spooled, read_frames, .. } = *source;
     let pressure = &view.clock.pressure;
     // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
-    let is_ahead = outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(FAR);
-    let spooled_wait = if is_ahead { Duration::ZERO } else { spooled.waited };
+    let spooled_wait = if awaits_another(view, outgoing) { Duration::ZERO } else { spooled.waited };
     Position {
         sample: Sample {
             at: now.uptime,

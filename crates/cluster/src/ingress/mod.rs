@@ -214,8 +214,9 @@ impl Ingress {
             self.keep_up_with_taps(now, view.map.shape.tuning.on_grid(passed));
         }
         // One that sheds reads on while the disks are full, and holds its batches as a spool would.
-        let holds = self.options.shed && view.clock.pressure.disks_are_full;
-        if let Some((_, outgoing)) = self.writing.as_mut().filter(|_| !holds) {
+        if let Some((_, outgoing)) = &mut self.writing
+            && !(self.options.shed && admission::lacks_disk(view, outgoing))
+        {
             outgoing.send(journal, &mut self.calls);
         }
         Ok(due)
