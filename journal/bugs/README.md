@@ -61,6 +61,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [An idle session on a high port escapes its pattern](idle-session-escapes-its-pattern.md), which is open
 - [Bytes that are held at the input's end are never read](held-bytes-at-the-inputs-end.md), which is open
 - [One byte beyond the window hides a stream from patterns](far-byte-hides-patterns.md), which is open
+- [A successor that fails at its start leaves the source open](failed-successor-leaves-the-source-open.md), which is open
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md), which is open
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)

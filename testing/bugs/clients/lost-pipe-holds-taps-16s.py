@@ -14,13 +14,11 @@ import time
 
 from lib.base import CONTROL, D, S, main, spawn
 from lib.clients import scan, up
-from lib.core import tmpfs
 from lib.frames import HEADER, frame, records
 from lib.taps import veth
 
 
 def body():
-    tmpfs(D, "8g")  # A real sync waits for what other cases write.
     up()
     wire = veth("east")
     spawn("tap", S, "ingest", "--dir", D, "-i", "east", "--ring", "96MiB")

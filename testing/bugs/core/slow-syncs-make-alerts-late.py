@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Each sync on every keeper takes 80 ms, well under the 250 ms at which a disk counts as slow. A nearly idle tap's alerts must take under 2 s, as on 0.4.0.
+"""Each sync on every keeper takes 82 ms, well under the 250 ms at which a disk counts as slow. A nearly idle tap's alerts must take under 2 s, as on 0.4.0.
 With `control` the syncs are not delayed."""
 
 import socket
@@ -13,7 +13,7 @@ from lib.local import N, follow, seen, start
 
 
 def body():
-    tmpfs(D, "8g")  # A real sync would add to the 80 ms, and waits for what other cases write.
+    tmpfs(D, "8g")  # A real sync would add to the 82 ms, and waits for what other cases write.
     up("--workers", 2)
     keepers, folders, sent = [n for n in N if "keeper" in n], [], {}
     sig("KILL", *keepers)
@@ -29,7 +29,7 @@ def body():
     time.sleep(2)
     wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
     wire.bind(("eo", 0))
-    [open(f + "/sync_ms", "w").write("0" if CONTROL else "80") for f in folders]
+    [open(f + "/sync_ms", "w").write("0" if CONTROL else "82") for f in folders]
     time.sleep(2)
     for i in range(12):
         sent[src := f"10.1.{i}.1"] = time.time()

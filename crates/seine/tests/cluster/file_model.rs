@@ -92,7 +92,11 @@ impl Model {
         let status = self.lab.status_when("the seal", |status| {
             has_ended(&status["sources"][1]) || status["sources"][1]["session"] != session
         });
-        has_ended(&status["sources"][1]) || self.seal()
+        if !has_ended(&status["sources"][1]) {
+            self.lab.seine("seal tap").exits(0);
+            self.lab.status_when("the second seal", |status| has_ended(&status["sources"][1]));
+        }
+        true
     }
 
     fn step(&mut self, input: &str) {

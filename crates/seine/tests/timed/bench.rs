@@ -8,6 +8,7 @@ use crate::offline::Dir;
 #[test]
 #[ignore = "needs root"]
 fn the_live_benchmark_counts_every_frame_and_notices_other_alerts() {
+    let _alone = crate::alone();
     let seine = env!("CARGO_BIN_EXE_seine");
     let wrong = format!(
         "#!/bin/sh\n[ $1 = detect ] && set -- \"$@\" --set all.enabled=false\nexec {seine} \"$@\"\n"

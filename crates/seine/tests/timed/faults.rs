@@ -29,6 +29,7 @@ const SHARES: usize = 6;
 
 #[test]
 fn every_promise_is_kept_through_every_fault_and_a_doctored_record_fails() {
+    let _alone = crate::alone();
     let (replicas, mut dirs): ([_; SHARES], _) = ([3, 5, 3, 3, 5, 3], Vec::new());
     // A drill's load ends by the clock, so with under a core it would end before the last fault.
     let cores = std::thread::available_parallelism().unwrap().get();
