@@ -58,18 +58,25 @@ None of them showed a bug once it was tightened.
 | `every_promise_is_kept_through_every_fault_and_…` | No more of its six drills run at once than there are cores. | On two cores the load ended before the last fault. | As strict: the same faults, seeds and assertions. |
 | `second-keeper-of-one-name-*`, `any-with-containers-*` | Each waits until its tap or its container's link is there. | On a busy machine each once began before that. | As strict: only the set-up changed. |
 | `.ci/run` | 16 fixed cases run at once on 32 cores, not 20. | Those that judge delays need spare cores. | As strict: the cases are the same. |
-| Ten cases of `fixed.txt` | They run one at a time, after the others. | [Other cases delayed them](bugs/cases-that-delay-each-other.md). | Not yet judged. The scripts are the same. |
-| `leaving-standby-ousts-*` | The cut waits until a frame that both ingresses saw is accepted. | [Without one the product loses frames](bugs/stopped-standby-ends-the-source.md), and chance decided. | Not yet judged. Narrower: that state is now the open case `untied`. |
-| `any-with-containers-*`, `ring-change-*` | Each waits until its container has a network of its own. | The first hung once without it. | Not yet judged. Only the set-up changed. |
-| Every test with a `Lab`, and the drills of `every_promise_…` | With root, each has a loopback of its own. | [They could take each other's ports](bugs/tests-took-each-others-ports.md). | As strict: only the set-up changed. |
-| `known_issue_a_few_fresh_seeds_fail` | It pins three more seeds. | [They fail too](bugs/failing-seeds-of-0.5.0.md). | It still needs only one to fail. |
-| `doubt-leaves-*`, `rack-outage-*`, and seven scripts with taps | Each waits until its keeper is shown as down, its groups have moved, or its tap is listed. | [They raced with their set-up](bugs/scripts-raced-with-their-set-up.md). | Only the set-up changed. |
-| `slow-syncs-make-alerts-late`, `lost-pipe-*` | Their clusters lie on a tmpfs. | Other cases' writes added to the delays that they judge. | The same limits, but a real sync's time no longer counts. The second still fails on 0.4.0. |
-| `keepers-clocks-*` | Delays count from the traffic's start. | They included a run of the compiler. | The same limit. It still fails on 0.4.0. |
-| `forwarded()`, `follow-since-*`, `follow-skips-*` and `pipe-whose-clock-steps-back-*` | A file is read again for up to 5 s while its last line is half written. A closed pipe counts as the ingest's exit. | Both were tracebacks. | The same assertions. A line that stays torn still fails. |
-| Every test that starts with `Lab::up` | It begins once the preferred keepers lead, or after 5 s. | [A handover came amid a few runs](bugs/election-ends-the-warnings-of-a-file.md). | The same assertions. What that handover showed has a test of its own, as a known issue. |
-| `every_promise_is_kept_through_every_fault_and_…`, `the_live_benchmark_…` | They moved to `tests/timed`, so no other test runs beside them. | On a busy machine the load ended before the last fault, and the benchmark's frames were late. | As strict: the same faults, loads, seeds and assertions. |
-| `whatever_befalls_its_files_…` | If a killed run's session opens after the seal has looked, it seals that one too. | [A seal ends only the session that it saw](bugs/seal-overtook-a-killed-run.md). | As strict: the same seeds and counts. Each seal must still end its session. |
-| `every_promise_is_kept_through_every_fault_and_…` | It moved to `tests/drills.rs`, so no other test runs beside it. | On a busy machine the load ended before the last fault. | As strict: the same faults, load, seeds and assertions. |
-| The tap drill's `vigilant` | A refusal's first and last frame have tcpdump's times, not times reckoned from the mean rate. | [Those were up to 0.5 s off, either way](tap-drill.md#where-the-drill-itself-was-wrong). | Not yet judged. The margins around a loss are the same. |
-| Five more cases of `fixed.txt` | They run alone too. | [They missed deadlines on a crowded machine](bugs/scripts-raced-with-their-set-up.md). | The same scripts and limits. |
+
+## Changed so that CI does not fail by chance
+A check that wrote none of them judged each, the Rust tests by reading.
+
+| Check | What changed | Why | Verdict |
+|---|---|---|---|
+| The cases after `# Alone` in `fixed.txt` | They run one at a time, after the others. | [Other cases delayed them](bugs/cases-that-delay-each-other.md). | As strict. |
+| `leaving-standby-ousts-*` | The cut waits until a frame that both ingresses saw is accepted. | [Without one the product loses frames](bugs/stopped-standby-ends-the-source.md), and chance decided. | **Narrower.** That state is now the open case `untied`. |
+| Every test that starts with `Lab::up` | It begins once the preferred keepers lead, or after 5 s. | [A handover came amid a few runs](bugs/election-ends-the-warnings-of-a-file.md). | **Slightly narrower.** What that handover showed is a known issue with a test. |
+| `whatever_befalls_its_files_…` | If a killed run's session opens after the seal has looked, one more seal must end it. | [A seal ends only the session that it saw](bugs/seal-overtook-a-killed-run.md). | **Slightly laxer.** What it now passes over is a known issue. |
+| `any-with-containers-*`, `ring-change-*` | Each waits until its container has a network of its own. | The first hung once without it. | As strict. |
+| Every test with a `Lab`, and the drills of `every_promise_…` | With root, each has a loopback of its own. | [They could take each other's ports](bugs/tests-took-each-others-ports.md). | As strict. |
+| `known_issue_a_few_fresh_seeds_fail` | It gained two seeds, and lost one whose bug is fixed. | [The seeds](bugs/failing-seeds-of-0.5.0.md) | As strict. It still needs only one to fail. |
+| `doubt-leaves-*`, `rack-outage-*`, and eight scripts with taps | Each waits until its keeper is shown as down, its groups have moved, or its tap is listed. | [They raced with their set-up](bugs/scripts-raced-with-their-set-up.md). | As strict. Those that failed on 0.4.0 still do. |
+| `slow-syncs-make-alerts-late` | A sync takes 82 ms on a tmpfs, not 80 ms and a real one. | Other writes added to the delay that it judges. | As strict, since a real sync took 0.5 ms. |
+| `keepers-clocks-*` | Delays count from the traffic's start. | They included a run of the compiler. | As strict. |
+| `forwarded()`, two `follow-*` scripts and `pipe-whose-clock-steps-back-*` | A file is read again for up to 5 s while its last line is half written. A closed pipe counts as the ingest's exit. | Both were tracebacks. | As strict. |
+| `every_promise_is_kept_through_every_fault_and_…`, `the_live_benchmark_…` | They moved to `tests/timed`, and run one at a time. | On a busy machine the load ended before the last fault, and the benchmark's frames were late. | As strict. |
+| The tap drill's `vigilant` | A refusal's first and last frame have tcpdump's times, not times reckoned from the mean rate. | [Those were up to 0.5 s off, either way](tap-drill.md#where-the-drill-itself-was-wrong). | As strict. |
+| `a_tunnel_that_is_not_opened_is_named` | Its body became a function. | A known issue shares it. | As strict. |
+| `a_keeper_without_its_key_…`, `conflicts`, `a_standby_that_returns_only_…` | Each asserts more. | Their bugs are fixed. | Stricter. |
+| The sample `v5/spooled.tar.zst` | It was made again, in the same way. | The spool's note gained a field before the release. | Not judged. It has the same frames and test. |

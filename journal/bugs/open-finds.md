@@ -23,6 +23,14 @@ Each repeated on real processes, and its control held. What the check of a fix f
 - A keeper whose layouts cannot be renewed lists a new start at each try, and so can forget those that a refreshed backup needs.
 - The time of an upgrade is noted only when it is from 0.4.0 or earlier. A later release that judges otherwise must note it again.
 - redis-py and ioredis lost the success of a HELLO when the replies' tap was 5 ms behind.
+- At twice the top rate, with control's leader lost every 20 s, nothing was refused and the delay rose to 92 s. The lag that starts refusals begins anew under each leader.
+- Keepers' disks of 60 MiB filled with no fault. By reading, a new leader of control knows no free space for a moment.
+- A copy of a running ingress's spool folder cost a second of frames. Handing a tap back from a late mirror lost 2.7 s, or withheld alerts.
+- Twice, all keepers refused connections after a pause of 30 s. Three repeats held.
+- `saved_at` follows the wrong clock of the alert log's leader, and no problem names a keeper's wrong clock.
+- By reading, a paused relay can replay an old `Register` or `Scale`, a spool's chunks name rules by a number that a restore can reuse, and a stored `--set` with `\xnn` can change its meaning at the upgrade.
+- A rule's own `on stream` cannot replace its template's, `\b` misses a stream's end, and `--set` with commas on a param of one text gives one text.
+- The tests of flows keep the acknowledgement of a segment with no data, which a real batch drops. A fix that reads it would pass them, and make the cluster differ from `seine detect`.
 
 ## Seeds
 A seed replays only on its own commit. On 9b7fcaa2, 2 of 4,000 fresh ones failed, and just before it none of 4,000 others. Those two, and 711444 on 911d407b, now have [tests made by hand](limits-shown-at-a-small-size.md).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With no fault, one busy tap beside 80 quiet ones falls ever further behind, though the keepers' disks (700 MiB each) stay mostly free.
+"""With no fault, one busy tap beside 30 quiet ones falls ever further behind, though the keepers' disks (300 MiB each) stay mostly free.
 
 It may write ahead only an even share of half the free room, and that caps its rate. In `control` the disks have 16 GiB.
 """
@@ -15,7 +15,7 @@ from lib.local import follow, seen, start, wait_for_taps
 from lib.taps import send, tap
 
 KEEPERS = [f"keeper-{i}" for i in (1, 2, 3)]
-QUIET = [f"quiet{i}" for i in range(80)]
+QUIET = [f"quiet{i}" for i in range(30)]
 
 
 def body():
@@ -25,7 +25,7 @@ def body():
     sig("KILL", *KEEPERS)
     for k in KEEPERS:
         os.rename(data(k), f"{T}/{k}")
-        tmpfs(data(k), "16g" if CONTROL else "700m")
+        tmpfs(data(k), "16g" if CONTROL else "300m")
         sh("cp", "-a", f"{T}/{k}/.", data(k))
     start(*KEEPERS)
     assert cli("keepers", "wait").returncode == 0
@@ -37,9 +37,9 @@ def body():
     wait_for_taps("busy", *QUIET)
     follow()
     time.sleep(2)
-    burst = [udp("10.1.0.1", f"10.2.0.{i % 9}", 5000, 7, bytes(8000)) for i in range(50)]
+    burst = [udp("10.1.0.1", f"10.2.0.{i % 9}", 5000, 7, bytes(8000)) for i in range(60)]
     began, least_free = time.time(), 1 << 60
-    for step in range(1400):  # 40 MB a second
+    for step in range(1400):  # 48 MB a second
         send("busy", burst)
         least_free = min(least_free, shutil.disk_usage(data(KEEPERS[0])).free)
         time.sleep(max(0, began + step / 100 - time.time()))
