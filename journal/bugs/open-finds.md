@@ -30,6 +30,7 @@ Each repeated on real processes, and its control held. What the check of a fix f
 - `saved_at` follows the wrong clock of the alert log's leader, and no problem names a keeper's wrong clock.
 - By reading, a paused relay can replay an old `Register` or `Scale`, a spool's chunks name rules by a number that a restore can reuse, and a stored `--set` with `\xnn` can change its meaning at the upgrade.
 - A rule's own `on stream` cannot replace its template's, `\b` misses a stream's end, and `--set` with commas on a param of one text gives one text.
+- By reading, a comparison in evidence with a number over 65,536 can make a counter's decisions inexact.
 - The tests of flows keep the acknowledgement of a segment with no data, which a real batch drops. A fix that reads it would pass them, and make the cluster differ from `seine detect`.
 
 ## Seeds
