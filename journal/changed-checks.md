@@ -68,6 +68,7 @@ A check that wrote none of them judged each, the Rust tests by reading.
 | `leaving-standby-ousts-*` | The cut waits until a frame that both ingresses saw is accepted. | [Without one the product loses frames](bugs/stopped-standby-ends-the-source.md), and chance decided. | **Narrower.** That state is now the open case `untied`. |
 | Every test that starts with `Lab::up` | It begins once the preferred keepers lead, or after 5 s. | [A handover came amid a few runs](bugs/election-ends-the-warnings-of-a-file.md). | **Slightly narrower.** What that handover showed is a known issue with a test. |
 | `whatever_befalls_its_files_…` | If a killed run's session opens after the seal has looked, one more seal must end it. | [A seal ends only the session that it saw](bugs/seal-overtook-a-killed-run.md). | **Slightly laxer.** What it now passes over is a known issue. |
+| `a_tap_that_is_displaced_comes_back_…` | It seals once the returned ingress sends its own frames. | [Before that a seal may not end it](bugs/seal-overtook-a-killed-run.md#a-seal-just-after-a-takeover). | **Slightly narrower.** What it now passes over is a known issue. |
 | `any-with-containers-*`, `ring-change-*` | Each waits until its container has a network of its own. | The first hung once without it. | As strict. |
 | Every test with a `Lab`, and the drills of `every_promise_…` | With root, each has a loopback of its own. | [They could take each other's ports](bugs/tests-took-each-others-ports.md). | As strict. |
 | `known_issue_a_few_fresh_seeds_fail` | It gained two seeds, and lost one whose bug is fixed. | [The seeds](bugs/failing-seeds-of-0.5.0.md) | As strict. It still needs only one to fail. |

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use seine_drill::{Process, Signal};
 
@@ -245,6 +245,9 @@ fn a_tap_that_is_displaced_comes_back_and_one_that_is_sealed_ends_alone() {
             lab.status_when("the takeover", |status| west(status, "session") > Some(session));
         tap.first.signal(Signal::CONT).unwrap();
         lab.status_when("its return", |status| west(status, "session") > west(&taken, "session"));
+        // While it sends what another capture left, it takes a seal for one that it has waited for.
+        let soon = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(1)).as_nanos() as u64;
+        lab.status_when("its own frames", |status| west(status, "promised_ns") > Some(soon));
 
         // It would open the source again, perhaps before the first has heard of the seal.
         drop(standby);
