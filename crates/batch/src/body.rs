@@ -2,13 +2,16 @@
 //!
 //! ```text
 //! body = [seq:u32 if TCP] varint len, varint (pieces << 1 | cut) [varint captured] [header] piece*
-//! header = ttl checksum ack:u32 [sum:u16 if HAS_SUM] [urgent:u16 if URG], if it may be TCP with data; not in version 1
+//!      | seq:u32 0 BARE header, for TCP without data
+//! header = ttl bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
 //! piece = varint skipped, varint length, bytes
 //! ```
 //!
 //! Captured bytes outside the pieces cannot change an event, and are read back as `FILLER`.
+//!
+//! Each version from 2 on only adds forms, so a body can be copied into a slice of a later one.
 
-use seine_model::{Body, Checksum, Packet, TcpHeader, proto, put_varint, tcp};
+use seine_model::{Body, Checksum, Packet, TcpHeader, Window, proto, put_varint, tcp};
 use seine_protocols::{FILLER, Shipment};
 
 use crate::format::Fields;
@@ -16,33 +19,37 @@ use crate::format::Fields;
 /// More than any capture format's largest frame. It bounds what a malformed slice can allocate.
 const MAX_CAPTURED_BYTES: usize = 1 << 24;
 
-/// In the checksum's byte. Version 2 never sets it.
-const HAS_SUM: u8 = 1 << 7;
+/// In the place of the pieces and the cut, from version 4 on. No empty payload has a piece.
+const BARE: u32 = 1 << 1;
+
+/// The bits of a header.
+mod bit {
+    pub const CHECKSUM: u8 = 0b11;
+    pub const WINDOW_SCALE: u8 = 0b1111 << 2;
+    /// Set from version 4 on, where only a segment with ACK has an acknowledgement.
+    pub const HAS_WINDOW: u8 = 1 << 6;
+    /// Version 2 never sets it.
+    pub const HAS_SUM: u8 = 1 << 7;
+}
 
 static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
 #[inline]
 pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
-    let Shipment { ranges: kept, checksum: (checksum, sum) } = shipment;
+    let Shipment { ranges: kept, checksum } = shipment;
     if packet.proto == proto::TCP {
         out.extend_from_slice(&packet.seq.to_le_bytes());
     }
     let captured = packet.payload.len() as u32;
     let cut = captured != packet.len;
     put_varint(out, packet.len);
-    put_varint(out, (kept.len() as u32) << 1 | u32::from(cut));
+    let is_bare = packet.proto == proto::TCP && (packet.len, captured) == (0, 0);
+    put_varint(out, if is_bare { BARE } else { (kept.len() as u32) << 1 | u32::from(cut) });
     if cut {
         put_varint(out, captured);
     }
-    if has_header(packet.proto, packet.fragment.is_some(), packet.len) {
-        out.extend_from_slice(&[packet.ttl, checksum as u8 | if sum > 0 { HAS_SUM } else { 0 }]);
-        out.extend_from_slice(&packet.ack().unwrap_or(0).to_le_bytes());
-        if sum > 0 {
-            out.extend_from_slice(&sum.to_le_bytes());
-        }
-        if packet.flags & tcp::URG != 0 {
-            out.extend_from_slice(&packet.urgent().to_le_bytes());
-        }
+    if is_bare || has_header(packet.proto, packet.fragment.is_some(), packet.len) {
+        write_header(out, packet, checksum);
     }
     let mut end = 0;
     for piece in kept {
@@ -51,6 +58,42 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
         out.extend_from_slice(&packet.payload[piece.start as usize..piece.end as usize]);
         end = piece.end;
     }
+}
+
+#[inline(always)]
+fn write_header(out: &mut Vec<u8>, packet: &Packet, (checksum, sum): (Checksum, u16)) {
+    let Window { unscaled, scale } = packet.window();
+    let bits = checksum as u8 | scale << bit::WINDOW_SCALE.trailing_zeros() | bit::HAS_WINDOW;
+    out.extend_from_slice(&[packet.ttl, bits | if sum > 0 { bit::HAS_SUM } else { 0 }]);
+    if let Some(ack) = packet.ack() {
+        out.extend_from_slice(&ack.to_le_bytes());
+    }
+    out.extend_from_slice(&unscaled.to_le_bytes());
+    if sum > 0 {
+        out.extend_from_slice(&sum.to_le_bytes());
+    }
+    if packet.flags & tcp::URG != 0 {
+        out.extend_from_slice(&packet.urgent().to_le_bytes());
+    }
+}
+
+/// Also gives the TTL.
+#[inline(always)]
+fn read_header(fields: &mut Fields, flags: u8) -> Option<(u8, TcpHeader<'static>)> {
+    let [ttl, bits] = fields.array()?;
+    let checksum = *[Checksum::Wrong, Checksum::Unknown, Checksum::Right]
+        .get(usize::from(bits & bit::CHECKSUM))?;
+    let has_window = bits & bit::HAS_WINDOW != 0;
+    let has_ack = !has_window || flags & tcp::ACK != 0;
+    let ack = if has_ack { u32::from_le_bytes(fields.array()?) } else { 0 };
+    let mut window = Window::LARGEST;
+    if has_window {
+        window.unscaled = u16::from_le_bytes(fields.array()?);
+        window.scale = (bits & bit::WINDOW_SCALE) >> bit::WINDOW_SCALE.trailing_zeros();
+    }
+    let sum = if bits & bit::HAS_SUM != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
+    let urgent = if flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
+    Some((ttl, TcpHeader::Decoded { ack, window, urgent, checksum, sum }))
 }
 
 #[inline(always)]
@@ -82,20 +125,16 @@ pub(crate) fn read(
     let shape = fields.varint()?;
     let captured = if shape & 1 == 1 { fields.varint()? } else { body.len };
     body.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
-    if has_header(protocol, is_fragment, body.len) && version > 1 {
-        let [ttl, bits] = fields.array()?;
-        let checksum = *[Checksum::Wrong, Checksum::Unknown, Checksum::Right]
-            .get(usize::from(bits & !HAS_SUM))?;
-        let ack = u32::from_le_bytes(fields.array()?);
-        let sum = if bits & HAS_SUM != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-        let urgent = if flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-        (body.ttl, body.tcp_header) = (ttl, TcpHeader::Decoded { ack, urgent, checksum, sum });
+    let is_bare = (captured, shape) == (0, BARE);
+    if is_bare || has_header(protocol, is_fragment, body.len) && version > 1 {
+        (body.ttl, body.tcp_header) = read_header(fields, flags)?;
     } else if has_header(protocol, is_fragment, body.len) {
         // Its writer doubted no segment, and kept nothing that could settle a doubt.
-        body.tcp_header =
-            TcpHeader::Decoded { ack: 0, urgent: 0, checksum: Checksum::Right, sum: 0 };
+        let (window, checksum) = (Window::LARGEST, Checksum::Right);
+        body.tcp_header = TcpHeader::Decoded { ack: 0, window, urgent: 0, checksum, sum: 0 };
     }
-    let payload = StoredPayload { captured, pieces: shape >> 1, at: fields.at };
+    let pieces = if is_bare { 0 } else { shape >> 1 };
+    let payload = StoredPayload { captured, pieces, at: fields.at };
     let mut end = 0;
     for _ in 0..payload.pieces {
         let (skipped, bytes) = piece(fields)?;

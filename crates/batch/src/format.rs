@@ -16,7 +16,7 @@
 
 use seine_model::{GOLDEN_RATIO, Packet, Stamp, Time, folded_multiply, proto, take_varint, tcp};
 
-pub(crate) const VERSION: u8 = 3;
+pub(crate) const VERSION: u8 = 4;
 
 pub(crate) const FULL_STAMP: u8 = 3;
 /// In a short stamp: the tie follows as a varint.

@@ -93,8 +93,8 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
             let fragment = burst.fragments.iter().find(|part| part.0 == at).map(|part| part.1);
             let packet = Packet { fragment, ..packet };
             let tcp_header = match packet.tcp_header {
-                TcpHeader::Decoded { ack, urgent, checksum, sum } => {
-                    TcpHeader::Decoded { ack, urgent, checksum, sum }
+                TcpHeader::Decoded { ack, window, urgent, checksum, sum } => {
+                    TcpHeader::Decoded { ack, window, urgent, checksum, sum }
                 }
                 _ => TcpHeader::default(),
             };
@@ -114,10 +114,10 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
     let kept = thinner.thin(&packet);
     let has_body = kept.is_some();
     let may_be_tcp = is_tcp || packet.fragment.is_some() && packet.proto != proto::UDP;
-    if let Some(kept) = kept.filter(|_| may_be_tcp && packet.len > 0) {
+    if let Some(kept) = kept.filter(|_| may_be_tcp && packet.len > 0 || is_tcp) {
         let ((checksum, sum), ack) = (kept.checksum, packet.ack().unwrap_or(0));
-        header.tcp_header =
-            seine_model::TcpHeader::Decoded { ack, urgent: packet.urgent(), checksum, sum };
+        let (window, urgent) = (packet.window(), packet.urgent());
+        header.tcp_header = TcpHeader::Decoded { ack, window, urgent, checksum, sum };
     } else {
         (header.ttl, header.tcp_header) = Default::default();
     }
@@ -263,14 +263,21 @@ fn login() -> Vec<Frame> {
 const VERSION_1: &[u8] =
     b"\x01\x03\x00\xca\x9a\x3b\0\0\0\0\0\x81\x01\0\0\x0a\x02\0\0\x0a\x50\xc3\x15\0\
     \x09\0\0\0\0\0\xa0\x0f\xee\x06\x18\x09\0\0\0\x08\x02\0\x08220 hi\r\n";
+const VERSION_3: &[u8] =
+    b"\x03\x03\x00\xca\x9a\x3b\0\0\0\0\0\x81\x01\0\0\x0a\x02\0\0\x0a\x50\xc3\x15\0\
+    \x09\0\0\0\0\0\xa0\x0f\xee\x06\x18\x09\0\0\0\x08\x02\0\x02\0\0\0\0\0\x08220 hi\r\n";
 
 #[test]
 fn opens_a_saved_slice() {
     let mut frames = login();
     // A segment whose checksum were unknown would be in doubt.
+    let (window, checksum) = (seine_model::Window::LARGEST, Checksum::Right);
     frames[1].packet.as_mut().unwrap().0.tcp_header =
-        TcpHeader::Decoded { ack: 0, urgent: 0, checksum: Checksum::Right, sum: 0 };
-    assert_eq!(decode(VERSION_1, &mut 0), Ok(frames));
+        TcpHeader::Decoded { ack: 0, window, urgent: 0, checksum, sum: 0 };
+    // A spool's records are copied into slices of the present version.
+    for slice in [VERSION_1, VERSION_3, &[&[4], &VERSION_3[1..]].concat()] {
+        assert_eq!(decode(slice, &mut 0).as_ref(), Ok(&frames));
+    }
 }
 
 #[test]

@@ -268,7 +268,8 @@ impl<'a> Turns<'a> {
         let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
         let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
         match ends.proto {
-            proto::TCP if !config.readers().may_read_segment(packet.flags, packet.len) => {}
+            proto::TCP if !config.readers().may_read_segment(&packet) => {}
+            proto::TCP if packet.len == 0 && packet.flags & seine_model::tcp::SYN == 0 => {}
             proto::TCP => {
                 return self.sessions.segment(
                     flow,

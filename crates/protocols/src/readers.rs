@@ -19,6 +19,7 @@ pub struct Readers {
     /// Both directions of each protocol that can find a wanted event.
     services: Sides,
     reads_tcp: bool,
+    searches_streams: bool,
     prefilter: Box<Prefilter>,
     /// The protocols that are read on a TCP server port whatever a flow starts with.
     on_port: BTreeMap<u16, Sides>,
@@ -80,12 +81,13 @@ impl Readers {
         let pattern_ports = ports_of(proto::TCP);
         let read_ports =
             PortSet::new(on_port.keys().copied().chain(pattern_ports.clone().copied()));
+        let searches_streams = pattern_ports.clone().next().is_some();
         let all_tcp = Service::ALL.iter().flat_map(|service| &service.registration().tcp);
         Self {
             wanted,
             services,
-            reads_tcp: !(services & Sides::ALL).is_empty()
-                || pattern_ports.clone().next().is_some(),
+            reads_tcp: !(services & Sides::ALL).is_empty() || searches_streams,
+            searches_streams,
             prefilter: Prefilter::new(services),
             read_ports,
             on_port,
@@ -101,14 +103,23 @@ impl Readers {
     #[inline(always)]
     pub fn may_read(&self, packet: &Packet) -> bool {
         match packet.proto {
-            proto::TCP => self.may_read_segment(packet.flags, packet.len),
+            proto::TCP => self.may_read_segment(packet),
             _ => self.reads_datagram(packet),
         }
     }
 
+    /// Of the segments without data, every source ships the numbers of exactly these.
     #[inline(always)]
-    pub fn may_read_segment(&self, flags: u8, len: u32) -> bool {
-        self.reads_tcp & ((len > 0) | (flags & tcp::SYN != 0))
+    pub fn may_read_segment(&self, packet: &Packet) -> bool {
+        let opens_or_closes = packet.flags & (tcp::SYN | tcp::FIN | tcp::RST) != 0;
+        self.reads_tcp & ((packet.len > 0) | opens_or_closes)
+            | (self.searches_streams
+                && self.has_patterns(packet.src_port) | self.has_patterns(packet.dst_port))
+    }
+
+    #[inline(always)]
+    pub(crate) fn searches_streams(&self) -> bool {
+        self.searches_streams
     }
 
     #[inline(always)]

@@ -207,7 +207,9 @@ impl Traffic {
                 } else if self.proto == proto::TCP {
                     let ack = next_seq[1 - side].wrapping_add_signed(burst.ack_error);
                     let (urgent, checksum) = (burst.is_urgent.into(), Checksum::Right);
-                    packet.tcp_header = TcpHeader::Decoded { ack, urgent, checksum, sum: 1 };
+                    let window = seine_model::Window::LARGEST;
+                    packet.tcp_header =
+                        TcpHeader::Decoded { ack, window, urgent, checksum, sum: 1 };
                     packet.flags = tcp::ACK | if burst.is_urgent { tcp::URG } else { 0 };
                     packet.seq = next_seq[side].wrapping_add_signed(offset);
                     packet.ttl = if burst.has_short_ttl { 9 } else { 64 };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use seine_capture::{Frame, Headers, Source};
 use seine_model::{
-    Arrival, BURST, Body, Burst, Packet, Places, Stamp, TcpHeader, Time, mark, proto, tcp,
+    Arrival, BURST, Body, Burst, Packet, Places, Stamp, TcpHeader, Time, mark, proto,
 };
 
 use crate::Detector;
@@ -87,8 +87,8 @@ impl Ahead {
         for (frame, place) in frames[places.clone()].iter().zip(places.start..BURST) {
             let mut packet = headers.packet(place, frame);
             packet.stamp.source = self.rank;
-            let is_bare =
-                (packet.proto == proto::TCP) & (packet.len == 0) & (packet.flags & tcp::SYN == 0);
+            let is_bare = (packet.proto == proto::TCP)
+                & config.is_some_and(|config| !config.readers().may_read_segment(&packet));
             let is_dull = config.is_some_and(|config| !config.is_telling(&packet));
             let body = (!is_bare).then_some((first + place) as u32);
             self.burst.push(&packet, body, u16::from(is_dull) * mark::TELLING);

@@ -8,7 +8,7 @@ use seine_model::EventKind::{self, *};
 pub use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{
     Addr, Body, Burst, Checksum, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp,
-    TcpHeader, Time, Value, mark, proto,
+    TcpHeader, Time, Value, Window, mark, proto,
 };
 use seine_protocols::{FILLER, Shipment, Thinner};
 
@@ -209,7 +209,9 @@ impl Talk {
             Packet { stamp, src, dst, zone, proto, src_port, dst_port, ..Packet::default() };
         let sum = payload.iter().fold(1u16, |sum, &byte| sum.rotate_left(5) ^ u16::from(byte));
         let (ack, checksum) = (self.seq[usize::from(!up)], Checksum::Right);
-        let tcp_header = TcpHeader::Decoded { ack, urgent: 0, checksum, sum };
+        let scale = if flags & SYN != 0 { 0 } else { Window::LARGEST.scale };
+        let window = Window { scale, ..Window::LARGEST };
+        let tcp_header = TcpHeader::Decoded { ack, window, urgent: 0, checksum, sum };
         let header = Packet { flags, seq, len: payload.len() as u32, tcp_header, ..header };
         self.trace.push(Sent { header, payload: payload.into() });
         self

@@ -44,7 +44,8 @@ impl Connection {
         };
         if proto == proto::TCP {
             let (ack, checksum) = (self.next_seq[1 - sender], Checksum::Right);
-            packet.tcp_header = TcpHeader::Decoded { ack, urgent: 0, checksum, sum: 0 };
+            let window = seine_model::Window::LARGEST;
+            packet.tcp_header = TcpHeader::Decoded { ack, window, urgent: 0, checksum, sum: 0 };
             (packet.flags, packet.seq) = (flags, self.next_seq[sender]);
         }
         self.next_seq[sender] += len + u32::from(flags & (tcp::SYN | tcp::FIN) != 0);
