@@ -12,7 +12,7 @@ use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMac
 use crate::message::checkpoint::{Deposit, Piece, Pieces, Refused, Wanted};
 use crate::message::control::Note;
 use crate::message::map::{Shape, ShardId};
-use crate::message::stored::{self, v4};
+use crate::message::stored::{self, v4, v5};
 use crate::message::wire::{FORMAT, WireError, pack};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -161,11 +161,12 @@ impl StateMachine for CheckpointStore {
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         self.note = None;
-        (self.stored, self.arriving) = match stored::load_since_v4::<v4::Vault, _>(&snapshot) {
-            // In formats 1 to 3 no checkpoint built on another.
-            Err(WireError::Format(..FORMAT)) => Default::default(),
-            present => present?.0,
-        };
+        (self.stored, self.arriving) =
+            match stored::load_since_v4::<v4::Vault, v5::Vault, _>(&snapshot) {
+                // In formats 1 to 3 no checkpoint built on another.
+                Err(WireError::Format(..FORMAT)) => Default::default(),
+                present => present?.0,
+            };
         let is_whole = self.stored.values().chain(self.arriving.values()).all(|it| !it.is_empty());
         Ok(is_whole.then_some(()).ok_or(WireError::Malformed)?)
     }
@@ -183,10 +184,13 @@ mod tests {
     type Log = Vec<(Piece, Bytes)>;
 
     #[test]
-    fn every_snapshot_of_format_4_converts() {
+    fn every_snapshot_since_format_4_converts() {
         type Held<Key> = BTreeMap<Key, Vec<StoredPiece>>;
-        stored::assert_converts_since_v4::<v4::Vault, (Held<ShardId>, Held<(ShardId, Time, u32)>)>(
-        );
+        stored::assert_converts_since_v4::<
+            v4::Vault,
+            v5::Vault,
+            (Held<ShardId>, Held<(ShardId, Time, u32)>),
+        >();
     }
 
     /// The stored checkpoint and the oldest needed entry, after the log from this index on.

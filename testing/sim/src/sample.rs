@@ -16,13 +16,13 @@ use crate::scenario::{FaultLevel, Scenario};
 use crate::site::{Job, Site};
 use crate::world::Storage;
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/samples/keepers-v1.zst");
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/samples");
 
 type Files = BTreeMap<String, Vec<u8>>;
 
 /// A calm run left snapshots of all groups that take them, checkpoints, journal to replay after
-/// those, refusals and two versions of the rules. It has plain types only, so that the wrapping
-/// outlives any change to what it wraps.
+/// those, refusals or live taps, and two versions of the rules. It has plain types only, so that
+/// the wrapping outlives any change to what it wraps.
 #[derive(Deserialize)]
 struct Sample {
     charter_json: String,
@@ -117,11 +117,21 @@ fn open(sample: &Sample) -> Option<Content> {
 
 #[test]
 fn the_saved_disks_open_with_all_that_they_held() {
-    let packed = zstd::decode_all(&fs::read(PATH).unwrap()[..]).unwrap();
+    assert_opens(1);
+}
+
+#[test]
+fn the_saved_disks_of_format_5_open_with_all_that_they_held() {
+    assert_opens(5);
+}
+
+fn assert_opens(format: u8) {
+    let file = fs::read(format!("{SAMPLES}/keepers-v{format}.zst")).unwrap();
+    let packed = zstd::decode_all(&file[..]).unwrap();
     let mut sample: Sample = postcard::from_bytes(&packed).unwrap();
     assert!(
         open(&sample).as_ref() == Some(&sample.content),
-        "disks of format 1 no longer open as they were"
+        "disks of format {format} no longer open as they were"
     );
 
     // Each group's files matter: without them, the cluster does not come up as it was.

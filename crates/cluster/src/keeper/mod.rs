@@ -460,9 +460,11 @@ fn read_saved(saved: Bytes) -> Option<(Map, BTreeMap<GroupId, u64>)> {
     let (body, checksum) = saved.split_last_chunk()?;
     (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(())?;
     let (map, rest): (Map, _) = stored::load(&saved.slice_ref(body)).ok()?;
-    let placed = match saved.first() < Some(&wire::FORMAT) {
-        true => map.groups.iter().map(|(&group, placement)| (group, placement.since)).collect(),
-        false => wire::unpack(&rest).map(|(placed, _)| placed).unwrap_or_default(),
+    let placed = match saved[0] {
+        ..stored::v5::FORMAT => {
+            map.groups.iter().map(|(&group, placement)| (group, placement.since)).collect()
+        }
+        format => wire::unpack_format(format, &rest).map(|(placed, _)| placed).unwrap_or_default(),
     };
     Some((map, placed))
 }

@@ -11,7 +11,7 @@ use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo};
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
-pub(crate) const FORMAT: u8 = 5;
+pub(crate) const FORMAT: u8 = 6;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WireError {

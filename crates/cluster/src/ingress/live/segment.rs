@@ -15,11 +15,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
-use crate::message::stored::{self, v2, v3, v4};
+use crate::message::stored::{self, v2, v3, v4, v5};
 use crate::message::tap::CaptureId;
 
 /// The first byte of each record.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 /// An outline is a few numbers, so its length tells it from other bytes.
@@ -57,23 +57,26 @@ pub trait SpoolDisk: Send {
     fn set_urgent(&mut self, _is_urgent: bool) {}
 }
 
-/// A record, with its shapes in formats 1 to 3. It is converted as [`stored`] says.
+/// A record, with its shapes in formats 1 to 4. It is converted as [`stored`] says.
 pub(super) trait Spooled: DeserializeOwned {
     type V1: Serialize + DeserializeOwned;
     type V2: Serialize + DeserializeOwned;
     type V3: Serialize + DeserializeOwned;
+    type V4: Serialize + DeserializeOwned;
 }
 
 impl Spooled for Outline {
     type V1 = v2::Outline;
     type V2 = v3::Outline;
     type V3 = v3::Outline;
+    type V4 = v3::Outline;
 }
 
 impl Spooled for Chunk {
     type V1 = v2::Chunk;
     type V2 = v3::Chunk;
     type V3 = v4::Chunk;
+    type V4 = v5::Chunk;
 }
 
 /// No earlier format has originals.
@@ -81,6 +84,7 @@ impl Spooled for Bytes {
     type V1 = Self;
     type V2 = Self;
     type V3 = Self;
+    type V4 = Self;
 }
 
 pub(super) struct Segment {
@@ -235,6 +239,7 @@ impl Segment {
             [1, packed @ ..] => convert::<T::V1, T>(packed),
             [2, packed @ ..] => convert::<T::V2, T>(packed),
             [3, packed @ ..] => convert::<T::V3, T>(packed),
+            [4, packed @ ..] => convert::<T::V4, T>(packed),
             _ => {
                 Err(io::Error::other("it is in a format that this version of Seine does not read"))
             }

@@ -22,7 +22,7 @@ use super::segment::{self, Appender, CHUNKS, Extent, Segment, SpoolDisk};
 use crate::message::map::Map;
 use crate::message::stored;
 use crate::message::tap::{CaptureId, SourceNote, TapMark};
-use crate::message::wire::{pack, unpack};
+use crate::message::wire::pack;
 
 /// The last map that an ingress of this source heard, which says how to encode.
 const MAP_FILE: &str = "map";
@@ -159,7 +159,9 @@ impl Spool {
         let names = spool.disk.list()?;
         spool.ended_writers.retain(|&capture| !names.contains(&segment::lock_name(capture)));
         let note = segment::read_small(&mut *spool.disk, &spool.keys, NOTE_FILE);
-        spool.noted = note.and_then(|it| Some(unpack(&it).ok()?.0)).unwrap_or_default();
+        spool.noted = note
+            .and_then(|it| Some(stored::load_since_v5::<stored::v5::SourceNote, _>(&it).ok()?.0))
+            .unwrap_or_default();
         spool.adopt()?;
         spool.disk.set_urgent(true);
         Ok(spool)

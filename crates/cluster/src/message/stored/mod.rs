@@ -26,6 +26,7 @@ pub(crate) mod v1;
 pub(crate) mod v2;
 pub(crate) mod v3;
 pub(crate) mod v4;
+pub(crate) mod v5;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -34,13 +35,17 @@ use serde::de::DeserializeOwned;
 use crate::message::wire::{self, WireError};
 use crate::message::{alert_log, checkpoint, control, journal, ledger, map, store};
 
+pub(crate) trait Frozen: Serialize + DeserializeOwned {}
+impl<T: Serialize + DeserializeOwned> Frozen for T {}
+
 /// A value that outlives the build that wrote it.
 pub(crate) trait Stored: DeserializeOwned {
-    /// Its shapes in formats 1 to 4.
-    type V1: Serialize + DeserializeOwned;
-    type V2: Serialize + DeserializeOwned;
-    type V3: Serialize + DeserializeOwned;
-    type V4: Serialize + DeserializeOwned;
+    /// Its shapes in formats 1 to 5.
+    type V1: Frozen;
+    type V2: Frozen;
+    type V3: Frozen;
+    type V4: Frozen;
+    type V5: Frozen;
     /// From this format on, its bytes are those of the present one, and need no conversion.
     const UNCHANGED_SINCE: u8 = wire::FORMAT;
 }
@@ -54,21 +59,31 @@ pub(crate) fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
         Some(&v1::FORMAT) => convert::<T::V1, T>(v1::FORMAT, bytes),
         Some(&v2::FORMAT) => convert::<T::V2, T>(v2::FORMAT, bytes),
         Some(&v3::FORMAT) => convert::<T::V3, T>(v3::FORMAT, bytes),
-        _ => load_since_v4::<T::V4, T>(bytes),
+        _ => load_since_v4::<T::V4, T::V5, T>(bytes),
     }
 }
 
 /// For a value that no format before 4 has. Those give [`WireError::Format`].
-pub(crate) fn load_since_v4<V4: Serialize + DeserializeOwned, T: DeserializeOwned>(
+pub(crate) fn load_since_v4<V4: Frozen, V5: Frozen, T: DeserializeOwned>(
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&v4::FORMAT) => convert::<V4, T>(v4::FORMAT, bytes),
+        _ => load_since_v5::<V5, T>(bytes),
+    }
+}
+
+/// Likewise, for one that came with format 5.
+pub(crate) fn load_since_v5<V5: Frozen, T: DeserializeOwned>(
+    bytes: &Bytes,
+) -> Result<(T, Bytes), WireError> {
+    match bytes.first() {
+        Some(&v5::FORMAT) => convert::<V5, T>(v5::FORMAT, bytes),
         _ => wire::unpack(bytes),
     }
 }
 
-fn convert<Old: Serialize + DeserializeOwned, T: DeserializeOwned>(
+fn convert<Old: Frozen, T: DeserializeOwned>(
     format: u8,
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
@@ -102,6 +117,7 @@ macro_rules! stored {
             type V2 = $crate::message::stored::v2::$shape;
             type V3 = $crate::message::stored::v3::$shape;
             type V4 = $crate::message::stored::v4::$shape;
+            type V5 = $crate::message::stored::v5::$shape;
         }
     )*};
 }
@@ -122,6 +138,7 @@ impl Stored for alert_log::Append {
     type V2 = v2::Append;
     type V3 = v3::Append;
     type V4 = v4::Append;
+    type V5 = v5::Append;
     const UNCHANGED_SINCE: u8 = v4::FORMAT;
 }
 
@@ -131,6 +148,7 @@ impl Stored for checkpoint::Deposit {
     type V2 = (v2::Checkpoints,);
     type V3 = (v3::Checkpoints,);
     type V4 = v4::Deposit;
+    type V5 = v5::Deposit;
 }
 
 impl Stored for u64 {
@@ -138,6 +156,7 @@ impl Stored for u64 {
     type V2 = u64;
     type V3 = u64;
     type V4 = u64;
+    type V5 = u64;
 }
 
 impl<T: Stored> Stored for Vec<T> {
@@ -145,6 +164,7 @@ impl<T: Stored> Stored for Vec<T> {
     type V2 = Vec<T::V2>;
     type V3 = Vec<T::V3>;
     type V4 = Vec<T::V4>;
+    type V5 = Vec<T::V5>;
 }
 
 impl<A: Stored, B: Stored> Stored for (A, B) {
@@ -152,6 +172,7 @@ impl<A: Stored, B: Stored> Stored for (A, B) {
     type V2 = (A::V2, B::V2);
     type V3 = (A::V3, B::V3);
     type V4 = (A::V4, B::V4);
+    type V5 = (A::V5, B::V5);
 }
 
 /// Panics unless whatever can be read in a frozen shape can also be read as the present type.
@@ -161,8 +182,8 @@ pub(crate) fn assert_converts<T: Stored>() {
 }
 
 #[cfg(test)]
-pub(crate) fn assert_converts_since_v4<V4: Serialize + DeserializeOwned, T: DeserializeOwned>() {
-    assert_loads(v4::FORMAT, load_since_v4::<V4, T>);
+pub(crate) fn assert_converts_since_v4<V4: Frozen, V5: Frozen, T: DeserializeOwned>() {
+    (v4::FORMAT..wire::FORMAT).for_each(|format| assert_loads(format, load_since_v4::<V4, V5, T>));
 }
 
 #[cfg(test)]
@@ -261,6 +282,6 @@ mod tests {
     #[test]
     fn a_message_of_format_1_and_data_of_a_later_format_are_refused() {
         assert!(matches!(wire::unpack::<u64>(&vec![1, 7].into()), Err(WireError::Format(1))));
-        assert!(matches!(load::<u64>(&vec![6, 7].into()), Err(WireError::Format(6))));
+        assert!(matches!(load::<u64>(&vec![7, 7].into()), Err(WireError::Format(7))));
     }
 }
