@@ -9,7 +9,7 @@ mod http;
 mod metrics;
 mod site;
 
-pub use alerts::{Results, SearchError, When, time_range};
+pub use alerts::{Results, SearchError, When, read_severity, time_range};
 pub use error::Error;
 pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;

@@ -182,12 +182,13 @@ function row(alert) {
   const [tone, severity] = SEVERITIES[alert.record.alert.severity - 1] ?? ["idle", "low"];
   const cell = (/** @type {string} */ text) => titled(el("td", "mono", text), text);
   const doubt = alert.spoofable === "true" ? [" ", el("span", "badge idle", "spoofable")] : [];
+  const way = alert.direction ? [" ", el("span", "badge blue", alert.direction)] : [];
   const line = el(
     "tr",
     "",
     el("td", "mono note", alert.time),
     el("td", "", el("span", `badge ${tone}`, severity ?? "")),
-    titled(el("td", "", alert.title), alert.rule),
+    titled(el("td", "", alert.title, ...way), alert.rule),
     cell(alert.subject),
     el("td", "", alert.summary, ...doubt),
     cell(alert.client),

@@ -24,6 +24,7 @@ export function readAlert(line) {
     rule: text("rule"),
     title: record.alert.signature,
     subject: text("subject"),
+    direction: text("direction"),
     summary: text("summary"),
     /** "true", "false", or empty if the rule does not say. */
     spoofable: text("spoofable"),

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::net::IpAddr;
 
 use jiff::Timestamp;
-use seine_model::{Alert, Time, proto};
+use seine_model::{Alert, Label, Time, proto};
 use serde::{Serialize, Serializer};
 
 use crate::community_id::community_id;
@@ -106,8 +106,11 @@ fn metadata(alert: &Alert, saved: Option<(u64, Time)>) -> Metadata<'_> {
     }
     // The schema allows no empty list under the names that it knows.
     for (name, values) in alert.evidence.iter().filter(|(_, values)| !values.is_empty()) {
-        let reserved = RESERVED.contains(&name.as_str());
-        let name = if reserved { format!("evidence_{name}").into() } else { name.into() };
+        let is_label = |(other, _): &(String, _)| other.strip_prefix(Label::MARK) == Some(name);
+        let name = match RESERVED.contains(&name.as_str()) || alert.evidence.iter().any(is_label) {
+            true => format!("evidence_{name}").into(),
+            false => name.trim_start_matches(Label::MARK).into(),
+        };
         fields.push((name, values.clone()));
     }
     if let Some((offset, at)) = saved {
@@ -164,6 +167,7 @@ mod tests {
             severity: 2,
             technique: "T1110".into(),
             evidence: vec![("rule".into(), vec!["x".into()]), ("tag".into(), Vec::new())],
+            cause: None,
         };
         let expected = concat!(
             r#"{"timestamp":"2027-01-04T12:00:31.250114+0000","event_type":"alert","#,

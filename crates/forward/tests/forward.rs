@@ -19,6 +19,7 @@ use tempfile::TempDir;
 fn log(offsets: Range<u64>) -> Vec<SavedAlert> {
     let (client, server) = (Addr::v4(1), Addr::v4(2));
     let alert = Alert {
+        cause: None,
         time: 0,
         endpoints: Endpoints { client, server, client_port: 1, server_port: 2, proto: 6, zone: 0 },
         rule: "scan".into(),

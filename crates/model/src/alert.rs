@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoints, Time};
+use crate::{Endpoints, PortBlock, Stamp, Time, Way};
 
 /// The first firing of a rule for a subject and a window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,57 @@ pub struct Alert {
     pub severity: u8,
     /// A MITRE ATT&CK technique such as `T1046`, or empty.
     pub technique: String,
-    /// Bounded, named lists of printable values.
+    /// Bounded, named lists of printable values. Its [`Label`]s follow those of the rule.
     pub evidence: Vec<(String, Vec<String>)>,
+    /// The packet that caused it, while its tap is still to be [named](Self::name_tap).
+    #[serde(skip)]
+    pub cause: Option<Stamp>,
+}
+
+/// What an alert says of its flow once the operator has named networks.
+#[derive(Clone, Copy)]
+pub enum Label {
+    Direction,
+    Network,
+    ClientPorts,
+    Tap,
+}
+
+impl Label {
+    /// Begins a label's name among the evidence. No rule can write it.
+    pub const MARK: char = '@';
+
+    fn key(self) -> &'static str {
+        ["@direction", "@network", "@client_ports", "@tap"][self as usize]
+    }
+}
+
+impl Alert {
+    /// The first value of that evidence.
+    pub fn shows(&self, name: &str) -> Option<&str> {
+        self.evidence.iter().find(|(own, _)| own == name)?.1.first().map(String::as_str)
+    }
+
+    pub fn label(&self, label: Label) -> Option<&str> {
+        self.shows(label.key())
+    }
+
+    pub fn add_label(&mut self, label: Label, values: impl IntoIterator<Item: ToString>) {
+        let values = Vec::from_iter(values.into_iter().map(|value| value.to_string()));
+        self.evidence.extend((!values.is_empty()).then(|| (label.key().into(), values)));
+    }
+
+    pub fn way(&self) -> Option<Way> {
+        self.label(Label::Direction)?.parse().ok()
+    }
+
+    pub fn client_ports(&self) -> Option<PortBlock> {
+        self.label(Label::ClientPorts)?.parse().ok()
+    }
+
+    /// Rules know a source only by its rank, so whoever runs them names it.
+    pub fn name_tap<'a>(&mut self, source_of: impl FnOnce(Stamp) -> Option<&'a str>) {
+        let tap = self.cause.take().and_then(source_of);
+        self.add_label(Label::Tap, tap);
+    }
 }

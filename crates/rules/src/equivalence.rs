@@ -154,8 +154,19 @@ impl Cluster {
 
 /// The unsliced program's alerts, and whether the cluster's were the same.
 fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
+    compare_with(&[], seed, lay_out)
+}
+
+fn compare_with(
+    settings: &[(String, String)],
+    seed: u64,
+    lay_out: fn(&Rule) -> Layout,
+) -> (Vec<Alert>, bool) {
     let rng = &mut Rng::with_seed(seed);
-    let compile = |rules| Arc::new(Program::compile_with(&rules, lay_out).unwrap());
+    let compile = |mut rules: RuleSet| {
+        rules.settings.extend_from_slice(settings);
+        Arc::new(Program::compile_with(&rules, lay_out).unwrap())
+    };
     let mut rules = [(); RULES].map(|()| rng.u64(..));
     let mut program = compile(rule_set(&rules, None));
     let (mut whole, mut cluster) = (Whole::new(program.clone()), Cluster::new(&program, rng));
@@ -196,6 +207,17 @@ fn sliced_and_sharded_equals_unsliced() {
         alerts += keys.len();
     }
     assert!(alerts > 50 * seeds().count(), "too few alerts to prove much: {alerts}");
+}
+
+#[test]
+fn subscribers_are_sliced_and_sharded_as_addresses_are() {
+    let (blocks, mut named) = ([crate::Networks::port_block("10.0.0.0/23=2@1").unwrap()], 0);
+    for seed in seeds() {
+        let (expected, equal) = compare_with(&blocks, seed, Layout::of);
+        assert!(equal, "seed {seed}");
+        named += expected.iter().filter(|alert| alert.subject.contains(":3-4")).count();
+    }
+    assert!(named > seeds().count(), "too few subscribers were named to prove much: {named}");
 }
 
 #[test]

@@ -191,7 +191,7 @@ impl Graph {
             self.lookups.push(lookup.clone());
             self.lookups.len() - 1
         });
-        self.add(Node::Lookup(index, value), Repr::Int)
+        self.add(Node::Lookup(index, value), lookup.gives())
     }
 
     /// Adds to `guard` what follows from `value` being `holds`, with `and`, `or` and `not` taken

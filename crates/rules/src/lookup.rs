@@ -9,7 +9,7 @@ use seine_model::Addr;
 
 use crate::constant::Constant;
 use crate::operators::mask;
-use crate::wire::{Texts, Word, int, word};
+use crate::wire::{Repr, Texts, Word, int, word};
 
 #[derive(Debug)]
 pub enum Lookup {
@@ -25,6 +25,8 @@ pub enum Lookup {
         longest_first: Vec<Level>,
         otherwise: i64,
     },
+    /// The name with the number that this gives, or no text.
+    Names(Box<Lookup>, Vec<String>),
 }
 
 /// The prefixes of one family and length, each with its number.
@@ -82,6 +84,20 @@ impl Lookup {
         Self::Prefixes { longest_first: levels.collect(), otherwise }
     }
 
+    pub fn names(named: BTreeMap<IpNet, String>) -> Self {
+        let numbers = Self::by_prefix(&Vec::from_iter(named.keys().copied().zip(0..)), -1);
+        Self::Names(numbers.into(), named.into_values().collect())
+    }
+
+    pub fn name(&self, addr: Word) -> Option<&str> {
+        let Self::Names(numbers, names) = self else { return None };
+        names.get(numbers.find(addr, &mut Texts::default()) as usize).map(String::as_str)
+    }
+
+    pub fn gives(&self) -> Repr {
+        if let Self::Names(..) = self { Repr::Text } else { Repr::Int }
+    }
+
     /// What [`Self::find`] gives for every address of a family, if it lists none of them.
     pub fn for_all_of_family(&self, is_v6: bool) -> Option<Word> {
         let Self::Prefixes { longest_first, otherwise } = self else { return None };
@@ -115,6 +131,7 @@ impl Lookup {
         match self {
             Self::Ints(ints, _) => ints.binary_search(&int(value)).is_ok().into(),
             Self::Any(all) => all.iter().any(|it| it.find(value, texts) != 0).into(),
+            Self::Names(..) => texts.add(self.name(value).unwrap_or_default().as_bytes()),
             Self::Texts(members) => members.contains(texts.get(value)).into(),
             Self::Domains(domains) => {
                 let name = texts.lowercase(value);

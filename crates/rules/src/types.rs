@@ -78,7 +78,7 @@ impl Type {
                 let time = jiff::Timestamp::from_nanosecond(int(word).into()).unwrap_or_default();
                 write!(out, "{}", time.strftime("%Y-%m-%dT%H:%M:%S%.6f+0000"))
             }
-            Self::Addr => write!(out, "{}", Addr(word)),
+            Self::Addr => out.write_str(&crate::subscriber::print(word)),
             Self::Prefix => write!(out, "{}/{}", Addr(word), int(words.next().unwrap_or_default())),
             Self::Text => write!(out, "{}", Escaped(texts.get(word))),
             Self::Samples => out.write_str(&String::from_utf8_lossy(texts.get(word))),

@@ -1,7 +1,7 @@
 //! Rule sets that raise many alerts on a few thousand packets.
 
 use fastrand::Rng;
-use seine_rules::{RuleSet, random_rule};
+use seine_rules::{Networks, RuleSet, random_rule};
 
 /// Each built-in file, with those of its rules that get low thresholds and short windows.
 const LOWERED: [(&str, &[&str]); 4] = [
@@ -62,6 +62,9 @@ pub fn draw(rng: &mut Rng) -> RuleSet {
         rules.files.push(("flows.seine".into(), COUNT_FLOWS.into()));
     }
     rules.files.extend(random(&mut rng.fork()));
+    if rules.files.len().is_multiple_of(3) {
+        rules.settings.extend(Networks::port_block("0.0.0.0/1=32768@0"));
+    }
     rules
 }
 
@@ -80,7 +83,8 @@ pub fn change(rules: &RuleSet, rng: &mut Rng) -> RuleSet {
         return draw(rng);
     }
     let mut changed = rules.clone();
-    let (name, value) = &mut changed.settings[rng.usize(..rules.settings.len())];
+    let of_rules = rules.settings.iter().take_while(|(key, _)| !Networks::is_setting(key)).count();
+    let (name, value) = &mut changed.settings[rng.usize(..of_rules)];
     *value = format!("{}{}", rng.u8(2..9), if name.ends_with("window") { "s" } else { "" });
     changed
 }

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use postcard::experimental::serialized_size;
-use seine_model::{Alert, Time};
+use seine_model::{Alert, PortBlock, Time, Way};
 
 use super::postings::{Postings, Slots};
-use crate::message::search::{Filter, Term, Word, for_each_term};
+use crate::message::search::{Filter, Hosts, Term, Word, ends, for_each_term};
 
 /// The index tells slots apart, and a search reads whole slots.
 const SLOT_ALERTS: u64 = 32;
@@ -19,13 +19,18 @@ const BLOCK_ALERTS: u64 = SLOT_ALERTS * BLOCK_SLOTS as u64;
 /// A name is kept as a hash of this size, among the addresses `::0.x.x.x` that nobody has. So a
 /// search reads one slot in vain for each million names.
 const NAME_BITS: u32 = 20;
+/// Ports follow the names.
+const FIRST_PORT_KEY: u128 = 1 << NAME_BITS;
 
-/// The alerts that one rule has raised with one severity.
+/// The alerts that one rule has raised with one severity and direction.
 struct Kind {
     rule: String,
     severity: u8,
+    way: Option<Way>,
     /// The open bits of each size of prefix that they have named.
     prefix_sizes: BTreeSet<u128>,
+    /// The most ports that follow the first of a block that they have named.
+    widest_block: u16,
 }
 
 /// A block's alerts of one kind. Kinds are kept apart, so that a search for a rule and an address
@@ -97,11 +102,17 @@ impl Index {
         part.slots |= 1 << slot;
         for_each_term(alert, |term| match term {
             Term::Name(name) => part.postings.push((name_key(name), slot)),
-            Term::Addresses { first, open } => {
-                part.postings.push((first, slot));
+            Term::Addresses(hosts) => {
+                let open = hosts.open();
+                part.postings.push((hosts.first.0, slot));
                 self.kinds[kind as usize].prefix_sizes.extend((open != 0).then_some(open));
             }
         });
+        for PortBlock { first, last } in ends(alert).iter().flat_map(|end| end.ports) {
+            let widest = &mut self.kinds[kind as usize].widest_block;
+            *widest = (last - first).max(*widest);
+            part.postings.push((FIRST_PORT_KEY + u128::from(first), slot));
+        }
         if nth + 1 == BLOCK_ALERTS {
             let sort = |Part { kind, alerts, slots, postings }| Part {
                 kind,
@@ -113,11 +124,19 @@ impl Index {
         }
     }
 
-    fn kind_of(&mut self, Alert { rule, severity, .. }: &Alert) -> u32 {
-        let is_it = |kind: &Kind| kind.rule == *rule && kind.severity == *severity;
+    fn kind_of(&mut self, alert @ Alert { rule, severity, .. }: &Alert) -> u32 {
+        let way = alert.way();
+        let is_it =
+            |kind: &Kind| kind.rule == *rule && (kind.severity, kind.way) == (*severity, way);
         self.kinds.iter().position(is_it).unwrap_or_else(|| {
             let (rule, severity) = (rule.clone(), *severity);
-            self.kinds.push(Kind { rule, severity, prefix_sizes: BTreeSet::new() });
+            self.kinds.push(Kind {
+                rule,
+                severity,
+                way,
+                prefix_sizes: BTreeSet::new(),
+                widest_block: 0,
+            });
             self.kinds.len() - 1
         }) as u32
     }
@@ -141,7 +160,12 @@ impl Index {
         let in_time = filter.since.is_none_or(|since| since <= block.latest)
             && filter.until.is_none_or(|until| block.earliest < until);
         let in_part = |(kind, part): (&Kind, &Part)| {
-            filter.subject.words().fold(part.slots, |slots, word| {
+            let hosts = filter.client.iter().chain(&filter.server);
+            let by_hosts = hosts.map(|hosts| kind.slots_naming(hosts, &part.postings));
+            let by_port = filter.port.map(|ports| kind.slots_at(ports, &part.postings));
+            let slots =
+                by_hosts.chain(by_port).inspect(|_| *work += 1).fold(part.slots, |a, b| a & b);
+            filter.subject.words().fold(slots, |slots, word| {
                 *work += 1;
                 if slots == 0 { 0 } else { slots & kind.slots_with(word, &part.postings) }
             })
@@ -165,7 +189,7 @@ impl Index {
         filter: &Filter,
     ) -> Option<impl Iterator<Item = (&str, u64)>> {
         let is_known = !block.parts.is_empty()
-            && filter.subject.words().next().is_none()
+            && !filter.looks_inside()
             && filter.passes_time(block.earliest)
             && filter.passes_time(block.latest);
         let parts = self.parts(block, filter);
@@ -178,17 +202,25 @@ impl Index {
         filter: &Filter,
     ) -> impl Iterator<Item = (&Kind, &'block Part)> {
         let parts = block.parts.iter().map(|part| (&self.kinds[part.kind as usize], part));
-        parts.filter(|(kind, _)| filter.passes_kind(&kind.rule, kind.severity))
+        parts.filter(|(kind, _)| filter.passes_kind(&kind.rule, kind.severity, kind.way))
     }
 }
 
 impl Kind {
+    fn slots_naming(&self, Hosts { first, last, .. }: &Hosts, postings: &Postings) -> Slots {
+        let prefixes_around = self.prefix_sizes.iter().map(|open| first.0 & !open);
+        prefixes_around
+            .fold(postings.slots(first.0, last.0), |all, it| all | postings.slots(it, it))
+    }
+
+    fn slots_at(&self, PortBlock { first, last }: PortBlock, postings: &Postings) -> Slots {
+        let [low, high] = [first.saturating_sub(self.widest_block), last].map(u128::from);
+        postings.slots(FIRST_PORT_KEY + low, FIRST_PORT_KEY + high)
+    }
+
     fn slots_with(&self, word: &Word, postings: &Postings) -> Slots {
         let or_with_key = |slots, key| slots | postings.slots(key, key);
-        let by_address = word.addresses.map_or(0, |(first, last)| {
-            let prefixes_around = self.prefix_sizes.iter().map(|open| first & !open);
-            prefixes_around.fold(postings.slots(first, last), or_with_key)
-        });
+        let by_address = word.addresses.map_or(0, |hosts| self.slots_naming(&hosts, postings));
         word.spellings.iter().flatten().map(|it| name_key(it)).fold(by_address, or_with_key)
     }
 }

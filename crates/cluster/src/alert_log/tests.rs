@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use fastrand::Rng;
-use seine_model::{Alert, Endpoints};
+use seine_model::{Alert, Endpoints, Label, Way};
 
 use super::*;
 use crate::message::search::{Filter, Subject};
@@ -22,6 +22,7 @@ pub fn alert(rule: &str, client: &str, subject: &str, evidence: &[(&str, &str)])
         severity: 2,
         technique: String::new(),
         evidence: evidence.iter().map(|&(name, value)| (name.into(), vec![value.into()])).collect(),
+        cause: None,
     }
 }
 
@@ -103,6 +104,65 @@ fn an_alert_is_found_by_whatever_it_names_as_a_person_types_it() {
     for word in others.split_whitespace().chain(["203.0.113.7 24"]) {
         assert_eq!(found(word), 0, "{word}");
     }
+}
+
+#[test]
+fn an_address_with_a_port_finds_only_that_subscriber() {
+    let mut log = Log::new(None);
+    let from = |port, subject, evidence: &[_]| {
+        let mut alert = alert("scan", "192.0.2.50", subject, evidence);
+        alert.endpoints.client_port = port;
+        alert
+    };
+    log.append(0, [from(20_555, "192.0.2.50 23", &[]), from(4_100, "192.0.2.50 23", &[])]);
+    log.append(0, [from(20_480, "192.0.2.50:20480-20991", &[("@client_ports", "20480-20991")])]);
+    log.append(0, [from(4_100, "192.0.2.50:4096-4607", &[("@client_ports", "4096-4607")])]);
+    log.append(0, [alert("outbreak", "10.0.0.1", "all", &[("clients", "192.0.2.50:20480-20991")])]);
+    let found = |filter| log.search(all(filter)).0;
+    assert_eq!(found(naming("192.0.2.50:20555")), [0, 2, 4]);
+    assert_eq!(found(naming("192.0.2.50")), [0, 1, 2, 3, 4]);
+    assert_eq!(
+        found(Filter { client: "192.0.2.50:20555".parse().ok(), ..Filter::default() }),
+        [0, 2]
+    );
+    assert_eq!(found(Filter { port: "4607".parse().ok(), ..Filter::default() }), [3]);
+}
+
+#[test]
+fn the_index_changes_no_answer_about_a_flow() {
+    let (rng, mut log) = (&mut Rng::with_seed(1), Log::new(None));
+    let host = |rng: &mut Rng| format!("10.0.{}.{}", rng.u8(..8), rng.u8(..));
+    let random = |_| {
+        let mut alert = alert("scan", &host(rng), "", &[]);
+        let (block, server) = (rng.u16(2..128) * 512, host(rng).parse::<IpAddr>().unwrap().into());
+        alert.endpoints = Endpoints {
+            server,
+            client_port: block + 7,
+            server_port: rng.u16(..),
+            ..alert.endpoints
+        };
+        alert.add_label(Label::Direction, Way::ALL.get(rng.usize(..5)).map(|way| way.name()));
+        alert.add_label(Label::ClientPorts, rng.bool().then(|| format!("{block}-{}", block + 511)));
+        alert
+    };
+    log.append(0, (0..5_000).map(random));
+    let fruitful = (0..400).filter(|_| {
+        let mut hosts = || format!("{}/{}", host(rng), rng.u8(22..60)).parse().ok();
+        let filter = Filter {
+            client: hosts(),
+            server: hosts(),
+            port: rng.u32(..100_000).to_string().parse().ok(),
+            direction: Way::ALL.get(rng.usize(..8)).copied(),
+            ..Filter::default()
+        };
+        let expected =
+            Vec::from_iter((0..5_000).filter(|at| filter.passes(&log.alerts[*at as usize])));
+        assert_eq!(log.search(all(filter.clone())).0, expected, "{filter:?}");
+        let counts = log.search(Search { want: Want::Counts, ..all(filter) }).1;
+        assert_eq!(counts.values().sum::<u64>(), expected.len() as u64);
+        !expected.is_empty()
+    });
+    assert!(fruitful.count() > 200);
 }
 
 #[test]

@@ -114,6 +114,9 @@ impl Watchers {
         let work_mark =
             mark((version, control.horizon, sources.checkpoint_from, scheduler.revision(control)));
         let mark_of = |poll: &LongPoll| match poll.interest {
+            Interest::Map(Some(keeper)) if control.map.names_taps_on(keeper) => {
+                mark((map_mark, control.horizon))
+            }
             Interest::Map(_) => map_mark,
             Interest::Saved | Interest::Tap { .. } => saved_mark,
             Interest::Work(_) => work_mark,
@@ -140,7 +143,7 @@ impl Watchers {
             if let Interest::Map(Some(keeper)) = poll.interest
                 && self.last_answered.get(&keeper).is_none_or(|last| last.call != call)
             {
-                self.last_answered.insert(keeper, Answered { call, mark: map_mark, at: now });
+                self.last_answered.insert(keeper, Answered { call, mark: mark_of(&poll), at: now });
             }
             let sent = time.and_then(|time| match poll.interest {
                 Interest::Saved | Interest::Tap { .. } => Some(time.taps),

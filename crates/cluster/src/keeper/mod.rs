@@ -421,7 +421,11 @@ impl Actor for Keeper {
         self.fellows.greet(self.me.id(), &view, now.uptime, out);
         let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
         for &group in &self.hosted {
-            let has_news = matches!(group, GroupId::Journal(_)) && view.clock.time != time_before;
+            let has_news = match group {
+                GroupId::Journal(_) => view.clock.time != time_before,
+                GroupId::Central => view.map.names_taps_on(self.me.id()),
+                _ => false,
+            };
             if has_orders || has_news {
                 self.host.tell(group, Input::View(view.clone()));
             }

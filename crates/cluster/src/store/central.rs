@@ -13,7 +13,7 @@ use super::{Central, Stage};
 use crate::group::state_machine::{Context, LeaderTag, Notifier};
 use crate::message::alert_log::{Offer, Query, Taken};
 use crate::message::control::{Note, Saved};
-use crate::message::map::{GroupId, Shape};
+use crate::message::map::{GroupId, Shape, View};
 use crate::message::size::first_bytes;
 use crate::message::wire::pack;
 
@@ -81,10 +81,15 @@ impl Stage for ToAlertLog {
         let saved = answer.map_or(0, |taken| taken.mark.saturating_sub(progress.dropped) as usize);
         let saved = saved.min(engine.held.len());
         let unsaved = &engine.held[saved..];
+        // Only below the horizon is it sure which sources there are.
+        let View { map, clock } = context.view;
+        let is_nameable = |alert: &&Alert| alert.cause.is_none_or(|it| it.time < clock.horizon);
+        let has_news = unsaved.first().filter(is_nameable).is_some();
         // A new leader makes an offer even with no alerts, to learn the log's length.
-        if (answer.is_none() || !unsaved.is_empty()) && !context.is_running(LeaderTag::Forward) {
-            let most = context.view.map.shape.tuning.message_bytes();
-            let alerts = Vec::from_iter(first_bytes(unsaved, most).take(OFFER_ALERTS).cloned());
+        if (answer.is_none() || has_news) && !context.is_running(LeaderTag::Forward) {
+            let alerts = first_bytes(unsaved, map.shape.tuning.message_bytes()).take(OFFER_ALERTS);
+            let mut alerts = Vec::from_iter(alerts.take_while(is_nameable).cloned());
+            alerts.iter_mut().for_each(|alert| alert.name_tap(|cause| map.source_of(cause)));
             let offer = Offer { mark: progress.dropped + (saved + alerts.len()) as u64, alerts };
             context.calls.query(GroupId::AlertLog, pack(&Query::Offer(offer)), LeaderTag::Forward);
         }

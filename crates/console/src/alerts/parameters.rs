@@ -20,7 +20,11 @@ pub(crate) fn read_filter<'a>(
                 "rule" => filter.rules.extend(value.split(',').map(String::from)),
                 "subject" if filter.subject != Default::default() => Err("give it once")?,
                 "subject" => filter.subject = value.parse()?,
-                "severity" => filter.severity = Some(value.parse().or(Err("give 1, 2 or 3"))?),
+                "client" => once(&mut filter.client, value.parse()?)?,
+                "server" => once(&mut filter.server, value.parse()?)?,
+                "port" => once(&mut filter.port, value.trim().parse()?)?,
+                "direction" => once(&mut filter.direction, value.parse()?)?,
+                "severity" => filter.severity = Some(read_severity(value)?),
                 "since" => since = Some(value.parse()?),
                 "until" => until = Some(value.parse()?),
                 _ => Err("no such parameter")?,
@@ -31,6 +35,14 @@ pub(crate) fn read_filter<'a>(
     }
     (filter.since, filter.until) = time_range(since, until);
     Ok(filter)
+}
+
+fn once<T>(place: &mut Option<T>, value: T) -> Result<(), &'static str> {
+    place.replace(value).map_or(Ok(()), |_| Err("give it once"))
+}
+
+pub fn read_severity(text: &str) -> Result<u8, &'static str> {
+    text.parse().ok().filter(|it| (1..=4).contains(it)).ok_or("give 1 (the worst), 2, 3 or 4")
 }
 
 /// RFC 3339, a date or a time in UTC, Unix seconds, or a time ago such as `15m`.

@@ -69,6 +69,8 @@ pub struct Reference<F> {
     rules: Whole,
     /// When a change of rules or an expiry is next due.
     next_chore: Time,
+    /// The names of the sources, by rank.
+    sources: Vec<String>,
     raised: Vec<Alert>,
     alerts: u64,
     on_alert: F,
@@ -98,10 +100,12 @@ impl<F: FnMut(Alert)> Reference<F> {
         inputs.sort_by(|a, b| a.0.cmp(&b.0));
         let no_receipt = Receipt::default();
         let blind = blind_spots(options.receipt.as_ref().unwrap_or(&no_receipt), &inputs);
+        let sources = inputs.iter().map(|(name, _)| name.clone()).collect();
         let ranked = (0..).zip(inputs);
         let mut taps: Vec<_> =
             ranked.map(|(rank, input)| Tap::new(rank, input, &options)).collect();
         let mut reference = Self::new(options.schedule.clone(), blind, on_alert);
+        reference.sources = sources;
         reference.last_earlier_change =
             options.receipt.as_ref().and_then(Receipt::last_earlier_change);
         reference.merge(&mut taps, &mut options);
@@ -133,6 +137,7 @@ impl<F: FnMut(Alert)> Reference<F> {
             blind,
             rules,
             next_chore: 0,
+            sources: Vec::new(),
             raised,
             alerts: 0,
             on_alert,
@@ -225,6 +230,9 @@ impl<F: FnMut(Alert)> Reference<F> {
 
     fn hand_over(&mut self) {
         self.alerts += self.raised.len() as u64;
-        self.raised.drain(..).for_each(&mut self.on_alert);
+        for mut alert in self.raised.drain(..) {
+            alert.name_tap(|cause| self.sources.get(usize::from(cause.source)).map(String::as_str));
+            (self.on_alert)(alert);
+        }
     }
 }

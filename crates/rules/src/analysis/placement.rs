@@ -11,7 +11,7 @@ use crate::Tier;
 use crate::check::{Handler, Rule, Trigger};
 use crate::diagnostics::Span;
 use crate::graph::{Action, Effect, Graph, Node, Value};
-use crate::operators::Unary;
+use crate::operators::{Binary, Unary};
 use crate::table::Kind;
 use crate::types::Type;
 
@@ -198,7 +198,9 @@ fn routes_as(graph: &Graph, value: Value) -> Value {
         Node::Unary(
             Unary::Network { v4_bits: ROUTE_V4_BITS.., v6_bits: ROUTE_V6_BITS.. },
             addr,
-        ) => routes_as(graph, addr),
+        )
+        | Node::Unary(Unary::Host, addr)
+        | Node::Binary(Binary::Subscriber, addr, _) => routes_as(graph, addr),
         _ => value,
     }
 }

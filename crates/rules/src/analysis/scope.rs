@@ -6,6 +6,7 @@ use super::uses;
 use crate::Scope;
 use crate::check::Rule;
 use crate::graph::{Graph, Node, Value, field};
+use crate::operators::Binary;
 use crate::types::Type;
 use crate::wire::Repr;
 
@@ -73,6 +74,9 @@ fn is_pair(graph: &Graph, pair: [Value; 2], known: &mut HashMap<[Value; 2], bool
             });
             is_pair(graph, chosen, known)
         }),
+        Node::Binary(Binary::Subscriber, addr, _) => {
+            is_pair(graph, pair.map(|value| if value == latest { addr } else { value }), known)
+        }
         _ => pair == [field::CLIENT, field::SERVER] || pair == [field::SERVER, field::CLIENT],
     };
     known.insert(pair, holds);

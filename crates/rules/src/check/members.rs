@@ -206,10 +206,15 @@ impl Body<'_> {
             (Type::Text, _) => return self.text_member(words[0], name, arguments),
             (Type::Addr, "is_v6") => {
                 exactly::<0>(name, arguments)?;
-                return Ok(self.unary(Unary::IsV6, words[0], Type::Bool));
+                let host = self.host(words[0]);
+                return Ok(self.unary(Unary::IsV6, host, Type::Bool));
+            }
+            (Type::Addr, "network") => {
+                exactly::<0>(name, arguments)?;
+                return Ok(scalar(Type::Text, self.network_of(words[0])));
             }
             (Type::Addr, "prefix") => return self.prefix(words[0], exactly(name, arguments)?),
-            (Type::Addr, _) => known.extend(["is_v6".into(), "prefix".into()]),
+            (Type::Addr, _) => known.extend(["is_v6", "network", "prefix"].map(String::from)),
             (Type::Digest, "is_known") => {
                 exactly::<0>(name, arguments)?;
                 let unknown = self.int(0);
@@ -307,6 +312,7 @@ impl Body<'_> {
     }
 
     fn prefix(&mut self, addr: Value, [v4, v6]: &[Expr; 2]) -> Checked<Typed> {
+        let addr = self.host(addr);
         let v4_bits = self.settings.constants.int(v4, 0..=32)? as u8;
         let v6_bits = self.settings.constants.int(v6, 0..=128)? as u8;
         let network = self.unary(Unary::Network { v4_bits, v6_bits }, addr, Type::Addr);

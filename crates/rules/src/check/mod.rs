@@ -6,6 +6,7 @@ mod constants;
 mod definitions;
 mod events;
 mod members;
+mod networks;
 mod rule;
 mod settings;
 mod statements;
@@ -21,11 +22,15 @@ pub use self::rule::{Facts, Handler, Rule, Table, Trigger};
 pub use self::settings::InForce;
 use self::settings::Settings;
 use crate::RuleSet;
-use crate::diagnostics::{Checked, Error, Sources};
+use crate::diagnostics::{Checked, Error, FLAG, Sources};
+use crate::networks::{Builder, Networks};
 use crate::syntax::{self, ast};
 
 /// Checks every rule, the disabled ones too. Each text goes into `sources`.
-pub fn check(rule_set: &RuleSet, sources: &mut Sources) -> Result<(Vec<Rule>, Limits), Vec<Error>> {
+pub fn check(
+    rule_set: &RuleSet,
+    sources: &mut Sources,
+) -> Result<(Vec<Rule>, Limits, Networks), Vec<Error>> {
     let files = all(rule_set.files.iter().map(|(name, text)| {
         let whole = sources.add(name, text);
         let file = syntax::parse(sources, whole)?;
@@ -43,8 +48,9 @@ pub fn check(rule_set: &RuleSet, sources: &mut Sources) -> Result<(Vec<Rule>, Li
     let in_files = files
         .iter()
         .flat_map(|(file, constants)| file.sets.iter().map(|set| Change::of_file(set, constants)));
-    let of_flags =
-        rule_set.settings.iter().map(|(key, value)| Change::of_flag(key, value, sources));
+    let networks = check_networks(rule_set, sources)?;
+    let of_flags = rule_set.settings.iter().filter(|(key, _)| !Networks::is_setting(key));
+    let of_flags = of_flags.map(|(key, value)| Change::of_flag(key, value, sources));
     let mut limits = Limits::default();
     all(in_files.chain(of_flags).map(|change| {
         let change =
@@ -55,12 +61,30 @@ pub fn check(rule_set: &RuleSet, sources: &mut Sources) -> Result<(Vec<Rule>, Li
         all(declared.iter().zip(&mut settings).map(|((rule, _), it)| it.follow_params(rule)))?;
     }
 
-    let (rules, zoned) = (declared.iter().zip(&settings), !rule_set.zoneless_keys);
+    let rules = declared.iter().zip(&settings);
+    let addressing = Addressing { zoned: !rule_set.zoneless_keys, networks: &networks };
     let rules = all(rules.map(|((rule, (file, _)), settings)| {
-        Rule::check(rule, settings, &file.definitions, &names, zoned)
+        Rule::check(rule, settings, &file.definitions, &names, addressing)
     }))?;
     check_ids(&rules)?;
-    Ok((rules, limits))
+    Ok((rules, limits, networks))
+}
+
+/// What tells hosts apart, for all rules alike.
+#[derive(Clone, Copy)]
+struct Addressing<'a> {
+    zoned: bool,
+    networks: &'a Networks,
+}
+
+fn check_networks(rule_set: &RuleSet, sources: &mut Sources) -> Result<Networks, Vec<Error>> {
+    let mut networks = Builder::default();
+    let settings = rule_set.settings.iter().filter(|(key, _)| Networks::is_setting(key));
+    all(settings.map(|(key, value)| {
+        let placed = |why| Error::new(sources.add(FLAG, &format!("{key}={value}")), why);
+        networks.add(key, value).map_err(placed)
+    }))?;
+    Ok(networks.finish())
 }
 
 /// Every value, or every error.

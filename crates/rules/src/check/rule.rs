@@ -3,9 +3,9 @@
 use seine_model::{EventKind, Pattern};
 
 use super::constants::{Constants, in_range};
-use super::events;
 use super::settings::{InForce, Settings};
 use super::statements::{Body, MAX_WORDS};
+use super::{Addressing, events};
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{Effect, Graph, MAX_VALUES, Node, Value};
 use crate::syntax::ast::{self, Name};
@@ -76,7 +76,7 @@ impl Rule {
         settings: &Settings,
         definitions: &[ast::Definition],
         rules: &[&Name],
-        zoned: bool,
+        addressing: Addressing,
     ) -> Checked<Self> {
         let constants = &settings.constants;
         let mut tables: Vec<Table> = Vec::new();
@@ -104,7 +104,7 @@ impl Rule {
                     settings,
                     definitions,
                     &mut tables,
-                    zoned,
+                    addressing,
                 )?);
             }
         }
@@ -118,7 +118,7 @@ impl Rule {
                 .find(|fact| fact.0.text == "id")
                 .map(|fact| fact.1.span),
             enabled: settings.enabled,
-            zoned,
+            zoned: addressing.zoned,
             settings: settings.in_force(),
             tables,
             handlers,

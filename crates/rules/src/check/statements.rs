@@ -6,7 +6,8 @@ use std::sync::Arc;
 use super::definitions::Scope;
 use super::events::{self, Field};
 use super::settings::{IgnoreLists, Settings};
-use super::{Handler, Table, Trigger};
+use super::{Addressing, Handler, Table, Trigger};
+use crate::Networks;
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{
     Access, Action, Condition, Effect, Entry, FALSE, Graph, MAX_VALUES, Node, TRUE, Typed, Value,
@@ -24,6 +25,7 @@ pub const MAX_WORDS: usize = 24;
 /// A handler that is being checked.
 pub struct Body<'a> {
     pub settings: &'a Settings,
+    pub networks: &'a Networks,
     pub by_prefix: Vec<(&'a str, Arc<Lookup>, Value)>,
     pub tables: &'a mut Vec<Table>,
     /// What follows the parts of every key: the zone, or nothing.
@@ -51,14 +53,14 @@ pub enum Variable {
 }
 
 impl<'a> Body<'a> {
-    pub fn check(
+    pub(super) fn check(
         trigger: Trigger,
         span: Span,
         statements: &[Statement],
         settings: &'a Settings,
         definitions: &'a [Definition],
         tables: &'a mut Vec<Table>,
-        zoned: bool,
+        Addressing { zoned, networks }: Addressing<'a>,
     ) -> Checked<Handler> {
         let mut fields = events::fields(&trigger);
         let is_bare_table =
@@ -66,6 +68,7 @@ impl<'a> Body<'a> {
         fields.retain(|field| !(field.can_be_hidden && is_bare_table(field.name)));
         let mut body = Self {
             settings,
+            networks,
             by_prefix: settings.by_prefix(),
             tables,
             key_suffix: zoned.then_some(field::ZONE),
@@ -78,6 +81,8 @@ impl<'a> Body<'a> {
             expansions: 0,
             trail: BTreeSet::new(),
         };
+        let client = body.client();
+        body.fields.iter_mut().filter(|it| it.name == "client").for_each(|it| it.words[0] = client);
         let ignored = body.is_ignored(&trigger, settings.ignore_lists());
         body.given(ignored, true, |body| body.effect(Action::CountIgnored, &[], span));
         body.given(ignored, false, |body| body.block(statements))?;

@@ -127,7 +127,7 @@ impl Body<'_> {
                 self.graph.add(Node::Unary(Unary::ServiceName, words[0]), Repr::Text),
             )),
             Some(Field { ty, words, .. }) => Ok(Typed { ty, words }),
-            None => Err(self.unknown_name(name)),
+            None => self.network_field(text).ok_or_else(|| self.unknown_name(name)),
         }
     }
 
@@ -163,7 +163,8 @@ impl Body<'_> {
         let (less, ty, a) = (less_than(&a.ty, first.span)?, a.ty, a.words[0]);
         let (low, high) = (a.min(b), a.max(b));
         // The operands' order is fixed, so that `min(a, b)` and `max(b, a)` share a condition.
-        let ascending = self.graph.binary(less, low, high);
+        let hosts = [low, high].map(|value| self.host(value));
+        let ascending = self.graph.binary(less, hosts[0], hosts[1]);
         let (then, otherwise) = if name.text == "min" { (low, high) } else { (high, low) };
         Ok(scalar(ty, self.graph.select(ascending, then, otherwise)))
     }
@@ -202,6 +203,9 @@ impl Body<'_> {
         }
         let mut all = TRUE;
         for (&a, b) in left.words.iter().zip(self.expect(right, &left.ty)?) {
+            // A subscriber equals its own address, but not its neighbours.
+            let hosts = [a, b].map(|value| self.host(value));
+            let [a, b] = if hosts[0] == a || hosts[1] == b { hosts } else { [a, b] };
             let is_text = self.graph.repr(a) == Repr::Text;
             let equal =
                 self.graph.binary(if is_text { Binary::TextEqual } else { Binary::Equal }, a, b);
@@ -213,7 +217,8 @@ impl Body<'_> {
     fn less(&mut self, left: &Expr, right: &Expr, swapped: bool) -> Checked<Value> {
         let a = self.value(left)?;
         let (less, b) = (less_than(&a.ty, left.span)?, self.expect(right, &a.ty)?[0]);
-        let (low, high) = if swapped { (b, a.words[0]) } else { (a.words[0], b) };
+        let [a, b] = [a.words[0], b].map(|value| self.host(value));
+        let (low, high) = if swapped { (b, a) } else { (a, b) };
         Ok(self.graph.binary(less, low, high))
     }
 
@@ -238,7 +243,8 @@ impl Body<'_> {
         if members.is_empty() {
             return Ok(self.int(0));
         }
-        Ok(self.graph.look_up(&Arc::new(Lookup::any_of(&members)), value.words[0]))
+        let member = self.host(value.words[0]);
+        Ok(self.graph.look_up(&Arc::new(Lookup::any_of(&members)), member))
     }
 
     fn arithmetic(&mut self, operator: Binary, operands: &[Expr; 2], span: Span) -> Checked<Typed> {

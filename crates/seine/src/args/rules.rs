@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use seine_detect::{CompileError, Detector};
-use seine_rules::{Diagnostics, Program, RuleSet};
+use seine_rules::{Diagnostics, Networks, Program, RuleSet};
 
 use crate::exit::usage;
 
@@ -17,16 +17,26 @@ pub struct RuleArgs {
     /// Change a setting, such as address_scan.threshold=50; `seine rules show` lists them
     #[arg(long = "set", value_name = "RULE.NAME=VALUE", global = true)]
     pub sets: Vec<String>,
+
+    /// Name addresses of your own, such as subscribers=100.64.0.0/10. Alerts then have a direction, a network and a tap
+    #[arg(long = "network", value_name = "NAME=PREFIXES", global = true, value_parser = Networks::network)]
+    networks: Vec<(String, String)>,
+
+    /// NAT addresses whose subscribers each have SIZE ports, counted from FIRST [default: 1024]
+    #[arg(long = "port-block", value_name = "PREFIX=SIZE[@FIRST]", global = true, value_parser = Networks::port_block)]
+    port_blocks: Vec<(String, String)>,
 }
 
 impl RuleArgs {
-    /// Whether either flag was given.
+    /// Whether any flag was given.
     pub fn given(&self) -> bool {
-        self.rules.is_some() || !self.sets.is_empty()
+        self.rules.is_some() || self.sets.len() + self.networks.len() + self.port_blocks.len() > 0
     }
 
     pub fn load(&self) -> anyhow::Result<RuleSet> {
-        RuleSet::load(self.rules.as_deref(), &self.sets).map_err(usage)
+        let mut rules = RuleSet::load(self.rules.as_deref(), &self.sets).map_err(usage)?;
+        rules.settings.extend(self.networks.iter().chain(&self.port_blocks).cloned());
+        Ok(rules)
     }
 
     /// Loads and compiles the rules, as new ones. Every failure is a usage error.

@@ -3,10 +3,11 @@ use std::net::IpAddr;
 use std::process::ExitCode;
 
 use jiff::Timestamp;
-use seine_cluster::{Filter, LogMark, SavedAlert, Search, Subject};
-use seine_console::{Results, SearchError, When, time_range};
+use seine_cluster::{Filter, Hosts, LogMark, SavedAlert, Search, Subject};
+use seine_console::{Results, SearchError, When, read_severity, time_range};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
+use seine_model::{PortBlock, Way};
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
@@ -17,6 +18,7 @@ Examples:
   seine alerts --dir cluster --from 1200 --follow
   seine alerts --dir cluster --table --since 15m
   seine alerts --dir cluster --rule address_scan,port_scan --subject 203.0.113.0/24
+  seine alerts --dir cluster --direction outbound --client 192.0.2.50:20555
   seine alerts --dir cluster --subject 'CORP\\alice'
 
 A TIME is packet time: 2027-01-04T12:00:00Z, 2027-01-04 (UTC), Unix seconds, or 15m for so long ago.";
@@ -44,6 +46,26 @@ pub struct Args {
     #[arg(long, value_name = "TEXT")]
     subject: Option<Subject>,
 
+    /// Only those of this client: an address, a prefix, or a subscriber such as 192.0.2.50:20555
+    #[arg(long, value_name = "PREFIX")]
+    client: Option<Hosts>,
+
+    /// Only those whose flow has this server
+    #[arg(long, value_name = "PREFIX")]
+    server: Option<Hosts>,
+
+    /// Only those with this port at either end, or in their client's port block
+    #[arg(long)]
+    port: Option<PortBlock>,
+
+    /// Only those of this severity or a worse one; 1 is the worst
+    #[arg(long, value_name = "N", value_parser = read_severity)]
+    severity: Option<u8>,
+
+    /// Only inbound, outbound, internal or transit ones
+    #[arg(long, value_name = "WAY")]
+    direction: Option<Way>,
+
     /// Only those at or after this time
     #[arg(long, value_name = "TIME", overrides_with = "since")]
     since: Option<When>,
@@ -66,10 +88,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { rules, subject, since, until, .. } = args;
+    let Args { rules, subject, client, server, port, severity, direction, since, until, .. } = args;
     let (since, until) = time_range(since, until);
-    let filter =
-        Filter { rules, subject: subject.unwrap_or_default(), severity: None, since, until };
+    let subject = subject.unwrap_or_default();
+    let filter = Filter { rules, subject, client, server, port, direction, severity, since, until };
     let search = Search { filter, seen: args.mark, ..Search::all_from(args.from) };
     let failed = |error, next, seen: Option<LogMark>| match error {
         SearchError::Cluster(error) => {

@@ -15,6 +15,7 @@ mod http;
 mod identity;
 mod ingest;
 mod live;
+mod networks;
 mod operate;
 mod overlap;
 mod problems;

@@ -1,16 +1,18 @@
 //! Which alerts a reader wants. The command line, the API and the console all search with this.
 
+mod hosts;
 mod term;
 
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use seine_model::{Alert, Time};
+use seine_model::{Alert, PortBlock, Time, Way};
 use serde::{Deserialize, Serialize};
 
+pub use self::hosts::Hosts;
 pub use self::term::Subject;
-pub(crate) use self::term::{Term, Word, for_each_term};
+pub(crate) use self::term::{Term, Word, ends, for_each_term};
 
 /// An alert must pass every part that is given.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +20,11 @@ pub struct Filter {
     /// Any one of these.
     pub rules: Vec<String>,
     pub subject: Subject,
+    pub client: Option<Hosts>,
+    pub server: Option<Hosts>,
+    /// At either end. A client behind a port block is at each port of its block.
+    pub port: Option<PortBlock>,
+    pub direction: Option<Way>,
     /// This or worse; 1 is the worst.
     pub severity: Option<u8>,
     pub since: Option<Time>,
@@ -27,14 +34,27 @@ pub struct Filter {
 
 impl Filter {
     pub fn passes(&self, alert: &Alert) -> bool {
-        self.passes_kind(&alert.rule, alert.severity)
+        let ends = ends(alert);
+        let is_at = |port| ends.iter().flat_map(|end| end.ports).any(|it| it.overlaps(port));
+        let mut wanted = [self.client, self.server].into_iter().zip(&ends);
+        self.passes_kind(&alert.rule, alert.severity, alert.way())
+            && wanted.all(|(hosts, end)| hosts.is_none_or(|hosts| hosts.finds(end)))
+            && self.port.is_none_or(is_at)
             && self.passes_time(alert.time)
             && self.subject.is_in(alert)
     }
 
-    pub(crate) fn passes_kind(&self, rule: &str, severity: u8) -> bool {
+    /// Whether it asks for more than an alert's kind and time.
+    pub(crate) fn looks_inside(&self) -> bool {
+        self.subject.words().next().is_some()
+            || self.client.or(self.server).is_some()
+            || self.port.is_some()
+    }
+
+    pub(crate) fn passes_kind(&self, rule: &str, severity: u8, way: Option<Way>) -> bool {
         (self.rules.is_empty() || self.rules.iter().any(|wanted| wanted == rule))
             && self.severity.is_none_or(|least| severity <= least)
+            && self.direction.is_none_or(|wanted| way == Some(wanted))
     }
 
     pub(crate) fn passes_time(&self, time: Time) -> bool {

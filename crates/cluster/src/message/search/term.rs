@@ -1,21 +1,23 @@
 //! What an alert can be found by, and what a person's words stand for.
 
 use std::borrow::Cow;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::str::FromStr;
 
-use seine_model::{Addr, Alert};
+use seine_model::{Alert, PortBlock};
 use serde::{Deserialize, Serialize};
 
+use super::Hosts;
+
 const MAX_WORDS: usize = 8;
+const SERVICE_PORTS: PortBlock = PortBlock { first: 0, last: 1023 };
 /// Evidence that names nobody. The summary only restates the rest, amid plain words.
-const UNSEARCHED: [&str; 3] = ["count", "spoofable", "summary"];
+const UNSEARCHED: [&str; 5] = ["count", "spoofable", "summary", "@direction", "@client_ports"];
 
 /// Something that an alert names.
 #[derive(Clone, Copy)]
 pub(crate) enum Term<'a> {
-    /// A prefix's first address, and the bits that it leaves open. An address leaves none.
-    Addresses { first: u128, open: u128 },
+    Addresses(Hosts),
     /// In lower case.
     Name(&'a str),
 }
@@ -23,8 +25,7 @@ pub(crate) enum Term<'a> {
 /// One word of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Word {
-    /// The first and the last.
-    pub addresses: Option<(u128, u128)>,
+    pub addresses: Option<Hosts>,
     /// As it was typed, as it reads if it was copied from a record, with `\xnn`, and undressed.
     /// A word that is no more than an address has none.
     pub spellings: Option<[String; 3]>,
@@ -66,12 +67,20 @@ impl FromStr for Subject {
     }
 }
 
+impl FromStr for Hosts {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let advice = "give an address, a prefix such as 192.0.2.0/24, or an address and a port";
+        Ok(Word::typed(text.trim())?.addresses.ok_or(advice)?)
+    }
+}
+
 impl Word {
     fn typed(word: &str) -> Result<Self, String> {
         let plain = undressed(word);
         let range = |text: &str| {
-            let found = addresses(text).or_else(|| addresses(text.trim_end_matches(['.', ':'])));
-            found.map(|(first, open)| (first, first | open))
+            Hosts::read(text).or_else(|| Hosts::read(text.trim_end_matches(['.', ':'])))
         };
         if let addresses @ Some(_) = range(word) {
             return Ok(Self { addresses, spellings: None });
@@ -103,9 +112,10 @@ impl Word {
 
     fn finds(&self, term: Term) -> bool {
         match term {
-            Term::Addresses { first, open } => {
-                self.addresses.is_some_and(|(low, high)| first <= high && low <= first | open)
-            }
+            Term::Addresses(hosts) => self.addresses.is_some_and(|own| {
+                // An address that is named with no port may be any subscriber's, but has its services.
+                own.finds(&Hosts { ports: hosts.ports.or(Some(SERVICE_PORTS)), ..hosts })
+            }),
             Term::Name(name) => self.spellings.iter().flatten().any(|it| it == name),
         }
     }
@@ -125,9 +135,13 @@ fn undressed(word: &str) -> String {
     let word = word.trim_start_matches(is_dress);
     let word = word.trim_end_matches(|c| is_dress(c) || ".?!…".contains(c));
     let host = word.split_once("://").and_then(|(_, url)| url.split(['/', '?', '#']).next());
-    let word = host.unwrap_or(word);
+    // A URL's port is that of a page, and tells no subscriber from another.
+    let is_port = |(_, port): &(&str, &str)| port.parse::<u16>().is_ok();
+    let word =
+        host.map_or(word, |host| host.split_once(':').filter(is_port).map_or(host, |it| it.0));
     match word.strip_prefix('[').and_then(|rest| rest.rsplit_once(']')) {
         Some((inside, after)) if after.starts_with('/') => format!("{inside}{after}"),
+        Some(_) if host.is_none() && Hosts::read(word).is_some() => word.into(),
         Some((inside, after)) if after.is_empty() || after.starts_with([':', '.']) => {
             inside.trim_matches(['[', ']', '"', '\'']).into()
         }
@@ -148,17 +162,23 @@ fn without_label(piece: &str) -> &str {
     piece.split_once(':').filter(|(label, _)| is_label(label)).map_or(piece, |(_, rest)| rest)
 }
 
+/// The client and the server, each with its port. A client behind a port block has all of that block.
+pub(crate) fn ends(alert: &Alert) -> [Hosts; 2] {
+    let flow = &alert.endpoints;
+    let client_ports = alert.client_ports().unwrap_or(PortBlock::only(flow.client_port));
+    [(flow.client, client_ports), (flow.server, PortBlock::only(flow.server_port))]
+        .map(|(addr, ports)| Hosts::at(addr, Some(ports)))
+}
+
 /// The flow's addresses, the rule's name, and each word of the subject and the evidence.
 pub(crate) fn for_each_term(alert: &Alert, mut take: impl FnMut(Term)) {
-    for Addr(first) in [alert.endpoints.client, alert.endpoints.server] {
-        take(Term::Addresses { first, open: 0 });
-    }
+    ends(alert).into_iter().map(Term::Addresses).for_each(&mut take);
     let evidence = alert.evidence.iter().filter(|(name, _)| !UNSEARCHED.contains(&name.as_str()));
     let evidence = evidence.flat_map(|(_, values)| values).filter(|value| !is_time(value));
     for text in [&alert.rule, &alert.subject].into_iter().chain(evidence) {
         for word in text.split_ascii_whitespace() {
-            match addresses(word) {
-                Some((first, open)) => take(Term::Addresses { first, open }),
+            match Hosts::read(word) {
+                Some(hosts) => take(Term::Addresses(hosts)),
                 None => for_each_name(without_root(&readable(word)), &mut take),
             }
         }
@@ -176,21 +196,6 @@ fn for_each_name(name: &str, take: &mut impl FnMut(Term)) {
             take(Term::Name(&name[..at]));
         }
     }
-}
-
-/// An address, with or without a port, or a prefix: its first address and its open bits.
-fn addresses(word: &str) -> Option<(u128, u128)> {
-    let alone = |address| (Addr::from(address).0, 0);
-    if let Ok(address) = word.parse::<IpAddr>() {
-        return Some(alone(address));
-    }
-    let Some((address, length)) = word.split_once('/') else {
-        return word.parse().ok().map(|socket: SocketAddr| alone(socket.ip()));
-    };
-    let address: IpAddr = address.parse().ok()?;
-    let bits: u32 = if address.is_ipv4() { 32 } else { 128 };
-    let open = u128::MAX.unbounded_shr(128 - bits.checked_sub(length.parse().ok()?)?);
-    Some((Addr::from(address).0 & !open, open))
 }
 
 /// Taken for a name, such a word would find nothing, and that would read as an all-clear.
@@ -245,9 +250,11 @@ fn quoted_bracketed_and_defanged_words_find_what_they_stand_for() {
     for word in v4.into_iter().chain(more) {
         assert_stands_for(word, "192.0.2.7");
     }
-    for word in ["[2001:db8::1]", "[2001:db8::1]:22", "2001[:]db8[::]1", "<2001:DB8::1>"] {
+    for word in ["[2001:db8::1]", "http://[2001:db8::1]:22/", "2001[:]db8[::]1", "<2001:DB8::1>"] {
         assert_stands_for(word, "2001:db8::1");
     }
+    assert_stands_for("([2001:db8::1]:22)", "[2001:db8::1]:22");
+    assert_stands_for("192.0.2[.]7:22,", "192.0.2.7:22");
     assert_stands_for("[2001:db8::]/32", "2001:db8::/32");
     assert!(Word::typed("\"192.0.2[.]\"").is_err());
     for (word, name) in

@@ -6,9 +6,9 @@ use anyhow::bail;
 use seine_cluster::status::{Standing, Status};
 use seine_cluster::{Reply, Request};
 use seine_node::Client;
-use seine_rules::RuleSet;
+use seine_rules::{Networks, RuleSet};
 
-use super::changes::{changes, edited_parts};
+use super::changes::{changed_networks, changes, edited_parts};
 use crate::args::{self, RuleArgs};
 use crate::commands::status::time;
 use crate::exit::usage;
@@ -16,11 +16,11 @@ use crate::exit::usage;
 #[derive(Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct Options {
-    /// Drop what earlier --set flags gave this setting, such as address_scan.ignore_clients
+    /// Drop what earlier --set flags gave this setting, such as address_scan.ignore_clients. Also takes network:NAME and port-block:PREFIX
     #[arg(long, value_name = "RULE.NAME")]
     unset: Vec<String>,
 
-    /// Start from the built-in rules, or from --rules, and drop all earlier --set flags
+    /// Start from the built-in rules, or from --rules, and drop all earlier --set flags. Networks stay
     #[arg(long)]
     reset: bool,
 
@@ -38,7 +38,8 @@ pub fn apply(
 ) -> anyhow::Result<Option<u32>> {
     let loaded = given.load()?;
     let (version, old) = client.newest_rules()?;
-    let mut kept = if options.reset { Vec::new() } else { old.settings.clone() };
+    let mut kept = old.settings.clone();
+    kept.retain(|(key, _)| !options.reset || Networks::is_setting(key));
     for name in &options.unset {
         if kept.extract_if(.., |(key, _)| key == name).count() == 0 && !options.reset {
             let advice = "`seine rules show --dir D` lists those that it has";
@@ -71,6 +72,7 @@ pub fn apply(
 
     let mut lines = changes(args::compile(&old)?.program(), after.program());
     lines.extend(edited_parts(&old, &new));
+    lines.extend(changed_networks(&old, &new));
     let same_settings = new.settings.len() == old.settings.len()
         && new.settings.iter().all(|setting| old.settings.contains(setting));
     let meaning = |rules: &RuleSet| (rules.zoneless_keys, rules.literal_settings);

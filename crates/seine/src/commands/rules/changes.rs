@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seine_rules::{Program, RuleInfo, RuleSet};
+use seine_rules::{Networks, Program, RuleInfo, RuleSet};
 
 /// One line for each rule or setting that is added, removed or changed.
 pub fn changes(old: &Program, new: &Program) -> Vec<String> {
@@ -55,6 +55,18 @@ pub fn edited_parts(old: &RuleSet, new: &RuleSet) -> Vec<String> {
     let has_lost_one = old.iter().any(|part| lacks(&new, part));
     let edited = new.iter().filter(|part| has_lost_one && lacks(&old, part));
     edited.map(|(heading, _)| format!("edited   {heading}")).collect()
+}
+
+pub fn changed_networks(old: &RuleSet, new: &RuleSet) -> impl Iterator<Item = String> {
+    let [old, new] = [old, new].map(|rules| {
+        let mut networks = Settings::new();
+        for (key, value) in rules.settings.iter().filter(|(key, _)| Networks::is_setting(key)) {
+            let entry = networks.entry(key.clone()).and_modify(|all| all.extend([",", value]));
+            entry.or_insert_with(|| value.clone());
+        }
+        networks
+    });
+    differences(&old, &new).into_iter().map(|change| format!("set      {change}"))
 }
 
 type Settings = BTreeMap<String, String>;

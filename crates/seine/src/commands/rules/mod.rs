@@ -109,7 +109,12 @@ impl Live {
         let Some(dir) = self.dir else { return given.compile() };
         let (version, rules) = ClusterArgs { dir }.client()?.newest_rules()?;
         eprintln!("These are the cluster's rules, version {version}.");
-        rules.settings.iter().for_each(|(key, value)| eprintln!("  --set {key}={value}"));
+        for (key, value) in &rules.settings {
+            match seine_rules::Networks::is_setting(key) {
+                true => eprintln!("  --{}={value}", key.replacen(':', " ", 1)),
+                false => eprintln!("  --set {key}={value}"),
+            }
+        }
         let detector = args::compile(&rules)?;
         Ok((rules, detector))
     }

@@ -1,0 +1,63 @@
+//! What a handler knows of the operator's networks.
+
+use super::statements::Body;
+use super::values::scalar;
+use crate::graph::{Node, Typed, Value, field};
+use crate::operators::{Binary, Unary};
+use crate::types::Type;
+use crate::wire::Repr;
+
+impl Body<'_> {
+    /// Behind a port block, it is the subscriber.
+    pub fn client(&mut self) -> Value {
+        let Some(allotments) = &self.networks.allotments else { return field::CLIENT };
+        let allotment = self.graph.look_up(allotments, field::CLIENT);
+        let block = self.graph.binary(Binary::PortBlock, allotment, field::CLIENT_PORT);
+        self.graph.add(Node::Binary(Binary::Subscriber, field::CLIENT, block), Repr::Addr)
+    }
+
+    /// Takes the ports off what may be a subscriber.
+    pub fn host(&mut self, value: Value) -> Value {
+        match *self.graph.node(value) {
+            _ if self.networks.allotments.is_none() || self.graph.repr(value) != Repr::Addr => {
+                value
+            }
+            Node::Field | Node::Constant(_) | Node::Unary(..) => value,
+            Node::Binary(Binary::Subscriber, addr, _) => addr,
+            _ => self.graph.add(Node::Unary(Unary::Host, value), Repr::Addr),
+        }
+    }
+
+    /// The name of an address's network, or `""`.
+    pub fn network_of(&mut self, addr: Value) -> Value {
+        let host = self.host(addr);
+        match &self.networks.names {
+            Some(names) => self.graph.look_up(names, host),
+            None => self.text(""),
+        }
+    }
+
+    /// `direction` and `network`, which any name of a rule's own hides.
+    pub fn network_field(&mut self, name: &str) -> Option<Typed> {
+        if !["direction", "network"].contains(&name) {
+            return None;
+        }
+        let [client, server] = [field::CLIENT, field::SERVER].map(|end| self.network_of(end));
+        let none = self.text("");
+        let [client_is_foreign, server_is_foreign] =
+            [client, server].map(|network| self.graph.binary(Binary::TextEqual, network, none));
+        let [foreign, own] = match name {
+            "network" => [server, client],
+            _ => [false, true].map(|client_is_ours| {
+                let [foreign, own] = [false, true]
+                    .map(|it| self.text(seine_model::Way::between(client_is_ours, it).name()));
+                self.graph.select(server_is_foreign, foreign, own)
+            }),
+        };
+        Some(scalar(Type::Text, self.graph.select(client_is_foreign, foreign, own)))
+    }
+
+    fn text(&mut self, text: &str) -> Value {
+        self.graph.add(Node::Text(text.as_bytes().into()), Repr::Text)
+    }
+}

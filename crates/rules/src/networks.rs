@@ -1,0 +1,134 @@
+//! The operator's own addresses. They are among a rule set's settings, so they change at one packet
+//! time and are in its receipts.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use seine_model::{Addr, Alert, Label, PortBlock, Way};
+
+use crate::RuleSet;
+use crate::lookup::Lookup;
+use crate::subscriber::Allotment;
+use crate::wire::Texts;
+
+/// How the keys of these settings begin. No rule's name has a colon.
+const NETWORK: &str = "network:";
+const PORT_BLOCK: &str = "port-block:";
+/// The network of NAT addresses that are in no named one.
+const NAT: &str = "nat";
+
+#[derive(Clone, Debug, Default)]
+pub struct Networks {
+    /// Gives an address's network. `None` if the operator has named none.
+    pub(crate) names: Option<Arc<Lookup>>,
+    /// Gives an address's [`Allotment`].
+    pub(crate) allotments: Option<Arc<Lookup>>,
+}
+
+/// Gathers settings.
+#[derive(Default)]
+pub(crate) struct Builder {
+    named: BTreeMap<IpNet, String>,
+    nat: BTreeMap<IpNet, Allotment>,
+}
+
+impl Networks {
+    /// The setting for `--network NAME=PREFIX[,PREFIX…]`.
+    pub fn network(flag: &str) -> Result<(String, String), String> {
+        setting(NETWORK, flag, "give NAME=PREFIX[,PREFIX…], such as subscribers=100.64.0.0/10")
+    }
+
+    /// The setting for `--port-block PREFIX=SIZE[@FIRST]`.
+    pub fn port_block(flag: &str) -> Result<(String, String), String> {
+        setting(PORT_BLOCK, flag, "give PREFIX=SIZE[@FIRST], such as 192.0.2.0/24=512")
+    }
+
+    pub fn is_setting(key: &str) -> bool {
+        key.starts_with(NETWORK) || key.starts_with(PORT_BLOCK)
+    }
+
+    pub fn are_given(rules: &RuleSet) -> bool {
+        rules.settings.iter().any(|(key, _)| Self::is_setting(key))
+    }
+
+    pub fn name_of(&self, addr: Addr) -> Option<&str> {
+        self.names.as_ref()?.name(addr.0)
+    }
+
+    fn block_of(&self, addr: Addr, port: u16) -> Option<PortBlock> {
+        let allotment = self.allotments.as_ref()?.find(addr.0, &mut Texts::default());
+        Allotment::of_word(allotment).block_of(port)
+    }
+
+    pub(crate) fn label(&self, alert: &mut Alert) {
+        if self.names.is_none() {
+            return;
+        }
+        let flow = alert.endpoints;
+        let [client, server] = [flow.client, flow.server].map(|addr| self.name_of(addr));
+        alert
+            .add_label(Label::Direction, [Way::between(client.is_some(), server.is_some()).name()]);
+        alert.add_label(
+            Label::Network,
+            client.into_iter().chain(server.filter(|_| server != client)),
+        );
+        alert.add_label(Label::ClientPorts, self.block_of(flow.client, flow.client_port));
+    }
+}
+
+fn setting(kind: &str, flag: &str, advice: &str) -> Result<(String, String), String> {
+    let (name, value) = flag.split_once('=').ok_or(advice)?;
+    let (key, value) = (format!("{kind}{}", name.trim()), value.trim().to_owned());
+    Builder::default().add(&key, &value)?;
+    Ok((key, value))
+}
+
+impl Builder {
+    pub fn add(&mut self, key: &str, value: &str) -> Result<(), String> {
+        if let Some(name) = key.strip_prefix(NETWORK) {
+            if name.is_empty()
+                || name.contains(|c: char| !c.is_alphanumeric() && !"-_.".contains(c))
+            {
+                return Err(format!(
+                    "a network's name has letters, digits and -_. only, not {name:?}"
+                ));
+            }
+            for prefix in prefixes(value)? {
+                if let Some(other) = self.named.insert(prefix, name.into()).filter(|it| it != name)
+                {
+                    return Err(format!("{prefix} is already the network {other}"));
+                }
+            }
+        } else if let Some(addresses) = key.strip_prefix(PORT_BLOCK) {
+            for prefix in prefixes(addresses)? {
+                if prefix.addr().is_ipv6() {
+                    return Err(format!("only IPv4 addresses have port blocks, not {prefix}"));
+                }
+                self.nat.insert(prefix, value.parse()?);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Networks {
+        let Self { mut named, nat } = self;
+        let unnamed = nat.keys().filter(|nat| !named.keys().any(|prefix| prefix.contains(*nat)));
+        named.extend(Vec::from_iter(unnamed.map(|prefix| (*prefix, NAT.to_owned()))));
+        let allotments = Vec::from_iter(nat.iter().map(|(prefix, it)| (*prefix, it.number())));
+        Networks {
+            names: (!named.is_empty()).then(|| Arc::new(Lookup::names(named))),
+            allotments: (!nat.is_empty()).then(|| Arc::new(Lookup::by_prefix(&allotments, 0))),
+        }
+    }
+}
+
+fn prefixes(list: &str) -> Result<Vec<IpNet>, String> {
+    let prefix = |text: &str| {
+        let prefix = text.parse().ok().or_else(|| text.parse::<IpAddr>().ok().map(IpNet::from));
+        let wrong = || format!("{text:?} is not an address, or a prefix such as 192.0.2.0/24");
+        prefix.as_ref().map(IpNet::trunc).ok_or_else(wrong)
+    };
+    list.trim_end_matches(',').split([',', '\n']).map(str::trim).map(prefix).collect()
+}
