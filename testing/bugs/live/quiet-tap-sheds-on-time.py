@@ -2,14 +2,14 @@
 """A burst on a busy tap puts the cluster about 3 s behind, which it makes up by itself. Meanwhile scanners of 1,000 hosts each appear on
 a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster would need 10 s for the frames that wait. But the
 quiet tap refuses a good part of its frames, and its scanners go unnamed, while the busy tap refuses none.
-With `relieved` the worker gets its cores back at a lag of 4 s, so that any machine can judge. With `control` the busy tap has no burst."""
+The worker gets its cores back at a lag of 8 s, or 4 s with `relieved`. With `control` the busy tap has no burst."""
 
 import os
 import sys
 import threading
 import time
 
-from lib.base import CONTROL, MissedSetUp, main, stop
+from lib.base import CONTROL, main, stop
 from lib.live import at, await_sources, delays, finish, flood, ingest, scan, send, slow_worker, traffic, up, workers
 from lib.local import N, follow, status
 from lib.taps import counts, tap
@@ -39,7 +39,7 @@ def body():
     def poll():
         while not stop.wait(0.2):
             lags.append(status()["lag_ms"] / 1000)
-            if "relieved" in sys.argv and lags[-1] > 4 >= max(lags[:-1]):
+            if lags[-1] > (4 if "relieved" in sys.argv else 8) >= max(lags[:-1]):
                 relieve()
 
     def burst():
@@ -62,9 +62,7 @@ def body():
         f"  busy {counts(finish.status, ['busy'])['busy']}\nthe cluster was at most {max(lags):.1f} s behind, and the latest alert took {worst} s"
     )
     refused = count["quiet"]["refused"]
-    # From 10 s on the busy tap may shed, and cost alerts. The quiet one never may.
-    if not (CONTROL or refused or 1 < max(lags) < 9):
-        raise MissedSetUp("the burst must put the cluster between 1 and 9 s behind")
+    assert CONTROL or refused or max(lags) > 1, "the burst must put the cluster over 1 s behind"
     return [
         b
         for b in (

@@ -1,0 +1,34 @@
+"""Gives each job its needs: those that needs.toml declares, and those that durations.tsv has measured."""
+
+import tomllib
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+from .job import Company, Job, Outcome
+
+HERE = Path(__file__).parent
+DURATIONS = HERE / "durations.tsv"
+# Real processes work in bursts, so they get this many times their mean load, and at least so many cores.
+HEADROOM = {Company.ANY: 1, Company.CROWD: 2, Company.FEW: 3, Company.STILL_LINKS: 3}
+LEAST_CORES = {Company.ANY: 1, Company.CROWD: 1, Company.FEW: 2.5, Company.STILL_LINKS: 2.5}
+WORTH_RECORDING_SECONDS = 2
+
+
+def assign(jobs: list[Job]) -> None:
+    declared = tomllib.loads((HERE / "needs.toml").read_text())["need"]
+    rows = (line.split("\t") for line in DURATIONS.read_text().splitlines()[1:])
+    measured = {name: (float(seconds), float(cpu_seconds)) for name, seconds, cpu_seconds in rows}
+    for job in jobs:
+        for need in declared:
+            if any(fnmatchcase(job.name, pattern) for pattern in need["tests"]):
+                job.company = Company[need.get("company", job.company.name).upper()]
+                job.lock = need.get("lock", job.lock)
+                job.needs_real_disk = need.get("real_disk", job.needs_real_disk)
+        job.seconds, cpu_seconds = measured.get(job.name, (job.seconds, 0))
+        job.cores = max(LEAST_CORES[job.company], HEADROOM[job.company] * cpu_seconds / job.seconds)
+
+
+def record(outcomes: list[Outcome], path: Path) -> None:
+    slow = (it for it in outcomes if it.seconds >= WORTH_RECORDING_SECONDS)
+    rows = sorted(f"{it.job.name}\t{it.seconds:.0f}\t{it.cpu_seconds:.0f}\n" for it in slow)
+    path.write_text("".join(["test\tseconds\tcpu_seconds\n", *rows]))
