@@ -81,6 +81,7 @@ pub fn is_extension(packet: &Packet) -> bool {
 /// Skips to the transport header, or to the data of a fragment.
 #[inline(always)]
 pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
+    let mut is_segment_routed = false;
     while packet.fragment.is_none() && is_extension(&packet) {
         let mut rest = Rest::of(&packet);
         let header = rest.peek::<8>()?;
@@ -99,7 +100,8 @@ pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
             _ => (units + 1) * 8,
         })?;
         // Segment routing's tunnel is no DS-Lite softwire.
-        let is_vpn = [packet.proto, header[2], header[0]] == [ROUTING, SEGMENT_ROUTING, IPV4_IN_IP];
+        is_segment_routed |= [packet.proto, header[2]] == [ROUTING, SEGMENT_ROUTING];
+        let is_vpn = is_segment_routed && header[0] == IPV4_IN_IP;
         let next = if is_vpn { ANY_IP_IN_IP } else { header[0] };
         (packet.proto, packet.len, packet.payload) = (next, rest.len, rest.captured);
     }

@@ -19,6 +19,8 @@ use crate::memories::{Known, MS, Memories, Name};
 const CREDENTIALS: u8 = u8::MAX;
 /// In the place of a password, in the key of an account that has let its client in. Digests are odd.
 const LET_IN: Digest = Digest(2);
+/// The same of one that seems to have.
+const UNPAIRED: Digest = Digest(4);
 /// For this long after a login, further ones to the same account are routine.
 const ROUTINE: Time = 300 * SECOND;
 
@@ -124,6 +126,15 @@ impl History {
                 let service =
                     memories.service(&Endpoints { server_port: port, proto: proto::UDP, ..*ends });
                 memories.find_or_add(service, now, Some(CLOSED), limits.attempt + limits.linger);
+                true
+            }
+            // It may be false, so it leaves nothing that would mark a real login.
+            EventData::LoginUnpaired { user, password, repeated, routine, .. } => {
+                let account = credentials(memories, ends, user, UNPAIRED);
+                *routine = memories.find_or_add(account, now, Some(REACHED), ROUTINE).is_some();
+                let sent = credentials(memories, ends, user, *password);
+                *repeated = *password != Digest::UNKNOWN
+                    && memories.find_or_add(sent, now, None, 0).is_some();
                 true
             }
             // SIP forbids a wrong password, and a call that the right one does not allow.

@@ -123,6 +123,14 @@ declare_events! {
         withdrawn: bool = "if it comes again, since the server could not judge that request",
     }
     AnswerDue "answer_due" "1 s after each `dns_query` or `community_sent`, and 2 s after each `login_put_off`, whatever has come since" {}
+    LoginUnpaired "login_unpaired" "after a gap, a reply accepts credentials unless it is another command's. `login_succeeded` follows once that is ruled out." {
+        service: ServiceId,
+        user: &'a [u8] = "or `\"\"`",
+        password: Digest,
+        repeated: bool,
+        spoofable: bool,
+        routine: bool,
+    }
 }
 
 impl EventKind {
@@ -144,6 +152,7 @@ impl EventData<'_> {
         match self {
             Self::LoginFailed { spoofable, .. }
             | Self::LoginSucceeded { spoofable, .. }
+            | Self::LoginUnpaired { spoofable, .. }
             | Self::LoginRedirected { spoofable, .. }
             | Self::KeyRefused { spoofable, .. }
             | Self::ShortSession { spoofable, .. } => Some(spoofable),

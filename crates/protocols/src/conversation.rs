@@ -52,7 +52,7 @@ impl Attached {
     }
 
     fn is_over(&self) -> bool {
-        self.left == [0; 2] || self.reader.get().is_done()
+        self.left == [0; 2] && !self.reader.get().holds_back() || self.reader.get().is_done()
     }
 
     /// How many of the next `len` bytes it gets.
@@ -71,9 +71,24 @@ impl Attached {
         }
     }
 
+    fn rest(&mut self, emit: Emit) {
+        let service = self.reader.service();
+        if let Some(pairing) = self.reader.get_mut().pairing() {
+            pairing.rest(service, emit);
+        }
+    }
+
     fn data(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) {
         if let taken @ 1.. = self.take(from_client, bytes.len() as u32) {
-            self.reader.get_mut().data(from_client, &bytes[..taken as usize], context, emit);
+            let (service, reader) = (self.reader.service(), self.reader.get_mut());
+            if let Some(pairing) = reader.pairing() {
+                pairing.hear(from_client, context.now, service, emit);
+            }
+            reader.data(from_client, &bytes[..taken as usize], context, emit);
+            if !from_client && self.left[0] == 0 {
+                reader.last_reply(emit);
+                self.rest(emit);
+            }
             self.leave_if_deep(from_client);
         }
     }
@@ -419,9 +434,9 @@ impl Conversation {
     /// Says that a stream starts without its SYN, so perhaps in mid-session.
     pub fn miss_start(&mut self, from_client: bool) {
         self.stop_awaiting_start(from_client);
-        self.readers
-            .iter_mut()
-            .for_each(|attached| attached.reader.get_mut().missed_start(from_client));
+        for reader in self.readers.iter_mut().map(|attached| attached.reader.get_mut()) {
+            reader.missed_start(from_client);
+        }
     }
 
     /// From now on, a direction is recognised only by one segment.
@@ -476,6 +491,7 @@ impl Conversation {
         let emit = &mut readers.only_wanted(emit);
         self.readers.retain_mut(|attached| {
             attached.reader.get_mut().end(context, emit);
+            attached.rest(emit);
             !attached.reader.get().is_done()
         });
     }
@@ -484,13 +500,10 @@ impl Conversation {
     /// searches. Most bytes of the flows that are read do.
     #[inline]
     pub fn pass_over(&mut self, readers: &Readers, from_client: bool, len: u32) -> bool {
-        let passes = self.searches.is_none()
+        self.searches.is_none()
             && !readers.has_patterns(self.server_port)
-            && self.skips(from_client) >= len.into();
-        if passes {
-            self.readers[0].reader.get_mut().skip(from_client, len);
-        }
-        passes
+            && self.skips(from_client) >= len.into()
+            && self.readers[0].reader.get_mut().skip(from_client, len)
     }
 
     /// How many of this direction's next bytes are known to be a body, which is neither read nor

@@ -4,7 +4,7 @@ use seine_model::{Digest, EventData};
 use serde::{Deserialize, Serialize};
 
 use crate::password::PasswordHasher;
-use crate::protocol::{Finding, MAX_USER_BYTES};
+use crate::protocol::{Finding, MAX_USER_BYTES, cut_user};
 use crate::{PasswordKey, Service};
 
 /// A longer password has no digest, which bounds the work that a client can cause.
@@ -30,6 +30,14 @@ impl Credentials {
     pub fn redirected(&self, service: Service) -> Finding<'_> {
         let (service, user, password) = (service.into(), &*self.user, self.password);
         let data = EventData::LoginRedirected { service, user, password, spoofable: false };
+        Finding { data, from_client: false }
+    }
+
+    pub fn unpaired(&self, service: Service) -> Finding<'_> {
+        let (service, user, password) = (service.into(), cut_user(&self.user), self.password);
+        let (repeated, spoofable, routine) = (false, false, false);
+        let data =
+            EventData::LoginUnpaired { service, user, password, repeated, spoofable, routine };
         Finding { data, from_client: false }
     }
 

@@ -1,7 +1,5 @@
 //! LDAP logins: binds and their results (RFC 4511, 4.2).
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
 
 use crate::ber::{self, INTEGER, OCTETS, SEQUENCE};
@@ -9,12 +7,11 @@ use crate::credentials::{Credentials, Password, extend_user};
 use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp, take};
+use crate::waiting::{Answer, Pairing, Waiting};
 use crate::{PasswordKey, Probe, Service};
 
 /// From each segment that starts with a result, and with a bind, which may hold a ticket.
 const DEPTH_BYTES: [u32; 2] = [2048, Probe::DIALOGUE_BYTES];
-/// A client must await each bind's result, so one beyond this many takes the place of the oldest.
-const MAX_WAITING: usize = 64;
 
 const BIND_REQUEST: u8 = 0x60;
 const BIND_RESPONSE: u8 = 0x61;
@@ -23,7 +20,8 @@ const SIMPLE: u8 = 0x80;
 /// The steps of Microsoft's own NTLM bind that come before the password (MS-ADTS, 5.1.1.1.3).
 const NTLM_OPENINGS: [u8; 2] = [0x89, 0x8a];
 const SUCCESS: u64 = 0;
-const IN_PROGRESS: u64 = 14;
+/// Stands for a success that comes with a matched name.
+const WITH_NAME: u64 = u64::MAX;
 const INVALID_CREDENTIALS: u64 = 49;
 /// The starts of the names of SASL's mechanisms that hold no password, except in NTLM's last message.
 const WITHOUT_PASSWORD: &str = "ANO EXT GS2 GSS KER NTL";
@@ -34,7 +32,8 @@ pub(crate) struct Ldap {
     /// The server's, then the client's.
     messages: [Message; 2],
     /// By its id, each bind that awaits its result, with its credentials if it is a try.
-    waiting: VecDeque<(u64, Option<Credentials>)>,
+    #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_tagged")]
+    waiting: Waiting<(u64, Option<Credentials>)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,8 +86,7 @@ impl Ldap {
             (Field::Id, _) if tag != INTEGER => *message = Message::default(),
             (Field::Operation, BIND_REQUEST) if from_client => {
                 message.field = Field::Version;
-                self.waiting.drain(..usize::from(self.waiting.len() >= MAX_WAITING));
-                self.waiting.push_back((message.id, Some(Credentials::default())));
+                self.waiting.push_tagged(message.id, Some(Credentials::default()));
             }
             (Field::Operation, BIND_RESPONSE) if !from_client => message.field = Field::Code,
             (Field::Operation, _) => message.start(Field::Rest, u64::MAX),
@@ -99,8 +97,8 @@ impl Ldap {
             (Field::Simple, _) if tag != SIMPLE => message.start(Field::OtherAuthentication, len),
             // Those steps succeed with their answer here, which shows even if the bind did not.
             (Field::MatchedName, _) => {
-                if len > 0 && self.waiting.iter().all(|bind| bind.0 != message.id) {
-                    message.code = if message.code == SUCCESS { IN_PROGRESS } else { message.code };
+                if len > 0 && message.code == SUCCESS {
+                    message.code = WITH_NAME;
                 }
                 message.start(Field::MatchedName, 0);
             }
@@ -155,14 +153,18 @@ impl Ldap {
             }
             Field::Code => return message.field = Field::MatchedName,
             Field::MatchedName => {
-                let asked = self.waiting.iter().position(|bind| bind.0 == message.id);
-                let bind = asked.and_then(|at| self.waiting.remove(at));
-                let succeeded = message.code == SUCCESS;
-                match bind {
-                    _ if !succeeded && message.code != INVALID_CREDENTIALS => {}
-                    Some((_, Some(tried))) => emit(tried.judged(Service::Ldap, succeeded)),
-                    None if !succeeded || context.is_one_way => {
-                        emit(Credentials::unseen(Service::Ldap, succeeded))
+                let bind = self.waiting.pop_tagged(&message.id, Service::Ldap, emit);
+                let pairing = &mut self.waiting.pairing;
+                match (bind, message.code) {
+                    (Some(None), _) => {}
+                    (None, SUCCESS) if context.is_one_way => {
+                        emit(Credentials::unseen(Service::Ldap, true))
+                    }
+                    (bind, SUCCESS | WITH_NAME) => {
+                        pairing.judge(Service::Ldap, bind.flatten(), Answer::Accepted, emit)
+                    }
+                    (bind, INVALID_CREDENTIALS) => {
+                        pairing.judge(Service::Ldap, bind.flatten(), Answer::LoginRefused, emit)
                     }
                     _ => {}
                 }
@@ -244,21 +246,31 @@ impl Protocol for Ldap {
         }
     }
 
-    fn gap(&mut self, from_client: bool, _len: u32) {
+    fn gap(&mut self, from_client: bool, len: u32) {
         self.messages[usize::from(from_client)] = Message::default();
+        if len != u32::MAX {
+            self.waiting.pairing.doubt();
+        }
+    }
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        Some(&mut self.waiting.pairing)
+    }
+
+    fn holds_back(&self) -> bool {
+        self.waiting.pairing.holds_back()
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.iter().any(|bind| bind.1.is_some())
+        self.waiting.any(|bind| bind.1.is_some())
     }
 
     fn heap_bytes(&self) -> usize {
         let of_message = |Message { header, user, mechanism, ntlm, .. }: &Message| {
             header.len() + user.len() + mechanism.len() + ntlm.heap_bytes()
         };
-        let of_bind = |bind: &(u64, Option<Credentials>)| {
-            size_of_val(bind) + bind.1.as_ref().map_or(0, |tried| tried.user.len())
-        };
-        self.messages.iter().map(of_message).chain(self.waiting.iter().map(of_bind)).sum()
+        let of_bind =
+            |bind: &(u64, Option<Credentials>)| bind.1.as_ref().map_or(0, |tried| tried.user.len());
+        self.messages.iter().map(of_message).sum::<usize>() + self.waiting.heap_bytes(of_bind)
     }
 }

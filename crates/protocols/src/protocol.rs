@@ -3,6 +3,7 @@
 use seine_model::{Digest, EventData, EventKind, EventSet, Time};
 
 use crate::thinning::Kept;
+use crate::waiting::Pairing;
 use crate::{PasswordKey, Probe, Service};
 
 /// A user name is cut at this length.
@@ -147,6 +148,14 @@ pub(crate) trait Protocol {
         }
     }
 
+    /// How its replies are paired with commands, where several can wait.
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        None
+    }
+
+    /// It is about to [`leave`](Self::leave) the server's direction.
+    fn last_reply(&mut self, _emit: Emit) {}
+
     fn end(&mut self, _context: Context, _emit: Emit) {}
 
     /// Whether it may hold a verdict that the server's lasting silence settles as an end does.
@@ -159,9 +168,10 @@ pub(crate) trait Protocol {
         0
     }
 
-    /// Counts off bytes that it [`skips`](Self::skips).
-    fn skip(&mut self, from_client: bool, len: u32) {
+    /// Counts off bytes that it [`skips`](Self::skips), unless it needs to know when they came.
+    fn skip(&mut self, from_client: bool, len: u32) -> bool {
         self.gap(from_client, len);
+        true
     }
 
     /// Whether some credentials wait for their verdict.

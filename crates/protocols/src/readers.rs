@@ -67,7 +67,11 @@ impl Readers {
         let (mut services, mut on_port) = (Sides::NONE, BTreeMap::<u16, Sides>::new());
         for &service in Service::ALL {
             let registration = service.registration();
-            if registration.events.iter().any(|&kind| wanted.has(kind)) {
+            let is_wanted = |&kind: &EventKind| {
+                wanted.has(kind)
+                    || kind == EventKind::LoginSucceeded && wanted.has(EventKind::LoginUnpaired)
+            };
+            if registration.events.iter().any(is_wanted) {
                 services |= Sides::both(service);
                 for &port in registration.tcp.iter().flat_map(|tcp| tcp.ports) {
                     *on_port.entry(port).or_default() |= Sides::both(service) & Sides::ALL;

@@ -11,10 +11,9 @@ use crate::ntlm::Ntlm;
 use crate::protocol::{
     Context, Emit, LOGINS, MAX_USER_BYTES, Protocol, Registration, Segment, Tcp, take,
 };
+use crate::waiting::{Answer, Pairing, Waiting};
 use crate::{Probe, Service};
 
-/// A request beyond this many unanswered ones takes the place of the oldest.
-const MAX_WAITING: usize = 64;
 /// How far a direction is read beyond a message that the probe knows.
 const DEPTH_BYTES: u32 = 2048;
 /// A message's header and first parameters. A request's end before any password.
@@ -41,7 +40,8 @@ pub(crate) struct Smb {
     /// The server's, then the client's.
     streams: [Stream; 2],
     /// Each request's number, and its user. Kerberos shows none, and nobody's is empty.
-    waiting: Vec<(u64, Option<Vec<u8>>)>,
+    #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_tagged")]
+    waiting: Waiting<(u64, Option<Vec<u8>>)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,24 +72,25 @@ impl Smb {
             |smb1, smb2| little_endian(&message.head, if message.is_smb1() { smb1 } else { smb2 });
         let (number, status) = (field(30..32, 24..32), field(5..9, 8..12));
         if from_client {
-            self.waiting.drain(..usize::from(self.waiting.len() >= MAX_WAITING));
-            return self.waiting.push((number, message.user()));
+            return self.waiting.push_tagged(number, message.user());
+        } else if status == STATUS_PENDING {
+            return;
         }
-        let index = self.waiting.iter().position(|waiting| waiting.0 == number);
-        let request =
-            index.filter(|_| status != STATUS_PENDING).map(|index| self.waiting.remove(index).1);
         let is_guest = field(37..39, 66..68) & GUEST_FLAGS[usize::from(!message.is_smb1())] != 0;
-        let succeeded = status == 0 && !is_guest && request.is_some();
-        let is_refused = REFUSALS.contains(&status);
-        match request {
-            None if is_refused => emit(Credentials::unseen(Service::Smb, false)),
+        let request = self.waiting.pop_tagged(&number, Service::Smb, emit);
+        let answer = match status {
+            0 if !is_guest => Answer::Accepted,
+            _ if REFUSALS.contains(&status) => Answer::LoginRefused,
+            _ => return,
+        };
+        let tried = match request {
+            None => None,
             // A ticket holds no password, and is refused where a key or a clock is wrong.
-            Some(None) if succeeded => emit(Credentials::default().judged(Service::Smb, true)),
-            Some(Some(user)) if (succeeded || is_refused) && !user.is_empty() => {
-                emit(Credentials::of_user(user).judged(Service::Smb, succeeded));
-            }
-            _ => {}
-        }
+            Some(None) if answer == Answer::Accepted => Some(Credentials::default()),
+            Some(Some(user)) if !user.is_empty() => Some(Credentials::of_user(user)),
+            _ => return,
+        };
+        self.waiting.pairing.judge(Service::Smb, tried, answer, emit);
     }
 }
 
@@ -200,8 +201,19 @@ impl Protocol for Smb {
         }
     }
 
-    fn gap(&mut self, from_client: bool, _len: u32) {
+    fn gap(&mut self, from_client: bool, len: u32) {
         self.streams[usize::from(from_client)] = Stream::default();
+        if len != u32::MAX {
+            self.waiting.pairing.doubt();
+        }
+    }
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        Some(&mut self.waiting.pairing)
+    }
+
+    fn holds_back(&self) -> bool {
+        self.waiting.pairing.holds_back()
     }
 
     fn heap_bytes(&self) -> usize {
@@ -209,10 +221,7 @@ impl Protocol for Smb {
             .streams
             .iter()
             .map(|each| each.head.len() + each.account.len() + each.ntlm.heap_bytes());
-        let waiting = self
-            .waiting
-            .iter()
-            .map(|entry| size_of_val(entry) + entry.1.as_ref().map_or(0, Vec::len));
-        streams.chain(waiting).sum()
+        streams.sum::<usize>()
+            + self.waiting.heap_bytes(|(_, user)| user.as_ref().map_or(0, Vec::len))
     }
 }

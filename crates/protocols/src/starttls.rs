@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Service;
 use crate::encrypted::{Encrypted, Limits};
 use crate::protocol::{Context, Emit, Protocol};
+use crate::waiting::Pairing;
 
 /// The part of a protocol before TLS.
 pub(crate) trait Cleartext {
@@ -19,6 +20,14 @@ pub(crate) trait Cleartext {
     fn missed_greeting(&mut self) {}
 
     fn drop_commands(&mut self) {}
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        None
+    }
+
+    fn holds_back(&self) -> bool {
+        false
+    }
 
     fn has_try(&self) -> bool {
         false
@@ -88,6 +97,14 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         if let Self::Cleartext(reader) = self {
             reader.drop_commands();
         }
+    }
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        if let Self::Cleartext(reader) = self { reader.pairing() } else { None }
+    }
+
+    fn holds_back(&self) -> bool {
+        matches!(self, Self::Cleartext(reader) if reader.holds_back())
     }
 
     fn end(&mut self, _: Context, emit: Emit) {

@@ -11,11 +11,12 @@ use self::overflow::Overflow;
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::Limits;
-use crate::lines::is_one_of;
+use crate::lines::after;
 use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
+use crate::refusals::is_turned_away;
 use crate::replies::{self, Replies, Reply};
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Missed, Waiting};
+use crate::waiting::{Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
 const GRAMMAR: &Grammar = grammar!(
@@ -30,13 +31,9 @@ const GRAMMAR: &Grammar = grammar!(
 /// How many commands a 331 may pass over on the way to its USER. It may find none, again and again.
 const MAX_SKIPPED: usize = 16;
 
-/// By these words a 530 says that the server wants TLS, or is full.
-const NO_VERDICT: &str =
-    "TLS SSL FTPS FTPES encryption encrypted secure cleartext plaintext maximum";
-/// By these it blames the credentials, whatever else it says.
-const BLAME: &str = "incorrect invalid wrong bad unknown attempts tries";
-/// With one of these, a login that "failed" was turned away unjudged.
-const DEMAND: &str = "required requires must clients connections";
+/// A 530 that starts so can only be for a PASS.
+const REFUSALS: [&str; 3] =
+    ["login incorrect", "login authentication failed", "authentication failed"];
 
 pub(crate) type Ftp = StartTls<Control>;
 
@@ -75,6 +72,7 @@ pub(crate) struct Control {
     lost: bool,
     /// The name in the last USER that waits no more.
     user: Box<[u8]>,
+    #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_counted")]
     waiting: Waiting<Sent>,
     replies: Replies,
 }
@@ -91,6 +89,12 @@ enum Sent {
     User(Box<[u8]>),
     Pass(Digest),
     Overflow(Overflow),
+}
+
+impl Sent {
+    fn user(self) -> Option<Box<[u8]>> {
+        if let Self::User(user) = self { Some(user) } else { None }
+    }
 }
 
 impl Control {
@@ -124,14 +128,6 @@ impl Control {
         }
     }
 
-    /// The last USER among them still names the next PASS.
-    fn drop_waiting(&mut self, missed: Missed, len: u32) {
-        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
-        if let Some(user) = self.waiting.gap(missed, len).into_last(name) {
-            self.user = user;
-        }
-    }
-
     fn reply(&mut self, reply: &Reply, is_one_way: bool, emit: Emit) -> Next {
         let code = reply.code;
         match code {
@@ -140,7 +136,7 @@ impl Control {
             _ => {}
         }
         while code != 500 && matches!(self.waiting.front(), Some(Sent::Empty(_) | Sent::EmptyV2)) {
-            self.waiting.pop();
+            self.waiting.take_oldest();
         }
         if let Some(Sent::Empty(lines @ 2..)) = self.waiting.front_mut() {
             *lines -= 1;
@@ -170,44 +166,39 @@ impl Control {
 
     fn judge(&mut self, sent: Option<Sent>, reply: &Reply, is_one_way: bool, emit: Emit) -> Next {
         let code = reply.code;
+        let mut tried = None;
         match (sent, code) {
             (Some(Sent::User(user)), _) => {
                 match code {
-                    530 if judges_nothing(reply, &user) => {}
+                    530 if is_turned_away(reply.text(), &user) => {}
                     530 => emit(Finding::user_refused(Service::Ftp, &user, false)),
                     230 | 331 => emit(Finding::user_accepted(Service::Ftp, &user, false)),
                     _ => {}
                 }
                 self.user = user;
             }
-            (_, 530) if judges_nothing(reply, &self.user) => {}
-            (Some(Sent::Pass(_)), 230) if !self.waiting.is_in_step() => {
-                emit(Credentials::unseen(Service::Ftp, true))
+            (_, 530) if is_turned_away(reply.text(), &self.user) => return Next::Cleartext,
+            (Some(Sent::Pass(_)), 230 | 530) if is_one_way => {
+                emit(Credentials::unseen(Service::Ftp, code == 230));
+                return Next::Cleartext;
             }
-            (Some(Sent::Pass(password)), 230 | 530) => {
-                let login = Finding::login(Service::Ftp, code == 230, &self.user, password);
-                emit(login.unasked_if(is_one_way))
+            (Some(Sent::Pass(password)), _) => {
+                tried = Some(Credentials { user: self.user.clone(), password })
             }
             // It asks for the password, and 530 is the reply to much else.
             (None, 331) if is_one_way => self.waiting.push(Some(Sent::Pass(Digest::UNKNOWN))),
-            (Some(Sent::PassV2(credentials)), 230 | 530) => {
-                emit(credentials.judged(Service::Ftp, code == 230))
-            }
+            (Some(Sent::PassV2(credentials)), _) => tried = Some(credentials),
             (Some(Sent::Auth), 234) => return Next::Tls,
             _ => {}
         }
+        let answer = match code {
+            230 => Answer::Accepted,
+            530 => Answer::refusal(REFUSALS.iter().any(|it| after(reply.text(), it).is_some())),
+            _ => return Next::Cleartext,
+        };
+        self.waiting.pairing.judge(Service::Ftp, tried, answer, emit);
         Next::Cleartext
     }
-}
-
-/// Some servers repeat the user's name, which may hold any word.
-fn judges_nothing(refusal: &Reply, user: &[u8]) -> bool {
-    fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-        text.split(|byte| !byte.is_ascii_alphanumeric())
-    }
-    let is_in_name = |word: &[u8]| words(user).any(|part| part.eq_ignore_ascii_case(word));
-    let says = |list| words(refusal.text()).any(|word| is_one_of(word, list) && !is_in_name(word));
-    says(NO_VERDICT) && !says(BLAME) && (!says("failed") || says(DEMAND))
 }
 
 fn announce(port: Option<u16>, from_client: bool, emit: Emit) {
@@ -234,10 +225,12 @@ impl Cleartext for Control {
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {
-        self.drop_waiting(Missed::of_lines(from_client, self.lost), len);
+        self.waiting.gap_after_user(
+            (Missed::of(from_client, !self.lost), len),
+            &mut self.user,
+            Sent::user,
+        );
         if from_client {
-            // The gap may hold another USER.
-            self.user = Box::default();
             (self.commands, self.lost) = (Commands::default(), true);
         } else {
             self.replies.gap();
@@ -245,7 +238,15 @@ impl Cleartext for Control {
     }
 
     fn drop_commands(&mut self) {
-        self.drop_waiting(Missed::Replies, 0);
+        self.waiting.gap_after_user((Missed::Replies, 0), &mut self.user, Sent::user);
+    }
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        Some(&mut self.waiting.pairing)
+    }
+
+    fn holds_back(&self) -> bool {
+        self.waiting.pairing.holds_back()
     }
 
     fn has_try(&self) -> bool {

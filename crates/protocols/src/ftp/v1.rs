@@ -14,6 +14,7 @@ pub(crate) struct Ftp {
     commands: Lines,
     lost: bool,
     user: Box<[u8]>,
+    #[serde(deserialize_with = "Waiting::load_counted")]
     waiting: Waiting<Box<[u8]>>,
     replies: Replies,
 }

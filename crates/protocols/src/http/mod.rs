@@ -16,11 +16,12 @@ use self::message::{Messages, Part};
 pub(crate) use self::quiet::{Quiet, keep_of_quiet, quiet_after};
 use crate::Service;
 use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Tcp};
-use crate::waiting::{Missed, Waiting};
+use crate::waiting::{Answer, Missed, Pairing, Waiting};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Http {
     requests: Messages,
+    #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_counted")]
     waiting: Waiting<Request>,
     responses: Messages,
     /// Whether a request has been answered since the last gap, so that none can be missing.
@@ -70,23 +71,18 @@ impl Http {
         }
         self.is_paired |= !self.waiting.is_empty();
         let request = self.waiting.pop().unwrap_or_default();
-        let [for_server, for_proxy] = &request.credentials;
+        let [for_server, for_proxy] = request.credentials;
         let judged = match head.status {
-            _ if head.is_stale() => &None,
-            401 => for_server,
-            407 => for_proxy,
-            _ if !self.waiting.is_in_step() => &None,
-            200..=299 | 304 if for_server.is_some() => for_server,
-            200..=299 | 304 => for_proxy,
-            301..=303 | 307 | 308 => {
-                for_server.iter().for_each(|each| emit(each.redirected(Service::Http)));
-                &None
-            }
-            _ => &None,
+            _ if head.is_stale() => None,
+            401 => Some((for_server, Answer::Refused)),
+            407 => Some((for_proxy, Answer::Refused)),
+            200..=299 | 304 => Some((for_server.or(for_proxy), Answer::Accepted)),
+            301..=303 | 307 | 308 => Some((for_server, Answer::Redirected)),
+            _ => None,
         };
-        judged
-            .iter()
-            .for_each(|credentials| emit(credentials.judged(Service::Http, !head.is_refusal())));
+        if let Some((tried, answer)) = judged {
+            self.waiting.pairing.judge(Service::Http, tried.map(|tried| *tried), answer, emit);
+        }
 
         let is_tunnel = request.is_connect && head.status / 100 == 2;
         if request.is_connect && !is_tunnel && self.requests.part == Part::Lost {
@@ -111,16 +107,13 @@ impl Protocol for Http {
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {
-        let missed = match self.requests.part {
-            _ if !from_client => Missed::Replies,
+        let holds_request = match self.requests.part {
             // Some clients follow a body with an empty line.
-            Part::Start if len as usize > "\r\n".len() => Missed::Command,
-            Part::Headers => Missed::Command,
-            Part::Lost => Missed::Text,
-            _ => Missed::Body,
+            Part::Start => len as usize > "\r\n".len(),
+            part => part == Part::Headers,
         };
         if !self.messages(from_client).gap(len.into()) {
-            self.waiting.gap(missed, len);
+            self.waiting.gap(Missed::of(from_client, holds_request), len);
             self.is_paired = false;
         }
     }
@@ -136,12 +129,24 @@ impl Protocol for Http {
         if from_client { &self.requests } else { &self.responses }.skips()
     }
 
-    fn skip(&mut self, from_client: bool, len: u32) {
+    fn skip(&mut self, from_client: bool, len: u32) -> bool {
+        if self.waiting.pairing.is_in_doubt() {
+            return false;
+        }
         self.messages(from_client).skip(len.into());
+        true
     }
 
     fn drop_commands(&mut self) {
         self.waiting.gap(Missed::Replies, 0);
+    }
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        Some(&mut self.waiting.pairing)
+    }
+
+    fn holds_back(&self) -> bool {
+        self.waiting.pairing.holds_back()
     }
 
     fn has_try(&self) -> bool {

@@ -12,6 +12,7 @@ use crate::waiting::Waiting;
 pub(crate) struct Http {
     requests: Messages,
     request: Request,
+    #[serde(deserialize_with = "Waiting::load_counted")]
     waiting: Waiting<Request>,
     responses: Messages,
     status: u16,

@@ -10,15 +10,11 @@ use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, after, is_one_of, run_of, split_word};
 use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
 use crate::starttls::{Cleartext, Next, StartTls};
+use crate::waiting::{Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
-/// A login beyond this many unanswered commands takes the place of the oldest.
-const MAX_WAITING: usize = 1024;
-/// Other commands are remembered only among this many.
+/// Beyond this many commands, only the first of a run of others is remembered.
 const MAX_WAITING_WITH_OTHERS: usize = 16;
-/// A reply's tag is sought among this many of the oldest commands, and of the newest. Servers answer
-/// nearly in order, but may leave some unanswered.
-const SEARCHED: usize = 32;
 
 pub(crate) type Imap = StartTls<Session>;
 
@@ -49,32 +45,36 @@ fn probe(Segment { bytes, from_client, .. }: Segment) -> Probe {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub(super) commands: Commands,
-    pub(super) waiting: Vec<(Box<[u8]>, Command)>,
+    #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_tagged")]
+    pub(super) waiting: Waiting<(Box<[u8]>, Command)>,
     pub(super) lines: Lines,
     pub(super) literals: Literals,
     /// Whether the client has been heard, and whether anything has been missed.
     pub(super) has_commands: bool,
     pub(super) had_gap: bool,
-    /// Whether an OK could be for a command that is not remembered, with the tag of a login.
+    /// Whether a command since the last login is not remembered. The next may have its tag.
     pub(super) is_crowded: bool,
 }
 
 impl Session {
     fn read_command(&mut self, bytes: &mut &[u8], context: Context) {
         self.has_commands = true;
-        let sasl = match self.waiting.last_mut() {
+        let sasl = match self.waiting.back_mut() {
             Some((_, Command::Authenticate(sasl))) if sasl.wants_more() => Some(&mut **sasl),
             _ => None,
         };
         let Some(command) = self.commands.next(bytes, context.key, sasl) else { return };
-        if matches!(command, Command::Other) && self.waiting.len() >= MAX_WAITING_WITH_OTHERS {
+        if !matches!(command, Command::Other) {
+            if std::mem::take(&mut self.is_crowded) {
+                self.waiting.pairing.doubt();
+            }
+        } else if self.waiting.notable_count() >= MAX_WAITING_WITH_OTHERS
+            && let Some((_, Command::Other)) = self.waiting.back_mut()
+        {
             self.is_crowded = true;
             return;
         }
-        if self.waiting.len() >= MAX_WAITING {
-            self.waiting.drain(..SEARCHED);
-        }
-        self.waiting.push((self.commands.tag[..].into(), command));
+        self.waiting.push_tagged(self.commands.tag[..].into(), command);
     }
 
     fn read_response(&mut self, bytes: &mut &[u8], is_one_way: bool, emit: Emit) -> Next {
@@ -102,41 +102,33 @@ impl Session {
         if *tag == self.commands.tag || (tag == b"*" && is("BAD")) {
             self.commands.refuse_literal();
         }
-        let credentials = match self.answer(tag) {
+        if tag == b"*" {
+            return Next::Cleartext;
+        }
+        let tried = match self.waiting.pop_tagged(tag, Service::Imap, emit) {
             Some(Command::Login(credentials)) => Some(credentials),
             Some(Command::Authenticate(sasl)) => sasl.credentials(),
             Some(Command::StartTls) if is("OK") => return Next::Tls,
             // However the client hid its command, this code leaves no doubt.
-            _ if is("NO") && tag != b"*" && self.has_commands && !self.had_gap => {
-                if after(text, "[AUTHENTICATIONFAILED").is_some() && blames_credentials(text) {
-                    emit(Credentials::unseen(Service::Imap, false));
+            other if is("NO") && !is_one_way && (self.has_commands || self.had_gap) => {
+                if after(text, "[AUTHENTICATIONFAILED").is_some() && blames_credentials(text, None)
+                {
+                    let hidden = other.map(|_| Credentials::default());
+                    self.waiting.pairing.judge(Service::Imap, hidden, Answer::LoginRefused, emit);
                 }
                 None
             }
-            _ if is_one_way && tag != b"*" && is("OK NO") && is_verdict(is("OK"), text) => {
+            _ if is_one_way && is("OK NO") && is_verdict(is("OK"), text) => {
                 emit(Credentials::unseen(Service::Imap, is("OK")));
                 None
             }
             _ => None,
         };
-        let succeeded = is("OK") && !self.is_crowded;
-        if let Some(credentials) =
-            credentials.filter(|_| succeeded || (is("NO") && blames_credentials(text)))
-        {
-            emit(credentials.judged(Service::Imap, succeeded));
+        if tried.is_some() && (is("OK") || is("NO") && blames_credentials(text, tried.as_ref())) {
+            let answer = if is("OK") { Answer::Accepted } else { Answer::Refused };
+            self.waiting.pairing.judge(Service::Imap, tried, answer, emit);
         }
         Next::Cleartext
-    }
-
-    fn answer(&mut self, tag: &[u8]) -> Option<Command> {
-        let len = self.waiting.len();
-        let newest = len.saturating_sub(SEARCHED).max(SEARCHED)..len;
-        let index = (0..len.min(SEARCHED)).chain(newest).find(|&at| *self.waiting[at].0 == *tag)?;
-        let (_, command) = self.waiting.remove(index);
-        if self.waiting.is_empty() {
-            self.waiting = Vec::new();
-        }
-        Some(command)
     }
 }
 
@@ -156,21 +148,27 @@ impl Cleartext for Session {
         if from_client && self.commands.gap(len) || !from_client && self.literals.gap(len.into()) {
             return;
         }
-        (self.waiting, self.had_gap) = (Vec::new(), true);
+        self.waiting.gap(Missed::Replies, len);
+        self.had_gap = true;
         if !from_client {
             self.lines = Lines::default();
         }
     }
 
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        Some(&mut self.waiting.pairing)
+    }
+
+    fn holds_back(&self) -> bool {
+        self.waiting.pairing.holds_back()
+    }
+
     fn has_try(&self) -> bool {
-        self.waiting.iter().any(|(_, command)| matches!(command, Command::Login(_)))
+        self.waiting.any(|(_, command)| matches!(command, Command::Login(_)))
     }
 
     fn heap_bytes(&self) -> usize {
-        let waiting = self
-            .waiting
-            .iter()
-            .map(|entry @ (tag, command)| size_of_val(entry) + tag.len() + command.heap_bytes());
-        self.commands.heap_bytes() + self.lines.heap_bytes() + waiting.sum::<usize>()
+        let waiting = self.waiting.heap_bytes(|(tag, command)| tag.len() + command.heap_bytes());
+        self.commands.heap_bytes() + self.lines.heap_bytes() + waiting
     }
 }

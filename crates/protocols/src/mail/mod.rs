@@ -11,7 +11,9 @@ pub(crate) use imap::Imap;
 pub(crate) use pop3::Pop3;
 pub(crate) use smtp::Smtp;
 
+use crate::credentials::Credentials;
 use crate::lines::contains;
+use crate::refusals::is_turned_away;
 
 /// How much of a reply's text is read.
 pub(crate) const USEFUL_TEXT_BYTES: usize = 96;
@@ -33,24 +35,30 @@ const NO_VERDICT: &[&str] = &[
     "temporar",
     "internal error",
     "mechanism",
-    "plaintext authentication",
     "invalid base64",
     "no username",
     "unknown command",
 ];
 
+const FAILED_LOGIN: &[&str] = &["[auth", "authentication fail", "login fail"];
+const LOGIN: &[&str] = &["logged in", "login", "authenticat", "[capability", "maildrop", "mailbox"];
+
+fn says_any(text: &[u8], phrases: &[&str]) -> bool {
+    phrases.iter().any(|words| contains(text, words))
+}
+
 /// Whether a reply of POP3 or IMAP says by itself that it is a verdict on a login.
 fn is_verdict(is_ok: bool, text: &[u8]) -> bool {
-    let says = |words: &[&str]| words.iter().any(|words| contains(text, words));
     match is_ok {
-        true => says(&["logged in", "login", "authenticat", "[capability", "maildrop", "mailbox"]),
+        true => says_any(text, LOGIN),
         false => {
-            says(&["[auth", "authentication fail", "login fail", "password"])
-                && blames_credentials(text)
+            (says_any(text, FAILED_LOGIN) || contains(text, "password"))
+                && blames_credentials(text, None)
         }
     }
 }
 
-fn blames_credentials(refusal: &[u8]) -> bool {
-    !NO_VERDICT.iter().any(|words| contains(refusal, words))
+fn blames_credentials(refusal: &[u8], tried: Option<&Credentials>) -> bool {
+    !says_any(refusal, NO_VERDICT)
+        && !is_turned_away(refusal, tried.map_or(&[], |tried| &tried.user))
 }

@@ -3,15 +3,16 @@
 use seine_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{USEFUL_TEXT_BYTES, blames_credentials, is_verdict};
+use super::{FAILED_LOGIN, USEFUL_TEXT_BYTES, blames_credentials, is_verdict, says_any};
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, is_one_of, split_word};
-use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
+use crate::refusals::is_turned_away;
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Missed, Waiting};
+use crate::waiting::{Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -52,6 +53,7 @@ pub(crate) struct Session {
     pub(super) user: Box<[u8]>,
     pub(super) sasl: Option<Box<Sasl>>,
     /// Every line of a SASL exchange has its own reply, and waits here like a command.
+    #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_counted")]
     pub(super) waiting: Waiting<Sent>,
     pub(super) replies: Lines,
     pub(super) heard: Heard,
@@ -66,6 +68,8 @@ pub(super) enum Heard {
     Nothing,
     Something,
     UserRefused,
+    /// It wants TLS first, and so judges no PASS either.
+    TurnedAway,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +81,12 @@ pub(super) enum Sent {
     SpacedAuth(Credentials),
     User(Box<[u8]>),
     Pass(Digest),
+}
+
+impl Sent {
+    fn user(self) -> Option<Box<[u8]>> {
+        if let Self::User(user) = self { Some(user) } else { None }
+    }
 }
 
 impl Session {
@@ -112,14 +122,6 @@ impl Session {
         }
     }
 
-    /// The last USER among them still names the next PASS.
-    fn drop_waiting(&mut self, missed: Missed, len: u32) {
-        let name = |sent| if let Sent::User(user) = sent { Some(user) } else { None };
-        if let Some(user) = self.waiting.gap(missed, len).into_last(name) {
-            self.user = user;
-        }
-    }
-
     fn reply(&mut self, line: &[u8], is_one_way: bool, emit: Emit) -> Next {
         if self.in_listing {
             self.in_listing = line != b".";
@@ -131,7 +133,8 @@ impl Session {
         if !is_reply {
             return Next::Cleartext;
         }
-        match std::mem::replace(&mut self.heard, Heard::Something) {
+        let heard = std::mem::replace(&mut self.heard, Heard::Something);
+        match heard {
             Heard::Nothing if is_ok => return Next::Cleartext,
             // No PASS is taken after its USER was refused. So that refusal was an earlier command's,
             // and this is the USER's reply.
@@ -141,29 +144,39 @@ impl Session {
             }
             _ => {}
         }
+        let mut tried = None;
         match self.waiting.pop() {
+            Some(Sent::User(user)) if is_error && is_turned_away(text, &user) => {
+                self.heard = Heard::TurnedAway
+            }
+            Some(Sent::Pass(_)) if heard == Heard::TurnedAway => return Next::Cleartext,
             Some(Sent::User(user)) if is_error => {
                 (self.user, self.heard) = (user, Heard::UserRefused)
             }
             Some(Sent::User(user)) => self.user = user,
-            Some(Sent::Pass(_) | Sent::Login(_)) if is_ok && !self.waiting.is_in_step() => {}
-            Some(Sent::Pass(password)) if is_ok || is_error && blames_credentials(text) => {
-                emit(Finding::login(Service::Pop3, is_ok, &self.user, password));
+            Some(Sent::Pass(password)) => {
+                tried = Some(Credentials { user: self.user.clone(), password })
             }
-            Some(Sent::Login(credentials)) if is_ok => {
-                emit(credentials.judged(Service::Pop3, true))
-            }
-            Some(Sent::Login(credentials) | Sent::SpacedAuth(credentials))
-                if is_error && blames_credentials(text) =>
-            {
-                emit(credentials.judged(Service::Pop3, false));
+            Some(Sent::SpacedAuth(_)) if is_ok => {}
+            Some(Sent::Login(credentials) | Sent::SpacedAuth(credentials)) => {
+                tried = Some(credentials)
             }
             Some(Sent::Listing) => self.in_listing = is_ok,
             Some(Sent::StartTls) if is_ok => return Next::Tls,
             None if is_one_way && (is_ok || is_error) && is_verdict(is_ok, text) => {
                 emit(Credentials::unseen(Service::Pop3, is_ok));
+                return Next::Cleartext;
             }
             _ => {}
+        }
+        let pairing = &mut self.waiting.pairing;
+        if is_ok {
+            pairing.judge(Service::Pop3, tried, Answer::Accepted, emit);
+        } else if is_error && pairing.may_count(&tried) && blames_credentials(text, tried.as_ref())
+        {
+            // Redis too has `-ERR`, and speaks of a password in it.
+            let answer = Answer::refusal(tried.is_none() && says_any(text, FAILED_LOGIN));
+            pairing.judge(Service::Pop3, tried, answer, emit);
         }
         // The exchange is over, so an unknown command after it is no further try.
         if (is_ok || is_error) && self.waiting.is_empty() {
@@ -192,10 +205,12 @@ impl Cleartext for Session {
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {
-        self.drop_waiting(Missed::of_lines(from_client, self.lost), len);
+        self.waiting.gap_after_user(
+            (Missed::of(from_client, !self.lost), len),
+            &mut self.user,
+            Sent::user,
+        );
         if from_client {
-            // The gap may hold another USER.
-            self.user = Box::default();
             (self.commands, self.sasl, self.lost) = (Commands::default(), None, true);
         } else {
             (self.replies, self.in_listing) = (Lines::default(), false);
@@ -212,7 +227,15 @@ impl Cleartext for Session {
     }
 
     fn drop_commands(&mut self) {
-        self.drop_waiting(Missed::Replies, 0);
+        self.waiting.gap_after_user((Missed::Replies, 0), &mut self.user, Sent::user);
+    }
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        Some(&mut self.waiting.pairing)
+    }
+
+    fn holds_back(&self) -> bool {
+        self.waiting.pairing.holds_back()
     }
 
     fn has_try(&self) -> bool {

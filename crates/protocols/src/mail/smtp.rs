@@ -11,7 +11,7 @@ use crate::protocol::{Context, Emit, Registration, Segment, Tcp, take};
 use crate::replies::{self, Replies, Reply};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Missed, Waiting};
+use crate::waiting::{Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -44,6 +44,7 @@ pub(crate) struct Session {
     pub(super) commands: Commands,
     pub(super) expecting: Expecting,
     /// Every line of a SASL exchange has its own reply, and waits here like a command.
+    #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_counted")]
     pub(super) waiting: Waiting<Sent>,
     pub(super) replies: Replies,
 }
@@ -97,18 +98,19 @@ impl Session {
 
     fn reply(&mut self, reply: Reply, is_one_way: bool, emit: Emit) -> Next {
         let (code, text) = (reply.code, reply.text());
+        let sent = self.waiting.pop();
+        let tried = if let Some(Sent::Auth(tried)) = &sent { Some(tried) } else { None };
         // An enhanced status code that starts with 4 is a temporary failure.
-        let is_verdict =
-            code == 235 || code == 535 && blames_credentials(text) && !text.starts_with(b"4.");
-        match (self.waiting.pop(), code) {
-            (Some(Sent::Auth(_)), 235) if !self.waiting.is_in_step() => {
-                emit(Credentials::unseen(Service::Smtp, true));
-            }
-            (Some(Sent::Auth(credentials)), _) if is_verdict => {
-                emit(credentials.judged(Service::Smtp, code == 235));
-            }
+        let is_verdict = code == 235
+            || code == 535 && blames_credentials(text, tried) && !text.starts_with(b"4.");
+        match (sent, code) {
             (None, _) if is_verdict && is_one_way => {
                 emit(Credentials::unseen(Service::Smtp, code == 235))
+            }
+            (sent, _) if is_verdict => {
+                let tried = if let Some(Sent::Auth(tried)) = sent { Some(tried) } else { None };
+                let answer = if code == 235 { Answer::Accepted } else { Answer::LoginRefused };
+                self.waiting.pairing.judge(Service::Smtp, tried, answer, emit);
             }
             (Some(Sent::Data), 354) => self.start_message(),
             (Some(Sent::StartTls), 220) => return Next::Tls,
@@ -127,7 +129,8 @@ impl Session {
     /// What has come since DATA was the message's text, which gets no replies.
     fn start_message(&mut self) {
         if !self.waiting.skip_to(usize::MAX, |sent| matches!(sent, Sent::Dot)) {
-            (self.waiting, self.expecting) = (Waiting::default(), Expecting::Message);
+            self.waiting.clear();
+            self.expecting = Expecting::Message;
         }
     }
 }
@@ -169,11 +172,19 @@ impl Cleartext for Session {
             Expecting::Chunk(left) if u64::from(len) <= *left => return *left -= u64::from(len),
             _ => (self.commands, self.expecting) = (Commands::default(), Expecting::KnownCommand),
         }
-        self.waiting.gap(Missed::of_lines(from_client, !expects_command), len);
+        self.waiting.gap(Missed::of(from_client, expects_command), len);
     }
 
     fn drop_commands(&mut self) {
         self.waiting.gap(Missed::Replies, 0);
+    }
+
+    fn pairing(&mut self) -> Option<&mut Pairing> {
+        Some(&mut self.waiting.pairing)
+    }
+
+    fn holds_back(&self) -> bool {
+        self.waiting.pairing.holds_back()
     }
 
     fn has_try(&self) -> bool {

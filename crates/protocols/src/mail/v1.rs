@@ -47,6 +47,7 @@ fn unless<C>(encrypted: bool, reader: C) -> StartTls<C> {
 pub(crate) struct Smtp {
     commands: Lines,
     expecting: Expecting,
+    #[serde(deserialize_with = "Waiting::load_counted")]
     waiting: Waiting<SmtpCommand>,
     replies: Replies,
     encrypted: bool,
@@ -103,6 +104,7 @@ pub(crate) struct Pop3 {
     lost: bool,
     user: Box<[u8]>,
     sasl: Option<Sasl>,
+    #[serde(deserialize_with = "Waiting::load_counted")]
     waiting: Waiting<Pop3Command>,
     replies: Lines,
     greeted: bool,
@@ -197,7 +199,7 @@ impl From<Imap> for imap::Imap {
             encrypted,
             imap::Session {
                 commands,
-                waiting,
+                waiting: waiting.into_iter().map(Some).collect(),
                 lines,
                 literals,
                 had_gap: true,

@@ -17,8 +17,8 @@ const MAX_KEYWORD_BYTES: usize = 8;
 pub(super) struct Request(pub Credentials);
 
 impl Request {
-    pub fn is_login(&self) -> bool {
-        !self.0.user.is_empty() || self.0.password != Digest::UNKNOWN
+    pub fn login(self) -> Option<Credentials> {
+        Some(self.0).filter(|tried| !tried.user.is_empty() || tried.password != Digest::UNKNOWN)
     }
 }
 

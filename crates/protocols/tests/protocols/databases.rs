@@ -134,10 +134,10 @@ fn a_flood_of_tries_is_bounded() {
     };
     let smb =
         |_| [&b"\0\0\x01\x69\xffSMB\x73"[..], &[0; 27], &[13], &[0; 28], user.as_bytes()].concat();
-    let floods = [(&redis as &dyn Fn(u32) -> Vec<u8>, 1024), (&sip, 256), (&smb, 64)];
+    let floods = [(&redis as &dyn Fn(u32) -> Vec<u8>, 4096), (&sip, 256), (&smb, 2048)];
     for (message, remembered) in floods {
         let mut conversation = readers.open(4242);
-        for number in 0..3000 {
+        for number in 0..9000 {
             conversation.data(&readers, true, &message(number), Default::default(), &mut |_| {});
         }
         let bytes = conversation.memory_bytes();
@@ -146,9 +146,35 @@ fn a_flood_of_tries_is_bounded() {
 }
 
 #[test]
-#[should_panic(expected = "the login is lost")]
-fn known_issue_a_login_behind_many_pipelined_ones_loses_its_verdict() {
+fn a_login_behind_many_pipelined_ones_keeps_its_verdict() {
     let script = [up("AUTH a\r\n".repeat(101)), down(WRONGPASS.repeat(100) + "+OK\r\n")];
     let found = Player::plain().play(&readers(&[]), 6379, &script);
-    assert!(names(&found).contains(&"+"), "the login is lost");
+    assert_eq!(names(&found)[99..], ["-", "+"]);
+}
+
+#[test]
+fn redis_refuses_pipelined_logins_by_silence() {
+    let auth = |user: &str| format!("*3\r\n$4\r\nAUTH\r\n$1\r\n{user}\r\n$1\r\nx\r\n");
+    let with = |requests: &[&str], replies: &[&str], expected| {
+        let request = |it: &&str| match it.len() {
+            1 => auth(it),
+            len => format!("*1\r\n${len}\r\n{it}\r\n"),
+        };
+        let batch = [up(String::from_iter(requests.iter().map(request))), down(replies.concat())];
+        for end in [&[Step::Close][..], &[Step::Wait { milliseconds: 1000 }, up("PING\r\n")]] {
+            check(6379, &[&batch[..], end].concat(), expected);
+        }
+    };
+    let (ok, no_auth) = ("+OK\r\n", "-NOAUTH Authentication required.\r\n");
+    with(&["a", "b", "c"], &[WRONGPASS], &["-a", "-b", "-c"]);
+    with(&["PING", "a", "b", "PING"], &[no_auth, no_auth], &["-a", "-b"]);
+    with(&["a", "a", "a"], &[WRONGPASS, ok], &["-a", "-a", "+a"]);
+    with(&["a", "b", "c"], &[WRONGPASS, ok], &["-a", "-c", "+"]);
+    with(&["PING", "a", "QUIT"], &[no_auth, ok], &["-a"]);
+    with(&["a", "b", "c", "QUIT"], &[WRONGPASS, ok], &["-a", "-c", "-b"]);
+    with(&["PING", "a", "QUIT"], &[no_auth, ok, ok], &["+a"]);
+    with(&["a", "b"], &[], &[]);
+    let long =
+        [up("*1\r\n$4\r\nPING\r\n".to_owned() + &auth("a").repeat(99)), down(no_auth), Step::Close];
+    assert!(Player::plain().play(&readers(&[]), 6379, &long).len() > 30);
 }

@@ -46,8 +46,8 @@ fn long_lines_are_read_and_users_cut() {
 #[test]
 fn a_gap_drops_commands_and_among_commands_the_user_too() {
     let before = up("USER ann\r\nPASS a\r\nUS");
-    let after = [up("word\r\nPASS b\r\n"), down("230 in\r\n530 no\r\n")];
-    check(21, &[&[before, gap_up(9)], &after[..]].concat(), &["+"]);
+    let after = [up("word\r\nPASS b\r\n"), down("230 in\r\n530 no\r\n"), Step::Close];
+    check(21, &[&[before, gap_up(9)], &after[..]].concat(), &["+?", "-"]);
     let script = [
         up("USER ann\r\nPASS a\r\n"),
         down("331-open"),
@@ -55,8 +55,9 @@ fn a_gap_drops_commands_and_among_commands_the_user_too() {
         down("530 for a dropped command\r\n"),
         up("PASS b\r\n"),
         down("230 in\r\n"),
+        Step::Close,
     ];
-    check(21, &script, &["+ann"]);
+    check(21, &script, &["+?ann", "+ann"]);
 }
 
 #[test]

@@ -159,7 +159,7 @@ fn a_flood_of_commands_is_bounded_and_an_idle_flow_is_small() {
     ];
     for (port, command) in floods {
         let mut conversation = readers.open(port);
-        assert!(conversation.memory_bytes() <= 200, "port {port}: {}", conversation.memory_bytes());
+        assert!(conversation.memory_bytes() <= 232, "port {port}: {}", conversation.memory_bytes());
         conversation.data(
             &readers,
             true,

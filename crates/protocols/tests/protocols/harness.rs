@@ -80,6 +80,7 @@ pub fn describe(finding: Finding) -> String {
         UserAccepted => format!("={}", text("user")),
         LoginFailed | SnmpRefused => format!("-{}", text("user")),
         LoginSucceeded => format!("+{}", text("user")),
+        LoginUnpaired => format!("+?{}", text("user")),
         Nxdomain => format!("no {} [{}]", text("name"), text("domain")),
         DnsQuery => format!("ask {} [{}] {}", text("name"), text("domain"), number("query_type")),
         TlsHello => format!("hello {}", text("name")),

@@ -245,14 +245,16 @@ fn any_other_gap_drops_requests_and_reading_resumes() {
         up("ET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n"),
         get("d"),
     ];
-    let with = |response| [&script[..], &[down(response)]].concat();
+    let with = |response| [&script[..], &[down(response), Step::Close]].concat();
     check(80, &with(REFUSED), &["+a", "-b", "-c", "-d"]);
     // This may be the answer to either of the two requests before.
-    check(80, &with(GRANTED), &["+a", "-b", "-c"]);
+    check(80, &with(GRANTED), &["+a", "-b", "-c", "+?d"]);
     // Once those have had theirs, the next is its own.
-    let answered_first =
-        [&script[..script.len() - 1], &[down(REFUSED.repeat(2)), get("d"), down(GRANTED)]];
-    check(80, &answered_first.concat(), &["+a", "-b", "-c", "+d"]);
+    let answered_first = [
+        &script[..script.len() - 1],
+        &[down(REFUSED.repeat(2)), get("d"), down(GRANTED), Step::Close],
+    ];
+    check(80, &answered_first.concat(), &["+a", "-b", "-c", "+?d", "+d"]);
 }
 
 #[test]

@@ -184,3 +184,24 @@ fn an_imap_client_can_neither_hide_a_refusal_nor_fake_a_success() {
         &["-ann"],
     );
 }
+
+#[test]
+fn a_server_that_wants_tls_has_judged_nothing() {
+    let dovecot = "[AUTH] Cleartext authentication disallowed on non-secure (SSL/TLS) connections.";
+    for (to_user, to_pass, expected) in [
+        (dovecot, dovecot, &[][..]),
+        ("[AUTH] USER command only available under a layer", "[AUTH] Must give USER command", &[]),
+        ("TLS required to log in.", "USER/PASS required.", &[]),
+        ("No mailbox for ssl", "Not now, ssl", &["-ssl"]),
+    ] {
+        let replies = down(format!("-ERR {to_user}\r\n-ERR {to_pass}\r\n"));
+        check(110, &[down("+OK hi\r\n"), up("USER ssl\r\nPASS x\r\n"), replies], expected);
+    }
+    for (text, expected) in [
+        ("Login only available under a layer", &[][..]),
+        ("STARTTLS required", &[]),
+        ("Login failed on this secure server", &["-ann"]),
+    ] {
+        check(143, &[up("a LOGIN ann x\r\n"), down(format!("a NO {text}\r\n"))], expected);
+    }
+}

@@ -10,6 +10,7 @@ mod http;
 mod http_random;
 mod mail;
 mod management;
+mod pairing;
 mod passwords;
 mod patterns;
 mod recorded;

@@ -1,0 +1,85 @@
+//! Before format 6, each reader saved its commands as a plain list. What has taken the place of such a
+//! list starts with a length that none could have, so a reader loads either without knowing the format.
+
+use std::marker::PhantomData;
+
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Pairing, Waiting};
+
+const NO_LIST: u64 = 1 << 20;
+
+pub(crate) fn save<S: Serializer>(new: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+    (NO_LIST, new).serialize(to)
+}
+
+/// `convert` takes an earlier format's list, and the fields that followed it.
+pub(crate) fn load<'de, D, Item, Rest, New>(
+    from: D,
+    convert: impl FnOnce(Vec<Item>, Rest) -> New,
+) -> Result<New, D::Error>
+where
+    D: Deserializer<'de>,
+    Item: DeserializeOwned,
+    Rest: DeserializeOwned,
+    New: DeserializeOwned,
+{
+    from.deserialize_tuple(usize::MAX, Either(convert, PhantomData))
+}
+
+struct Either<F, Old>(F, PhantomData<Old>);
+
+impl<'de, F, Item, Rest, New> Visitor<'de> for Either<F, (Item, Rest)>
+where
+    F: FnOnce(Vec<Item>, Rest) -> New,
+    Item: DeserializeOwned,
+    Rest: DeserializeOwned,
+    New: DeserializeOwned,
+{
+    type Value = New;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the commands that wait")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<New, A::Error> {
+        let len: u64 = next(&mut fields)?;
+        if len == NO_LIST {
+            return next(&mut fields);
+        }
+        let list = (0..len).map(|_| next(&mut fields)).collect::<Result<_, _>>()?;
+        Ok(self.0(list, next(&mut fields)?))
+    }
+}
+
+fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| Error::custom("a field is missing"))
+}
+
+impl<T: Serialize> Waiting<T> {
+    pub fn save<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        save(self, to)
+    }
+}
+
+impl<T: DeserializeOwned> Waiting<T> {
+    /// Of a reader that counted plain commands. A number followed its list: their count in the low half,
+    /// the gaps in the sixth byte, and all ones in the last if the client pipelined.
+    pub fn load_counted<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        load(from, |notable: Vec<(u32, T)>, tail: u64| {
+            let [.., gaps, _, turns] = tail.to_le_bytes();
+            let mut pairing = Pairing::default();
+            pairing.pipelines = turns == u8::MAX;
+            if gaps > 0 {
+                pairing.doubt();
+            }
+            Self { notable: notable.into(), plain: tail as u32, pairing }
+        })
+    }
+
+    /// Of a reader that listed each command with its tag.
+    pub fn load_tagged<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        load(from, |list: Vec<T>, ()| list.into_iter().map(Some).collect())
+    }
+}
