@@ -107,7 +107,7 @@ impl Cursor {
         head.map(drop)
     }
 
-    /// The same as `read`, and gives the record's kind and its bytes after the tuple.
+    /// The same as `read`, and gives the record's kind and its bytes between the tuple and any fingerprint.
     pub(crate) fn read_with_tail(
         &mut self,
         record: &mut Record,
@@ -122,8 +122,9 @@ impl Cursor {
         if record.has_packet {
             read_tuple(&mut head, &mut { tuple_at }, kind, &mut Packet::default());
         }
-        read_record(&mut whole, format::VERSION, &mut { tuple_at }, &mut Record::default());
-        Ok((kind, &self.slice[head.at..whole.at]))
+        read_record(&mut whole, self.version, &mut { tuple_at }, &mut Record::default());
+        let end = whole.at - 2 * usize::from(format::has_fingerprint(self.version, &record.packet));
+        Ok((kind, &self.slice[head.at..end]))
     }
 
     /// The payload of a record that this cursor read.
@@ -214,6 +215,9 @@ fn read_record(
         (Body { seq, len, ttl, tcp_header, payload }, record.payload) =
             body::read(fields, version, (packet.proto, packet.flags, packet.fragment.is_some()))?;
         *packet = Packet { seq, len, ttl, tcp_header, payload, ..*packet };
+    }
+    if format::has_fingerprint(version, packet) {
+        packet.fingerprint.0 = u16::from_le_bytes(fields.array()?);
     }
     Some(())
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! slice  = VERSION record*
-//! record = stamp kind [tuple | distance:u16] [proto flags [extras]] [body]
+//! record = stamp kind [tuple | distance:u16] [proto flags [extras]] [body] [fingerprint:u16]
 //! stamp  = 2 to 4 bytes: ticks << 4 | tie << 2 | (width - 2), then [varint tie]
 //!        | FULL_STAMP time:u64 varint tie
 //! tuple  = low address, high address, their ports: 12 bytes, or 36 with WIDE
@@ -30,6 +30,7 @@ pub(crate) const WIDE_TUPLE_BYTES: usize = 36;
 pub(crate) mod kind {
     /// An index into [`CLASSES`](super::CLASSES), or one of the last two values below.
     pub const CLASS: u8 = 0b111;
+    pub const UDP: u8 = 5;
     pub const SPELLED_OUT: u8 = 6;
     pub const WITH_EXTRAS: u8 = 7;
     /// The sender is the tuple's high end.
@@ -95,6 +96,12 @@ pub enum SliceError {
     Version(u8),
     #[error("a slice of packets is malformed")]
     Malformed,
+}
+
+/// Whether a record ends in a fingerprint.
+#[inline(always)]
+pub(crate) fn has_fingerprint(version: u8, packet: &Packet) -> bool {
+    (version >= 4) & (packet.proto == proto::UDP) & packet.fragment.is_none()
 }
 
 /// The tick that follows a full stamp.

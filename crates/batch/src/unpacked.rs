@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use seine_model::{
-    Arrival, Bodies, Body, Burst, Endpoints, Narrow, Packet, Series, Time, Wide, mark,
+    Arrival, Bodies, Body, Burst, Endpoints, Fingerprint, Narrow, Packet, Series, Time, Wide, mark,
 };
 
 use crate::body::{self, StoredPayload};
 use crate::cursor::{Cursor, Record, find_tuple};
-use crate::format::{Ends, Fields, NARROW_TUPLE_BYTES, SliceError, Sum, WIDE_TUPLE_BYTES, kind};
+use crate::format::{
+    Ends, Fields, NARROW_TUPLE_BYTES, SliceError, Sum, VERSION, WIDE_TUPLE_BYTES, kind,
+};
 use crate::walk::{Id, MOST_RECORDS, Walker};
 
 /// It gives up its buffers after a burst with more packets than this.
@@ -154,7 +156,7 @@ impl Unpacked {
                 self.ids.resize(2 * (self.count + MOST_RECORDS), Id::default());
             }
             let kind = *cursor.slice.get(cursor.place.at).ok_or(SliceError::Malformed)?;
-            let is_common = cursor.version > 1 && self.walker.form(kind).marks != 0;
+            let is_common = cursor.version == VERSION && self.walker.form(kind).marks != 0;
             if is_common && kind & kind::BODY == 0 && self.read_bare(cursor, (source, until), base)
             {
                 continue;
@@ -206,9 +208,11 @@ impl Unpacked {
                 | mark::TELLING;
             detail = self.bodies.add(body, payload);
         }
+        let is_udp = kind & kind::CLASS == kind::UDP;
+        let fingerprint = Fingerprint(if is_udp { u16::from_le_bytes(fields.array()?) } else { 0 });
         let series = self.series(Id::new(base.wrapping_add(place.tuple_at as u64), kind, proto));
         let (time, tie) = (place.clock.time, place.clock.tie);
-        self.burst.arrivals.push(Arrival { time, tie, series, detail, marks, source });
+        self.burst.arrivals.push(Arrival { time, tie, series, detail, marks, source, fingerprint });
         place.head = Ok(place.clock.advance(&mut fields)?);
         place.at = fields.at;
         Some(())

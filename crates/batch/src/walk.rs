@@ -6,7 +6,7 @@
 use std::hint::select_unpredictable;
 use std::mem::MaybeUninit;
 
-use seine_model::{Arrival, Time, mark, with_wide_vectors};
+use seine_model::{Arrival, Fingerprint, Time, mark, with_wide_vectors};
 
 use crate::cursor::Place;
 use crate::format::{self, CLASSES, NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES, kind};
@@ -17,7 +17,7 @@ pub const STRETCH: usize = 1024;
 pub const MOST_RECORDS: usize = STRETCH / 3 + 1;
 /// From a record's kind to the end of the word that holds the next stamp.
 const REACH: usize = 64;
-const _: () = assert!(1 + WIDE_TUPLE_BYTES + 8 <= REACH);
+const _: () = assert!(1 + WIDE_TUPLE_BYTES + 2 + 8 <= REACH);
 
 /// Two tuples share a slot only if they are 32 KiB apart, and then cost one more series.
 const SLOTS: usize = 1 << 12;
@@ -66,7 +66,8 @@ pub struct Form {
     /// Of its [`Id`].
     rest: u16,
     distance_mask: u16,
-    /// Of the kind, and of the tuple or its distance.
+    fingerprint_mask: u16,
+    /// Of the kind, the tuple or its distance, and any fingerprint.
     bytes: u8,
 }
 
@@ -101,7 +102,12 @@ pub struct Walker {
 #[inline(always)]
 fn head_bytes(kind: u8) -> u8 {
     let (repeated, spelled) = ([3, 1], [1 + NARROW_TUPLE_BYTES as u8, 1 + WIDE_TUPLE_BYTES as u8]);
-    by_kind(kind, repeated, spelled)
+    by_kind(kind, repeated, spelled) + 2 * u8::from(is_udp(kind))
+}
+
+#[inline(always)]
+fn is_udp(kind: u8) -> bool {
+    kind & kind::CLASS == kind::UDP
 }
 
 /// Chooses for a tuple that is at a distance or the same, and for one that is narrow or wide.
@@ -127,6 +133,7 @@ impl Walker {
                 marks: u16::from(class.flags) | sender | (u16::from(class.has_data) * mark::DATA),
                 rest: Id::rest(kind, class.proto),
                 distance_mask: if kind & kind::REPEATED != 0 { u16::MAX } else { 0 },
+                fingerprint_mask: if is_udp(kind) { u16::MAX } else { 0 },
                 bytes: head_bytes(kind),
             })
         };
@@ -227,6 +234,9 @@ impl Walker {
                 }
                 let distance =
                     u16::from_le(record.add(1).cast::<u16>().read_unaligned()) & form.distance_mask;
+                let last_two = record.add(usize::from(form.bytes).saturating_sub(2)).cast::<u16>();
+                let fingerprint =
+                    Fingerprint(u16::from_le(last_two.read_unaligned()) & form.fingerprint_mask);
                 let spelled_at = (self.known.0 + at as u64 + 1).wrapping_sub(distance.into());
                 tuple_at = select_unpredictable(kind & kind::SAME != 0, tuple_at, spelled_at);
                 let (id, Form { detail, marks, .. }) =
@@ -241,6 +251,7 @@ impl Walker {
                     detail,
                     marks,
                     source,
+                    fingerprint,
                 });
                 (written, count) = (written + 1, count + usize::from(is_new));
                 (at, time, tie) = (at + width, time + elapsed, next_tie.into());
@@ -257,7 +268,9 @@ impl Walker {
 fn widths_at(bytes: &[u8; 2 * REACH]) -> [u8; REACH] {
     let mut widths = [0; REACH];
     for (at, width) in widths.iter_mut().enumerate() {
-        let (kind, after) = (bytes[at], |len: usize| bytes[at + 1 + len]);
+        let (kind, after) = (bytes[at], |len: usize| {
+            select_unpredictable(is_udp(bytes[at]), bytes[at + 3 + len], bytes[at + 1 + len])
+        });
         let stamp = by_kind(
             kind,
             [after(2), after(0)],

@@ -113,6 +113,9 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
     let (packet, is_tcp) = (Packet { payload, ..*header }, header.proto == proto::TCP);
     let kept = thinner.thin(&packet);
     let has_body = kept.is_some();
+    if packet.proto != proto::UDP || packet.fragment.is_some() {
+        header.fingerprint = Default::default();
+    }
     let may_be_tcp = is_tcp || packet.fragment.is_some() && packet.proto != proto::UDP;
     if let Some(kept) = kept.filter(|_| may_be_tcp && packet.len > 0 || is_tcp) {
         let ((checksum, sum), ack) = (kept.checksum, packet.ack().unwrap_or(0));
@@ -167,6 +170,7 @@ prop_compose! {
     ) -> (Packet<'static>, Vec<u8>) {
         let packet = Packet {
             src, dst, src_port, dst_port, proto, flags, zone, ttl,
+            fingerprint: seine_model::Fingerprint(seq as u16),
             tcp_header: TcpHeader::Raw(b"ports seq.ack.offsumurg"),
             seq: if proto == proto::TCP { seq } else { 0 },
             len: payload.len() as u32 + missing,
@@ -290,6 +294,18 @@ fn the_class_that_was_a_reset_in_version_1_still_is() {
         (packet.flags, packet.len)
     };
     assert_eq!([read(1), read(2)], [(tcp::RST | tcp::ACK, 0), (tcp::ACK, 1)]);
+}
+
+#[test]
+fn a_datagram_of_version_3_has_no_fingerprint_and_can_be_encoded_again() {
+    let datagram = [&[3, 3][..], &[0; 9], &[5, 1, 0, 0, 10, 2, 0, 0, 10, 7, 0, 8, 0]].concat();
+    let old = Bytes::from([&datagram[..], &[0x10, 0, 0x65].repeat(99)].concat());
+    let frames = decode(&old, &mut 0).unwrap();
+    assert_eq!((frames.len(), frames[99].packet.as_ref().unwrap().0.proto), (100, proto::UDP));
+    let mut unsharded = seine_batch::Unsharded::new(Sharder::new(7, 1));
+    unsharded.add(&[(0, old.len() as u32)], &old).unwrap();
+    let new = unsharded.encode(frames.iter().map(|frame| Some(frame.stamp.time)));
+    assert_eq!(decode(&new.data, &mut 0).unwrap(), frames);
 }
 
 #[test]

@@ -15,6 +15,9 @@ pub mod link {
     pub const CISCO_HDLC: u16 = 104;
     pub const LOOP: u16 = 108;
     pub const SLL: u16 = 113;
+    pub const JUNIPER_ETHERNET: u16 = 178;
+    pub const JUNIPER_PPP: u16 = 179;
+    pub const ERF: u16 = 197;
     pub const MPLS: u16 = 219;
     pub const IPV4: u16 = 228;
     pub const IPV6: u16 = 229;

@@ -7,7 +7,8 @@
 use std::hint::select_unpredictable as select;
 
 use seine_model::{
-    Addr, BURST, Column, Packet, Places, Stamp, TcpHeader, places, proto, with_wide_vectors,
+    Addr, BURST, Column, Fingerprint, Packet, Places, Stamp, TcpHeader, places, proto,
+    with_wide_vectors,
 };
 
 use super::link_layer::ether;
@@ -34,6 +35,7 @@ pub struct Headers {
     ports_and_seq: Column,
     zone: Column,
     small: Column,
+    fingerprint: Column,
     /// The rest are steps on the way. First an EtherType, which is 0 where a header is cut.
     kind: Column,
     /// The words after it.
@@ -118,6 +120,7 @@ impl Headers {
             ports_and_seq: ZEROS,
             zone: ZEROS,
             small: ZEROS,
+            fingerprint: ZEROS,
             kind: ZEROS,
             shims: [ZEROS; _],
             ip_at: ZEROS,
@@ -160,6 +163,11 @@ impl Headers {
     }
 
     #[inline(always)]
+    pub fn fingerprint(&self, place: usize) -> Fingerprint {
+        Fingerprint(self.fingerprint[place] as u16)
+    }
+
+    #[inline(always)]
     pub fn pair(&self, place: usize) -> (Addr, Addr) {
         let Header { src, dst, .. } = self.header(place);
         (Addr::from_halves(src), Addr::from_halves(dst))
@@ -194,6 +202,7 @@ impl Headers {
             tcp_header: TcpHeader::Raw(&frame.data[header_start.min(header_end)..header_end]),
             len,
             payload: self.payload(place, frame),
+            fingerprint: self.fingerprint(place),
             ..Packet::default()
         }
     }
@@ -278,11 +287,15 @@ impl Headers {
                 let is_udp = (proto == proto::UDP) & (i32::from((start >> 16) as u16) == ip_len);
                 let is_sound = (is_tcp & (header_len >= 20) | is_udp) & (ip_len >= header_len);
                 let transport_at = self.ip_at[place] as u8 + select(is_v6, 40, 20);
+                let ttl = select(is_v6, first, second >> 56) as u8;
+                let fingerprint = Fingerprint::of_ip(select(is_v6, 0, first >> 16) as u16, ttl)
+                    .with_datagram(end, (ip_len - header_len) as u32);
+                self.fingerprint[place] = select(is_tcp, 0, fingerprint.0.into());
                 self.small[place] = Small::packed(Small {
                     len: (ip_len - header_len) as u16,
                     proto,
                     flags: select(is_tcp, end as u8, 0),
-                    ttl: select(is_v6, first, second >> 56) as u8,
+                    ttl,
                     transport_at,
                     payload_at: transport_at + header_len as u8,
                 });

@@ -1,6 +1,6 @@
 //! IPv4, and IPv6 with its extension headers.
 
-use seine_model::{Addr, Fragment, Packet};
+use seine_model::{Addr, Fingerprint, Fragment, Packet};
 
 use super::tunnel::{ANY_IP_IN_IP, IPV4_IN_IP};
 use super::{Rest, be16, be32};
@@ -37,10 +37,12 @@ pub fn v4(mut rest: Rest) -> Result<Packet, Undecoded> {
     }
     rest.skip(header_len as usize)?;
     let place = be16(header, 6);
+    let fragment = fragment(be16(header, 4).into(), place << 3, place & 0x2000 != 0);
     Ok(Packet {
         src: Addr::v4(be32(header, 12)),
         dst: Addr::v4(be32(header, 16)),
-        fragment: fragment(be16(header, 4).into(), place << 3, place & 0x2000 != 0),
+        fragment,
+        fingerprint: Fingerprint::of_ip(be16(header, 4), header[8]),
         ttl: header[8],
         ..carrying(header[9], rest)
     })
@@ -55,7 +57,13 @@ pub fn v6(mut rest: Rest) -> Result<Packet, Undecoded> {
     if let len @ 1.. = be16(header, 4) {
         rest.set_len(len.into());
     }
-    Ok(Packet { src, dst, ttl: header[7], ..carrying(header[6], rest) })
+    Ok(Packet {
+        src,
+        dst,
+        ttl: header[7],
+        fingerprint: Fingerprint::of_ip(0, header[7]),
+        ..carrying(header[6], rest)
+    })
 }
 
 #[inline(always)]

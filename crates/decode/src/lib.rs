@@ -13,6 +13,7 @@ mod nflog;
 pub mod transport;
 pub mod tunnel;
 mod undecoded;
+mod vendor_links;
 mod zones;
 
 use seine_model::Packet;

@@ -1,6 +1,6 @@
 //! Link layers, and the tags and labels between them and IP.
 
-use super::{Rest, be16, guess, nflog};
+use super::{Rest, be16, guess, nflog, vendor_links};
 use crate::Undecoded::{self, NotIp};
 use crate::{Frame, Zones, link};
 
@@ -75,16 +75,21 @@ pub fn find_ip<'a>(frame: &Frame<'a>, zones: Zones) -> Result<Rest<'a>, Undecode
         },
         link::SLL => be16(rest.take::<16>()?, 14),
         link::SLL2 => be16(rest.take::<20>()?, 0),
-        link::PPP | link::PPP_HDLC if !matches!(rest.peek()?, [0x0f | 0x8f]) => ether::PPP,
-        link::PPP | link::PPP_HDLC | link::CISCO_HDLC => be16(rest.take::<4>()?, 2),
+        link::PPP | link::PPP_HDLC => hdlc(&mut rest)?,
+        link::CISCO_HDLC => be16(rest.take::<4>()?, 2),
         link::PPPOE => ether::PPPOE,
         link::MPLS => ether::MPLS,
-        link::NFLOG => {
+        rare => {
             let kind;
-            (kind, rest) = nflog::payload(rest, zones)?;
+            (kind, rest) = match rare {
+                link::NFLOG => nflog::payload(rest, zones)?,
+                link::JUNIPER_ETHERNET => vendor_links::juniper(rest, ether::ETHERNET)?,
+                link::JUNIPER_PPP => vendor_links::juniper(rest, ether::PPP)?,
+                link::ERF => vendor_links::erf(rest)?,
+                _ => return Err(Undecoded::UnknownLink),
+            };
             kind
         }
-        _ => return Err(Undecoded::UnknownLink),
     };
     match skip_links(kind, &mut rest, zones)? {
         ether::IPV4 | ether::IPV6 => Ok(rest),
@@ -169,6 +174,12 @@ pub fn ip_version(rest: &Rest) -> Result<u16, Undecoded> {
         6 => Ok(ether::IPV6),
         _ => Err(NotIp),
     }
+}
+
+/// A serial link carries PPP, or has Cisco's header.
+#[inline(always)]
+pub fn hdlc(rest: &mut Rest) -> Result<u16, Undecoded> {
+    Ok(if matches!(rest.peek()?, [0x0f | 0x8f]) { be16(rest.take::<4>()?, 2) } else { ether::PPP })
 }
 
 #[inline(always)]

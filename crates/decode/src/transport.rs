@@ -1,6 +1,6 @@
 //! TCP, UDP, ICMP and SCTP headers.
 
-use seine_model::{Packet, TcpHeader, proto};
+use seine_model::{Fingerprint, Packet, TcpHeader, proto};
 
 use super::{Rest, be16, be32};
 use crate::Undecoded::{self, BadTransportHeader};
@@ -44,5 +44,12 @@ pub fn parse(mut packet: Packet) -> Result<Packet, Undecoded> {
     let (header, payload) = rest.captured.split_at(rest.captured.len().min(header_len as usize));
     packet.tcp_header = TcpHeader::Raw(if packet.proto == proto::TCP { header } else { &[] });
     packet.payload = payload;
+    packet.fingerprint = match packet.proto {
+        proto::UDP => {
+            let word = std::array::from_fn(|at| rest.captured.get(6 + at).copied().unwrap_or(0));
+            packet.fingerprint.with_datagram(u64::from_be_bytes(word), packet.len)
+        }
+        _ => Fingerprint::NONE,
+    };
     Ok(packet)
 }

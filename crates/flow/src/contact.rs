@@ -67,10 +67,14 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
             _ if has_handshake && flow.has(bit::CLOSED) => false,
             // A health check aborts a connection that it has made, which acknowledges the answer. The
             // RST of a half-open scan comes from a host that knows of no connection, and has no ACK.
-            Some(Segment::Reset) => from_opener && answered && packet.flags & tcp::ACK != 0,
+            Some(Segment::Reset) => {
+                from_opener && (answered || has_handshake) && packet.flags & tcp::ACK != 0
+            }
             // Two taps may show the last two steps of a handshake in either order.
             _ if !from_opener => !has_handshake || flow.has(bit::CLIENT_ACKED),
             Some(Segment::Ack) if answered || packet.has_data => true,
+            // Other health checks close it in good order.
+            Some(Segment::Ack) if has_handshake => packet.flags & tcp::FIN != 0,
             // A dead host is no more alive for being pinged again.
             _ if has_handshake || !matches!(packet.proto, proto::TCP | proto::UDP) => false,
             _ if flow.state & bit::UNANSWERED == bit::UNANSWERED => true,

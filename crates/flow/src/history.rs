@@ -123,9 +123,14 @@ impl History {
                 true
             }
             &mut EventData::PortClosed { port } => {
-                let service =
-                    memories.service(&Endpoints { server_port: port, proto: proto::UDP, ..*ends });
-                memories.find_or_add(service, now, Some(CLOSED), limits.attempt + limits.linger);
+                let [by_tcp, by_udp] = [proto::TCP, proto::UDP].map(|proto| {
+                    memories.service(&Endpoints { server_port: port, proto, ..*ends })
+                });
+                // Whoever uses a port by TCP may try it by UDP, as browsers do for QUIC.
+                let known = memories.find_or_add(by_tcp, now, None, 0);
+                if known.is_none_or(|known| known.state() != REACHED) {
+                    memories.find_or_add(by_udp, now, Some(CLOSED), limits.attempt + limits.linger);
+                }
                 true
             }
             // It may be false, so it leaves nothing that would mark a real login.

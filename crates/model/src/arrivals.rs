@@ -2,7 +2,9 @@
 
 use std::hint::select_unpredictable;
 
-use crate::{Addr, Endpoints, Fragment, Narrow, Packet, Stamp, TcpHeader, Time, Tuple, Wide};
+use crate::{
+    Addr, Endpoints, Fingerprint, Fragment, Narrow, Packet, Stamp, TcpHeader, Time, Tuple, Wide,
+};
 
 /// The packets of a short span of time. They come source by source, in the order of the sources'
 /// ranks, and each source's in its own order.
@@ -43,6 +45,7 @@ pub struct Arrival {
     pub detail: u32,
     pub marks: u16,
     pub source: u16,
+    pub fingerprint: Fingerprint,
 }
 
 /// The bits of [`Arrival::marks`].
@@ -104,7 +107,15 @@ impl Arrival {
             | (mark::FROM_LOW << u8::from(is_from_high))
             | (u16::from(packet.len > 0) * mark::DATA)
             | (u16::from(body.is_some()) * (mark::BODY | mark::TELLING));
-        Self { time, tie, series, detail: body.unwrap_or(packet.len), marks, source }
+        Self {
+            time,
+            tie,
+            series,
+            detail: body.unwrap_or(packet.len),
+            marks,
+            source,
+            fingerprint: packet.fingerprint,
+        }
     }
 
     #[inline(always)]
@@ -147,6 +158,7 @@ impl Arrival {
             len,
             payload,
             fragment: None,
+            fingerprint: self.fingerprint,
         }
     }
 }

@@ -37,6 +37,7 @@ declare_events! {
         password: Digest,
         repeated: bool = "if the client lately sent this server the same user and password",
         spoofable: bool = "unless a whole handshake has proved the client's address",
+        reply_seq: u32 = "a number of the verdict's packet that a NAT keeps, or 0",
     }
     LoginSucceeded "login_succeeded" "the server accepts credentials" {
         service: ServiceId,
@@ -45,6 +46,7 @@ declare_events! {
         repeated: bool,
         spoofable: bool,
         routine: bool = "for all but one in 5 minutes of this client's logins to this account",
+        reply_seq: u32,
     }
     KeyRefused "key_refused" "an SSH connection in which keys were refused closes with no login" {
         service: ServiceId,
@@ -95,6 +97,7 @@ declare_events! {
         user: &'a [u8] = "or `\"\"`",
         password: Digest,
         spoofable: bool,
+        reply_seq: u32,
     }
     ContactDiscounted "contact_discounted" "a `contact_missed` that is no repeat is withheld only because other address pairs were shed" {
         stray: bool,
@@ -130,6 +133,7 @@ declare_events! {
         repeated: bool,
         spoofable: bool,
         routine: bool,
+        reply_seq: u32,
     }
 }
 
@@ -146,6 +150,18 @@ impl EventKind {
 }
 
 impl EventData<'_> {
+    /// Flows fill it in, since readers see no numbers.
+    #[inline(always)]
+    pub fn set_reply_seq(&mut self, seq: u32) {
+        if let Self::LoginFailed { reply_seq, .. }
+        | Self::LoginSucceeded { reply_seq, .. }
+        | Self::LoginUnpaired { reply_seq, .. }
+        | Self::LoginRedirected { reply_seq, .. } = self
+        {
+            *reply_seq = seq;
+        }
+    }
+
     /// That field of a verdict on a login.
     #[inline(always)]
     pub fn spoofable(&mut self) -> Option<&mut bool> {

@@ -1,4 +1,4 @@
-use crate::{Addr, Stamp, TcpHeader};
+use crate::{Addr, Fingerprint, Stamp, TcpHeader};
 
 /// IP protocol numbers.
 pub mod proto {
@@ -55,6 +55,7 @@ pub struct Packet<'a> {
     /// What follows the transport header. In a fragment: what follows the IP headers.
     pub payload: &'a [u8],
     pub fragment: Option<Fragment>,
+    pub fingerprint: Fingerprint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -29,15 +29,23 @@ impl Credentials {
 
     pub fn redirected(&self, service: Service) -> Finding<'_> {
         let (service, user, password) = (service.into(), &*self.user, self.password);
-        let data = EventData::LoginRedirected { service, user, password, spoofable: false };
+        let data =
+            EventData::LoginRedirected { service, user, password, spoofable: false, reply_seq: 0 };
         Finding { data, from_client: false }
     }
 
     pub fn unpaired(&self, service: Service) -> Finding<'_> {
         let (service, user, password) = (service.into(), cut_user(&self.user), self.password);
         let (repeated, spoofable, routine) = (false, false, false);
-        let data =
-            EventData::LoginUnpaired { service, user, password, repeated, spoofable, routine };
+        let data = EventData::LoginUnpaired {
+            service,
+            user,
+            password,
+            repeated,
+            spoofable,
+            routine,
+            reply_seq: 0,
+        };
         Finding { data, from_client: false }
     }
 

@@ -83,7 +83,7 @@ pub(crate) struct Udp {
     /// Picks the bytes that matter, those that make `probe` agree among them.
     pub keep: fn(&[u8], &mut Kept),
     /// Reads a datagram that needs no other. Without this, it goes to [`Protocol::datagram`].
-    pub read: Option<fn(&[u8], PasswordKey, Emit)>,
+    pub read: Option<fn(&seine_model::Packet, PasswordKey, Emit)>,
 }
 
 #[derive(Clone, Copy)]
@@ -204,8 +204,16 @@ impl<'a> Finding<'a> {
                 repeated,
                 spoofable,
                 routine: false,
+                reply_seq: 0,
             },
-            false => EventData::LoginFailed { service, user, password, repeated, spoofable },
+            false => EventData::LoginFailed {
+                service,
+                user,
+                password,
+                repeated,
+                spoofable,
+                reply_seq: 0,
+            },
         };
         Self { data, from_client: false }
     }

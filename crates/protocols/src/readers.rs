@@ -1,8 +1,10 @@
 //! The protocols and patterns that a rule set needs, and where they are read.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 
 use seine_model::{EventData, EventKind, EventSet, Limits, Needs, Packet, Pattern, proto, tcp};
+use siphasher::sip::SipHasher13;
 
 use crate::patterns::{Error, Patterns};
 use crate::protocol::{Datagram, Segment, Udp};
@@ -242,6 +244,18 @@ impl Readers {
         is_read
     }
 
+    /// Stands for all that is read of a UDP datagram, if anything is. Thinning does not change it.
+    pub fn digest_of_datagram(&self, packet: &Packet, key: PasswordKey) -> Option<u64> {
+        let mut ranges = Vec::new();
+        self.keep_of_datagram(packet, &mut Kept::new(&mut ranges, packet.payload.len()))
+            .then_some(())?;
+        let mut read = SipHasher13::new_with_keys(key.0[0], key.0[1]);
+        for range in ranges {
+            read.write(&packet.payload[range.start as usize..range.end as usize]);
+        }
+        Some(read.finish())
+    }
+
     /// Reads a UDP datagram as far as it needs no other. Says whether [`Self::related_datagram`]
     /// has more to read of it.
     pub fn datagram(
@@ -255,7 +269,7 @@ impl Readers {
             packet,
             #[inline(always)]
             |_, udp| match udp.read {
-                Some(read) => read(packet.payload, key, &mut self.only_wanted(emit)),
+                Some(read) => read(packet, key, &mut self.only_wanted(emit)),
                 None => needs_others = true,
             },
         );

@@ -34,7 +34,7 @@ impl Snmp {
             may_have: |at, byte| at > 0 || byte == SEQUENCE,
             probe: |datagram| parse(&mut { datagram.payload }).is_some(),
             keep,
-            read: Some(read),
+            read: Some(|packet, key, emit| read(packet.payload, key, emit)),
         }),
     };
 }

@@ -92,7 +92,9 @@ fn cutting_leaves_lengths_and_cleartext_alone() {
     let (whole, cut) = (packets(""), packets("cut"));
     assert_eq!(whole.len(), cut.len());
     for ((packet, payload), (cut_packet, kept)) in whole.iter().zip(&cut) {
-        assert_eq!(packet, cut_packet);
+        // A datagram's fingerprint takes in its first bytes.
+        let fingerprint = if kept == payload { cut_packet.fingerprint } else { packet.fingerprint };
+        assert_eq!(*packet, Packet { fingerprint, ..*cut_packet });
         assert!(payload.starts_with(kept));
         let cleartext = [21, 22, 23, 53, 80, 110, 143, 587]
             .iter()

@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 
 use seine_model::Time;
 
+use super::compression::SUFFIXES;
 use super::file::{CaptureFile, Step};
 use super::jumps::{AHEAD_FRAMES, first_to_return};
-use super::listing::{Listed, SUFFIXES, list};
+use super::listing::{Listed, list};
 use crate::clock::{MAX_STEP_BACK, is_jump, is_leap};
 use crate::{Fault, ReadError};
 

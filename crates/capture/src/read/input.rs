@@ -3,14 +3,11 @@
 
 use std::io::{self, BufReader, Cursor, Read};
 
+use super::compression::Compression;
+
 const PAGE_BYTES: usize = 4096;
 /// Small enough to stay in a core's cache between the kernel's copy and the decoder's reads.
 const READ_BYTES: usize = 256 << 10;
-
-pub enum Compression {
-    Gzip,
-    Zstd,
-}
 
 pub struct Input {
     stream: Box<dyn Read + Send>,
@@ -110,13 +107,7 @@ impl Input {
 
     /// That of the stream which the unread bytes begin, if they begin one.
     pub fn compression(&self) -> Option<Compression> {
-        match self.unread() {
-            [0x1f, 0x8b, ..] => Some(Compression::Gzip),
-            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-                Some(Compression::Zstd)
-            }
-            _ => None,
-        }
+        Compression::of(self.unread())
     }
 
     /// If the unread bytes begin a compressed stream, starts again on what that holds.
@@ -127,10 +118,7 @@ impl Input {
         let rest = std::mem::replace(&mut self.stream, Box::new(io::empty()));
         let whole = Cursor::new(self.unread().to_vec()).chain(rest);
         let whole = BufReader::with_capacity(READ_BYTES / 4, whole);
-        *self = match compression {
-            Compression::Gzip => Self::new(flate2::bufread::MultiGzDecoder::new(whole)),
-            Compression::Zstd => Self::new(zstd::Decoder::with_buffer(whole)?),
-        };
+        *self = Self::new(compression.unpack(whole)?);
         self.is_decompressed = true;
         Ok(true)
     }

@@ -8,13 +8,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
+use super::compression::SUFFIXES;
 use super::file::CaptureFile;
 use super::input::Input;
 use super::stamps::Stamps;
 use crate::{Fault, ReadError};
 
-/// What compression after rotation adds to a name.
-pub const SUFFIXES: [&str; 2] = ["gz", "zst"];
 const MOST_PASSES: usize = 100;
 
 #[derive(Clone)]

@@ -1,5 +1,6 @@
 //! Frames from files, directories and pipes.
 
+mod compression;
 mod directory;
 mod file;
 mod input;

@@ -161,6 +161,16 @@ pub fn wrappings() -> Vec<(&'static str, u16, Vec<u8>)> {
         ("SLL", link::SLL, join![[0; 14], [8, 0], ip]),
         ("SLL2", link::SLL2, join![[8, 0], [0; 18], ip]),
         ("PPP", link::PPP, join![[0xff, 3, 0, 0x21], ip]),
+        ("Junos", link::JUNIPER_ETHERNET, join![b"MGC", [0x81, 0, 3, 3, 1, 1], eth]),
+        ("Junos, no link header", link::JUNIPER_ETHERNET, join![b"MGC", [3, 2, 0, 0, 0], ip]),
+        ("Junos, PPP", link::JUNIPER_PPP, join![b"MGC", [0], ppp]),
+        ("ERF", link::ERF, join![[0; 8], [2, 4, 0, 80, 0, 0, 0, 63], [0; 2], eth, [9; 4]]),
+        (
+            "ERF, extended",
+            link::ERF,
+            join![[0; 8], [0x96, 4, 0, 80, 0, 0, 0, 45], [0x90; 8], [1; 8], ip],
+        ),
+        ("ERF, SONET", link::ERF, join![[0; 8], [1, 4, 0, 80, 0, 0, 0, 49], ppp]),
         ("Cisco HDLC", link::CISCO_HDLC, join![[0x0f, 0, 8, 0], ip]),
     ];
     all.extend(ethernet_frames.map(|(name, data)| (name, link::ETHERNET, data)));

@@ -30,6 +30,36 @@ fn both_formats_read_back_plain_and_compressed() {
     }
 }
 
+fn packed_otherwise(bytes: &[u8]) -> [(&'static str, Vec<u8>); 3] {
+    let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    let mut xz =
+        lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(0)).unwrap();
+    let mut lz4 = lz4_flex::frame::FrameEncoder::new(Vec::new());
+    for encoder in [&mut bzip2 as &mut dyn std::io::Write, &mut xz, &mut lz4] {
+        encoder.write_all(bytes).unwrap();
+    }
+    [("bz2", bzip2.finish().unwrap()), ("xz", xz.finish().unwrap()), ("lz4", lz4.finish().unwrap())]
+}
+
+#[test]
+fn a_ring_is_read_whole_whatever_packed_it_and_a_cut_is_told() {
+    let file = pcap(&many());
+    let [heads, tails, notes] =
+        [&file[..100_001], &file[100_001..], b"notes"].map(packed_otherwise);
+    for (((suffix, head), (_, tail)), (_, notes)) in heads.into_iter().zip(tails).zip(notes) {
+        let (frames, error) = read_directory(&[
+            (&format!("log.1.{suffix}"), join![head, tail]),
+            (&format!("notes.{suffix}"), notes),
+            ("log.2", pcap(&at_seconds(&[3]))),
+        ]);
+        assert!(
+            error.is_none() && frames == [many(), at_seconds(&[3])].concat(),
+            "{suffix}: {error:?}"
+        );
+        assert!(read_bytes(&head[..head.len() / 2]).1.is_some(), "{suffix}");
+    }
+}
+
 #[test]
 fn pcap_comes_in_both_byte_orders_and_three_variants() {
     for encode in [u32::to_le_bytes, u32::to_be_bytes] {

@@ -63,7 +63,7 @@ fn a_service_is_remembered_while_a_session_with_it_lasts() {
         if has_handshake {
             connect(&mut talk, 0);
         }
-        (0..4).for_each(|_| _ = talk.flags(UP, ACK));
+        (0..4).for_each(|nth| _ = talk.at(nth * 5).flags(UP, ACK));
         for ms in (30_000..=3_600_000).step_by(30_000) {
             senders.iter().for_each(|&up| _ = talk.at(ms).flags(up, ACK));
         }
@@ -90,6 +90,16 @@ fn half_a_handshake_is_a_miss() {
     let acks = tcp(|t| (0..9).fold(t.flags(UP, SYN), |t, _| t.flags(UP, ACK)).flags(UP, RST));
     assert_eq!(acks, ["missed followed_up@1000"]);
     assert!(tcp(|t| t.flags(DOWN, SYN | ACK).flags(UP, RST)).is_empty(), "backscatter");
+}
+
+#[test]
+fn a_health_check_is_a_contact_though_its_answer_passes_no_tap() {
+    for rest in [&[RST | ACK][..], &[ACK, RST | ACK], &[ACK, FIN | ACK, ACK]] {
+        let found = tcp(|t| rest.iter().fold(t.flags(UP, SYN), |t, &flags| t.flags(UP, flags)));
+        assert_eq!(found, ["made@1000"], "{rest:?}");
+    }
+    let refused = tcp(|t| t.flags(UP, SYN).flags(UP, RST | ACK).flags(DOWN, RST | ACK));
+    assert_eq!(refused, ["missed refused@1000"]);
 }
 
 #[test]
@@ -122,7 +132,7 @@ fn a_lone_segment_is_a_stray_miss_and_a_connection_in_mid_stream_is_nothing() {
     assert_eq!(tcp(|t| t.flags(UP, ACK)), ["missed stray@1000"]);
     assert_eq!(tcp(|t| t.flags(UP, FIN | ACK).at(5).flags(DOWN, RST)), ["missed stray refused@5"]);
     assert!(tcp(|t| t.flags(UP, ACK).flags(DOWN, ACK)).is_empty());
-    assert!(tcp(|t| (0..4).fold(t, |t, _| t.flags(UP, ACK))).is_empty());
+    assert!(tcp(|t| (0..4).fold(t, |t, nth| t.at(nth * 5).flags(UP, ACK))).is_empty());
 }
 
 #[test]

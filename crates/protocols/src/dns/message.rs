@@ -48,6 +48,19 @@ pub(super) fn walk_question(
     }
 }
 
+/// If a message breaks off inside its first name: a copy in which the name ends there.
+#[cold]
+pub(super) fn with_name_ended(message: &[u8]) -> Option<Vec<u8>> {
+    let mut at = HEADER_BYTES;
+    while let [len @ 1..64, rest @ ..] = message.get(at..)? {
+        if rest.len() <= usize::from(*len) {
+            return Some([&message[..at], &[rest.len() as u8], rest, &[0]].concat());
+        }
+        at += usize::from(*len) + 1;
+    }
+    None
+}
+
 /// The upper eight bits of the response code, if an OPT record holds them (RFC 6891).
 pub(super) fn extended_code(message: &[u8]) -> Option<u8> {
     let count = |section: usize| number_at(message, 4 + 2 * section).map(usize::from);

@@ -3,11 +3,12 @@
 mod message;
 mod name;
 
-use seine_model::{EventData, EventKind};
+use seine_model::{EventData, EventKind, Packet};
 use serde::{Deserialize, Serialize};
 
 use self::message::{
     HEADER_BYTES, MAX_NAME_BYTES, Question, extended_code, number_at, walk_question,
+    with_name_ended,
 };
 pub use self::name::has_public_suffix;
 use self::name::{Name, last_two_labels, registered_domain};
@@ -112,6 +113,20 @@ fn read(message: &[u8], emit: Emit) {
     emit(Finding { data, from_client: is_query });
 }
 
+fn read_datagram(packet: &Packet, emit: Emit) {
+    let is_cut = packet.payload.len() < packet.len as usize;
+    if is_cut
+        && kind_by_header(packet.payload) == Some(EventKind::DnsQuery)
+        && let Some(message) = with_name_ended(packet.payload)
+        && let Some((_, name)) = Name::new().read(&message)
+    {
+        // A tunnel's long names are the first to be cut, and their starts hold its data.
+        let data = EventData::DnsQuery { query_type: 0, domain: b"", name, registered_domain: b"" };
+        return emit(Finding { data, from_client: true });
+    }
+    read(packet.payload, emit);
+}
+
 /// Keeps what [`probe`] and [`read`] read: the flags, the number of questions and the first of them.
 fn keep(message: &[u8], kept: &mut Kept) {
     let kind = kind_by_header(message);
@@ -147,7 +162,7 @@ impl Dns {
             may_have,
             probe,
             keep,
-            read: Some(|message, _, emit| read(message, emit)),
+            read: Some(|packet, _, emit| read_datagram(packet, emit)),
         }),
     };
 }

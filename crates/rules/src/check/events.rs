@@ -25,8 +25,8 @@ const FIELDS_IN_0_1: [(EventKind, usize); 9] = [
 ];
 
 /// The names that no field had in 0.3.0. A definition written then may have one, and hides the field.
-pub const NAMES_SINCE_0_3: [&str; 5] =
-    ["refused_tries", "sent_bytes", "doubtful", "alike_tries", "withdrawn"];
+pub const NAMES_SINCE_0_3: [&str; 6] =
+    ["refused_tries", "sent_bytes", "doubtful", "alike_tries", "withdrawn", "reply_seq"];
 
 #[derive(Clone)]
 pub struct Field {

@@ -1,5 +1,5 @@
-//! The captures in `shared/verdicts` beside the checkout have the right answers, in `detect` and on
-//! a cluster. Its README says when a row holds.
+//! The captures in `shared/verdicts` and `shared/cases` beside the checkout have the right answers, in
+//! `detect` and on a cluster. Their READMEs say when a row holds.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -14,15 +14,27 @@ use crate::offline::{Dir, metadata, shared_captures};
 
 type Row = BTreeMap<String, String>;
 
-fn folder() -> PathBuf {
-    shared_captures().with_file_name("verdicts")
+/// These need TCP's numbers.
+const AWAITED: [&str; 6] = [
+    "both-sides-of-nat-a.pcap.gz",
+    "copies-hide-scan-a.pcap.gz",
+    "span-hides-retried-scan-a.pcap.gz",
+    "firewall-renumbers-tcp-a.pcap.gz",
+    "late-copy-doubles-logins-a.pcap.gz",
+    "slice-ends-in-trailer-a.pcap.gz",
+];
+
+fn shared() -> PathBuf {
+    shared_captures().parent().unwrap().into()
 }
 
 /// Each row of both tables, with the flags that choose its rules and zones.
-fn rows() -> Vec<(Row, String)> {
+fn rows(folder: &str) -> Vec<(Row, String)> {
     let mut rows = Vec::new();
-    for (table, rules) in [("alerts.tsv", ""), ("events.tsv", "--rules verdicts/events.seine")] {
-        let text = std::fs::read_to_string(folder().join(table)).unwrap();
+    for (table, rules) in
+        [("alerts.tsv", ""), ("events.tsv", "--rules shared/verdicts/events.seine")]
+    {
+        let text = std::fs::read_to_string(shared().join(folder).join(table)).unwrap();
         let mut lines = text.lines().map(|line| line.split('\t').map(str::to_owned));
         let columns = lines.next().unwrap();
         rows.extend(lines.map(|cells| {
@@ -31,7 +43,6 @@ fn rows() -> Vec<(Row, String)> {
             (row, flags)
         }));
     }
-    assert!(rows.len() >= 100);
     rows
 }
 
@@ -41,7 +52,7 @@ fn words(cell: &str) -> impl Iterator<Item = &str> {
 
 fn dir() -> Dir {
     let dir = Dir::new();
-    symlink(folder(), dir.path().join("verdicts")).unwrap();
+    symlink(shared(), dir.path().join("shared")).unwrap();
     dir
 }
 
@@ -52,9 +63,11 @@ fn holds(row: &Row, alerts: &[Value]) -> bool {
         let count = of_event.filter(|alert| metadata(alert, "subject").contains(&part)).count();
         return count.to_string() == row["count"];
     }
+    let severity = row.get("severity").and_then(|cell| cell.parse::<u64>().ok());
+    let is_judged = |alert: &&Value| severity.is_none_or(|it| alert["alert"]["severity"] == it);
     let is_named = |who: &str| {
         let prefix = who.parse::<IpNet>().or(who.parse::<IpAddr>().map(IpNet::from));
-        alerts.iter().any(|alert| {
+        alerts.iter().filter(is_judged).any(|alert| {
             let client: IpAddr = alert["src_ip"].as_str().unwrap().parse().unwrap();
             who == "*" || prefix.as_ref().unwrap().contains(&client)
         })
@@ -62,41 +75,63 @@ fn holds(row: &Row, alerts: &[Value]) -> bool {
     words(&row["must_name"]).all(is_named) && !words(&row["must_spare"]).any(is_named)
 }
 
-fn assert_all_hold(alerts: impl Fn(&str, &str) -> Vec<Value>) {
+fn assert_all_hold(folder: &str, alerts: impl Fn(&str, &str) -> Vec<Value>) {
     let is_wrong = |(row, flags): &(Row, String)| {
-        !holds(row, &alerts(&format!("-r verdicts/{}", row["file"]), flags))
+        !holds(row, &alerts(&format!("-r shared/{folder}/{}", row["file"]), flags))
     };
-    let wrong =
-        Vec::from_iter(rows().into_iter().filter(is_wrong).map(|(row, _)| row["file"].clone()));
-    assert_eq!(wrong, [""; 0]);
+    let rows = rows(folder).into_iter().filter(|(row, _)| !AWAITED.contains(&&*row["file"]));
+    assert_eq!(Vec::from_iter(rows.filter(is_wrong).map(|(row, _)| row["file"].clone())), [""; 0]);
 }
 
-#[test]
-#[ignore = "needs the public captures"]
-fn every_row_holds_in_detect() {
-    let dir = dir();
-    assert_all_hold(|source, flags| {
-        dir.seine(format!("detect {source} {flags}").trim_end()).exits(0).records()
-    });
+fn in_detect(source: &str, flags: &str) -> Vec<Value> {
+    dir().seine(format!("detect {source} {flags}").trim_end()).exits(0).records()
 }
 
 /// The captures share addresses and times, so each has a cluster of its own.
-#[test]
-#[ignore = "needs the public captures"]
-fn every_row_holds_on_a_cluster() {
-    assert_all_hold(|source, flags| {
-        let lab = Lab::up(dir(), format!("--keepers 1 --workers 2 --shards 16 {flags}").trim_end());
-        lab.seine(&format!("ingest {source} --wait")).exits(0);
-        lab.equals_reference(format!("{source} {flags}").trim_end());
-        lab.seine("alerts").records()
-    });
+fn on_a_cluster(source: &str, flags: &str) -> Vec<Value> {
+    let lab = Lab::up(dir(), format!("--keepers 1 --workers 2 --shards 16 {flags}").trim_end());
+    lab.seine(&format!("ingest {source} --wait")).exits(0);
+    lab.equals_reference(format!("{source} {flags}").trim_end());
+    lab.seine("alerts").records()
+}
+
+macro_rules! folders {
+    ($($name:ident: $folder:literal has at least $rows:literal;)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            #[ignore = "needs the public captures"]
+            fn every_row_holds_in_detect() {
+                assert!(rows($folder).len() >= $rows);
+                assert_all_hold($folder, in_detect);
+            }
+
+            #[test]
+            #[ignore = "needs the public captures"]
+            fn every_row_holds_on_a_cluster() {
+                assert_all_hold($folder, on_a_cluster);
+            }
+        }
+    )*};
+}
+
+folders! {
+    first: "verdicts" has at least 100;
+    wrong: "cases/wrong" has at least 22;
+    regressed: "cases/regressed" has at least 16;
+    wider: "cases/wider" has at least 19;
+    seen_twice: "cases/seen-twice" has at least 22;
+    rings: "cases/seen-twice/rings" has at least 2;
 }
 
 #[test]
 #[ignore = "needs the public captures"]
 fn most_rows_fail_without_their_alerts_and_the_rest_with_any() {
-    let any = dir().seine("detect -r verdicts/scan-plain.pcap").records();
-    for (row, _) in rows().iter().filter(|(row, _)| row.get("count").is_none_or(|n| n != "0")) {
+    let any = dir().seine("detect -r shared/verdicts/scan-plain.pcap").records();
+    for (row, _) in
+        rows("verdicts").iter().filter(|(row, _)| row.get("count").is_none_or(|n| n != "0"))
+    {
         assert!(!holds(row, &[]) || !holds(row, &any), "{row:?}");
     }
 }

@@ -1,0 +1,56 @@
+//! What tells a second sight of a UDP datagram from its sender's next one.
+
+use std::hint::select_unpredictable as select;
+
+use crate::GOLDEN_RATIO;
+
+/// From the low end: three bits of the TTL, which routers change; whether the IP header has an ID; and a
+/// hash, which all sights of one datagram share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint(pub u16);
+
+impl Fingerprint {
+    /// That of any other packet, and of one that was stored without it.
+    pub const NONE: Self = Self(0);
+    const HOP: u16 = 0b111;
+    const NUMBERED: u16 = 1 << 3;
+    const HASH_AT: u32 = 4;
+
+    /// Begins one. IPv6 has no ID, and some senders leave IPv4's at 0.
+    #[inline(always)]
+    pub fn of_ip(id: u16, ttl: u8) -> Self {
+        let numbered = select(id != 0, Self::NUMBERED, 0);
+        Self((id ^ id >> 12) << Self::HASH_AT | numbered | u16::from(ttl) & Self::HOP)
+    }
+
+    /// Finishes it. `word` has UDP's checksum and the six bytes after it, of which `len` are payload.
+    #[inline(always)]
+    pub fn with_datagram(self, word: u64, len: u32) -> Self {
+        let padding = (1u64 << (8 * 6u32.saturating_sub(len))) - 1;
+        // A NAT changes the checksum, and so does a card that finishes it.
+        let checksum = select(self.is_numbered(), 0xffff << 48, 0);
+        let said = (word & !(padding | checksum)).wrapping_mul(GOLDEN_RATIO).rotate_left(32)
+            ^ u64::from(len);
+        let hash = (said.wrapping_mul(GOLDEN_RATIO) >> 52) as u16;
+        let hash = (hash ^ self.0 >> Self::HASH_AT).max(1);
+        Self(hash << Self::HASH_AT | self.0 & (Self::NUMBERED | Self::HOP))
+    }
+
+    /// Whether its sender gives each packet another ID, even if it says the same again.
+    #[inline(always)]
+    pub fn is_numbered(self) -> bool {
+        self.0 & Self::NUMBERED != 0
+    }
+
+    /// Where on its path it was seen.
+    #[inline(always)]
+    pub fn hop(self) -> u8 {
+        (self.0 & Self::HOP) as u8
+    }
+
+    /// What is the same all along its path.
+    #[inline(always)]
+    pub fn content(self) -> u16 {
+        self.0 & !Self::HOP
+    }
+}
