@@ -248,3 +248,33 @@ fn opens_a_saved_checkpoint() {
     let tally = Shard::load(detector, SECRET, &saved).unwrap().tally();
     assert_eq!((tally.packets, tally.checksum), (7, 9));
 }
+
+#[test]
+fn a_window_that_is_widened_to_any_width_raises_no_key_again() {
+    const WINDOW_S: u32 = 11 * 3600;
+    let with_window = |seconds: u32| {
+        let text =
+            format!("rule r {{ param window = {seconds}s  on flow_started {{ alert client }} }}");
+        let rules = RuleSet { files: vec![("r.seine".into(), text)], ..RuleSet::default() };
+        Arc::new(Detector::compile(&rules).unwrap())
+    };
+    // No round window of over an hour starts here.
+    let start = 40_331 * WINDOW_S;
+    let mut pcap = [0xa1b2_c3d4, 0x4_0002, 0, 0, 99, 101].map(u32::to_le_bytes).concat();
+    for second in (start..=start + WINDOW_S).step_by(60) {
+        pcap.extend([second, 0, 20, 20].map(u32::to_le_bytes).concat());
+        pcap.extend(
+            [[0x45, 0, 0, 20], [0; 4], [64, 99, 0, 0], [10, 0, 0, 1], second.to_be_bytes()]
+                .concat(),
+        );
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, pcap).unwrap();
+    let widened = (Time::from(start + WINDOW_S - 90) * SECOND, with_window(WINDOW_S));
+    let (mut options, mut starts) = (Options::new(with_window(60)), Vec::new());
+    options.schedule.push(widened);
+    let inputs = vec![("a".into(), seine_capture::open(file.path()).unwrap())];
+    Reference::run(inputs, options, |alert| starts.push(alert.window_start_s as u32));
+    let minutes = (start..start + WINDOW_S - 90).step_by(60);
+    assert_eq!(starts, Vec::from_iter(minutes.chain([start + WINDOW_S])));
+}

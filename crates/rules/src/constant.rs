@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use seine_model::{Addr, SECOND};
 
+use crate::text::Text;
 use crate::types::{Escaped, Seconds, Type};
 
 const UNITS_NS: [(&str, u64); 5] = [
@@ -25,7 +26,7 @@ pub enum Constant {
     Duration(i64),
     Addr(Addr),
     Prefix(IpNet),
-    Text(Vec<u8>),
+    Text(Text),
     /// Of one type, and none of them a list.
     List(Arc<[Constant]>),
 }

@@ -45,7 +45,7 @@ impl Lookup {
             match member {
                 Constant::Int(int) | Constant::Duration(int) => _ = ints.insert(*int),
                 Constant::Bool(bool) => _ = ints.insert(i64::from(*bool)),
-                Constant::Text(text) => _ = texts.insert(text.clone()),
+                Constant::Text(text) => _ = texts.insert(text.to_vec()),
                 Constant::Prefix(prefix) => prefixes.push((*prefix, 1)),
                 Constant::Addr(_) | Constant::List(_) => {}
             }

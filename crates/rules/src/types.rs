@@ -111,15 +111,7 @@ impl fmt::Display for Escaped<'_> {
 
 /// Undoes [`Escaped`]. Any other `\` stands for itself.
 pub fn unescape(text: &str) -> Vec<u8> {
-    let mut pieces = text.split("\\x");
-    let mut bytes = Vec::from(pieces.next().unwrap_or_default());
-    for piece in pieces {
-        match piece.get(..2).and_then(|hex| u8::from_str_radix(hex, 16).ok()) {
-            Some(byte) => bytes.extend([&[byte], &piece.as_bytes()[2..]].concat()),
-            None => bytes.extend([b"\\x", piece.as_bytes()].concat()),
-        }
-    }
-    bytes
+    crate::text::Text::unescaped(text.as_bytes()).to_vec()
 }
 
 /// Nanoseconds, printed as seconds.

@@ -162,17 +162,22 @@ fn a_wildcard_in_an_ignored_domain_works_or_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "raised again")]
-fn known_issue_an_odd_wider_window_raises_a_key_again() {
-    let (rules, window) = (counting(KINDS[0], 1), 11 * 3600 * SECOND);
-    let mut run = Run::new(&rules, &[]);
-    run.now = run.now.next_multiple_of(420 * 11 * DAY) + window;
-    fail(&mut run, 0..1);
-    assert_eq!(run.raised(), ["r 10.0.0.1"]);
-    run.now += window - 1;
-    run.set_program(&rules, &["r.window=11h"]);
-    fail(&mut run, 0..1);
-    assert_eq!(run.raised(), NOTHING, "raised again");
+fn an_ignored_domain_may_be_pasted_with_quotes_or_disarmed_dots() {
+    let rules = "rule r { on nxdomain { alert domain } }";
+    for pasted in [
+        "example[.]org",
+        "example(dot)org",
+        "'*.example.org'",
+        "“example.org”",
+        r#"["a.net", "example.org"]"#,
+    ] {
+        let mut run = Run::new(rules, &[&format!("r.ignore_domains={pasted}")]);
+        for domain in ["a.example.org", "a.example.com"] {
+            let miss = event(EventKind::Nxdomain, host(1), host(2), 53);
+            run.send(with_texts(miss, &[("domain", domain.as_bytes())]));
+        }
+        assert_eq!(run.raised(), ["r a.example.com"], "{pasted}");
+    }
 }
 
 #[test]

@@ -223,6 +223,23 @@ fn unanswered_random_names_are_a_flood_whoever_shares_them() {
 }
 
 #[test]
+fn bots_gain_nothing_by_spreading_their_names_over_resolvers() {
+    let spread = |bots: u32, kinds: &[EventKind]| {
+        fired(2500, |run, rng| {
+            let name = random(rng, LETTERS, 12) + ".victim.com";
+            let fields = [("name", name.as_bytes()), ("registered_domain", b"victim.com")];
+            let (bot, resolver) = (host(1000 + rng.u32(..bots)), host(100 + rng.u32(..16)));
+            kinds
+                .iter()
+                .for_each(|&kind| run.send(with_texts(event(kind, bot, resolver, 53), &fields)));
+        })
+    };
+    assert_eq!(spread(50, &[DnsQuery]), ["domain_flood"]);
+    assert_eq!(spread(50, &[DnsQuery, DnsAnswered]), NOTHING);
+    assert_eq!(spread(800, &[DnsQuery]), NOTHING);
+}
+
+#[test]
 fn random_names_are_no_flood_if_they_are_answered_or_few_among_others() {
     let among = |kind, others| {
         fired(2000, |run, rng| {
@@ -430,8 +447,7 @@ fn the_few_losses_of_many_clients_do_not_add_up() {
 }
 
 #[test]
-#[should_panic(expected = "their last losses add up")]
-fn known_issue_many_lossy_clients_that_ask_in_bursts_pass_for_a_flood() {
+fn nor_do_the_last_losses_of_their_bursts() {
     assert_eq!(raised_by_lossy_clients(30), NOTHING, "their last losses add up");
 }
 

@@ -230,6 +230,11 @@ fn a_byte_in_a_patterns_text_stands_for_itself() {
     let rules = r#"rule a { param p = "\xffé[\x80-\xfe]" on stream p port 445 { alert client } }"#;
     assert_eq!(compile(rules, &[]).needs().patterns[0].regex, r"\xffé[\x80-\xfe]");
     assert_eq!(compile(rules, &[r"a.p=\xfeSMB"]).needs().patterns[0].regex, r"\xfeSMB");
+    for pattern in [r"\xcc\x90{4}", r"é+\x00\x2a\x28"] {
+        let in_quotes = rules.replace(r"\xffé[\x80-\xfe]", pattern);
+        assert_eq!(compile(&in_quotes, &[]).needs().patterns[0].regex, pattern);
+        assert_eq!(compile(rules, &[&format!("a.p={pattern}")]).needs().patterns[0].regex, pattern);
+    }
 }
 
 #[test]

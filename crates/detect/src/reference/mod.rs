@@ -6,6 +6,7 @@ mod numbering;
 mod summary;
 mod tap;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -72,6 +73,9 @@ pub struct Reference<F> {
     /// The names of the sources, by rank.
     sources: Vec<String>,
     raised: Vec<Alert>,
+    /// The keys of all alerts, if the rules ever change. Rules forget a key after its window, and a wider
+    /// window with the same start would bring it again. The alert log also takes each once.
+    keys: Option<HashSet<(String, String, u64, u32)>>,
     alerts: u64,
     on_alert: F,
 }
@@ -128,8 +132,9 @@ impl<F: FnMut(Alert)> Reference<F> {
         upcoming.reverse();
         let (_, detector) = upcoming.pop().expect("a schedule has a first detector");
         let (flows, rules) = (Flows::default(), Whole::new(detector.program().clone()));
-        let raised = Vec::new();
+        let (raised, keys) = (Vec::new(), (!upcoming.is_empty()).then(HashSet::new));
         Self {
+            keys,
             detector,
             upcoming,
             last_earlier_change: None,
@@ -229,6 +234,16 @@ impl<F: FnMut(Alert)> Reference<F> {
     }
 
     fn hand_over(&mut self) {
+        if let Some(keys) = &mut self.keys {
+            self.raised.retain(|it| {
+                keys.insert((
+                    it.rule.to_string(),
+                    it.subject.clone(),
+                    it.window_start_s,
+                    it.endpoints.zone,
+                ))
+            });
+        }
         self.alerts += self.raised.len() as u64;
         for mut alert in self.raised.drain(..) {
             alert.name_tap(|cause| self.sources.get(usize::from(cause.source)).map(String::as_str));

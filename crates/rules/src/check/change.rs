@@ -9,7 +9,8 @@ use super::settings::{Addition, IGNORE_DOMAINS, Settings};
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, FLAG, Sources, Span};
 use crate::syntax::ast::{self, Name};
-use crate::types::{Type, unescape};
+use crate::text::Text;
+use crate::types::Type;
 
 /// In place of a rule's name: every rule that has the setting.
 pub const EVERY_RULE: &str = "all";
@@ -81,12 +82,13 @@ impl Change {
         let mut domains = self.value.list(Some(Type::Text))?;
         for domain in &mut domains {
             let Constant::Text(text) = &*domain else { continue };
-            let name = text.strip_prefix(b"*.").unwrap_or(text);
+            let pasted = without_marks(&String::from_utf8_lossy(text));
+            let name = pasted.strip_prefix("*.").unwrap_or(&pasted).as_bytes();
             if name.iter().any(|byte| b"*:/;".contains(byte) || !byte.is_ascii_graphic()) {
                 return Err(Error::new(self.value.span, format!("`{domain}` is not a domain"))
                     .help("write one such as `example.org`, which includes the names under it, or `xn--bcher-kva.example`"));
             }
-            *domain = Constant::Text(name.to_vec());
+            *domain = Constant::Text(name.into());
         }
         self.value.form = Ok(Constant::List(domains.into()));
         Ok(self)
@@ -173,6 +175,16 @@ impl Given {
     }
 }
 
+/// A domain may be pasted from a list with its quotes and brackets, or from a report that disarms its dots.
+fn without_marks(domain: &str) -> String {
+    let dots = ["[.]", "(.)", "{.}", "[dot]", "(dot)", r"\."];
+    let domain = dots.iter().fold(domain.to_owned(), |domain, dot| domain.replace(dot, "."));
+    match domain.trim_matches(|mark| "\"'`“”‘’[]<> ".contains(mark)) {
+        "" => domain,
+        name => name.to_owned(),
+    }
+}
+
 /// Reads a flag's value, in which text has no quotes. Gives each thing that it may mean.
 fn bare(text: &str, ty: Option<&Type>) -> Vec<Constant> {
     let parsed = text.parse().ok().map(Constant::Bool).or_else(|| Constant::parse(text));
@@ -184,8 +196,8 @@ fn bare(text: &str, ty: Option<&Type>) -> Vec<Constant> {
 
 /// Text may be spelt as in alerts, where each `\` begins a byte. With one such byte it may as well be
 /// a Windows name, such as `CORP\xfeng`. The likelier reading is first.
-fn readings(text: &str) -> Vec<Vec<u8>> {
-    let (literal, spelt) = (Vec::from(text), unescape(text));
+fn readings(text: &str) -> Vec<Text> {
+    let (literal, spelt) = (Text::from(text.as_bytes()), Text::unescaped(text.as_bytes()));
     let escapes = (literal.len() - spelt.len()) / (r"\xnn".len() - 1);
     let is_all_escaped = text.matches('\\').count() == escapes;
     match escapes == 0 || is_all_escaped && (escapes > 1 || spelt.contains(&b'\\')) {

@@ -1,13 +1,13 @@
 //! Names whose values are known at compile time, and expressions made of them.
 
 use std::ops::RangeInclusive;
-use std::str::Utf8Chunk;
 
 use seine_model::{proto, tcp};
 
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
 use crate::syntax::ast::{Expr, ExprKind, Name};
+use crate::text::Text;
 use crate::types::Type;
 
 const PREDEFINED: [(&str, u8); 10] = [
@@ -118,16 +118,13 @@ impl Constants {
         Ok(String::from_utf8_lossy(&self.bytes(expr)?).into_owned())
     }
 
-    /// A regular expression is UTF-8, so other bytes are written as its escapes.
     pub fn pattern(&self, expr: &Expr) -> Checked<String> {
-        let escaped =
-            |part: Utf8Chunk| format!("{}{}", part.valid(), part.invalid().escape_ascii());
-        Ok(self.bytes(expr)?.utf8_chunks().map(escaped).collect())
+        Ok(self.bytes(expr)?.to_pattern())
     }
 
-    fn bytes(&self, expr: &Expr) -> Checked<Vec<u8>> {
+    fn bytes(&self, expr: &Expr) -> Checked<Text> {
         match self.evaluate(expr)? {
-            Constant::Text(text) => Ok(text.to_vec()),
+            Constant::Text(text) => Ok(text),
             _ => Err(Error::new(expr.span, "expected text in double quotes")),
         }
     }

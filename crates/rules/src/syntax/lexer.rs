@@ -4,6 +4,7 @@ use std::net::Ipv6Addr;
 
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
+use crate::text::Text;
 
 /// Longer symbols come before those that they start with.
 const SYMBOLS: [&str; 23] = [
@@ -113,7 +114,7 @@ fn literal_len(rest: &str) -> Option<usize> {
 /// `"text"` with escapes, or `r"text"` without.
 fn text(rest: &str, span: &dyn Fn(usize) -> Span) -> Checked<(Kind, usize)> {
     let raw = rest.starts_with('r');
-    let (mut at, mut text) = (1 + usize::from(raw), Vec::new());
+    let (mut at, mut text) = (1 + usize::from(raw), Text::default());
     loop {
         let (byte, len) = match rest.as_bytes()[at..] {
             [] | [b'\n', ..] => return Err(Error::new(span(at), "this text has no closing `\"`")),
@@ -125,7 +126,7 @@ fn text(rest: &str, span: &dyn Fn(usize) -> Span) -> Checked<(Kind, usize)> {
             })?,
             [byte, ..] => (byte, 1),
         };
-        text.push(byte);
+        text.push(byte, len == r"\xNN".len());
         at += len;
     }
 }
