@@ -10,8 +10,8 @@ If most have one, `detect` warns and the status shows `frames_undecoded`. No pro
 
 **Tests.** `a_tunnel_that_is_not_opened_gets_a_warning`, `a_tunnel_that_is_not_opened_is_named`, and `rules/unknown-tunnel-hides-all-in-silence.py`.
 
-**Open.** Encrypted tunnels, tunnels over TCP and those under half of a source's frames raise no warning (`known_issue_a_tunnel_in_esp_or_tcp_…`).
-An honest VPN or the upload of a capture has the same frames, and would turn the status red with nothing to mend.
+**ESP and TCP** were first left out, for fear of honest VPNs and uploaded captures. They now count: a tap that shows mostly ESP is mostly blind, however honest the VPN,
+and the packets in an upload seldom end with a segment. Tunnels under half of a source's frames raise no warning.
 
 ## What the check of this fix found
 | Script | Cause | Fix | Test |

@@ -542,15 +542,19 @@ fn an_extension_header_in_a_first_fragment_changes_no_warning() {
     }
 }
 
-/// Honest VPNs and uploads of captures look the same.
 #[test]
-#[should_panic(expected = "passes in silence")]
-fn known_issue_a_tunnel_in_esp_or_tcp_raises_no_warning() {
+fn a_tunnel_in_esp_or_tcp_is_found_and_an_uploaded_capture_is_none() {
     let in_esp = outer_ipv4(50, &join![[0, 0, 1, 0, 0, 0, 0, 1], [0xa7; 96]]);
     let tcp_header = join![[0xc3, 0x50, 0x1b, 0x58], [0; 8], [0x50, 0x18, 0xff, 0xff], [0; 4]];
     let in_tcp = outer_ipv4(6, &join![tcp_header, inner()]);
     let is_found = |it| unopened(&mut Source::default(), [0, 1], std::iter::repeat_n(it, 100)) > 50;
-    assert!([&in_esp, &in_tcp].into_iter().any(is_found), "each passes in silence");
+    assert!([&in_esp, &in_tcp].into_iter().all(is_found), "one passes in silence");
+    let (behind_nat, capture) =
+        (outer_ipv4(17, &udp(4500, 4500, &[0xa7; 96])), pcap(&vec![(SECOND, inner()); 3000]));
+    assert!(unopened(&mut Source::default(), [0, 1], std::iter::once(&behind_nat)) > 0);
+    let upload =
+        Vec::from_iter(capture.chunks(1400).map(|part| outer_ipv4(6, &join![tcp_header, part])));
+    assert_eq!(unopened(&mut Source::default(), [0, 1], upload.iter()), 0);
 }
 
 #[test]

@@ -106,7 +106,7 @@ pub fn opens_once_whole(first: &Packet, zones: Zones) -> bool {
     }
 }
 
-/// Whether a packet that [`innermost`] gave carries another, behind a header that is not known.
+/// Whether a packet that [`innermost`] gave carries another, in ESP or behind a header that is not known.
 pub fn is_unopened(packet: &Packet) -> bool {
     const MOST_HEADER_BYTES: usize = 96;
     const JUMBO_BYTES: u32 = 9216;
@@ -129,10 +129,18 @@ pub fn is_unopened(packet: &Packet) -> bool {
         (guess::is_exactly_ip(rest) || fills_as_ipv4(rest))
             && ip::parse(rest).is_ok_and(|inner| is_usual(inner.proto) || inner.proto == proto::UDP)
     };
-    // ICMP's errors quote a packet, and TCP may carry a capture file.
-    !is_usual(packet.proto)
-        && packet.fragment.is_none_or(|it| it.offset_bytes == 0)
-        && (0..=MOST_HEADER_BYTES).any(has_packet_at)
+    const ESP: u8 = 50;
+    const ESP_PORT: u16 = 4500;
+    // On that port, IKE begins with zeros and a keep-alive has one byte.
+    let is_esp = packet.proto == ESP
+        || packet.proto == proto::UDP
+            && [packet.src_port, packet.dst_port].contains(&ESP_PORT)
+            && packet.payload.first_chunk().is_some_and(|spi| spi != &[0; 4]);
+    // ICMP's errors quote a packet. The packets in an uploaded capture seldom end with a segment.
+    is_esp
+        || !matches!(packet.proto, proto::ICMP | proto::ICMPV6)
+            && packet.fragment.is_none_or(|it| it.offset_bytes == 0)
+            && (0..=MOST_HEADER_BYTES).any(has_packet_at)
 }
 
 /// Opens tunnels, counting them in `depth`, down to a fragment or a packet that is no tunnel.
