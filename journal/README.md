@@ -114,6 +114,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The config file is the flags](config-file.md)
 - [Upgrades that cannot corrupt](upgrades.md)
 - [The alert log takes each key once](alert-keys.md)
+- [Sending alerts to receivers that do not acknowledge](receivers.md)
 
 ## Checking
 - [The simulator](simulator.md)

@@ -14,7 +14,10 @@ SCRIPT_SECONDS = 2
 
 
 def output_of(*command: str) -> list[str]:
-    return subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    done = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True)
+    if done.returncode:
+        raise SystemExit(f"{' '.join(command)} failed")
+    return done.stdout.splitlines()
 
 
 def rust_tests(with_ignored: bool) -> Iterator[Job]:

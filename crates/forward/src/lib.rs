@@ -1,9 +1,10 @@
-//! Keeps a file of EVE lines equal to the alert log.
+//! Keeps a file of EVE lines equal to the alert log, or relays the log to a receiver.
 
 mod edges;
 mod eve_file;
 mod record;
 mod recovery;
+mod relay;
 mod rotated;
 
 use std::path::Path;
@@ -13,6 +14,7 @@ use seine_node::{Access, Alerts, Error, Patience};
 
 use self::edges::Mark;
 pub use self::eve_file::{EveFile, Written};
+pub use self::relay::{Credentials, Receiver, Relay, RelayError, Target};
 
 /// Unless it follows, it returns once the file holds the whole log.
 pub fn forward(

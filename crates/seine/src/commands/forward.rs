@@ -3,51 +3,85 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use seine_forward::{EveFile, forward};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use seine_forward::{Credentials, EveFile, Receiver, Relay, RelayError, Target, forward};
 use seine_node::Patience;
 use signal_hook::consts::SIGHUP;
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs};
+use crate::exit::usage;
 use crate::succession::follow_upgrade;
 
 const EXAMPLES: &str = "\
 Examples:
   seine forward --dir reader-access --to /var/log/seine/eve.json
-  seine forward --dir cluster --to eve.json --once";
+  seine forward --dir cluster --to eve.json --once
+  seine forward --dir reader-access --to syslog+tls://siem.example.net --ca siem-ca.pem";
 
-/// Keep a file of EVE JSON lines complete and free of repeats, for a log shipper
+/// Send every alert to a file of EVE JSON lines, standard output, syslog or HTTP
 ///
-/// It can be killed at any moment, and goes on where the file ends. It notices log rotation by
-/// itself, by rename or by copytruncate. Only a rename shows a shipper no line twice.
+/// It can be killed at any moment, and loses no alert. A file gets each once, also through log
+/// rotation by rename or by copytruncate. Only a rename shows a shipper no line twice. Other targets
+/// get again what they had not confirmed.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
 
-    /// The file to keep
-    #[arg(long, value_name = "FILE")]
-    to: PathBuf,
+    /// A file, - for standard output, or a syslog://, syslog+tls://, http:// or https:// address
+    #[arg(long, value_name = "TARGET", value_parser = OsStringValueParser::new().try_map(Target::parse))]
+    to: Target,
 
     /// The log offset at which to begin, the first time [default: 0]
     #[arg(long, value_name = "OFFSET")]
     from: Option<u64>,
 
-    /// Stop when the file holds every alert saved so far
+    /// Stop when the target has every alert saved so far
     #[arg(long)]
     once: bool,
+
+    /// Where it notes how far it has come, unless the target is a file [default: DIR/forwarded]
+    #[arg(long, value_name = "FOLDER")]
+    state: Option<PathBuf>,
+
+    /// Trust the authorities in this PEM file for the target's certificate [default: the machine's]
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+
+    /// Send this file's line, such as "Bearer TOKEN", as HTTP's Authorization header
+    #[arg(long, value_name = "FILE")]
+    authorization: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if args.ca.is_some() && !matches!(&args.to, Target::Receiver(to) if to.has_tls()) {
+        return Err(usage("--ca needs a syslog+tls:// or https:// target"));
+    }
+    if args.authorization.is_some() && !matches!(args.to, Target::Receiver(Receiver::Http(_))) {
+        return Err(usage("--authorization needs an http:// or https:// target"));
+    }
     crate::logs::start()?;
     // Rotation scripts send this out of habit. Other signals may end it: no moment is unsafe.
     signal_hook::flag::register(SIGHUP, Arc::<AtomicBool>::default())?;
     let access = args.cluster.access()?;
-    let patience = || {
-        let limit = args.once.then_some(ANSWER_WITHIN);
-        Patience::new(limit, |why| tracing::warn!(why, "waiting for the cluster"))
-    };
-    forward(&access, &mut EveFile::open(&args.to, args.from)?, !args.once, patience)
-        .map_err(follow_upgrade)?;
+    let limit = args.once.then_some(ANSWER_WITHIN);
+    let patience = || Patience::new(limit, |why| tracing::warn!(why, "waiting for the cluster"));
+    match args.to {
+        Target::File(path) => {
+            forward(&access, &mut EveFile::open(&path, args.from)?, !args.once, patience)
+                .map_err(follow_upgrade)?;
+        }
+        Target::Receiver(receiver) => {
+            let credentials =
+                Credentials { authorities: args.ca, authorization: args.authorization };
+            let state = args.state.unwrap_or_else(|| args.cluster.dir.join("forwarded"));
+            let mut relay = Relay::open(receiver, &credentials, &state, args.from.unwrap_or(0))?;
+            relay.run(&access, limit, patience).map_err(|error| match error {
+                RelayError::Log(error) => anyhow::Error::from(follow_upgrade(error)),
+                failure => failure.into(),
+            })?;
+        }
+    }
     Ok(ExitCode::SUCCESS)
 }

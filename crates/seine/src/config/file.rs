@@ -1,10 +1,12 @@
 //! Reads a config file, and checks all of it against the flags of every command.
 
+use std::any::TypeId;
 use std::ffi::OsString;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use clap::{Arg, ArgAction, Command};
+use seine_forward::Target;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
@@ -125,9 +127,11 @@ impl ConfigParser<'_> {
     }
 
     fn resolve(&self, arg: &Arg, text: String) -> OsString {
+        let kind = arg.get_value_parser().type_id();
+        let is_file = || matches!(Target::parse(text.clone().into()), Ok(Target::File(_)));
         if arg.get_long() == Some("read") {
             args::source_from(self.folder, &text)
-        } else if arg.get_value_parser().type_id() == clap::value_parser!(PathBuf).type_id() {
+        } else if kind == TypeId::of::<PathBuf>() || kind == TypeId::of::<Target>() && is_file() {
             self.folder.join(text).into()
         } else {
             text.into()

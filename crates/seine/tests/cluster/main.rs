@@ -21,6 +21,7 @@ mod overlap;
 mod problems;
 mod quorum;
 mod receipts;
+mod receivers;
 mod reload;
 mod restore;
 mod verdicts;

@@ -1,0 +1,143 @@
+//! What `--to` can name.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use rustls::pki_types::ServerName;
+use seine_node::{At, Error};
+use ureq::http::{HeaderValue, Uri};
+
+use super::http::Http;
+use super::stdout::Stdout;
+use super::syslog::Syslog;
+use super::{Sink, trust};
+use crate::invalid;
+
+#[derive(Clone)]
+pub enum Target {
+    File(PathBuf),
+    Receiver(Receiver),
+}
+
+#[derive(Clone)]
+pub enum Receiver {
+    Stdout,
+    Syslog(Address),
+    Http(Address),
+}
+
+#[derive(Clone)]
+pub struct Address {
+    uri: Uri,
+    host: ServerName<'static>,
+    port: u16,
+    has_tls: bool,
+}
+
+/// Files that a receiver's side needs.
+pub struct Credentials {
+    pub authorities: Option<PathBuf>,
+    pub authorization: Option<PathBuf>,
+}
+
+impl Target {
+    pub fn parse(typed: OsString) -> Result<Self, String> {
+        let text = typed.to_string_lossy();
+        let scheme = text.split_once("://").map(|(scheme, _)| scheme.to_ascii_lowercase());
+        Ok(Self::Receiver(match scheme.as_deref() {
+            None if text == "-" => Receiver::Stdout,
+            None => return Ok(Self::File(typed.into())),
+            Some("syslog") => Receiver::Syslog(Address::parse(&text, 514, false)?),
+            Some("syslog+tls") => Receiver::Syslog(Address::parse(&text, 6514, true)?),
+            Some("http") => Receiver::Http(Address::parse(&text, 80, false)?),
+            Some("https") => Receiver::Http(Address::parse(&text, 443, true)?),
+            Some(_) => {
+                let known = "syslog://, syslog+tls://, http:// or https://";
+                return Err(format!(
+                    "a target is a file, -, or an address that starts with {known}"
+                ));
+            }
+        }))
+    }
+}
+
+impl Address {
+    fn parse(text: &str, usual_port: u16, has_tls: bool) -> Result<Self, String> {
+        let uri: Uri = text.parse().map_err(|error| format!("it is no address: {error}"))?;
+        let (host, authority) = uri.host().zip(uri.authority()).ok_or("it names no host")?;
+        let port = match authority.as_str().ends_with(host) {
+            true => usual_port,
+            false => uri.port_u16().filter(|port| *port > 0).ok_or("a port is 1 to 65535")?,
+        };
+        let host = host.trim_matches(['[', ']']).to_owned();
+        let host = host.try_into().map_err(|_| "it names no host")?;
+        Ok(Self { uri, host, port, has_tls })
+    }
+}
+
+impl Receiver {
+    pub fn has_tls(&self) -> bool {
+        matches!(self, Self::Syslog(address) | Self::Http(address) if address.has_tls)
+    }
+
+    /// A pipe whose reader has gone stays broken.
+    pub(super) fn can_return(&self) -> bool {
+        !matches!(self, Self::Stdout)
+    }
+
+    /// A new password leaves it the same.
+    pub(super) fn folder_name(&self) -> String {
+        let (Self::Syslog(address) | Self::Http(address)) = self else { return "stdout".into() };
+        let path = address.uri.path_and_query().map_or("", |path| path.as_str());
+        let path = crc32fast::hash(path.as_bytes());
+        format!("{}-{}-{path:08x}", address.host.to_str(), address.port)
+    }
+
+    pub(super) fn sink(&self, credentials: &Credentials) -> Result<Box<dyn Sink>, Error> {
+        let roots = self.has_tls().then(|| trust::roots(credentials.authorities.as_deref()));
+        let roots = roots.transpose()?;
+        Ok(match self.clone() {
+            Self::Stdout => Box::new(Stdout),
+            Self::Syslog(to) => {
+                Box::new(Syslog::new(to.host, to.port, roots.map(trust::client_config)))
+            }
+            Self::Http(to) => {
+                let header = credentials.authorization.as_deref().map(header_in).transpose()?;
+                Box::new(Http::new(to.uri, &roots.unwrap_or_default(), header))
+            }
+        })
+    }
+}
+
+/// Without the user and the path, which often hold secrets.
+impl fmt::Display for Receiver {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let (Self::Syslog(to) | Self::Http(to)) = self else { return write!(out, "-") };
+        let (scheme, host) = to.uri.scheme_str().zip(to.uri.host()).unwrap_or_default();
+        write!(out, "{scheme}://{host}:{}", to.port)
+    }
+}
+
+fn header_in(file: &Path) -> Result<HeaderValue, Error> {
+    let text = seine_files::read_text(file).at(file)?;
+    let value = HeaderValue::from_str(text.trim_start_matches('\u{feff}').trim()).ok();
+    let value = value.filter(|value| !value.is_empty());
+    value.ok_or_else(|| invalid(file, "it must hold one line, such as `Bearer TOKEN`"))
+}
+
+#[test]
+fn an_address_gets_its_usual_port_and_is_shown_without_secrets() {
+    let shown = |text: &str| match Target::parse(text.into()) {
+        Ok(Target::Receiver(receiver)) => receiver.to_string(),
+        Ok(Target::File(path)) => format!("file {}", path.display()),
+        Err(why) => why,
+    };
+    assert_eq!(shown("./-"), "file ./-");
+    assert_eq!(shown("syslog://siem"), "syslog://siem:514");
+    assert_eq!(shown("syslog+tls://[::1]"), "syslog+tls://[::1]:6514");
+    assert_eq!(shown("HTTPS://me:secret@siem:8443/hook?key=1"), "https://siem:8443");
+    assert_eq!(shown("http://siem:99999"), "a port is 1 to 65535");
+    assert_eq!(shown("http://:80"), "it names no host");
+    assert!(shown("kafka://siem").starts_with("a target is a file"));
+}

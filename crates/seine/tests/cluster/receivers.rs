@@ -1,0 +1,150 @@
+//! `seine forward` loses no alert on its way to standard output, syslog or HTTP.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+
+use seine_drill::{Process, Signal};
+use seine_local::free_address;
+
+use crate::fixture::{Lab, finish, until};
+use crate::offline::{Dir, Run};
+
+/// A cluster with several pages of alerts, and those alerts.
+fn lab_with_alerts() -> (Lab, String) {
+    let lab = Lab::up(Dir::new(), "--workers 2 --set address_scan.threshold=1");
+    lab.seine("ingest -r gen:rate=100,seconds=5,start=1800000000,flood=1k --wait").exits(0);
+    let alerts = lab.seine("alerts").exits(0).stdout;
+    assert!(alerts.len() > 2 << 20);
+    (lab, alerts)
+}
+
+#[test]
+fn standard_output_gets_again_what_its_reader_left() {
+    let (lab, alerts) = lab_with_alerts();
+    let mut first = lab.command("forward --to -").stdout(Stdio::piped()).spawn().unwrap();
+    first.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    assert!(first.wait().unwrap().success());
+    assert_eq!(lab.seine("forward --to - --once").exits(0).stdout, alerts);
+    assert_eq!(lab.seine("forward --to - --once").exits(0).stdout, "");
+
+    // One line fits in the pipe, so only the confirmation can show that it was not read.
+    let last = format!("forward --to - --once --state other --from {}", alerts.lines().count() - 1);
+    let mut unread = lab.command(&last).stdout(Stdio::piped()).spawn().unwrap();
+    unread.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    unread.wait().unwrap();
+    assert_eq!(lab.seine(&last).exits(0).stdout.trim_end(), alerts.lines().last().unwrap());
+
+    lab.seine("forward --to kafka://127.0.0.1").exits(2).says("a target is a file");
+    lab.seine("forward --to - --ca ca.pem").exits(2).says("--ca needs");
+}
+
+/// Returns the request's head and body.
+fn next_request(server: &TcpListener) -> (TcpStream, String, String) {
+    let mut client = BufReader::new(server.accept().unwrap().0);
+    let lines = client.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+    let head: Vec<_> = lines.collect();
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let body = io::read_to_string(client.by_ref().take(length.parse().unwrap())).unwrap();
+    (client.into_inner(), head.join("\n"), body)
+}
+
+#[test]
+fn http_gets_again_what_it_did_not_confirm() {
+    let (lab, alerts) = lab_with_alerts();
+    fs::write(lab.path("token"), "\u{feff}Bearer sesame\r\n").unwrap();
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line =
+        format!("forward --to http://{}/in --authorization token", server.local_addr().unwrap());
+    let answer = |status: &str| {
+        let (mut client, head, body) = next_request(&server);
+        assert!(head.starts_with("POST /in ") && head.contains("authorization: Bearer sesame"));
+        let headers = "location: /out\r\nconnection: close\r\ncontent-length: 0";
+        client.write_all(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+        body
+    };
+    let killed = lab.spawn(&line);
+    let refused = answer("503 Busy");
+    assert_eq!(answer("302 Found"), refused);
+    let (_unanswered, _, body) = next_request(&server);
+    assert_eq!(body, refused);
+    drop(killed);
+
+    let successor = lab.spawn(&format!("{line} --once"));
+    let mut taken = String::new();
+    while taken.len() < alerts.len() {
+        taken += &answer("200 OK");
+    }
+    finish(successor).exits(0);
+    assert_eq!(taken, alerts);
+}
+
+fn rsyslog(lab: &Lab, address: &str, driver: &str) -> Process {
+    let (folder, (host, port)) = (lab.dir.path().display(), address.rsplit_once(':').unwrap());
+    let settings = format!(
+        r#"global(defaultNetstreamDriverCAFile="{folder}/siem.pem" defaultNetstreamDriverCertFile="{folder}/siem.pem"
+                  defaultNetstreamDriverKeyFile="{folder}/siem.key")
+           module(load="imtcp" {driver})
+           input(type="imtcp" address="{host}" port="{port}")
+           template(name="line" type="string" string="%msg%\n")
+           if $app-name == "seine" then action(type="omfile" file="{folder}/got-{port}" template="line")"#
+    );
+    fs::write(lab.path("rsyslog.conf"), settings).unwrap();
+    let mut command = Command::new("rsyslogd");
+    command.args(["-n", "-iNONE", "-f"]).arg(lab.path("rsyslog.conf"));
+    let server = Process::start(&mut command).unwrap();
+    until("rsyslog listens", || TcpStream::connect(address).is_ok());
+    server
+}
+
+/// rsyslog's threads can swap lines.
+fn await_lines(lab: &Lab, address: &str, alerts: &str) {
+    let file = lab.path(&format!("got-{}", address.rsplit_once(':').unwrap().1));
+    let expected: BTreeSet<_> = alerts.lines().collect();
+    until("rsyslog has written every alert", || {
+        fs::read_to_string(&file).is_ok_and(|got| expected == got.lines().collect())
+    });
+}
+
+#[test]
+#[ignore = "needs rsyslog"]
+fn rsyslog_gets_again_what_it_had_not_read_when_it_died() {
+    let ((lab, alerts), address) = (lab_with_alerts(), free_address());
+    let mut doomed = rsyslog(&lab, &address, "");
+    doomed.signal(Signal::STOP).unwrap();
+    // So few that the kernel takes them all, and no write fails.
+    let from = alerts.lines().count() - 20;
+    let _forwarder = lab.spawn(&format!("forward --to syslog://{address} --from {from}"));
+    until("they wait in its socket", || {
+        let sockets =
+            Run::of(Command::new("ss").args(["-Htn", "state", "established", "src", &address]));
+        sockets.stdout.lines().any(|line| !line.starts_with("0 "))
+    });
+    drop(doomed);
+    let _successor = rsyslog(&lab, &address, "");
+    await_lines(&lab, &address, &alerts.split_inclusive('\n').skip(from).collect::<String>());
+}
+
+#[test]
+#[ignore = "needs rsyslog"]
+fn rsyslog_gets_alerts_over_tls_only_if_it_is_trusted() {
+    let ((lab, alerts), address) = (lab_with_alerts(), free_address());
+    let certify = format!(
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=siem -keyout siem.key -out siem.pem \
+         -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{}",
+        address.rsplit_once(':').unwrap().0
+    );
+    Run::of(Command::new("openssl").args(certify.split(' ')).current_dir(lab.dir.path())).exits(0);
+    let tls = r#"streamDriver.name="ossl" streamDriver.mode="1" streamDriver.authMode="anon""#;
+    let _server = rsyslog(&lab, &address, tls);
+    let strangers = ["syslog+tls", "https"].map(|scheme| {
+        lab.spawn(&format!("forward --to {scheme}://{address} --once --state {scheme}"))
+    });
+    lab.seine(&format!("forward --to syslog+tls://{address} --once --ca siem.pem")).exits(0);
+    await_lines(&lab, &address, &alerts);
+    for stranger in strangers {
+        finish(stranger).exits(1).says("invalid peer certificate");
+    }
+}
