@@ -10,8 +10,17 @@ use serde::{Serialize, Serializer};
 use crate::community_id::community_id;
 
 /// The names in `metadata` that a rule's evidence cannot take.
-const RESERVED: [&str; 7] =
-    ["rule", "subject", "window", "mitre_technique_id", "zone", "log_offset", "saved_at"];
+const RESERVED: [&str; 9] = [
+    "rule",
+    "subject",
+    "window",
+    "mitre_technique_id",
+    "zone",
+    "log_offset",
+    "saved_at",
+    "provisional",
+    "withdrawn",
+];
 
 /// IANA's keywords for the IP protocols from number 0 on, spelled as they are in Suricata's logs.
 const PROTOCOL_NAMES: &str = "\
@@ -54,8 +63,10 @@ struct Details<'a> {
     metadata: Metadata<'a>,
 }
 
+type Field<'a> = (Cow<'a, str>, Vec<String>);
+
 /// Serialises as an object that keeps this order.
-struct Metadata<'a>(Vec<(Cow<'a, str>, Vec<String>)>);
+struct Metadata<'a>(Vec<Field<'a>>);
 
 impl Serialize for Metadata<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -66,6 +77,27 @@ impl Serialize for Metadata<'_> {
 /// One line of JSON, without its end. `saved` is the alert's offset in the cluster's log and the
 /// wall-clock time at which it was saved.
 pub fn eve_json(alert: &Alert, saved: Option<(u64, Time)>) -> String {
+    let place = saved.map(|(offset, at)| {
+        [one("log_offset", offset.to_string()), one("saved_at", eve_timestamp(at))]
+    });
+    line(alert, place.into_iter().flatten())
+}
+
+/// The same for an alert that was raised while these taps were missing.
+pub fn provisional_eve_json(
+    alert: &Alert,
+    missing: &[String],
+    withdrawn_at: Option<Time>,
+) -> String {
+    let withdrawn = withdrawn_at.map(|at| one("withdrawn", eve_timestamp(at)));
+    line(alert, [("provisional".into(), missing.to_vec())].into_iter().chain(withdrawn))
+}
+
+fn one(name: &'static str, value: String) -> Field<'static> {
+    (name.into(), vec![value])
+}
+
+fn line(alert: &Alert, of_cluster: impl Iterator<Item = Field<'static>>) -> String {
     let flow = &alert.endpoints;
     let has_ports = matches!(flow.proto, proto::TCP | proto::UDP | proto::SCTP);
     let record = Record {
@@ -85,14 +117,13 @@ pub fn eve_json(alert: &Alert, saved: Option<(u64, Time)>) -> String {
             signature: &alert.signature,
             category: &alert.category,
             severity: alert.severity,
-            metadata: metadata(alert, saved),
+            metadata: metadata(alert, of_cluster),
         },
     };
     serde_json::to_string(&record).expect("strings and integers always serialise")
 }
 
-fn metadata(alert: &Alert, saved: Option<(u64, Time)>) -> Metadata<'_> {
-    let one = |name: &'static str, value: String| (name.into(), vec![value]);
+fn metadata(alert: &Alert, of_cluster: impl Iterator<Item = Field<'static>>) -> Metadata<'_> {
     let mut fields = vec![
         one("rule", alert.rule.clone()),
         one("subject", alert.subject.clone()),
@@ -113,9 +144,7 @@ fn metadata(alert: &Alert, saved: Option<(u64, Time)>) -> Metadata<'_> {
         };
         fields.push((name, values.clone()));
     }
-    if let Some((offset, at)) = saved {
-        fields.extend([one("log_offset", offset.to_string()), one("saved_at", eve_timestamp(at))]);
-    }
+    of_cluster.for_each(|field| fields.push(field));
     Metadata(fields)
 }
 

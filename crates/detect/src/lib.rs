@@ -15,7 +15,7 @@ pub use blindness::{
     BlindSpot, Conversations, GROUPS, Group, Grouper, Groups, Loss, Ranking, Reach,
 };
 pub use detector::{CompileError, Detector};
-pub use eve::{eve_json, eve_timestamp};
+pub use eve::{eve_json, eve_timestamp, provisional_eve_json};
 pub use receipt::{
     Absence, BlindSpan, Blindness, ListedFile, Pace, Receipt, RefusedRange, ScheduledRules, Share,
     SourceReceipt,

@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use seine_cluster::status::{ProblemKind, Status};
-use seine_cluster::{AlertReader, Operator, Page, Reply, Request, SavedAlert, Search, Survey};
+use seine_cluster::{
+    Actor, AlertReader, Operator, Page, ProvisionalCursor, ProvisionalPage, ProvisionalReader,
+    Reply, Request, SavedAlert, Search, Survey,
+};
 use seine_detect::ScheduledRules;
 use seine_rules::RuleSet;
 
@@ -273,6 +276,11 @@ impl Alerts {
         Ok(self.next_step()?.map(|page| page.alerts))
     }
 
+    /// The taps that the log waits for, or is being repaired with.
+    pub fn awaited_taps(&self) -> Vec<String> {
+        self.driver.actor.awaited_taps()
+    }
+
     /// The same, with how far the search has come.
     pub fn next_step(&mut self) -> Result<Option<Page>, Error> {
         let began = Instant::now();
@@ -282,11 +290,48 @@ impl Alerts {
                 self.driver.wire.access.learn(self.driver.actor.keepers());
                 return page.map(Some).map_err(Error::Denied);
             }
-            self.driver.turn(TURN);
-            self.driver.check_build()?;
-            let why = || why_silent(&self.driver.wire);
-            self.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+            wait_a_turn(&mut self.driver, &mut self.patience, began)?;
         }
         Ok(None)
     }
+}
+
+/// Provisional alerts and their withdrawals, a page at a time.
+pub struct ProvisionalAlerts {
+    driver: Driver<ProvisionalReader>,
+    patience: Patience,
+}
+
+impl ProvisionalAlerts {
+    /// Without a cursor, it begins with those that are open now.
+    pub fn open(
+        access: &Access,
+        cursor: Option<ProvisionalCursor>,
+        patience: Patience,
+    ) -> Result<Self, Error> {
+        let reader = ProvisionalReader::new(access.keepers(), random(), cursor);
+        Ok(Self { driver: Driver::dialing(Box::new(reader), access)?, patience })
+    }
+
+    /// At the end of the stream, it gives an empty page a few times a second.
+    pub fn next_page(&mut self) -> Result<ProvisionalPage, Error> {
+        let began = Instant::now();
+        self.driver.wake();
+        loop {
+            if let Some(page) = self.driver.actor.poll() {
+                return page.map_err(Error::Denied);
+            }
+            wait_a_turn(&mut self.driver, &mut self.patience, began)?;
+        }
+    }
+}
+
+fn wait_a_turn<A: Actor>(
+    driver: &mut Driver<A>,
+    patience: &mut Patience,
+    began: Instant,
+) -> Result<(), Error> {
+    driver.turn(TURN);
+    driver.check_build()?;
+    patience.bear(began.elapsed(), || why_silent(&driver.wire)).map_err(Error::Unreachable)
 }

@@ -19,7 +19,7 @@ pub mod vitals;
 mod worker;
 
 pub use access::{Access, found};
-pub use client::{Alerts, Client, Patience, problems};
+pub use client::{Alerts, Client, Patience, ProvisionalAlerts, problems};
 pub use driver::{Driver, random};
 pub use error::{At, Error};
 pub use ingest::{

@@ -26,20 +26,26 @@ pub struct Run {
     nemesis: Nemesis,
     /// Faults that come beside the usual ones, as often as all of those together.
     favoured: Option<Action>,
+    /// One that comes soon after the traffic has begun.
+    opening: Option<Action>,
 }
 
 impl Run {
     pub fn of_seed(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
+        let has_wait = seed >= 500 && (50..55).contains(&(seed % 100));
         let draw = match seed % 100 {
             25 => Scenario::draw_overloaded,
             // New kinds come after the first 500 seeds, so that those keep theirs.
             ..20 if seed >= 500 && (seed / 100).is_multiple_of(5) => Scenario::draw_growing,
+            _ if has_wait => Scenario::draw_waiting,
             _ => Scenario::draw,
         };
         let has_stops = seed >= 500 && (30..50).contains(&(seed % 100));
         let favoured = has_stops.then_some(Nemesis::stop_amid_cut as Action);
-        Self { favoured, ..Self::new(Site::new(draw(&mut rng), rng)) }
+        let mut run = Self { favoured, ..Self::new(Site::new(draw(&mut rng), rng)) };
+        run.opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
+        run
     }
 
     pub fn new(site: Site) -> Self {
@@ -48,13 +54,14 @@ impl Run {
             FaultLevel::OneFault => end + ONE_FAULT_LASTS,
             FaultLevel::Calm | FaultLevel::Storm => end + Duration::from_secs(1),
         };
-        Self { nemesis: Nemesis::new(&site, heals_at), site, favoured: None }
+        Self { nemesis: Nemesis::new(&site, heals_at), site, favoured: None, opening: None }
     }
 
     pub fn play(&mut self) -> Result<(), Violation> {
         let backup_at = up_to(WARM_UP * 2, &mut self.site.world.rng);
         let mut agenda: Vec<_> = self.agenda().into_iter().map(|(at, of)| (at, Some(of))).collect();
         agenda.push((backup_at, None));
+        agenda.extend(self.opening.map(|it| (WARM_UP + Duration::from_secs(1), Some(vec![it]))));
         agenda.sort_by_key(|(at, _)| *at);
         for (at, actions) in agenda {
             self.wait_until(at, |_| None)?;
@@ -175,6 +182,8 @@ impl Run {
             Some("alerts are not saved")
         } else if record.saved() < status.alerts {
             Some("the follower lacks alerts")
+        } else if record.provisional.is_unsettled {
+            Some("a provisional alert is neither confirmed nor withdrawn")
         } else {
             self.unrepaired(status)
         }

@@ -170,6 +170,19 @@ impl Scenario {
         Self { spare_keepers, grows: true, ..scenario }
     }
 
+    /// A long storm on several live taps, of which none is given up for its silence alone.
+    pub fn draw_waiting(rng: &mut Rng) -> Self {
+        let is_long_storm = |rng: &Rng| {
+            Self::draw_fault_level_and_length(&mut rng.clone()) == (FaultLevel::Storm, 20.0)
+        };
+        let forks = std::iter::repeat_with(|| rng.fork()).filter(is_long_storm);
+        let has_taps = |it: &Self| it.sources.iter().filter(|it| it.feed == Feed::Live).count() > 1;
+        let mut scenario =
+            forks.map(|mut rng| Self::draw(&mut rng)).find(has_taps).expect("draws never end");
+        scenario.charter.shape.tuning.leave_source_after_ms = None;
+        scenario
+    }
+
     /// Sources that cannot wait bring several times what the workers can take, for so long that
     /// frames must be refused. The traffic then goes on at the same rate.
     pub fn draw_overloaded(rng: &mut Rng) -> Self {

@@ -14,8 +14,8 @@ use seine_model::Role;
 use crate::scenario::{self, Feed, Scenario, WARM_UP};
 use crate::slow_shard::{SlowShard, WatchedWorker, bill_packets};
 use crate::users::{
-    Administrator, AlertPrinter, ClientEnv, Feeder, Ingested, Record, Startup, TapFeeder,
-    TapMachine,
+    Administrator, AlertPrinter, ClientEnv, Feeder, Ingested, ProvisionalPrinter, Record, Startup,
+    TapFeeder, TapMachine,
 };
 use crate::world::{Hardware, Limits, Links, ProcessId, Program, SpoolState, World};
 
@@ -26,6 +26,7 @@ pub enum Job {
     /// Each source has two machines. A live one has a third process, on the first machine.
     Feeder(usize),
     Follower,
+    ProvisionalFollower,
     /// Reads the whole log once.
     Auditor,
     Administrator,
@@ -108,6 +109,7 @@ impl Site {
         site.add(Job::Administrator, "administrator", at_once);
         site.add(Job::Auditor, "auditor", never);
         site.add(Job::UnauthorizedClient, "unauthorized", never);
+        site.add(Job::ProvisionalFollower, "provisional", at_once);
         site
     }
 
@@ -119,7 +121,9 @@ impl Site {
             Job::Worker(_) => Role::Worker,
             Job::Feeder(_) => Role::Ingress,
             Job::Administrator => Role::Operator,
-            Job::Follower | Job::Auditor | Job::UnauthorizedClient => Role::Reader,
+            Job::Follower | Job::ProvisionalFollower | Job::Auditor | Job::UnauthorizedClient => {
+                Role::Reader
+            }
         };
         self.world.add(name, role)
     }
@@ -189,10 +193,17 @@ impl Site {
             if !self.world.is_up(id) && self.down_until[id] <= self.world.now {
                 match self.jobs[id] {
                     Job::Feeder(source) if !self.needs_feeder(source) => {}
+                    Job::ProvisionalFollower if !self.has_waited() => {}
                     _ => self.start(id),
                 }
             }
         }
+    }
+
+    fn has_waited(&self) -> bool {
+        let record = self.record.lock();
+        record.provisional.cursor.is_some()
+            || record.status.iter().any(|(_, it)| it.waiting.is_some())
     }
 
     /// A registration can take effect after its writer has gone, and the source is then open again.
@@ -265,6 +276,7 @@ impl Site {
                 Box::new(Feeder::new(env, source, startup))
             }
             Job::Follower => Box::new(AlertPrinter::new(env, true)),
+            Job::ProvisionalFollower => Box::new(ProvisionalPrinter::new(env)),
             Job::Auditor => Box::new(AlertPrinter::new(env, false)),
             Job::Administrator => Box::new(Administrator::new(env)),
             Job::UnauthorizedClient => return,

@@ -6,6 +6,7 @@ mod entry;
 mod index;
 mod keys;
 mod postings;
+mod provisional;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -22,6 +23,7 @@ use self::keys::Keys;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
 use crate::message::map::Shape;
+use crate::message::provisional::ProvisionalQuery;
 use crate::message::search::{LogMark, Search, Want};
 use crate::message::size::packed_bytes;
 use crate::message::stored;
@@ -50,6 +52,7 @@ pub(crate) struct AlertLog {
     runs: VecDeque<Run>,
     index: Index,
     keys: Keys,
+    provisional: provisional::Stream,
 }
 
 #[derive(Default)]
@@ -57,6 +60,7 @@ pub(crate) struct Leader {
     offers: VecDeque<(Caller, Offer)>,
     /// In the order in which they came.
     readers: Vec<Reader>,
+    provisional: provisional::Queries,
 }
 
 /// With what it wants, and when to tell it "nothing yet" if it is at the end of the log.
@@ -66,7 +70,8 @@ impl AlertLog {
     pub fn new(shape: &Shape) -> Self {
         let (retain, keys) = (shape.retain_alerts, Keys::new(shape.secret));
         let page_bytes = shape.tuning.message_bytes();
-        Self { retain, page_bytes, len: 0, runs: VecDeque::new(), index: Index::default(), keys }
+        let (runs, index, provisional) = Default::default();
+        Self { retain, page_bytes, len: 0, runs, index, keys, provisional }
     }
 
     fn kept(&self) -> Range<u64> {
@@ -108,6 +113,7 @@ impl AlertLog {
         self.runs.push_back(Run { offset: self.len, index, saved_at, times, oldest_window_s });
         self.index.extend(self.len, alerts);
         alerts.iter().for_each(|alert| self.keys.add(alert));
+        alerts.iter().for_each(|alert| self.provisional.close(self.keys.of(alert)));
         self.len += alerts.len() as u64;
     }
 
@@ -118,6 +124,7 @@ impl AlertLog {
         let is_cut = |&nth: &usize| self.runs[nth - 1].times.end() < self.runs[nth].times.start();
         let Some(first) = (1..spare).rfind(is_cut) else { return };
         self.runs.drain(..first);
+        self.provisional.forget_before(self.runs[0].index);
         if self.index.forget_before(self.kept().start) {
             let oldest = self.runs.iter().map(|run| run.oldest_window_s).min();
             self.keys.forget_windows_before(oldest.unwrap_or(0));
@@ -260,12 +267,17 @@ impl StateMachine for AlertLog {
 
     fn permits_query(role: Role, query: &Query) -> bool {
         match query {
-            Query::Search(_) => may_read(role),
-            Query::Offer(_) => role == Role::Keeper,
+            Query::Search(_) | Query::Provisional(ProvisionalQuery::Read(_)) => may_read(role),
+            Query::Offer(_) | Query::Provisional(ProvisionalQuery::Offer(_)) => {
+                role == Role::Keeper
+            }
         }
     }
 
-    fn apply(&mut self, index: u64, append: Append, _: Bytes) -> Result<Bytes, Rejection> {
+    fn apply(&mut self, index: u64, append: Append, bulk: Bytes) -> Result<Bytes, Rejection> {
+        if !bulk.is_empty() {
+            self.provisional.apply(index, &bulk, &self.keys)?;
+        }
         // Before format 4, an entry could begin with alerts that the log already had.
         let repeated = self.len.checked_sub(append.offset).map(|count| count as usize);
         let new = repeated.and_then(|count| append.alerts.get(count..)).unwrap_or(&[]);
@@ -286,12 +298,16 @@ impl StateMachine for AlertLog {
         match query {
             Query::Search(it) => leader.readers.push((caller, *it, context.now.uptime + POLL_FOR)),
             Query::Offer(offer) => leader.offers.push_back((caller, offer)),
+            Query::Provisional(it) => leader.provisional.push((caller, it, context.now.uptime)),
         }
         Ok(())
     }
 
-    fn lead(&mut self, Leader { offers, readers }: &mut Leader, context: &mut Context) -> Duration {
+    fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
+        let Leader { offers, readers, provisional } = leader;
         self.take_offers(offers, context);
+        context.settled &= offers.is_empty();
+        let provisional_due = self.provisional.lead(provisional, &self.keys, context);
         let now = context.now.uptime;
         // Offers wait for two steps at most. The oldest reader goes first, so that each gets its turn,
         // and then those with least to read, such as the ones that follow the log.
@@ -312,21 +328,28 @@ impl StateMachine for AlertLog {
         });
         due.sort_by_key(|(nth, _)| *nth);
         readers.splice(..0, due.into_iter().map(|(_, reader)| reader));
-        readers.iter().map(|reader| self.due_at(reader)).min().unwrap_or(Duration::MAX)
+        readers.iter().map(|reader| self.due_at(reader)).fold(provisional_due, Duration::min)
     }
 
     fn snapshot(&self) -> Bytes {
-        pack(&self.len)
+        [pack(&self.len), self.provisional.snapshot()].concat().into()
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
-        (self.len, self.runs) = (stored::load(&snapshot)?.0, VecDeque::new());
+        let (len, rest) = stored::load(&snapshot)?;
+        self.provisional = provisional::Stream::restore(&rest)?;
+        (self.len, self.runs) = (len, VecDeque::new());
         self.index = Index::default();
         self.keys.clear();
         Ok(())
     }
 
     fn oldest_needed(&self) -> Option<u64> {
-        self.runs.front().map(|run| run.index)
+        self.runs
+            .front()
+            .map(|run| run.index)
+            .into_iter()
+            .chain(self.provisional.oldest_needed())
+            .min()
     }
 }

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use seine_model::Time;
+
 use crate::actor::calls::Calls;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::alert_log::{Append, Page, Query};
-use crate::message::map::{Address, GroupId};
+use crate::message::map::{Address, GroupId, View};
 use crate::message::search::{LogMark, Search, Want};
 use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
@@ -62,6 +64,12 @@ impl AlertReader {
     /// As control last listed them.
     pub fn keepers(&self) -> Vec<Address> {
         self.control.keepers()
+    }
+
+    /// The taps that the log waits for, or is being repaired with.
+    pub fn awaited_taps(&self) -> Vec<String> {
+        let names = |view: &View| view.clock.holes.names_at(Time::MAX, &view.map);
+        self.control.view.as_ref().map(names).unwrap_or_default()
     }
 
     fn has_asked_all(&self) -> bool {

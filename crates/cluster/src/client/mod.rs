@@ -2,4 +2,5 @@
 
 pub(crate) mod alert_reader;
 pub(crate) mod operator;
+pub(crate) mod provisional_reader;
 pub(crate) mod survey;

@@ -18,12 +18,14 @@ mod replies;
 mod report;
 mod scaler;
 mod scheduler;
+mod scout;
 mod sizing;
 mod sources;
 mod state;
 mod stragglers;
 mod taps;
 mod unheard;
+mod waiting;
 mod watchers;
 
 use std::time::Duration;
@@ -50,6 +52,7 @@ pub(crate) struct Leader {
     placer: placement::Placer,
     gauge: pressure::PressureGauge,
     scaler: scaler::Scaler,
+    lookout: scout::Lookout,
     /// The time on the keepers' clocks at this turn, or on its own until it has heard theirs.
     wall: Time,
     delay: delay::Delay,
@@ -166,6 +169,7 @@ impl StateMachine for Control {
                 changes.into_iter().for_each(|(source, it)| self.change_roster(source, it))
             }
             Command::Lead(lead) => self.lead = lead,
+            Command::Wait(wait) => self.wait = wait,
             Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
             Command::Place { wanted, .. } if wanted.is_empty() => Err(WireError::Malformed)?,
@@ -244,6 +248,7 @@ impl StateMachine for Control {
                         leader.sources.hear_vault(number, oldest, bytes)
                     }
                     Note::Saved(saved) => leader.sources.hear_saved(saved),
+                    Note::Scouted(scouted) => leader.lookout.hear(scouted),
                     Note::Stopped { group, keeper, error } => {
                         leader.placer.stopped.insert(keeper, (now, group, error));
                     }
@@ -275,6 +280,8 @@ impl StateMachine for Control {
         leader.wall = time.map_or(context.now.wall, |time| time.wall);
         let present = time.map_or(self.horizon, |time| time.taps);
         leader.delay.read(self, &leader.sources, context.now.uptime, present);
+        leader.lookout.follow(self);
+        let scout = leader.lookout.scout(self);
         let status_at = leader.give_status(self, time.is_some(), context);
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, wall, .. } =
             leader;
@@ -289,11 +296,19 @@ impl StateMachine for Control {
         let unreached =
             &Vec::from_iter(placer.unreached.keys().copied().filter(|id| placer.is_up(*id, now)));
         let bulletin =
-            Bulletin { pressure: &gauge.pressure, time, unheard: &unheard.due, unreached };
+            Bulletin { pressure: &gauge.pressure, time, unheard: &unheard.due, unreached, scout };
         let told_at = watchers.answer(self, sources, scheduler, &bulletin, context);
         if !context.settled {
             return told_at.min(status_at);
         }
+        let has_disk =
+            gauge.spare.has_disk && waiting::disk_bytes_left(self, placer, &gauge.disks) > 0;
+        leader.lookout.plan(
+            self,
+            sources,
+            (scout::Spare { has_disk, ..gauge.spare }, present),
+            context,
+        );
         let present = time.map_or(context.now.wall, |time| time.taps);
         let due = sources
             .plan(self, gauge.disk_room, (present, *wall), context)

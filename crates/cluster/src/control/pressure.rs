@@ -8,6 +8,7 @@ use seine_capture::Refusal;
 
 use super::disks::{Disks, Room};
 use super::scheduler::Scheduler;
+use super::scout::Spare;
 use super::sources::SourceTracker;
 use super::{Control, total};
 use crate::message::map::{GroupId, KeeperId, Pressure, ShardId};
@@ -35,6 +36,7 @@ pub(super) struct PressureGauge {
     pub fullest: Option<Memory>,
     pub disks: Disks,
     pub disk_room: Room,
+    pub spare: Spare,
     keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
     /// Frames refused as overload, and when that count last grew.
     refused: Option<(u64, Option<Duration>)>,
@@ -68,14 +70,16 @@ impl PressureGauge {
         let (before, at) = self.refused.unwrap_or((refused, None));
         self.refused = Some((refused, if refused > before { Some(now) } else { at }));
 
-        let mut fills = worker_fills(control, scheduler);
-        fills.extend(self.keeper_fills(control, sources));
-        let room = fills.iter().map(|(memory, share)| {
-            (memory.state_limit_bytes.saturating_sub(memory.state_bytes) as f64 / share) as u64
+        let fills = [worker_fills(control, scheduler), self.keeper_fills(control, sources)];
+        let rooms = fills.each_ref().map(|fills| {
+            let room = fills.iter().map(|(memory, share)| {
+                (memory.state_limit_bytes.saturating_sub(memory.state_bytes) as f64 / share) as u64
+            });
+            room.min()
         });
         let open = latest().filter(|source| !source.standing.is_sealed()).count().max(1) as u64;
-        let room_bytes_per_source = room.min().map(|room| room / open);
-        let fills = fills.into_iter().map(|(memory, _)| memory);
+        let room_bytes_per_source = rooms.iter().flatten().min().map(|room| room / open);
+        let fills = fills.into_iter().flatten().map(|(memory, _)| memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         let full_from = if self.pressure.memory_is_full { RESUME_AT } else { 1.0 };
         self.disk_room = self.disks.room(&control.map, sources.checkpoint_bytes());
@@ -95,6 +99,9 @@ impl PressureGauge {
             // With no checkpoints under way there is nothing to wait for.
             disks_are_full: self.disk_room == Room::Full && control.trim < sources.checkpoint_from,
         };
+        let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
+        let (has_disk, has_time) = (self.disk_room == Room::Plenty, !self.pressure.saturated);
+        self.spare = Spare { worker_bytes, store_bytes, has_disk, has_time };
     }
 
     fn keeper_fills(&self, control: &Control, sources: &SourceTracker) -> Vec<(Memory, f64)> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seine_capture::Refusal;
 
-use super::{Control, Leader, problems, total};
+use super::{Control, Leader, problems, total, waiting};
 use crate::group::state_machine::Context;
 use crate::message::ledger::Standing;
 use crate::message::map::KeeperId;
@@ -31,6 +31,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         applied: saved.tally.packets,
         applied_checksum: saved.tally.checksum,
     };
+    let sources = sources(control, leader, context);
     let mut status = Status {
         index: control.index,
         keeping_up: true,
@@ -71,7 +72,8 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
             waiting: map.next_rules.as_ref().map(|next| next.number),
         },
         builds: leader.builds.summary(now),
-        sources: sources(control, leader, context),
+        waiting: waiting::status(control, leader, &sources),
+        sources,
         absences: map.absences.clone(),
         upgraded_at_ns: map.upgraded_at,
         worker_nodes: worker_nodes(control, leader),

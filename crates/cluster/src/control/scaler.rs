@@ -41,16 +41,19 @@ impl Scaler {
         };
         if self.plan_at <= now {
             self.plan_at = now + PLAN_EVERY;
+            let is_waiting = !control.wait.holes.0.is_empty();
             let demand = Demand {
                 at: now,
                 workers: control.pool.workers(),
                 largest_node: control.pool.nodes.values().map(|n| n.capacity).max().unwrap_or(0),
                 packets_per_s: self.packets_per_s(control, sources),
                 cores: scheduler.heard.values().map(|heard| f64::from(heard.cores)).sum(),
-                memory_workers: memory_workers(scheduler),
-                backlog: lacks_workers(pressure) && pressure.lag >= BACKLOG_FROM,
+                // A scout needs as much again.
+                memory_workers: memory_workers(scheduler) * if is_waiting { 2.0 } else { 1.0 },
+                backlog: lacks_workers(pressure) && (is_waiting || pressure.lag >= BACKLOG_FROM),
                 moving: scheduler.is_recovering(control, now),
                 troubled: !all_groups_led
+                    || is_waiting
                     || pressure.lag >= 2 * BACKLOG_FROM
                     || is_traffic_spooled(control, sources, now),
             };

@@ -337,6 +337,6 @@ impl SourceTracker {
     }
 }
 
-fn journal_bytes(control: &Control) -> u64 {
+pub(super) fn journal_bytes(control: &Control) -> u64 {
     total(control.progress.values().map(|source| source.totals.bytes))
 }

@@ -22,6 +22,7 @@ use crate::message::map::{
     in_force, keeper_id,
 };
 use crate::message::roster::{Members, Roster};
+use crate::message::scout::Wait;
 use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::store::Skipped;
 use crate::message::stored;
@@ -54,6 +55,8 @@ pub(crate) struct Control {
     pub(super) activities: Activities,
     #[serde(default)]
     rosters: BTreeMap<SourceId, Roster>,
+    #[serde(default)]
+    pub(super) wait: Wait,
 }
 
 impl Control {
@@ -71,6 +74,7 @@ impl Control {
             acknowledged: Skipped::default(),
             activities: Activities::default(),
             rosters: BTreeMap::new(),
+            wait: Wait::default(),
         }
     }
 

@@ -12,6 +12,7 @@ use crate::actor::EARLY;
 use crate::group::state_machine::{Caller, Context};
 use crate::message::history::Moment;
 use crate::message::map::{Clock, KeeperId, Pressure, Unheard};
+use crate::message::scout::Scout;
 use crate::message::tap::{CaptureId, TapNews, TapReport, TimeReading};
 use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Watch, Watcher};
 
@@ -21,6 +22,7 @@ pub(super) struct Bulletin<'a> {
     pub time: Option<ClusterTime>,
     pub unheard: &'a [Unheard],
     pub unreached: &'a [KeeperId],
+    pub scout: Option<Scout>,
 }
 
 enum Interest {
@@ -104,15 +106,23 @@ impl Watchers {
         control: &Control,
         sources: &SourceTracker,
         scheduler: &mut Scheduler,
-        &Bulletin { pressure, time, unheard, unreached }: &Bulletin,
+        &Bulletin { pressure, time, unheard, unreached, scout }: &Bulletin,
         context: &mut Context,
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.moment());
-        let map_mark = mark((version, control.trim, unheard, time.is_some()));
+        let map_mark =
+            mark((version, control.trim, unheard, time.is_some(), scout.map(|it| it.id)));
         let is_full = [pressure.memory_is_full, pressure.disks_are_full];
-        let saved_mark = mark((version, sources.saved.until, is_full, time.is_some()));
-        let work_mark =
-            mark((version, control.horizon, sources.checkpoint_from, scheduler.revision(control)));
+        let passed = scout.map_or(0, |it| it.passed);
+        let ahead = scout.map(|it| (it.id, it.horizon));
+        let saved_mark = mark((version, sources.saved.until, passed, is_full, time.is_some()));
+        let work_mark = mark((
+            version,
+            control.horizon,
+            ahead,
+            sources.checkpoint_from,
+            scheduler.revision(control),
+        ));
         let mark_of = |poll: &LongPoll| match poll.interest {
             Interest::Map(Some(keeper)) if control.map.names_taps_on(keeper) => {
                 mark((map_mark, control.horizon))
@@ -154,8 +164,18 @@ impl Watchers {
                 time: sent.map(|sent| TimeReading { sent, held: now - poll.since }),
                 unheard: unheard.to_vec(),
                 unreached: unreached.to_vec(),
+                holes: control.wait.holes.clone(),
+                scout,
                 ..sources.clock(control, pressure.clone())
             };
+            // Frames that fit into the scout's memory will fit into the exact run's, so their credit
+            // comes back.
+            if let Interest::Tap { source, .. } = &poll.interest
+                && passed > clock.saved
+                && control.map.source_named(source).is_some_and(|it| !clock.holes.is_missing(it.0))
+            {
+                clock.saved = passed;
+            }
             let assignment = match poll.interest {
                 Interest::Work(node) => {
                     clock.batches.extend(control.progress.iter().map(|(id, at)| (*id, at.stored)));

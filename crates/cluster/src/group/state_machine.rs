@@ -169,6 +169,11 @@ impl Waiting {
         caller.respond(response, body, out);
     }
 
+    /// Leaves a call unanswered. Its caller's next probe finds that out, and it is sent again.
+    pub fn put_off(&mut self, caller: Caller) {
+        self.0.remove(&caller.call.number);
+    }
+
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
         self.0.into_values()
     }
@@ -180,6 +185,7 @@ pub(crate) enum LeaderTag {
     Health,
     Note,
     Forward,
+    Scout,
 }
 
 /// What a leading machine can do.

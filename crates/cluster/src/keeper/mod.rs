@@ -384,7 +384,12 @@ impl Actor for Keeper {
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let time = self.clock.read(now);
         // What the replicas act on, besides the map.
-        let orders = |view: &View| (view.clock.trim, view.clock.unheard.clone());
+        let orders = |View { clock, .. }: &View| {
+            // Provisional alerts are withdrawn as a repair goes on, and when it has ended.
+            let saved = if clock.holes.0.is_empty() { clock.saved.min(1) } else { clock.saved };
+            let wait = (clock.scout.map(|it| it.id), clock.holes.clone(), saved);
+            (clock.trim, clock.unheard.clone(), wait)
+        };
         let orders_before = self.control.view.as_ref().map(orders);
         let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
         if let Some(((), answer)) = self.calls.poll_answer() {
@@ -421,11 +426,7 @@ impl Actor for Keeper {
         self.fellows.greet(self.me.id(), &view, now.uptime, out);
         let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
         for &group in &self.hosted {
-            let has_news = match group {
-                GroupId::Journal(_) => view.clock.time != time_before,
-                GroupId::Central => view.map.names_taps_on(self.me.id()),
-                _ => false,
-            };
+            let has_news = matches!(group, GroupId::Journal(_)) && view.clock.time != time_before;
             if has_orders || has_news {
                 self.host.tell(group, Input::View(view.clone()));
             }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::provisional::ProvisionalQuery;
 use crate::message::search::{LogMark, Search};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,7 @@ pub(crate) enum Query {
     Search(Box<Search>),
     /// Answered with [`Taken`], once the log has the key of each alert.
     Offer(Offer),
+    Provisional(ProvisionalQuery),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

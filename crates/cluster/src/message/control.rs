@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::ledger::Progress;
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, PoolSize, Session, ShardId, SourceId};
 use crate::message::roster::Members;
+use crate::message::scout::{Scouted, Wait};
 use crate::message::status::Status;
 use crate::message::store::{Skipped, Tally};
 use crate::message::tap::Lead;
@@ -110,6 +111,7 @@ pub(crate) enum Command {
         snapshot: Option<Vec<u8>>,
     },
     Rosters(Vec<(SourceId, Members)>),
+    Wait(Wait),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -140,6 +142,7 @@ pub(crate) enum Note {
         bytes: u64,
     },
     Saved(Saved),
+    Scouted(Scouted),
     /// From the replica itself, each time that it stops.
     Stopped {
         group: GroupId,

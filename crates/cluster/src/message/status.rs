@@ -65,6 +65,9 @@ pub struct Status {
     pub rules: Rules,
     pub builds: Builds,
     pub sources: Vec<Source>,
+    /// From 10 s after a tap went missing, until the saved alerts have caught up.
+    #[serde(default)]
+    pub waiting: Option<Waiting>,
     /// When live taps were missing, so that silence did not count.
     #[serde(default)]
     pub absences: Vec<Absence>,
@@ -114,6 +117,39 @@ impl Memory {
     pub fn share(&self) -> f64 {
         self.state_bytes as f64 / self.state_limit_bytes.max(1) as f64
     }
+}
+
+/// The saved alerts wait for taps, or are being repaired after that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Waiting {
+    pub taps: Vec<MissingTap>,
+    /// How far the saved alerts are behind the other taps.
+    pub behind_ms: u64,
+    /// Whether the exact run has frames to work on.
+    pub repairing: bool,
+    /// Provisional alerts have been raised up to this time, or else why none are.
+    pub provisional_ns: Option<Time>,
+    pub no_provisional: Option<NoScout>,
+    /// At the present rate: until the disks end the provisional alerts, or after that, until a spool
+    /// is so full that the missing taps are given up.
+    pub room_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingTap {
+    pub name: String,
+    pub since_ns: Time,
+    /// When it was level with the others again, or was given up.
+    pub until_ns: Option<Time>,
+}
+
+/// What the exact run has none to spare of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NoScout {
+    Memory,
+    Disks,
+    Workers,
 }
 
 /// Who runs what.

@@ -9,6 +9,7 @@ use seine_rules::{Program, StateError};
 use super::catalog::Catalog;
 use super::cell::{Tier, upkeep};
 use super::engine::Engine;
+use super::scout::Scout;
 use super::{Central, Stage};
 use crate::group::state_machine::{Context, LeaderTag, Notifier};
 use crate::message::alert_log::{Offer, Query, Taken};
@@ -69,6 +70,10 @@ impl Stage for ToAlertLog {
 
     const CELLS: usize = 1;
     const REPORTER: Role = Role::Keeper;
+
+    fn forward_scouted(&self, scout: &mut Scout<Self::Tier>, context: &mut Context) -> Duration {
+        scout.offer(context)
+    }
 
     fn forward(
         &self,

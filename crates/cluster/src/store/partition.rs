@@ -11,6 +11,7 @@ use super::catalog::Catalog;
 use super::cell::{Tier, upkeep};
 use super::earlier::Unforwarded;
 use super::engine::Engine;
+use super::scout::Scout;
 use super::{Partition, Stage};
 use crate::group::state_machine::{Context, LeaderTag};
 use crate::message::map::{GroupId, Shape};
@@ -99,6 +100,10 @@ impl Stage for ToCentral {
 
     const CELLS: usize = CELLS;
     const REPORTER: Role = Role::Worker;
+
+    fn forward_scouted(&self, scout: &mut Scout<Keyed>, context: &mut Context) -> Duration {
+        scout.report(self.number, context)
+    }
 
     fn forward(
         &self,

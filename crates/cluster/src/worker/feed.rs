@@ -10,10 +10,12 @@ use seine_detect::Loss;
 use seine_model::Time;
 
 use super::fetch_progress::{Arrival, FetchProgress};
+use super::run::RunCall;
 use super::{Slots, WorkerTag};
 use crate::actor::calls::Calls;
 use crate::message::journal::{Pull, PulledBatch, PulledSource, Query};
 use crate::message::map::{Clock, GroupId, SourceId, View};
+use crate::message::scout::ScoutId;
 use crate::message::tuning::ms;
 use crate::message::wire::{WireError, pack};
 
@@ -84,15 +86,16 @@ impl Feed {
         view: &View,
         base: Time,
         workers: u32,
-        slots: &Slots,
+        (scout, slots): (Option<ScoutId>, &Slots),
         calls: &mut Calls<WorkerTag>,
     ) {
+        let tag_of = |journal| WorkerTag::Run(scout, RunCall::Pull { journal });
         let (until, bytes) = (
             view.clock.horizon,
             view.map.shape.tuning.pull_bytes.saturating_mul(workers.max(1).into()),
         );
         for (&journal, trips) in &mut self.trips {
-            let is_open = calls.any(|tag| *tag == WorkerTag::Pull { journal });
+            let is_open = calls.any(|tag| *tag == tag_of(journal));
             if let Some(asked_at) = trips.asked_at.take_if(|_| !is_open) {
                 trips.last_two = [now - asked_at, trips.last_two[0]];
             }
@@ -100,7 +103,7 @@ impl Feed {
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
         for (&source, &batches) in &view.clock.batches {
             let journal = view.map.sources[&source].journal;
-            if !calls.any(|tag| *tag == WorkerTag::Pull { journal }) {
+            if !calls.any(|tag| *tag == tag_of(journal)) {
                 let progress = self.sources.entry(source).or_default();
                 progress.join();
                 if let Some((first, batches)) = progress.wants(batches, base..until, bytes) {
@@ -110,7 +113,7 @@ impl Feed {
         }
         // A journal is asked for one cohort at a time, the newest first.
         for ((journal, first), sources) in wanted.into_iter().rev() {
-            if !calls.any(|tag| *tag == WorkerTag::Pull { journal }) {
+            if !calls.any(|tag| *tag == tag_of(journal)) {
                 let cohort = slots.values().filter(|slot| slot.arrival >= first);
                 let shards = cohort.map(|slot| (slot.id, slot.time - base)).collect();
                 let trips = self.trips.entry(journal).or_default();
@@ -118,7 +121,7 @@ impl Feed {
                 let (least_span, is_wary) = (trips.least_span(), trips.is_wary);
                 let pull =
                     Query::Pull(Pull { shards, base, sources, until, bytes, least_span, is_wary });
-                calls.query(GroupId::Journal(journal), pack(&pull), WorkerTag::Pull { journal });
+                calls.query(GroupId::Journal(journal), pack(&pull), tag_of(journal));
             }
         }
     }

@@ -10,27 +10,25 @@ mod layers;
 mod loader;
 mod meter;
 mod reports;
+mod run;
+mod scout;
 mod slot;
 mod stagger;
 mod unloadable;
 mod watchdog;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_detect::{Detector, Loss};
-use seine_model::{Order, Time};
 
 use self::checkpoints::Checkpointer;
 use self::fault::Fault;
-use self::feed::Feed;
 use self::loader::{Checkpoint, Loader};
 pub use self::meter::Clocks;
-use self::meter::Meter;
-use self::reports::Reports;
-use self::slot::{Round, Slot};
+use self::run::{Crew, Run, RunCall};
+use self::scout::Scout;
+use self::slot::Slot;
 pub use self::watchdog::Watchdog;
 use crate::actor::calls::{Answer, Calls};
 use crate::actor::subscription::{NewsError, Subscription};
@@ -38,9 +36,9 @@ use crate::actor::vitals::{Vitals, WorkerVitals};
 use crate::actor::{Actor, Executor, Input, Now, Outbox};
 use crate::group::state_machine::Rejection;
 use crate::message::checkpoint::{Pieces, Refused};
-use crate::message::journal::Pulled;
-use crate::message::map::{Address, GroupId, RulesVersion, ShardId, View, in_force};
+use crate::message::map::{Address, GroupId, ShardId, View, in_force};
 use crate::message::memory::MemoryLimit;
+use crate::message::scout::ScoutId;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, Watcher};
 use crate::message::wire::{self, Port, WireError};
@@ -61,10 +59,14 @@ pub struct WorkerOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum WorkerTag {
     Watch,
-    Load { vault: u16 },
-    Pull { journal: u16 },
-    Report { partition: u16 },
-    Checkpoint { vault: u16 },
+    Load {
+        vault: u16,
+    },
+    /// Of a scout, or else of the exact run.
+    Run(Option<ScoutId>, RunCall),
+    Checkpoint {
+        vault: u16,
+    },
 }
 
 type Slots = BTreeMap<ShardId, Slot>;
@@ -75,15 +77,12 @@ pub struct WorkerNode {
     assignment: Assignment,
     /// What control was last told, and will next be.
     told: Heartbeat,
-    slots: Slots,
-    detectors: BTreeMap<u32, Arc<Detector>>,
+    exact: Run,
+    scout: Scout,
+    crew: Crew,
     loader: Loader,
-    feed: Feed,
-    reports: Reports,
     checkpointer: Checkpointer,
-    executor: Option<Box<dyn Executor>>,
     draining: bool,
-    meter: Meter,
     fault: Fault,
     resting_until: Duration,
 }
@@ -97,15 +96,12 @@ impl WorkerNode {
             control: Subscription::default(),
             assignment: Assignment::default(),
             told,
-            slots: Slots::new(),
-            detectors: BTreeMap::new(),
+            exact: Run::default(),
+            scout: Scout::default(),
+            crew: Crew::new(executor),
             loader: Loader::default(),
-            feed: Feed::default(),
-            reports: Reports::default(),
             checkpointer: Checkpointer::default(),
-            executor,
             draining: false,
-            meter: Meter::new(),
             fault: Fault::default(),
             resting_until: Duration::ZERO,
         }
@@ -117,17 +113,17 @@ impl WorkerNode {
     }
 
     pub fn with_clocks(mut self, clocks: Clocks) -> Self {
-        self.meter.clocks = clocks;
+        self.crew.meter.clocks = clocks;
         self
     }
 
     /// Whoever runs the node lets this look a few times a second, also in the middle of a turn.
     pub fn watchdog(&self) -> Watchdog {
-        self.meter.watchdog.clone()
+        self.crew.meter.watchdog.clone()
     }
 
     pub fn has_loaded(&self, shard: ShardId) -> bool {
-        self.slots.contains_key(&shard)
+        self.exact.slots.contains_key(&shard)
     }
 
     /// After [`Input::Stop`]: whether its shards have been handed over.
@@ -144,28 +140,18 @@ impl WorkerNode {
                 Ok(_) => {}
                 Err(error @ NewsError::SteppedBack) => {
                     // Each of these goes by a number that the new log may use again.
-                    (self.assignment, self.detectors, self.told.settled_at) = Default::default();
+                    (self.assignment, self.crew.detectors, self.told.settled_at) =
+                        Default::default();
                     Err(error)?
                 }
                 Err(error) => Err(error)?,
             },
             WorkerTag::Load { .. } => self.take_pieces(answer.read().map_err(Rejection)?)?,
-            WorkerTag::Pull { journal } => match answer.read().map_err(Rejection)? {
-                (Pulled::Sources(sources), slices) => {
-                    self.feed.take(journal, sources, slices, &mut self.slots)?
-                }
-                (Pulled::Trimmed, _) => {
-                    let slowest = self.time();
-                    self.drop_slots(|_, slot| Some(slot.time) == slowest);
-                }
-            },
-            WorkerTag::Report { partition } => {
-                answer.value::<Order>().map_err(Rejection)?;
-                self.reports.acknowledge(partition);
-            }
+            WorkerTag::Run(None, call) => self.exact.take_answer(call, answer)?,
+            WorkerTag::Run(Some(_), call) => self.scout.take_answer(call, answer, &mut self.calls),
             WorkerTag::Checkpoint { vault } => {
                 let refused: Refused = answer.value().map_err(Rejection)?;
-                self.checkpointer.acknowledge(vault, &refused, &mut self.slots);
+                self.checkpointer.acknowledge(vault, &refused, &mut self.exact.slots);
             }
         }
         Ok(())
@@ -173,18 +159,15 @@ impl WorkerNode {
 
     fn take_assignment(&mut self, assignment: Assignment) {
         let trim = self.control.view.as_ref().map_or(0, |view| view.clock.trim);
-        self.drop_slots(|shard, slot| {
-            assignment.shards.binary_search(&shard).is_err() || slot.time < trim
+        self.exact.slots.retain(|shard, slot| {
+            assignment.shards.binary_search(shard).is_ok() && slot.time >= trim
         });
-        for (shard, slot) in &mut self.slots {
+        self.crew.workers = assignment.workers;
+        for (shard, slot) in &mut self.exact.slots {
             let leaving = assignment.leaving.binary_search(shard).is_ok();
             slot.leaves_at = leaving.then(|| slot.leaves_at.unwrap_or(slot.time));
         }
         self.assignment = assignment;
-    }
-
-    fn drop_slots(&mut self, goes: impl Fn(ShardId, &Slot) -> bool) {
-        self.slots.retain(|shard, slot| !goes(*shard, slot));
     }
 
     fn take_pieces(
@@ -193,7 +176,7 @@ impl WorkerNode {
     ) -> Result<(), Rejection> {
         for piece in pieces {
             if !self.loader.join(piece, wire::take(&mut bulk, piece.len)?) {
-                self.meter.loading = Some(piece.shard);
+                self.crew.meter.loading = Some(piece.shard);
             }
         }
         Ok(())
@@ -218,18 +201,14 @@ impl WorkerNode {
         for Checkpoint { last, parts } in whole.into_values() {
             let (_, rules) = in_force(&view.map.rules, last.time.saturating_sub(1))
                 .ok_or(WireError::Malformed)?;
-            let (arrival, detector) = (self.feed.admit(), self.detector(view, rules)?);
+            let (arrival, detector) = (self.exact.feed.admit(), self.crew.detector(view, rules)?);
             loads.push((last.shard, move || {
                 let blob = parts.concat();
                 drop(parts);
                 Slot::load(last, &blob, arrival, rules.number, detector, &view.map.shape)
             }));
         }
-        let workers = self.assignment.workers;
-        let threads = self.executor.as_mut().filter(|_| executor::is_worth_loading(workers, bytes));
-        let slots =
-            executor::load_shards(threads, workers, loads, &self.meter).map_err(Rejection)?;
-        self.slots.extend(slots.map(|slot| (slot.id, slot)));
+        self.exact.slots.extend(self.crew.load(loads, bytes)?);
         Ok(())
     }
 
@@ -238,101 +217,29 @@ impl WorkerNode {
     }
 
     fn is_loaded(&self) -> bool {
-        self.slots.len() == self.assignment.shards.len()
-    }
-
-    fn detector(&mut self, view: &View, rules: &RulesVersion) -> Result<Arc<Detector>, Rejection> {
-        if !self.detectors.contains_key(&rules.number) {
-            self.detectors
-                .retain(|number, _| view.map.rules.values().any(|kept| kept.number == *number));
-            self.detectors.insert(rules.number, Arc::new(Detector::compile(&rules.rules)?));
-        }
-        Ok(self.detectors[&rules.number].clone())
-    }
-
-    /// The time that the slowest shard has reached.
-    fn time(&self) -> Option<Time> {
-        self.slots.values().map(|slot| slot.time).min()
-    }
-
-    /// Runs every shard as far as the slices at hand allow, under one ranking and one rule set.
-    fn run_round(&mut self, view: &View, from: Time) -> Result<bool, Rejection> {
-        let map = &view.map;
-        let after = from.saturating_add(1);
-        let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
-        let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));
-        let to = changes.fold(self.feed.covered(&view.clock), Time::min);
-        let to = to.min(from.saturating_add(self.meter.stride));
-        if to <= from {
-            return Ok(false);
-        }
-        let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
-        let (_, ranking) = in_force(&map.rankings, from).ok_or(WireError::Malformed)?;
-        let losses = map.absences.iter().filter_map(|absence| {
-            let spot = absence.blind_spot().within(&(from..to))?;
-            Some(Loss { source: Some(map.source_named(&absence.source)?.0), spot })
-        });
-        let round = Round {
-            to,
-            ranks: self.feed.ranks(ranking),
-            rules: rules.number,
-            detector: self.detector(view, rules)?,
-            losses: losses.collect(),
-            upgraded_at: map.upgraded_at,
-            ranking: map.with_former(ranking).ok_or(WireError::Malformed)?,
-        };
-        let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
-        let (workers, bytes) = (self.assignment.workers, self.feed.bytes_before(to));
-        let is_shared = executor::is_worth_sharing(workers, bytes, self.meter.busy);
-        due.sort_by_key(|slot| slot.time);
-        let packets =
-            |due: &[&mut Slot]| due.iter().map(|it| it.tally.packets).fold(0, u64::wrapping_add);
-        let (planned, before) = (due.len(), packets(&due));
-        let threads = self.executor.as_mut().filter(|_| is_shared);
-        executor::run_shards(threads, workers, &mut due, &round, &self.meter).map_err(Rejection)?;
-        let packets = packets(&due).wrapping_sub(before);
-        due.retain(|slot| slot.time == to);
-        self.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);
-        self.reports.add(&mut due, to, (rules_from, &rules.rules), &map.shape);
-        Ok(true)
+        self.exact.slots.len() == self.assignment.shards.len()
     }
 
     /// Returns whether it ran a round.
     fn work(&mut self, now: Now, out: &mut dyn Outbox) -> Result<bool, Rejection> {
         let Some(view) = self.control.view.clone() else { return Ok(false) };
         self.load(now, &view, out)?;
-        let mut ran = false;
-        // An acknowledgement may have come that makes room for a round.
-        self.reports.send(&view.map.shape.tuning, &mut self.calls);
-        if let Some(from) = self.time() {
-            self.feed.pull(
-                now.uptime,
-                &view,
-                from,
-                self.assignment.workers,
-                &self.slots,
-                &mut self.calls,
-            );
-            // The next slices travel while these are worked on.
-            self.calls.drive(now, out);
-            ran = !self.reports.is_full(&view.map.shape.tuning) && self.run_round(&view, from)?;
-        }
-        self.reports.send(&view.map.shape.tuning, &mut self.calls);
-        self.checkpointer.tend(
-            now,
-            &view,
-            &mut self.slots,
-            &self.meter,
-            &self.reports,
-            &mut self.calls,
-        );
-        Ok(ran)
+        let Self { exact, scout, crew, calls, .. } = self;
+        scout.follow(&view, &self.assignment.shards, calls);
+        exact.exchange(now, &view, crew, calls, out);
+        // A turn has one round. When both runs have work, they take turns.
+        let mut ran = !scout.ran_last && scout.work(now, &view, (exact, crew), calls, out);
+        let was_passed_over = std::mem::replace(&mut scout.ran_last, ran);
+        ran = ran || exact.run_round(&view, crew, calls)?;
+        self.checkpointer.tend(now, &view, &mut exact.slots, &crew.meter, &exact.reports, calls);
+        Ok(ran || was_passed_over)
     }
 
     /// Renews the watch, early if control is waiting for something that has happened.
     fn report_to_control(&mut self, now: Now) {
         let watching = self.calls.any(|tag| *tag == WorkerTag::Watch);
         let released = self
+            .exact
             .slots
             .iter()
             .filter(|(_, slot)| slot.leaves_at.is_some_and(|at| slot.checkpointed >= at));
@@ -346,27 +253,27 @@ impl WorkerNode {
         {
             return;
         }
-        let time = self.time().filter(|_| loaded);
+        let time = self.exact.time().filter(|_| loaded);
         if loaded {
             self.fault.pass(time);
         }
         self.told =
             Heartbeat { released, settled_at, time, draining: self.draining, ..told.clone() };
-        let load = self.meter.measure(now.uptime, &mut self.slots).map(Box::new);
+        let load = self.crew.meter.measure(now.uptime, &mut self.exact.slots).map(Box::new);
         let beat = Heartbeat {
-            committed: time.min(Some(self.reports.committed_until())),
-            busy: self.meter.busy,
-            is_starved: self.meter.pulse.is_starved,
+            committed: time.min(Some(self.exact.reports.committed_until())),
+            busy: self.crew.meter.busy,
+            is_starved: self.crew.meter.pulse.is_starved,
             fault: self
                 .fault
                 .lasting()
-                .or_else(|| self.checkpointer.unloadable.lasting(&self.slots)),
-            state_bytes: self.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
-            slow_shard: self.meter.slow_shard,
+                .or_else(|| self.checkpointer.unloadable.lasting(&self.exact.slots)),
+            state_bytes: self.exact.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
+            slow_shard: self.crew.meter.slow_shard,
             ..self.told.clone()
         };
         if let Some(view) = &self.control.view {
-            self.meter.watchdog.remember(beat.clone(), view.map.clone());
+            self.crew.meter.watchdog.remember(beat.clone(), view.map.clone());
         }
         let beat = Heartbeat { load, ..beat };
         self.calls.cancel(|tag| *tag == WorkerTag::Watch);
@@ -375,39 +282,38 @@ impl WorkerNode {
 
     /// Finding control's new leader takes three turns, for which it does not wait if they are slow.
     fn speak_through_election(&self, now: Now, out: &mut dyn Outbox) {
-        let Some(view) = self.control.view.as_ref().filter(|_| self.meter.is_turn_late) else {
+        let Some(view) = self.control.view.as_ref().filter(|_| self.crew.meter.is_turn_late) else {
             return;
         };
         let patience = ms(view.map.shape.tuning.suspect_worker_after_ms);
         if self.calls.seeks_leader(GroupId::Control, patience, now) {
-            self.meter.watchdog.repeat_beat(out);
+            self.crew.meter.watchdog.repeat_beat(out);
         }
     }
 
     /// Starts again from the checkpoints, which is always safe.
     fn start_over(&mut self, now: Now, Rejection(error): Rejection) {
-        self.fault.record(error, self.time().filter(|_| self.is_loaded()));
+        self.fault.record(error, self.exact.time().filter(|_| self.is_loaded()));
         self.calls.cancel(|_| true);
-        self.slots.clear();
-        (self.loader, self.feed, self.reports, self.checkpointer) = Default::default();
+        (self.loader, self.exact, self.scout, self.checkpointer) = Default::default();
         self.resting_until = now.uptime + RETRY_AFTER;
     }
 }
 
 impl Actor for WorkerNode {
     fn vitals(&self) -> Option<Vitals> {
-        let tallies = || self.slots.values().map(|slot| slot.tally);
+        let tallies = || self.exact.slots.values().map(|slot| slot.tally);
         Some(Vitals::Worker(WorkerVitals {
             control_answers: self.control.answers,
             draining: self.draining,
             workers: self.assignment.workers,
             shards_given: self.assignment.shards.len(),
-            shards_loaded: self.slots.len(),
+            shards_loaded: self.exact.slots.len(),
             flows: tallies().map(|tally| tally.flows).sum(),
             state_bytes: tallies().map(|tally| tally.worker_bytes).sum(),
-            packets: self.meter.total_packets,
-            busy: self.meter.total_busy,
-            time: self.time(),
+            packets: self.crew.meter.total_packets,
+            busy: self.crew.meter.total_busy,
+            time: self.exact.time(),
         }))
     }
 
@@ -417,14 +323,14 @@ impl Actor for WorkerNode {
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
-        self.meter.tick(now.uptime);
+        self.crew.meter.tick(now.uptime);
         while let Some((tag, answer)) = self.calls.poll_answer() {
             if let Err(rejection) = self.take_answer(tag, answer) {
                 self.start_over(now, rejection);
             }
         }
         if now.uptime < self.resting_until {
-            return self.resting_until.min(self.meter.pulse.due);
+            return self.resting_until.min(self.crew.meter.pulse.due);
         }
         self.report_to_control(now);
         self.speak_through_election(now, out);
@@ -433,6 +339,6 @@ impl Actor for WorkerNode {
             false
         });
         let due = self.calls.drive(now, out).min(self.checkpointer.due(now));
-        if ran { now.uptime } else { due.min(self.meter.pulse.due) }
+        if ran { now.uptime } else { due.min(self.crew.meter.pulse.due) }
     }
 }

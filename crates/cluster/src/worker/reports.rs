@@ -9,9 +9,11 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 
 use super::WorkerTag;
+use super::run::RunCall;
 use super::slot::Slot;
 use crate::actor::calls::Calls;
 use crate::message::map::{GroupId, Shape};
+use crate::message::scout::{ScoutId, ScoutReport};
 use crate::message::size::packed_bytes;
 use crate::message::store::{Command, Report, Span, cuts};
 use crate::message::tuning::Tuning;
@@ -110,16 +112,19 @@ impl Reports {
         self.rounds += 1;
     }
 
-    pub fn send(&mut self, tuning: &Tuning, calls: &mut Calls<WorkerTag>) {
+    pub fn send(&mut self, scout: Option<ScoutId>, tuning: &Tuning, calls: &mut Calls<WorkerTag>) {
         for (partition, link) in (0..).zip(&mut self.links) {
             if link.sending.is_none() && !link.unsent.is_empty() {
                 let (report, bytes) = link.next_report(tuning.message_bytes());
                 self.unsent_bytes -= bytes;
-                calls.command(
+                let (to, tag) = (
                     GroupId::Partition(partition),
-                    report,
-                    WorkerTag::Report { partition },
+                    WorkerTag::Run(scout, RunCall::Report { partition }),
                 );
+                match scout {
+                    Some(id) => calls.query(to, ScoutReport::pack(id, &report), tag),
+                    None => calls.command(to, report, tag),
+                }
             }
         }
     }
@@ -189,12 +194,12 @@ mod tests {
         while !reports.is_full(&shape.tuning) {
             slot.output.partitions[0].resize(1 << 20, 0);
             reports.add(&mut [&mut slot], 1, (0, &rules), &shape);
-            reports.send(&shape.tuning, &mut calls);
+            reports.send(None, &shape.tuning, &mut calls);
             assert!(reports.rounds() <= 1 + MAX_UNSENT_PIECES, "one is on its way");
         }
         while reports.committed() < reports.rounds() {
             reports.acknowledge(0);
-            reports.send(&shape.tuning, &mut calls);
+            reports.send(None, &shape.tuning, &mut calls);
             assert!(!reports.is_full(&shape.tuning));
         }
         assert_eq!(reports.unsent_bytes, 0);

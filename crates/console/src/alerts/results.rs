@@ -61,6 +61,11 @@ impl Results {
         Ok(Self { log, unchecked: Some(access.clone()) })
     }
 
+    /// The taps that the log waits for, or is being repaired with.
+    pub fn awaited_taps(&self) -> Vec<String> {
+        self.log.awaited_taps()
+    }
+
     pub fn next_page(&mut self) -> Result<Option<Page>, SearchError> {
         let page = self.log.next_step()?;
         if let Some((page, access)) = page.as_ref().zip(self.unchecked.take())

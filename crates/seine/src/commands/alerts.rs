@@ -1,13 +1,15 @@
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::process::ExitCode;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use jiff::Timestamp;
-use seine_cluster::{Filter, Hosts, LogMark, SavedAlert, Search, Subject};
+use seine_cluster::{Filter, Hosts, LogMark, ProvisionalCursor, Search, Subject};
 use seine_console::{Results, SearchError, When, read_severity, time_range};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
-use seine_model::{PortBlock, Way};
+use seine_model::{Alert, PortBlock, Way};
+use seine_node::{Access, Patience, ProvisionalAlerts};
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
@@ -16,6 +18,7 @@ use crate::succession::follow_upgrade_with;
 const EXAMPLES: &str = "\
 Examples:
   seine alerts --dir cluster --from 1200 --follow
+  seine alerts --dir cluster --follow --provisional
   seine alerts --dir cluster --table --since 15m
   seine alerts --dir cluster --rule address_scan,port_scan --subject 203.0.113.0/24
   seine alerts --dir cluster --direction outbound --client 192.0.2.50:20555
@@ -37,6 +40,10 @@ pub struct Args {
     /// Keep printing new alerts, through any failover
     #[arg(long, short)]
     follow: bool,
+
+    /// Also print the alerts that the other taps give while the log waits for one, and their withdrawals
+    #[arg(long)]
+    provisional: bool,
 
     /// Only those of these rules
     #[arg(long = "rule", value_name = "RULE", value_delimiter = ',')]
@@ -85,6 +92,10 @@ pub struct Args {
     /// What the log held under the build that hands over to this one
     #[arg(long, hide = true, overrides_with = "mark")]
     mark: Option<LogMark>,
+
+    /// How far that build had read the provisional alerts
+    #[arg(long, hide = true, overrides_with = "cursor")]
+    cursor: Option<ProvisionalCursor>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -92,6 +103,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (since, until) = time_range(since, until);
     let subject = subject.unwrap_or_default();
     let filter = Filter { rules, subject, client, server, port, direction, severity, since, until };
+    let (access, style) = (args.cluster.access()?, Style { table: args.table, stamp: args.stamp });
+    let cursor = Arc::new(Mutex::new(args.cursor));
+    let mut provisional = args.provisional.then(|| {
+        let (access, filter, cursor) = (access.clone(), filter.clone(), cursor.clone());
+        move || print_provisional(&access, &filter, &cursor, style, args.follow)
+    });
     let search = Search { filter, seen: args.mark, ..Search::all_from(args.from) };
     let failed = |error, next, seen: Option<LogMark>| match error {
         SearchError::Cluster(error) => {
@@ -101,20 +118,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let times = [("since", since), ("until", until)].map(|(flag, time)| {
                 Some(format!("--{flag}={}", Timestamp::from_nanosecond(time?.into()).ok()?))
             });
-            let flags = times.into_iter().chain([mark, Some(format!("--from={next}"))]);
+            let cursor = cursor.lock().ok().and_then(|it| Some(format!("--cursor={}", (*it)?)));
+            let flags = times.into_iter().chain([mark, cursor, Some(format!("--from={next}"))]);
             follow_upgrade_with(error, flags.flatten()).into()
         }
         wrong => usage(wrong),
     };
     let patience = patience((!args.follow).then_some(ANSWER_WITHIN));
-    let mut results = Results::open(&args.cluster.access()?, search, args.follow, patience)
+    let mut results = Results::open(&access, search, args.follow, patience)
         .map_err(|error| failed(error, args.from, args.mark))?;
-    let (line, mut lines): (fn(&SavedAlert) -> String, _) = match args.table {
-        true => {
-            (table_row, columns(["offset", "time (UTC)", "rule", "subject", "flow", "summary"]))
-        }
-        false => (SavedAlert::eve_line, String::new()),
+    let mut lines = match args.table {
+        true => columns(["offset", "time (UTC)", "rule", "subject", "flow", "summary"]),
+        false => String::new(),
     };
+    let (mut follower, mut awaited) = (None, Vec::new());
     let (mut searched, mut printed, mut next, mut seen) = (0, 0, args.from, args.mark);
     while let Some(page) = results.next_page().map_err(|error| failed(error, next, seen))? {
         if next < page.kept.start {
@@ -123,17 +140,84 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         searched += page.rest.start - next.max(page.kept.start);
         printed += page.alerts.len();
         (next, seen) = (page.rest.start, seen.max(page.newest));
-        let stamp = if args.stamp { format!("{:.6} ", unix_now()) } else { String::new() };
         for saved in &page.alerts {
-            lines.extend([&stamp, &line(saved)].map(String::as_str));
+            lines += &style.line(&saved.offset.to_string(), &saved.alert, || saved.eve_line());
         }
         io::stdout().write_all(lines.as_bytes())?;
         lines.clear();
+        if std::mem::replace(&mut awaited, results.awaited_taps()) != awaited {
+            eprintln!("{}", wait_note(&awaited, args.provisional));
+        }
+        follower = follower.or(provisional.take_if(|_| args.follow).map(std::thread::spawn));
+        if let Some(Ok(Err(error))) = follower.take_if(|it| it.is_finished()).map(|it| it.join()) {
+            let error = error.downcast::<seine_node::Error>()?;
+            return Err(failed(error.into(), next, seen));
+        }
     }
+    provisional.map_or(Ok(()), |print| print())?;
     if args.table || printed == 0 && searched > 0 {
         eprintln!("{printed} of {searched} alerts.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Those that are open now, and if it follows, all records from then on.
+fn print_provisional(
+    access: &Access,
+    filter: &Filter,
+    cursor: &Mutex<Option<ProvisionalCursor>>,
+    style: Style,
+    follow: bool,
+) -> anyhow::Result<()> {
+    let lock = || cursor.lock().unwrap_or_else(PoisonError::into_inner);
+    // The reader of the saved alerts says when the cluster is away.
+    let patience = Patience::new((!follow).then_some(ANSWER_WITHIN), |_| {});
+    let mut stream = ProvisionalAlerts::open(access, *lock(), patience)?;
+    loop {
+        let page = stream.next_page()?;
+        if page.has_skipped {
+            eprintln!("Retention has dropped some provisional alerts or withdrawals.");
+        }
+        let lines = page.records.iter().filter(|it| filter.passes(&it.alert)).map(|record| {
+            let place = if record.withdrawn_at.is_some() { "withdrawn" } else { "provisional" };
+            style.line(place, &record.alert, || record.eve_line())
+        });
+        let mut printed = lock();
+        io::stdout().write_all(String::from_iter(lines).as_bytes())?;
+        *printed = Some(page.cursor);
+        if !follow && page.cursor.next >= page.cursor.began {
+            return Ok(());
+        }
+    }
+}
+
+fn wait_note(taps: &[String], shows_provisional: bool) -> String {
+    let names = Vec::from_iter(taps.iter().map(|name| format!("{name:?}"))).join(", ");
+    let advice = match shows_provisional {
+        true => "Alerts from the other frames are provisional until it has caught up.",
+        false => "Add --provisional to see the alerts that the other frames give.",
+    };
+    match taps.len() {
+        0 => "The log has caught up.".into(),
+        1 => format!("The log waits for the tap {names}. {advice}"),
+        _ => format!("The log waits for the taps {names}. {advice}"),
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Style {
+    table: bool,
+    stamp: bool,
+}
+
+impl Style {
+    fn line(self, place: &str, alert: &Alert, eve_line: impl FnOnce() -> String) -> String {
+        match self {
+            Self { table: true, .. } => table_row(place, alert),
+            Self { stamp: true, .. } => format!("{:.6} {}", unix_now(), eve_line()),
+            _ => eve_line(),
+        }
+    }
 }
 
 /// Fixed widths, so that rows can be printed as they come.
@@ -142,7 +226,7 @@ fn columns([offset, time, rule, subject, flow, summary]: [&str; 6]) -> String {
     format!("{}\n", row.trim_end())
 }
 
-fn table_row(SavedAlert { offset, alert, .. }: &SavedAlert) -> String {
+fn table_row(place: &str, alert: &Alert) -> String {
     let time = eve_timestamp(alert.time)[..19].replace('T', " ");
     let [client, server] = [alert.endpoints.client, alert.endpoints.server].map(IpAddr::from);
     let flow = match alert.endpoints.server_port {
@@ -151,7 +235,7 @@ fn table_row(SavedAlert { offset, alert, .. }: &SavedAlert) -> String {
     };
     let summary = alert.evidence.iter().find(|(name, _)| name == "summary");
     let summary = summary.map(|(_, values)| values.join(" ")).unwrap_or_default();
-    columns([&offset.to_string(), &time, &alert.rule, &alert.subject, &flow, &summary])
+    columns([place, &time, &alert.rule, &alert.subject, &flow, &summary])
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod account;
 mod overload;
+mod provisional;
 mod silence;
 mod tap;
 #[cfg(test)]
@@ -41,6 +42,8 @@ pub enum Promise {
     Innocent,
     /// No silence is excused unless a frame that could explain it was really lost.
     Vigilant,
+    /// Each provisional alert is told once, and is then confirmed by a saved one, or withdrawn.
+    Settled,
     /// A reader can change nothing.
     Roles,
     /// No frame is too large for the network.
@@ -76,6 +79,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     refusals_are_counted(&accounts, status)?;
     overload::nothing_else_is_shed(scenario, record, &accounts)?;
     each_alert_is_saved_once(scenario, record, status)?;
+    provisional::each_is_settled(scenario, record)?;
     let sources = accounts.iter().map(|account| account.receipt.clone()).collect();
     let receipt = Receipt { sources, absences: status.absences.clone(), ..Receipt::default() };
     let inputs = accounts.iter().map(Account::input).collect();
@@ -103,6 +107,16 @@ pub fn alerts_are_those_of_the_wires(
     let (alerts, _) = reference(wires.collect(), Receipt::default(), schedule);
     assert!(!alerts.is_empty());
     alerts_equal_the_references(record, alerts)
+}
+
+/// The reference's alerts if the first tap's wire ended where its absence begins.
+#[cfg(test)]
+pub fn alerts_without_first_tap(scenario: &Scenario, absence: seine_detect::Absence) -> Vec<Alert> {
+    let mut wires =
+        Vec::from_iter(scenario.sources.iter().map(|tap| (tap.name.clone(), tap.files[0].clone())));
+    wires[0].1 = wires[0].1.iter().filter(|frame| frame.due() < absence.from_ns).cloned().collect();
+    let schedule = [ScheduledRules { from_ns: 0, rules: scenario.charter.rules.clone() }];
+    reference(wires, Receipt { absences: vec![absence], ..Receipt::default() }, &schedule).0
 }
 
 fn refusals_are_counted(accounts: &[Account], status: &Status) -> Result<(), Violation> {
@@ -134,7 +148,7 @@ fn each_packet_is_applied_once(accounts: &[Account], status: &Status) -> Result<
     Promise::AppliedOnce.holds(agrees, || format!("accepted {accepted:?} but {packets:?}"))
 }
 
-fn key(alert: &Alert) -> (&str, &str, u64) {
+pub fn key(alert: &Alert) -> (&str, &str, u64) {
     (&alert.rule, &alert.subject, alert.window_start_s)
 }
 

@@ -76,6 +76,15 @@ impl Nemesis {
         Some(format!("{} is stopped amid a cut of {}: {how}", site.name(stopped), site.name(away)))
     }
 
+    /// For so long that provisional alerts begin.
+    pub fn cut_tap_for_long(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.any_tap()?;
+        let side = Side::from_iter(site.all(|job| job == site.jobs[id]));
+        let until = site.world.now + Duration::from_millis(site.world.rng.u64(9_000..19_000));
+        let how = part(site, side, side.others(), until.min(self.heals_at));
+        Some(format!("the tap of {} is cut off for long: {how}", site.name(id)))
+    }
+
     pub(super) fn spool_by_wrong_clock(&mut self, site: &mut Site) -> Option<String> {
         let has_time = site.is_storm() && site.world.now + WRONG_CLOCK_OUTAGE <= self.heals_at;
         let id = site.any_tap().filter(|&id| has_time && site.world.is_up(id))?;

@@ -21,7 +21,12 @@ pub(super) fn taps(count: u32, seconds: u64, adjust: impl FnOnce(&mut Scenario))
     busy_taps(count, seconds, 50, adjust)
 }
 
-fn busy_taps(count: u32, seconds: u64, rate: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
+pub(super) fn busy_taps(
+    count: u32,
+    seconds: u64,
+    rate: u64,
+    adjust: impl FnOnce(&mut Scenario),
+) -> Run {
     let suits = |it: &Scenario| {
         it.sources.len() == count as usize
             && it.charter.founders.len() == 3
@@ -122,24 +127,11 @@ fn the_proof_of_a_crash_outlives_a_successor_that_never_reached_the_cluster() {
     assert_eq!(stall(&run), 0);
 }
 
-fn seal_the_first_tap(run: &mut Run) {
+pub(super) fn seal_the_first_tap(run: &mut Run) {
     let mut record = run.site.record.lock();
     record.sources[0].was_sealed = true;
     let source = run.site.scenario.sources[0].name.clone();
     record.requests.push_back(Request::Seal { source, session: None });
-}
-
-#[test]
-#[should_panic(expected = "alerts wait for a dead tap")]
-fn known_issue_a_dead_tap_with_no_standby_holds_all_alerts_until_it_is_sealed() {
-    let mut run = taps(2, 30, |_| {});
-    kill(&mut run, Job::Feeder(0), Duration::MAX);
-    after(&mut run, 20.0);
-    let stalled = stall(&run);
-    seal_the_first_tap(&mut run);
-    after(&mut run, 21.0);
-    assert_eq!(stall(&run), 0);
-    assert!(stalled < 15, "alerts wait for a dead tap");
 }
 
 /// The first tap's writer is cut off, and an ingress starts on its other machine.
@@ -300,6 +292,11 @@ fn a_tap_is_left_behind_before_another_source_loses_a_frame() {
             (other.feed, other.spool_bytes) = (feed, 600_000);
         });
         cut_off(&mut run, |job| job == Job::Feeder(0), 95);
+        // A scout keeps the other tap's spool empty, until the keepers' disks grow tight.
+        after(&mut run, 12.0);
+        for keeper in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.hardware(keeper).state().room_bytes = Some(1 << 30);
+        }
         let is_left = |run: &Run| {
             run.status().sources.iter().find(|it| it.standing == Standing::LeftBehind).map(drop)
         };

@@ -2,6 +2,7 @@
 
 mod feeder;
 mod operator;
+mod provisional;
 mod reader;
 mod tap;
 
@@ -18,6 +19,7 @@ use seine_model::Time;
 
 pub use self::feeder::{Feeder, Startup};
 pub use self::operator::{Administrator, UnauthorizedClient};
+pub use self::provisional::{ProvisionalPrinter, ProvisionalRecord};
 pub use self::reader::AlertPrinter;
 pub use self::tap::{TapFeeder, TapMachine, TapRecord};
 use crate::Scenario;
@@ -48,6 +50,7 @@ pub struct Record {
     pub skipped: Option<u64>,
     /// How many alerts the last reader of the whole log found.
     pub audited: Option<u64>,
+    pub provisional: ProvisionalRecord,
 }
 
 impl Record {

@@ -1,0 +1,231 @@
+//! Decides which taps are missing, and when a scout goes ahead without them. Unlike giving a tap up,
+//! none of this is final, so timers may do it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seine_detect::Reach;
+use seine_model::{SECOND, Time};
+
+use super::Control;
+use super::sources::{SourceTracker, journal_bytes};
+use super::state::merged_time;
+use crate::group::state_machine::Context;
+use crate::message::control::Command;
+use crate::message::map::SourceId;
+use crate::message::scout::{Hole, Scout, Scouted, Wait};
+use crate::message::status::NoScout;
+use crate::message::tap::FAR;
+use crate::message::tuning::ms;
+
+const REVIEW_EVERY: Duration = ms(100);
+/// Elections, takeovers and restarts take less.
+const MISSING_AFTER: Time = 10 * SECOND;
+/// Much state takes seconds to copy, and the cluster has nothing else to do.
+const COPY_AFTER: Time = 7 * SECOND;
+/// An outage of the cluster leaves every tap behind, so each gets this long to go on.
+const LEAST_STAND: Duration = ms(1_000);
+/// A repair on busy workers must be this much faster than the traffic.
+const LEAST_REPAIR_SPEED: f64 = 1.25;
+/// It may fall short of that by half the ground whose loss makes ingress refuse frames.
+const MOST_SHORTFALL: Duration = ms(5_000);
+/// A longer pause in a repair is a fault, and not the scout's doing.
+const LONGEST_STEP: Duration = ms(1_500);
+
+/// The exact run must later take the same frames, even if the missing ones have filled its memory by
+/// then. So a scout's state may grow by only this part of the room.
+const GROWTH_SHARE: u64 = 3;
+
+/// What the exact run leaves for a scout.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spare {
+    pub worker_bytes: u64,
+    pub store_bytes: u64,
+    pub has_disk: bool,
+    pub has_time: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Lookout {
+    heard: Scouted,
+    /// The furthest that all sources but the missing ones have been.
+    front: Time,
+    /// The front and the journals' bytes when this leader first saw the wait.
+    first_seen: Option<(Time, u64)>,
+    /// The front when the last scout was no longer needed.
+    ends_at: Option<Time>,
+    /// Each open tap's promise, and since when it has been free to go on from there.
+    stands: BTreeMap<SourceId, (Time, Duration)>,
+    /// The exact run's last step, when it came, and how far the repair is short of its speed.
+    repair: (Time, Duration, Duration),
+    pub hindrance: Option<NoScout>,
+    review_at: Duration,
+}
+
+impl Lookout {
+    pub fn hear(&mut self, scouted: Scouted) {
+        let passed = if scouted.id == self.heard.id { self.heard.passed } else { 0 };
+        self.heard = Scouted { passed: scouted.passed.max(passed), ..scouted };
+    }
+
+    /// Follows what control has committed.
+    pub fn follow(&mut self, control: &Control) {
+        let holes = &control.wait.holes;
+        let present = control.progress.iter().filter(|(source, _)| !holes.is_missing(**source));
+        self.front = match holes.0.is_empty() {
+            true => control.horizon,
+            false => merged_time(present.map(|(_, it)| it)).max(self.front).max(control.horizon),
+        };
+        let first_seen = || self.first_seen.unwrap_or((self.front, journal_bytes(control)));
+        self.first_seen = (!holes.0.is_empty()).then(first_seen);
+    }
+
+    /// What the journals have taken in this wait, and in how much packet time.
+    pub fn growth(&self, control: &Control) -> Option<(u64, Duration)> {
+        let (front, bytes) = self.first_seen?;
+        Some((
+            journal_bytes(control).saturating_sub(bytes),
+            Duration::from_nanos(self.front - front),
+        ))
+    }
+
+    pub fn front(&self) -> Time {
+        self.front
+    }
+
+    fn scouted(&self, control: &Control) -> Option<Scouted> {
+        control.wait.scout.filter(|(id, _)| *id == self.heard.id).map(|_| self.heard)
+    }
+
+    pub fn scout(&self, control: &Control) -> Option<Scout> {
+        let passed = self.scouted(control).map_or(0, |it| it.passed.min(self.front));
+        control.wait.scout.map(|(id, _)| Scout { id, horizon: self.front, passed })
+    }
+
+    /// `present` is the time of a frame that is captured now.
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        sources: &SourceTracker,
+        (spare, present): (Spare, Time),
+        context: &mut Context,
+    ) {
+        let now = context.now.uptime;
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        let (mut wait, saved) = (control.wait.clone(), sources.latest_saved(control).until);
+        self.close_holes(control, &mut wait);
+        let stalled = self.stalled(control, sources, present, now);
+        for &source in &stalled {
+            let progress = &control.progress[&source];
+            if present.saturating_sub(progress.promised) >= MISSING_AFTER {
+                // A tap that sees both sides of its conversations carries no answer to another's.
+                let is_two_way = progress.is_one_way == Some(false);
+                let reach = if is_two_way { Reach::Own } else { Reach::Everyone };
+                wait.holes.0.insert(source, Hole { from: progress.promised, until: None, reach });
+            }
+        }
+        let is_over = |hole: &Hole| hole.until.is_some() && self.is_level(saved);
+        let is_wanted = !(wait.holes.0.values().all(is_over) && stalled.is_empty());
+        // The wait ends only once the exact run has passed every provisional alert.
+        let is_ending = !(is_wanted || wait.scout.is_some() || wait.holes.0.is_empty());
+        self.ends_at = is_ending.then(|| self.ends_at.unwrap_or(self.front));
+        if self.ends_at.is_some_and(|end| sources.saved.until >= end) {
+            wait.holes.0.clear();
+        }
+        self.hindrance = self.hindrance(control, sources, spare, now).filter(|_| is_wanted);
+        if self.hindrance == Some(NoScout::Memory) {
+            wait.barred_until = self.scout(control).map_or(wait.barred_until, |it| it.passed);
+        }
+        // New rules may start at a time that the scout has passed, so they get a new one.
+        let rules = control.map.rules.values().next_back().map_or(0, |it| it.number);
+        let scout = wait.scout.filter(|it| it.1 == rules).unwrap_or((control.index, rules));
+        wait.scout = (is_wanted && self.hindrance.is_none()).then_some(scout);
+        if wait != control.wait {
+            tracing::info!(?wait, hindrance = ?self.hindrance, "the wait for taps has changed");
+            context.propose(&Command::Wait(wait));
+        }
+    }
+
+    fn is_level(&self, time: Time) -> bool {
+        time.saturating_add(FAR) >= self.front
+    }
+
+    fn close_holes(&self, control: &Control, wait: &mut Wait) {
+        for (source, hole) in wait.holes.0.iter_mut().filter(|(_, hole)| hole.until.is_none()) {
+            let is_over = control.progress.get(source).is_none_or(|it| {
+                it.standing.is_sealed() || it.promised > hole.from && self.is_level(it.promised)
+            });
+            hole.until = is_over.then_some(self.front);
+        }
+    }
+
+    /// The taps that have long kept another source waiting, and are not yet missing.
+    fn stalled(
+        &mut self,
+        control: &Control,
+        sources: &SourceTracker,
+        present: Time,
+        now: Duration,
+    ) -> Vec<SourceId> {
+        let passed = self.scout(control).map_or(0, |it| it.passed).max(sources.saved.until);
+        let (earlier, mut furthest) = (std::mem::take(&mut self.stands), 0);
+        for (&source, progress) in &control.progress {
+            if !control.map.sources[&source].live || progress.standing.is_sealed() {
+                furthest = furthest.max(progress.promised);
+            } else if !control.wait.holes.is_missing(source) {
+                let (promised, is_heard) =
+                    (progress.promised, sources.is_heard(control, source, now));
+                furthest = furthest.max(if is_heard { promised } else { 0 });
+                let may_lack_credit = is_heard && passed < promised;
+                let stood = earlier.get(&source).filter(|it| it.0 == promised && !may_lack_credit);
+                self.stands.insert(source, stood.copied().unwrap_or((promised, now)));
+            }
+        }
+        let stalled = self.stands.iter().filter(|&(_, &(promised, since))| {
+            promised < furthest
+                && now - since >= LEAST_STAND
+                && present.saturating_sub(promised) >= COPY_AFTER
+        });
+        stalled.map(|(source, _)| *source).collect()
+    }
+
+    /// The exact run's needs come first.
+    fn hindrance(
+        &mut self,
+        control: &Control,
+        sources: &SourceTracker,
+        spare: Spare,
+        now: Duration,
+    ) -> Option<NoScout> {
+        let (saved, runs) = (sources.latest_saved(control), control.wait.scout.is_some());
+        let is_idle = saved.until >= control.horizon;
+        let (time, at, shortfall) = self.repair;
+        if is_idle || !runs {
+            self.repair = (saved.until, now, Duration::ZERO);
+        } else if saved.until > time {
+            let took = if spare.has_time { Duration::ZERO } else { (now - at).min(LONGEST_STEP) };
+            let owed = shortfall + took.mul_f64(LEAST_REPAIR_SPEED);
+            let gained = Duration::from_nanos(saved.until - time);
+            self.repair = (saved.until, now, owed.saturating_sub(gained));
+        }
+        let copy = (saved.tally.worker_bytes, saved.tally.store_bytes);
+        let (worker_bytes, store_bytes) =
+            self.scouted(control).map_or(copy, |it| (it.worker_bytes, it.store_bytes));
+        let fits = |scouts: u64, exact: u64, spare: u64| {
+            scouts < spare && scouts.saturating_sub(exact) < spare / GROWTH_SHARE
+        };
+        let lacks_memory = !(fits(worker_bytes, copy.0, spare.worker_bytes)
+            && fits(store_bytes, copy.1, spare.store_bytes));
+        if lacks_memory || saved.until < control.wait.barred_until {
+            Some(NoScout::Memory)
+        } else if !spare.has_disk {
+            Some(NoScout::Disks)
+        } else {
+            let is_busy = if runs { self.repair.2 >= MOST_SHORTFALL } else { !is_idle };
+            is_busy.then_some(NoScout::Workers)
+        }
+    }
+}

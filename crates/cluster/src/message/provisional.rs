@@ -1,0 +1,77 @@
+//! The alerts of a scout. They are a stream of their own, beside the saved ones.
+
+use std::fmt;
+use std::str::FromStr;
+
+use seine_model::{Alert, Time};
+use serde::{Deserialize, Serialize};
+
+/// An alert that was raised without some taps, or the news that it is withdrawn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provisional {
+    pub alert: Alert,
+    pub missing: Vec<String>,
+    /// On the wall clock.
+    pub withdrawn_at: Option<Time>,
+}
+
+impl Provisional {
+    /// One line of EVE JSON, with its end.
+    pub fn eve_line(&self) -> String {
+        seine_detect::provisional_eve_json(&self.alert, &self.missing, self.withdrawn_at) + "\n"
+    }
+}
+
+/// A reader's place in the stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvisionalCursor {
+    pub next: u64,
+    /// The stream's length when the reader began. Of the records before that, it gets only the
+    /// alerts that are neither confirmed nor withdrawn.
+    pub began: u64,
+}
+
+impl fmt::Display for ProvisionalCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.next, self.began)
+    }
+}
+
+impl FromStr for ProvisionalCursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let read = |(next, began): (&str, &str)| {
+            Some(Self { next: next.parse().ok()?, began: began.parse().ok()? })
+        };
+        text.split_once('-').and_then(read).ok_or("give a cursor as the cluster gave it")
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ProvisionalPage {
+    pub records: Vec<Provisional>,
+    /// Where to go on.
+    pub cursor: ProvisionalCursor,
+    /// The stream's length.
+    pub end: u64,
+    /// How many alerts are neither confirmed nor withdrawn.
+    pub open: u64,
+    /// Whether retention has dropped records that the reader had yet to get.
+    pub has_skipped: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ProvisionalQuery {
+    /// Answered with nothing, once each is in the stream or is no news.
+    Offer(Vec<Provisional>),
+    /// Answered with a [`ProvisionalPage`].
+    Read(Option<ProvisionalCursor>),
+}
+
+/// In the alert log's group, this follows an [`Append`](super::alert_log::Append) of no alerts.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Records {
+    pub offset: u64,
+    pub records: Vec<Provisional>,
+}

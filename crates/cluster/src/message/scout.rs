@@ -1,0 +1,100 @@
+//! While the exact run waits for a tap, a disposable copy of it goes ahead on the other frames: the
+//! *scout*. It lives in memory only, and the exact run never reads what it wrote. So any part of it
+//! may be lost at any time. That part is then copied again, and leaps to where the others are.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_detect::{BlindSpot, Loss, Reach};
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::message::map::{Map, SourceId};
+use crate::message::tuning::ms;
+use crate::message::wire::pack;
+
+/// An idle stage says again how far it is, since the next one may have been copied anew.
+pub(crate) const REMIND_EVERY: Duration = ms(500);
+
+/// Control's index when it began.
+pub(crate) type ScoutId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Scout {
+    pub id: ScoutId,
+    /// Every source that is not missing has passed this.
+    pub horizon: Time,
+    /// It has raised its alerts before this.
+    pub passed: Time,
+}
+
+/// The time in which a scout lacks a tap's frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hole {
+    pub from: Time,
+    /// `None` until the tap is level with the others, or is given up.
+    pub until: Option<Time>,
+    pub reach: Reach,
+}
+
+/// Each tap's last hole, until the exact run has caught up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Holes(pub BTreeMap<SourceId, Hole>);
+
+impl Holes {
+    pub fn is_missing(&self, source: SourceId) -> bool {
+        self.0.get(&source).is_some_and(|hole| hole.until.is_none())
+    }
+
+    pub fn losses(&self) -> impl Iterator<Item = Loss> {
+        self.0.iter().map(|(&source, hole)| {
+            let span = hole.from..hole.until.unwrap_or(Time::MAX);
+            Loss { source: Some(source), spot: BlindSpot::of_all(span).reaching(hole.reach) }
+        })
+    }
+
+    /// The taps that were missing at this time, or else all that have been.
+    pub fn names_at(&self, time: Time, map: &Map) -> Vec<String> {
+        let covers = |hole: &Hole| hole.from <= time && hole.until.is_none_or(|end| time < end);
+        let is_covered = self.0.values().any(covers);
+        let meant = self.0.iter().filter(|(_, hole)| covers(hole) || !is_covered);
+        let mut names =
+            Vec::from_iter(meant.filter_map(|(id, _)| Some(map.sources.get(id)?.name.clone())));
+        names.sort();
+        names
+    }
+}
+
+/// What control commits of a wait, so that it outlasts any crash.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    pub holes: Holes,
+    /// With the newest rules that had a start when it began.
+    pub scout: Option<(ScoutId, u32)>,
+    /// A scout that filled the memory has no successor until the exact run has come this far.
+    pub barred_until: Time,
+}
+
+/// What central tells control.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Scouted {
+    pub id: ScoutId,
+    pub passed: Time,
+    pub worker_bytes: u64,
+    pub store_bytes: u64,
+}
+
+/// A query to a store, which answers once its part of the scout has taken it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ScoutReport {
+    pub id: ScoutId,
+    /// A report with its updates, as the exact run would send it.
+    pub command: Bytes,
+}
+
+impl ScoutReport {
+    pub fn pack(id: ScoutId, command: &[Bytes]) -> Bytes {
+        pack(&Self { id, command: command.concat().into() })
+    }
+}

@@ -1,0 +1,185 @@
+//! A node's shards on their way from the journals to the store. The exact run is one, and a scout
+//! another.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use seine_detect::{Detector, Loss, ShardError};
+use seine_model::{Order, Time};
+
+use super::feed::Feed;
+use super::meter::Meter;
+use super::reports::Reports;
+use super::slot::{Round, Slot};
+use super::{Slots, WorkerTag, executor};
+use crate::actor::calls::{Answer, Calls};
+use crate::actor::{Executor, Now, Outbox};
+use crate::group::state_machine::Rejection;
+use crate::message::journal::Pulled;
+use crate::message::map::{RulesVersion, ShardId, View, in_force};
+use crate::message::scout::ScoutId;
+use crate::message::wire::WireError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RunCall {
+    Pull { journal: u16 },
+    Report { partition: u16 },
+}
+
+/// The node's workers, which its runs share.
+pub(super) struct Crew {
+    pub workers: u32,
+    pub meter: Meter,
+    pub detectors: BTreeMap<u32, Arc<Detector>>,
+    executor: Option<Box<dyn Executor>>,
+}
+
+impl Crew {
+    pub fn new(executor: Option<Box<dyn Executor>>) -> Self {
+        Self { workers: 0, meter: Meter::new(), detectors: BTreeMap::new(), executor }
+    }
+
+    pub fn detector(
+        &mut self,
+        view: &View,
+        rules: &RulesVersion,
+    ) -> Result<Arc<Detector>, Rejection> {
+        if !self.detectors.contains_key(&rules.number) {
+            self.detectors
+                .retain(|number, _| view.map.rules.values().any(|kept| kept.number == *number));
+            self.detectors.insert(rules.number, Arc::new(Detector::compile(&rules.rules)?));
+        }
+        Ok(self.detectors[&rules.number].clone())
+    }
+
+    /// Loads shards of so many bytes in all.
+    pub fn load<L: FnOnce() -> Result<Slot, ShardError> + Send>(
+        &mut self,
+        loads: Vec<(ShardId, L)>,
+        bytes: usize,
+    ) -> Result<Slots, Rejection> {
+        let is_shared = executor::is_worth_loading(self.workers, bytes);
+        let threads = self.executor.as_mut().filter(|_| is_shared);
+        let slots = executor::load_shards(threads, self.workers, loads, &self.meter);
+        Ok(slots.map_err(Rejection)?.map(|slot| (slot.id, slot)).collect())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Run {
+    pub scout: Option<ScoutId>,
+    pub slots: Slots,
+    pub feed: Feed,
+    pub reports: Reports,
+}
+
+impl Run {
+    /// The time that the slowest shard has reached.
+    pub fn time(&self) -> Option<Time> {
+        self.slots.values().map(|slot| slot.time).min()
+    }
+
+    pub fn take_answer(&mut self, call: RunCall, answer: Answer) -> Result<(), Rejection> {
+        match call {
+            RunCall::Pull { journal } => match answer.read().map_err(Rejection)? {
+                (Pulled::Sources(sources), slices) => {
+                    self.feed.take(journal, sources, slices, &mut self.slots)?
+                }
+                (Pulled::Trimmed, _) => {
+                    let slowest = self.time();
+                    self.slots.retain(|_, slot| Some(slot.time) != slowest);
+                }
+            },
+            RunCall::Report { partition } => {
+                match self.scout {
+                    Some(_) => answer.value::<()>().map_err(Rejection)?,
+                    None => _ = answer.value::<Order>().map_err(Rejection)?,
+                }
+                self.reports.acknowledge(partition);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the reports and pulls that are due. The next slices travel while these are worked on.
+    pub fn exchange(
+        &mut self,
+        now: Now,
+        view: &View,
+        crew: &Crew,
+        calls: &mut Calls<WorkerTag>,
+        out: &mut dyn Outbox,
+    ) {
+        self.reports.send(self.scout, &view.map.shape.tuning, calls);
+        if let Some(from) = self.time() {
+            self.feed.pull(now.uptime, view, from, crew.workers, (self.scout, &self.slots), calls);
+            calls.drive(now, out);
+        }
+    }
+
+    /// A round under the ranking and the rules of its start.
+    pub fn plan_round(
+        &self,
+        view: &View,
+        span: Range<Time>,
+        crew: &mut Crew,
+    ) -> Result<Round, Rejection> {
+        let map = &view.map;
+        let (_, rules) = in_force(&map.rules, span.start).ok_or(WireError::Malformed)?;
+        let (_, ranking) = in_force(&map.rankings, span.start).ok_or(WireError::Malformed)?;
+        let losses = map.absences.iter().filter_map(|absence| {
+            let spot = absence.blind_spot().within(&span)?;
+            Some(Loss { source: Some(map.source_named(&absence.source)?.0), spot })
+        });
+        let holes = view.clock.holes.losses().filter(|_| self.scout.is_some());
+        Ok(Round {
+            to: span.end,
+            ranks: self.feed.ranks(ranking),
+            rules: rules.number,
+            detector: crew.detector(view, rules)?,
+            losses: losses.chain(holes).collect(),
+            upgraded_at: map.upgraded_at,
+            ranking: map.with_former(ranking).ok_or(WireError::Malformed)?,
+        })
+    }
+
+    /// Runs every shard as far as the slices at hand allow, under one ranking and one rule set.
+    /// Returns whether there was anything to do.
+    pub fn run_round(
+        &mut self,
+        view: &View,
+        crew: &mut Crew,
+        calls: &mut Calls<WorkerTag>,
+    ) -> Result<bool, Rejection> {
+        let map = &view.map;
+        let Some(from) = self.time().filter(|_| !self.reports.is_full(&map.shape.tuning)) else {
+            return Ok(false);
+        };
+        let after = from.saturating_add(1);
+        let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
+        let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));
+        let to = changes.fold(self.feed.covered(&view.clock), Time::min);
+        let to = to.min(from.saturating_add(crew.meter.stride));
+        if to <= from {
+            return Ok(false);
+        }
+        let round = self.plan_round(view, from..to, crew)?;
+        let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
+        let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
+        let (workers, bytes) = (crew.workers, self.feed.bytes_before(to));
+        let is_shared = executor::is_worth_sharing(workers, bytes, crew.meter.busy);
+        due.sort_by_key(|slot| slot.time);
+        let packets =
+            |due: &[&mut Slot]| due.iter().map(|it| it.tally.packets).fold(0, u64::wrapping_add);
+        let (planned, before) = (due.len(), packets(&due));
+        let threads = crew.executor.as_mut().filter(|_| is_shared);
+        executor::run_shards(threads, workers, &mut due, &round, &crew.meter).map_err(Rejection)?;
+        let packets = packets(&due).wrapping_sub(before);
+        due.retain(|slot| slot.time == to);
+        crew.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);
+        self.reports.add(&mut due, to, (rules_from, &rules.rules), &map.shape);
+        self.reports.send(self.scout, &map.shape.tuning, calls);
+        Ok(true)
+    }
+}

@@ -1,0 +1,187 @@
+//! Provisional alerts go on while the saved ones wait for a tap.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use seine_cluster::MemoryLimit;
+use seine_cluster::status::{NoScout, Waiting};
+use seine_detect::{Absence, Reach};
+use seine_rules::RuleSet;
+
+use super::waiting::{after, busy_taps, kill, seal_the_first_tap, stall};
+use super::{FAULT_AT, cut, cut_off, outcome};
+use crate::check::{self, LONGEST_DELAY, Promise, key};
+use crate::run::Run;
+use crate::scenario::Scenario;
+use crate::site::Job;
+
+/// It alerts all the time, and on other subjects if a frame or some earlier state is lacking.
+const COUNT_FLOWS: &str = "rule each_flow {
+    table flows[addr]: set<flow> within 1h
+    on flow_started {
+        flows[server].add(flow)
+        alert server, client, flows[server].count
+    }
+}";
+
+pub(super) fn count_flows(scenario: &mut Scenario) {
+    scenario.charter.rules.files.push(("count.seine".into(), COUNT_FLOWS.into()));
+}
+
+fn three_taps(seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
+    busy_taps(3, seconds, 200, |it| {
+        count_flows(it);
+        adjust(it)
+    })
+}
+
+fn waiting(run: &Run) -> Waiting {
+    run.status().waiting.expect("the status shows no wait")
+}
+
+/// How far the alerts of either kind are behind the clock.
+pub(super) fn pause(run: &Run) -> Duration {
+    let status = run.status();
+    let reached = status.waiting.and_then(|it| it.provisional_ns).unwrap_or(status.saved_ns);
+    Duration::from_nanos(run.site.world.wall().saturating_sub(reached))
+}
+
+/// The delay of each provisional alert that is stamped so many seconds into the fault, or later.
+pub(super) fn delays(run: &Run, from_s: u64) -> Vec<Duration> {
+    let record = run.site.record.lock();
+    let raised = record.provisional.records.iter().filter(|(it, _)| it.withdrawn_at.is_none());
+    let epoch = run.site.scenario.epoch();
+    let timed = raised.map(|(it, read_at)| (Duration::from_nanos(it.alert.time - epoch), *read_at));
+    let from = FAULT_AT + Duration::from_secs(from_s);
+    timed.filter(|(due, _)| *due >= from).map(|(due, read_at)| read_at - due).collect()
+}
+
+#[track_caller]
+pub(super) fn assert_provisional_alerts_are_on_time(run: &Run, from_s: u64) {
+    let slowest = delays(run, 0).into_iter().max();
+    assert!(!delays(run, from_s).is_empty() && slowest <= Some(LONGEST_DELAY), "{slowest:?}");
+}
+
+/// The saved alerts are late, and are those of all the wires.
+fn assert_ends_exact(run: Run) {
+    let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
+    assert_eq!(outcome(run).0, Some(Promise::OnTime));
+    check::alerts_are_those_of_the_wires(&scenario, &record.lock()).unwrap();
+}
+
+#[test]
+fn provisional_alerts_are_those_that_the_reference_raises_without_the_tap() {
+    let mut run = three_taps(60, |_| {});
+    cut_off(&mut run, |job| job == Job::Feeder(0), 45);
+    after(&mut run, 9.0);
+    assert!(run.status().waiting.is_none());
+    after(&mut run, 40.0);
+    let Waiting { taps, provisional_ns, behind_ms, repairing, .. } = waiting(&run);
+    let (source, span) = (taps[0].name.clone(), taps[0].since_ns..provisional_ns.unwrap());
+    assert_eq!((taps.len(), &source), (1, &run.site.scenario.sources[0].name));
+    assert!((39_000..41_000).contains(&behind_ms) && !repairing, "{behind_ms}");
+    after(&mut run, 41.0);
+    let absence =
+        Absence { source, from_ns: span.start, until_ns: span.end, reach: Reach::Everyone };
+    let expected = check::alerts_without_first_tap(&run.site.scenario, absence);
+    let told = run.site.record.lock().provisional.records.clone();
+    let [expected, told] = [Vec::from_iter(&expected), told.iter().map(|it| &it.0.alert).collect()]
+        .map(|all| all.into_iter().filter(|it| span.contains(&it.time)).map(|it| (key(it), it)))
+        .map(BTreeMap::from_iter);
+    assert!(expected.len() > 10);
+    assert_eq!(told, expected);
+    assert_provisional_alerts_are_on_time(&run, 0);
+    assert!(delays(&run, 12).iter().all(|delay| *delay < Duration::from_secs(1)));
+    assert_ends_exact(run);
+}
+
+#[test]
+fn they_go_on_through_kills_in_the_wait_and_in_the_repair() {
+    let victims = ["worker", "control", "central", "partition-0", "alert-log", "journal-0", "all"];
+    let cases = victims.into_iter().flat_map(|it| [9.5, 25.0, 40.5].map(|second| (it, second)));
+    Vec::from_iter(cases).into_par_iter().for_each(|(victim, second)| {
+        // So little credit stops the other taps unless the scout returns it, and draws the repair out.
+        let mut run = three_taps(75, |it| it.charter.shape.tuning.live_credit_bytes = 10_000);
+        cut_off(&mut run, |job| job == Job::Feeder(0), 40);
+        after(&mut run, second);
+        let (ids, down_s) = match victim {
+            "worker" => (vec![run.site.the(Job::Worker(0))], 20),
+            "all" => (run.site.running(|job| matches!(job, Job::Keeper(_) | Job::Worker(_))), 0),
+            group => (vec![run.leader_of(group)], 20),
+        };
+        for id in ids {
+            run.site.world.kill(id);
+            run.site.down_until[id] = run.site.world.now + Duration::from_secs(down_s);
+        }
+        after(&mut run, second + 8.0);
+        assert!(pause(&run) < Duration::from_secs(2), "{victim} at {second}: {:?}", pause(&run));
+        after(&mut run, 55.0);
+        assert_provisional_alerts_are_on_time(&run, 30);
+        assert!(run.status().waiting.is_none() && stall(&run) == 0, "{victim} at {second}");
+        assert_ends_exact(run);
+    });
+}
+
+#[test]
+fn a_tap_that_flaps_beside_a_dead_one_is_named_only_while_it_is_away() {
+    let mut run = three_taps(75, |_| {});
+    cut_off(&mut run, |job| job == Job::Feeder(0), 65);
+    after(&mut run, 15.0);
+    let flapping = run.site.all(|job| job == Job::Feeder(1));
+    cut(&mut run, flapping, FAULT_AT + Duration::from_secs(40));
+    after(&mut run, 64.0);
+    assert_provisional_alerts_are_on_time(&run, 50);
+    let told = run.site.record.lock().provisional.records.clone();
+    let mut missing = Vec::from_iter(told.iter().map(|(it, _)| it.missing.len()));
+    missing.dedup();
+    assert_eq!(missing, [1, 2, 1]);
+    assert_ends_exact(run);
+}
+
+#[test]
+fn an_alert_that_the_missing_frames_refute_is_withdrawn() {
+    let mut run = three_taps(45, |_| {});
+    cut_off(&mut run, |job| job == Job::Feeder(0), 30);
+    after(&mut run, 29.0);
+    let withdrawn = |run: &Run| {
+        let record = run.site.record.lock();
+        record.provisional.records.iter().filter(|(it, _)| it.withdrawn_at.is_some()).count()
+    };
+    assert_eq!(withdrawn(&run), 0);
+    after(&mut run, 36.0);
+    assert!(withdrawn(&run) > 0 && !run.site.record.lock().provisional.is_unsettled);
+    assert_ends_exact(run);
+}
+
+#[test]
+fn a_dead_tap_with_no_standby_holds_only_the_saved_alerts_until_it_is_sealed() {
+    let mut run = three_taps(30, |_| {});
+    kill(&mut run, Job::Feeder(0), Duration::MAX);
+    after(&mut run, 20.0);
+    assert!(stall(&run) >= 20 && pause(&run) < Duration::from_secs(1));
+    assert_provisional_alerts_are_on_time(&run, 0);
+    seal_the_first_tap(&mut run);
+    after(&mut run, 21.0);
+    assert_eq!(stall(&run), 0);
+    after(&mut run, 22.0);
+    assert!(run.status().waiting.is_none());
+    assert!(!run.site.record.lock().provisional.is_unsettled);
+}
+
+#[test]
+fn a_scout_that_fills_the_memory_is_dropped_and_costs_no_frame() {
+    let mut run = busy_taps(2, 60, 500, |it| {
+        it.charter.rules = RuleSet::builtin();
+        it.memory = Some(MemoryLimit { bytes: 16 << 20, shared: false });
+    });
+    cut_off(&mut run, |job| job == Job::Feeder(0), 50);
+    let mut seen = Vec::from_iter((12..50).map(|second| {
+        after(&mut run, second.into());
+        assert_eq!(run.status().packets.refused, 0);
+        let Waiting { provisional_ns, no_provisional, .. } = waiting(&run);
+        (provisional_ns.is_some(), no_provisional)
+    }));
+    seen.dedup();
+    assert_eq!(seen, [(true, None), (false, Some(NoScout::Memory))]);
+}
