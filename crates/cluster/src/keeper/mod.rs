@@ -392,6 +392,7 @@ impl Actor for Keeper {
         };
         let orders_before = self.control.view.as_ref().map(orders);
         let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
+        let horizon_before = self.control.view.as_ref().map(|view| view.clock.horizon);
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
             self.addresses.control_answered();
@@ -426,7 +427,14 @@ impl Actor for Keeper {
         self.fellows.greet(self.me.id(), &view, now.uptime, out);
         let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
         for &group in &self.hosted {
-            let has_news = matches!(group, GroupId::Journal(_)) && view.clock.time != time_before;
+            let has_news = match group {
+                GroupId::Journal(_) => view.clock.time != time_before,
+                GroupId::Central => {
+                    Some(view.clock.horizon) != horizon_before
+                        && view.map.names_taps_on(self.me.id())
+                }
+                _ => false,
+            };
             if has_orders || has_news {
                 self.host.tell(group, Input::View(view.clone()));
             }
